@@ -88,8 +88,8 @@ func (v *invited) again(party string, words ...string) {
 		invitation := regexp.MustCompile(`\n` + group + `\n(?:  .*\n)*?  (hustings-1/` + role + `/.*)`).FindStringSubmatch(v.read("officer/setup/invitations.txt"))[1]
 		command = strings.NewReplacer("INVITATION", invitation, "--acme", "--tls-cert ../../cert.pem --tls-key ../../key.pem").
 			Replace(strings.TrimSpace(v.guideAs(role, guide, joinHeading, group)))
-		// The operator types what they hear, once they hear it.
-		command += " < <(until cat heard 2>/dev/null || [ ! -d $PWD ]; do sleep 0.2; done)"
+		// The operator types what they hear, once they hear it. The file is empty for a moment while it is written.
+		command += " < <(until [ -s heard ] && cat heard || [ ! -d $PWD ]; do sleep 0.2; done)"
 	}
 	v.write(party+"/said", "")
 	v.running[party] = v.start(party, strings.ReplaceAll(command, "/media/stick/", "")+" >said 2>&1 &")
