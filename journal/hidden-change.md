@@ -9,8 +9,9 @@
 The command reviews a stored ballot again if the paper has any change. The load generator makes the page's new requests.
 
 **The officer alone could change a ballot on its way.** A change needed the registrars only once the log held a ballot. So the officer could reverse a motion while the first ballots were in flight, or held up by the intake nodes.
-We found that while checking the argument below, which fails without it. In version 4 a change needs every registrar from the opening on, and the vectors hold both checkers to that.
-The cost is that one registrar can block a change between the opening and the first ballot.
+We found that while checking the argument below, which fails without it. In version 4 a change needs every registrar once the open poll has a claim, and the vectors hold both checkers to that.
+The cost is that one registrar can block a change a little sooner. We first required them from the opening, which took away the officer's documented way to correct an open poll that nobody has used.
+So one gap stays by choice: the officer alone can still make a change between the very first members' last question and the logging of the poll's first claim.
 
 **What is left, and why no fix is possible.** A change can come between a device's last question and the logging of its ballot, and two groups together can hide one. The ballot then counts under a wording that its member did not see.
 `TestABallotOnItsWayIsNotSavedAfterAChange` shows the first, and is expected to fail.
@@ -25,7 +26,7 @@ The cost is that one registrar can block a change between the opening and the fi
 So the choice is between this and lost votes, and we keep the votes. A device can only ask more parties, and it already asks as many as must be running for a ballot to be saved.
 
 A tester of the clients saw that those seconds could be a whole outage of the intake nodes, through which the command went on sending. It now asks for changes again before each further round,
-and after one it stops and says that an earlier try may have been saved (`TestABallotIsNotSentAgainAfterAChangeInAnOutage`).
+and after one it stops and says that an earlier try may have been saved (`TestABallotIsNotSentAgainAfterAChangeInAnOutage`). The page now [does the same](released-ballot-sent-again.md).
 
 A second tester of the clients suspended the command in its pause before the cast, and it cast untold on waking. It looked at its clock before the pause, and at one that stops while a machine sleeps.
 It now looks after the pause, and at the wall clock too (`TestAVoteThatWasSuspendedInItsPauseLooksForChanges`, which failed without the fix).
