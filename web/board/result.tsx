@@ -23,9 +23,11 @@ function MarginNote({ election, margin, stages }: { election: Election; margin: 
   const { t, list, own, number } = useText();
   const { ballots, classes, stage } = margin;
   if (margin.unknown) return <p>{t("marginUnknown")}</p>;
-  const names = election.classes.flatMap(({ id, title }) =>
-    classes?.[id] ? [`${own(title).text} (${number(classes[id])})`] : [],
-  );
+  const counts = new Map(Object.entries(classes ?? {}));
+  const names = election.classes.flatMap(({ id, title }) => {
+    const count = counts.get(id);
+    return count ? [`${own(title).text} (${number(count)})`] : [];
+  });
   return (
     <p>
       <strong>{t("margin", { n: ballots })}</strong>{" "}
@@ -128,7 +130,7 @@ export function ResultPanels({ board, checking }: { board: Board; checking: Chec
     (signal) => readResult(board, signal),
     () => undefined,
   );
-  const closest = useMemo(() => result && margins(election, result), [result]);
+  const closest = useMemo(() => result && new Map(Object.entries(margins(election, result))), [result]);
   if (result?.classes?.some(({ claims, ballots }) => ballots > claims)) {
     return (
       <Notice tone="bad" title={t("forgedTitle")}>
@@ -166,7 +168,7 @@ export function ResultPanels({ board, checking }: { board: Board; checking: Chec
             election={election}
             contest={contest}
             result={at(result.contests, i)}
-            margin={closest?.[contest.id]}
+            margin={closest?.get(contest.id)}
           />
         ))}
     </>

@@ -47,8 +47,8 @@ const members = (prefix: string, count: number, kind = prefix) =>
   generate(count, (i) => `${prefix}-${i + 1},Member ${prefix} ${i + 1},${i + 1} ${prefix} Street,${kind}\n`).join("");
 
 const club = await startClub({
-  "members.csv": HEADINGS + members("north", 20) + members("south", 4) + members("society", 2),
-  "late.csv": HEADINGS + members("late", 1, "south"),
+  "members.csv": HEADINGS + members("north", 20) + members("south", 4, "constructor") + members("society", 2),
+  "late.csv": HEADINGS + members("late", 1, "constructor"),
   "logo.png": await picture("H", 200),
   ...Object.fromEntries(photos.map((photo, i) => [`${i}.png`, photo])),
   "election.toml": `version = 2
@@ -62,7 +62,7 @@ closes_by_hand = true
 grace = "4s"
 class = [
   { id = "north", title = "Northern region" },
-  { id = "south", title = "Southern region" },
+  { id = "constructor", title = "Southern region" }, # Every object in JavaScript has a property of this name.
   { id = "society", title = "Member societies", weight = 3, open_votes = true },
 ]
 
@@ -298,7 +298,7 @@ test("the board explains the result, and shows only what was signed", async () =
     await text(en.changesTitle),
     /(The poll was extended to .*){2}added: 1\. Members struck out: 1\. Withdrawn from “Board of directors”: Dee\. .*Cai Pryce .*It was: Cai/,
   );
-  assert.doesNotMatch(await page.locator("main").innerText(), /unused/i);
+  assert.doesNotMatch(await page.locator("main").innerText(), /unused|\(NaN\)/i);
   await press(page, "verifyHere");
   await shows(page, "verifyGood");
   await inspect(page, "board-classes");

@@ -41,7 +41,9 @@ function Signed({ board, poll, ballot, text }: { board: Board; poll?: Poll; ball
   const { id, manifest } = board.election;
   const titles = [
     manifest.title,
-    ...Object.values(manifest.translations ?? {}).flatMap((table) => table[manifest.title] ?? []),
+    ...Object.values(manifest.translations ?? {}).flatMap(
+      (table) => new Map(Object.entries(table)).get(manifest.title) ?? [],
+    ),
     ...(poll?.changes.corrections ?? []).filter(({ contest }) => contest === NO_CONTEST).map(({ text }) => text),
   ];
   const fingerprints = [spell(id), fingerprint(ballot.entry.ciphertext)];
