@@ -9,3 +9,6 @@ Firefox also really hides the tab. The two tests of typed codes now close the ta
 In those two the page is only told that it is hidden. The tests of two tabs still use a tab that is made deaf, since stopping its process could stop the other tab too.
 
 **Also mended.** Two tests had 5 s in which to look at the casting screen before it said that it had stalled, and one failed on a starved machine. That timer is now held while they look.
+
+A test of two tabs also failed once in WebKit. It had found the first screen's Continue, and clicked after the next screen had come. It now waits for that screen.
+Any click in the three engines that would land on something else than its control is now kept from the page, and aimed again.

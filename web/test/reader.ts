@@ -7,6 +7,8 @@ import { ENGINES, until, type Engine } from "./engines.ts";
 /** The steps from the first screen of the test cluster's ballot to the review. */
 export const STEPS = [en.start, "Saltmarsh Pilots", en.next, "Ice Plant", en.next, "For", en.toReview];
 
+const CONTROLS = "a, button, label, summary";
+
 type Point = [x: number, y: number];
 
 export function readerOf(engine: Engine) {
@@ -16,7 +18,7 @@ export function readerOf(engine: Engine) {
       Awaited<R>
     >;
   /** Runs a function that leaves the page. The page may be gone before its answer comes, as Chromium and Firefox then say. */
-  const leave = <A extends unknown[]>(work: (...args: A) => void, ...args: A) =>
+  const leave = <A extends unknown[], R>(work: (...args: A) => R, ...args: A) =>
     run(work, ...args).catch((error: unknown) => {
       if (!/Execution context was destroyed|Document was unloaded/.test(String(error))) throw error;
     });
@@ -42,8 +44,8 @@ export function readerOf(engine: Engine) {
   const find = (name: string) =>
     waitFor(
       `the control "${name}"`,
-      (name) => {
-        for (const control of document.querySelectorAll("a, button, label, summary")) {
+      (name, controls) => {
+        for (const control of document.querySelectorAll(controls)) {
           if (control.textContent.trim() !== name && control.ariaLabel !== name) continue;
           for (const scroll of [false, true]) {
             if (scroll && !control.closest("[data-guarded]")) control.scrollIntoView({ block: "center" });
@@ -55,7 +57,43 @@ export function readerOf(engine: Engine) {
         return undefined;
       },
       name,
+      CONTROLS,
     );
+
+  /**
+   * Clicks a control. The screen may move between the look and the click, so a click that would land on something else
+   * is kept from the page, and the reader aims again.
+   */
+  const pressOne = (name: string) =>
+    until(`a click on "${name}"`, async () => {
+      const point = await find(name);
+      await run(
+        (name, controls) => {
+          const aiming = new AbortController();
+          function check(event: Event) {
+            const meant = (each: EventTarget) =>
+              each instanceof Element &&
+              each.matches(controls) &&
+              (each.textContent.trim() === name || each.ariaLabel === name);
+            aiming.abort();
+            if (event.composedPath().some(meant)) return;
+            event.preventDefault();
+            event.stopImmediatePropagation();
+            document.body.toggleAttribute("data-missed", true);
+          }
+          addEventListener("click", check, { capture: true, signal: aiming.signal });
+          addEventListener("aimed", () => aiming.abort(), { signal: aiming.signal });
+        },
+        name,
+        CONTROLS,
+      );
+      await engine.click(...point);
+      const missed = await leave(() => {
+        dispatchEvent(new Event("aimed"));
+        return document.querySelector("[data-missed]")?.toggleAttribute("data-missed") === false;
+      });
+      return !missed;
+    });
 
   return {
     ...engine,
@@ -69,7 +107,7 @@ export function readerOf(engine: Engine) {
       assert.ok(!(await texts("body")).join().includes(words), `the page says "${words}"`);
     },
     press: async (...names: string[]) => {
-      for (const name of names) await engine.click(...(await find(name)));
+      for (const name of names) await pressOne(name);
     },
     /** Opens a link in the same tab. */
     follow: (url: string) => leave((url) => location.assign(url), url),
@@ -135,6 +173,7 @@ export function readerOf(engine: Engine) {
         }
         location.assign(link);
       }, link);
+      await says(en.startTitle, "h1"); // The screen before it has a Continue too.
     },
     setFrozen: (frozen: boolean) =>
       run(
