@@ -2,6 +2,7 @@ package hedge
 
 import (
 	"errors"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -29,18 +30,18 @@ func TestSlowNodeCostsOneDelayAndIsThenPassedOver(t *testing.T) {
 func TestInsistingOutlastsASilentNodeAndStillHearsASlowOne(t *testing.T) {
 	for recovers, want := range map[time.Duration]int{5 * time.Second: 1, time.Hour: 0} {
 		synctest.Test(t, func(t *testing.T) {
-			start, tries := time.Now(), 0
+			start, tries := time.Now(), new(atomic.Int64)
 			_, node, err := Insist(t.Context(), NewPool(2, time.Second, time.Second), 0, func(node int) (int, error) {
 				if node == 0 {
 					time.Sleep(time.Minute)
-				} else if tries++; time.Since(start) < recovers {
+				} else if tries.Add(1); time.Since(start) < recovers {
 					return 0, errors.New("not yet")
 				}
 				return node, nil
 			})
 			took := time.Since(start)
-			if time.Sleep(time.Minute); node != want || err != nil || took > min(recovers+maxInsistGap, time.Minute) || tries > 31 {
-				t.Errorf("node %d, %v, after %v and %d tries", node, err, took, tries)
+			if time.Sleep(time.Minute); node != want || err != nil || took > min(recovers+maxInsistGap, time.Minute) || tries.Load() > 31 {
+				t.Errorf("node %d, %v, after %v and %d tries", node, err, took, tries.Load())
 			}
 		})
 	}
