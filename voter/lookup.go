@@ -5,7 +5,9 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"hustings/internal/protocol/election"
@@ -115,6 +117,35 @@ func (c *Client) FindReceipt(ctx context.Context, credential CredentialKey) (*Re
 		}
 		return receipt, err
 	})
+}
+
+// CheckCodes returns a *Refusal if a majority of replicas say that the codes' slot is not on the roll, or that
+// one of them has been replaced, and no other says that they are current. It does not check their secrets.
+func (c *Client) CheckCodes(ctx context.Context, codes []Code) error {
+	if err := c.checkCodes(codes); err != nil {
+		return err
+	}
+	var refusal atomic.Pointer[Refusal]
+	_, err := boardapi.Get(ctx, c.board, fmt.Sprint("/slot/", codes[0].Slot), 2*record.MaxReceiptSize, func(data []byte) (status boardapi.SlotStatus, err error) {
+		replaced := func(code Code) bool {
+			return code.Registrar < len(status.Versions) && code.Version < status.Versions[code.Registrar]
+		}
+		switch err := json.Unmarshal(data, &status); {
+		case err != nil:
+			return status, err
+		case !status.OnRoll || status.Struck:
+			refusal.Store(&Refusal{Reason: NotOnRoll, Message: "these codes are not on the roll"})
+		case slices.ContainsFunc(codes, replaced):
+			refusal.Store(&Refusal{Reason: OldCode, Message: "one of these codes has been replaced"})
+		default:
+			return status, nil
+		}
+		return status, record.Problemf(record.NotFound, "the replica's roll does not have these codes")
+	})
+	if errors.Is(err, boardapi.ErrNone) && refusal.Load() != nil {
+		return refusal.Load()
+	}
+	return err
 }
 
 // FindClaim returns the receipt for a roll slot's claim. Nothing can prove that

@@ -34,3 +34,16 @@ func TestOneRegistrarCannotShutAMemberOut(t *testing.T) {
 		t.Errorf("the member's codes are refused: %v", err)
 	}
 }
+
+func TestCodesThatNoLongerCountAreNotCalledCurrent(t *testing.T) {
+	t.Parallel()
+	b := newSession(t, votertest.Start(t, election.TestSmall).Open())
+	codes, registrar := b.NextMember(), b.Registrar(0)
+	fresh := registrarsCode(b.Poll, 0, codes[0].Slot, 1)
+	must(registrar.Board.Submit(b.ctx, registrar.Sign(&election.Reissue{Slot: fresh.Slot, Version: 1, Key: b.CodeKeys([]voter.Code{fresh})[0]})))
+	wantRefusal(t, b.CheckCodes(b.ctx, codes), election.OldCode)
+	if err := b.CheckCodes(b.ctx, []voter.Code{fresh, codes[1]}); err != nil {
+		t.Errorf("the new code gave %v", err)
+	}
+	wantRefusal(t, b.CheckCodes(b.ctx, []voter.Code{registrarsCode(b.Poll, 0, 1<<20, 0), registrarsCode(b.Poll, 1, 1<<20, 0)}), election.NotOnRoll)
+}

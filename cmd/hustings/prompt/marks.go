@@ -12,17 +12,20 @@ import (
 
 // parseMarks reads a voter's choices in one contest, in order of preference: numbers
 // separated by commas or spaces, or whole names separated by commas. An empty text
-// leaves the contest blank.
+// leaves the contest blank. A number that is also another option's name needs # before it.
 func parseMarks(contest election.Contest, text string) ([]int, error) {
 	names := contest.OptionNames()
 	var marks []int
 	for part := range strings.SplitSeq(text, ",") {
 		part = strings.TrimSpace(part)
-		if !strings.ContainsFunc(part, func(r rune) bool { return !unicode.IsDigit(r) && !unicode.IsSpace(r) }) {
+		if !strings.ContainsFunc(part, func(r rune) bool { return !unicode.IsDigit(r) && !unicode.IsSpace(r) && r != '#' }) {
 			for number := range strings.FieldsSeq(part) {
-				n, err := strconv.Atoi(number)
+				n, err := strconv.Atoi(strings.TrimPrefix(number, "#"))
 				if err != nil {
 					return nil, fmt.Errorf("%.20q is not the number of an option", number)
+				}
+				if i := slices.Index(names, number); i >= 0 && i+1 != n && !strings.HasPrefix(number, "#") {
+					return nil, fmt.Errorf("%.20q is the name of option %d: write #%[2]d for that one, and # before any other number that is also a name", number, i+1)
 				}
 				marks = append(marks, n)
 			}

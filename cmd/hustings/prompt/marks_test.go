@@ -27,6 +27,18 @@ func TestParseMarks(t *testing.T) {
 	}
 }
 
+func TestANameOfDigitsIsNotTakenForAnotherOptionsNumber(t *testing.T) {
+	digits := contest
+	digits.Candidates = slices.Clone(contest.Candidates)
+	digits.Candidates[0].Name, digits.Candidates[1].Name = "3", "2"
+	if got, err := parseMarks(digits, "3"); err == nil {
+		t.Errorf("the name of option 1 gave %v", got)
+	}
+	if got, err := parseMarks(digits, "#3 #1, 2"); err != nil || !slices.Equal(got, []int{3, 1, 2}) {
+		t.Errorf("plain numbers gave %v, %v", got, err)
+	}
+}
+
 func FuzzParseMarks(f *testing.F) {
 	f.Add("2, Ada Ng")
 	f.Fuzz(func(t *testing.T, text string) {
