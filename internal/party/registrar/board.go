@@ -48,6 +48,8 @@ type boardView struct {
 	Struck map[int]bool `json:"struck"`
 	// Removals has, for a slot, a bit for each registrar who has asked to strike it.
 	Removals map[int]int `json:"removals"`
+	// Titles holds the corrections of the election's title.
+	Titles []*election.Correct `json:"titles,omitempty"`
 	// Delivery is this registrar's last report.
 	Delivery election.Delivery `json:"delivery"`
 	// Versions holds the version of each code that this registrar has reissued.
@@ -266,6 +268,10 @@ func (v *boardView) note(e *election.Election, entry election.Entry) {
 			v.Claims = append(v.Claims, make([]byte, missing)...)
 		}
 		v.Claims[x.Slot/8] |= 1 << (x.Slot % 8)
+	case *election.Correct:
+		if x.Contest == election.WholeElection {
+			v.Titles = append(slices.Clip(v.Titles), x)
+		}
 	case *election.Extend:
 		v.Deadline, v.LastCall = x.Deadline, false
 	case *election.Open:

@@ -94,3 +94,30 @@ func TestAMemberWhomOnlyOneRegistrarWouldStrikeCanStillGetACode(t *testing.T) {
 	}
 	check(p.claimAs("m0"))
 }
+
+func TestMailHasThePresentTitleAndClosingTime(t *testing.T) {
+	p := newPoll(t, numbered(10, 30)+"post,P,\n")
+	o, officer := p.first, p.Cluster().Identity(election.Party{Role: election.Officer})
+	const title = "The right title"
+	deadline := p.Closes + 86400
+	o.Progress = func(tally registrar.Tally) {
+		if tally.Sent == 1 {
+			must(officer.Board.Post(t.Context(), officer.Sign(&election.Correct{Number: 1, Place: election.Place{Contest: election.WholeElection}, Text: title})))
+			p.Open()
+			receipt := must(officer.Board.Post(t.Context(), officer.Sign(&election.Extend{Deadline: deadline})))
+			for must(o.Status(t.Context())); !o.HasRead(receipt.Index); {
+				must(o.Status(t.Context()))
+			}
+		}
+	}
+	wantTally(t, o.send(everyone), 20, 0)
+	o.reopen()
+	files, _, err := o.Letters(t.Context(), t.TempDir(), everyone, letter.Options{})
+	check(err)
+	wantText(t, read(files[0]), title)
+	for _, m := range o.smtp.Messages() {
+		if m.To == "m29@example.org" {
+			wantText(t, m.Body, title, letter.FormatTime(p.Election, deadline, "en"))
+		}
+	}
+}

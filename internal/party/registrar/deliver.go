@@ -65,8 +65,11 @@ func (b *Book) prepare(ctx context.Context, o letter.Options) (*letter.Form, err
 		return nil, fmt.Errorf("nobody is on the roll yet: %s must first run 'hustings roll publish'", strings.Join(b.behind(), " and "))
 	}
 	form, err := letter.NewForm(e, b.id.Addresses(), v.self, v.Deadline, o)
-	if err != nil || e.Logo == (election.Hash{}) {
-		return form, err
+	if err != nil {
+		return nil, err
+	}
+	if form = form.Amended(v.Deadline, v.Titles); e.Logo == (election.Hash{}) {
+		return form, nil
 	}
 	if b.logo.Load() == nil {
 		logo, err := boardapi.Get(ctx, b.id.Board, "/chunk/"+e.Logo.String(), election.MaxImageSize, func(data []byte) (chunk.Checked, error) {

@@ -18,3 +18,6 @@ func (b *Book) NoteReissueBegun(id string) error {
 	}
 	return nil
 }
+
+// HasRead reports whether the book's view of the board accounts for an entry.
+func (b *Book) HasRead(index int64) bool { return b.view().Read > index }

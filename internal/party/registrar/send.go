@@ -187,7 +187,11 @@ func (b *Book) mail(ctx context.Context, server *mailer.Server, r *run, compose 
 	watcher.Go(func() { b.keepUp(watching, syncEvery, func() { reports.Do(func() { b.report(watching, nil) }) }) })
 	var stopped error
 	mails := func(yield func(posting, mailer.Mail) bool) {
+		var seen *boardView
 		for _, m := range r.members {
+			if v := b.view(); v != seen {
+				seen, r.form = v, r.form.Amended(v.Deadline, v.Titles)
+			}
 			if m, stopped = b.lookAgain(ctx, m); stopped != nil || b.view().LastCall {
 				return
 			} else if !r.wants(m) || !m.hasEmail() {

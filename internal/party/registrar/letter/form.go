@@ -74,15 +74,25 @@ func NewForm(e *election.Election, network *record.Network, registrar int, deadl
 			f.Others = append(f.Others, card.Name)
 		}
 	}
+	return f.Amended(deadline, nil), nil
+}
+
+// Amended returns the form with the poll's current deadline, and the title as the log's corrections have left it.
+func (f Form) Amended(deadline int64, corrections []*election.Correct) *Form {
+	e, entries := f.e, make([]election.Entry, len(corrections))
+	for i, correction := range corrections {
+		entries[i] = correction
+	}
+	f.texts = nil
 	for _, tag := range e.Languages() {
 		translate := func(text string) string { return cmp.Or(e.Translations[tag][text], text) }
 		f.texts = append(f.texts, &Text{
-			Tag: tag, Title: translate(e.Title), Introduction: translate(e.Introduction),
+			Tag: tag, Title: e.Wording(entries, tag).Title, Introduction: translate(e.Introduction),
 			Opens: FormatTime(e, e.Opens, tag), Closes: FormatTime(e, deadline, tag),
 			phrases: wording.In(tag, e.Language, e.Mail),
 		})
 	}
-	return f, nil
+	return &f
 }
 
 // FormatTime gives a time in the election's own zone, and names the zone. Only
