@@ -10,3 +10,4 @@ Yet `/healthz` and `/can-vote` said `ok`, `officer open` gave no warning, and th
 **Test.** `TestAReplicaWithoutTheElectionsPageIsNotHealthy`, which failed before.
 
 **Cost.** The poll is also held open if members could use the command, or a host that has its own copy of the page. One operator ends that by giving the page, since the other replicas fetch it from that one.
+A club has no `--page`, as the same tester noted. A replica also reads `page.html` in its data folder, so the message names that way too.

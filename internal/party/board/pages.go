@@ -68,7 +68,8 @@ func (r *replica) usePage(page site.Page) error {
 // lacksPage says so if the manifest names a voting page that this replica cannot serve.
 func (r *replica) lacksPage() error {
 	if r.e.Page != (election.Hash{}) && r.site.page.Load().HTML == nil {
-		return errors.New("this replica lacks the election's voting page: unless another supplies it, its operator must give it with --page")
+		return errors.New("this replica lacks the election's voting page: unless another supplies it, its operator must give it with --page, " +
+			"or put it in the data folder as " + site.PageFile + " and restart")
 	}
 	return nil
 }

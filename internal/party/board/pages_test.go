@@ -80,10 +80,7 @@ func TestAWipedReplicaFetchesTheElectionsPageFromAnother(t *testing.T) {
 // Every link in the letters would answer 404. The others count such a replica as down, and so hold the poll open.
 func TestAReplicaWithoutTheElectionsPageIsNotHealthy(t *testing.T) {
 	t.Parallel()
-	page, given := []byte("the page of an earlier release"), filepath.Join(t.TempDir(), "given.html")
-	if err := os.WriteFile(given, page, 0o600); err != nil {
-		t.Fatal(err)
-	}
+	page := []byte("the page of an earlier release")
 	c := openPoll(t, electiontest.Config{Replicas: 1, Edit: func(m *election.Manifest) { m.Page = sha256.Sum256(page) }}, Options{})
 	c.audit()
 	c.eventually("its health says what to do", func() bool {
@@ -91,7 +88,7 @@ func TestAReplicaWithoutTheElectionsPageIsNotHealthy(t *testing.T) {
 		return err != nil && strings.Contains(err.Error(), "--page")
 	})
 	c.stop(0)
-	c.options.Page = given
+	c.check(os.WriteFile(filepath.Join(c.replicas[0].dir, site.PageFile), page, 0o600)) // A club has no --page.
 	c.start(0)
 	c.eventually("it is healthy", func() bool {
 		_, err := c.get(0, "/healthz")

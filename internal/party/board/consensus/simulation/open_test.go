@@ -6,6 +6,7 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"hustings/internal/party/board/consensus/core"
 	"hustings/internal/party/board/consensus/wire"
 	"hustings/internal/testkit/bugtest"
 )
@@ -50,6 +51,20 @@ func TestWitnessedFourGoOnWithoutWitnessesThoughTwoHaveRestarted(t *testing.T) {
 		w.replica(0).restart()
 		w.replica(1).restart()
 		w.resumes()
+	})
+}
+
+// It asks another peer after half a second, and then drops the first one's answer.
+func TestWitnessedAWipedReplicaCatchesUpOverANarrowLink(t *testing.T) {
+	bugtest.Expect(t, "journal/catching-up-over-a-narrow-link.md", "the replica has not joined")
+	witnessed(t, func(w *world) {
+		r := w.follower()
+		w.slow = []int{r.id}
+		r.replaceDisk(w.emptyDisk())
+		r.start()
+		if !w.runUntil(time.Minute, func() bool { return r.status.Phase == core.Joined }) {
+			w.failf("the replica has not joined")
+		}
 	})
 }
 
