@@ -13,6 +13,7 @@ The sealed seed has the same form and makes the same bytes as before, so no form
 **Test.** `TestASnapshotAndAForkedBoardGiveNoSecondOutputOfASeed` was expected to fail, and now passes with the same assertion.
 
 **Cost.** Every mixer now computes its re-encryption factors after its input arrives, so that work lies seven times on the path to the result.
+In two alternating runs of `bench mix --ballots 100000` on two busy cores, a shuffle went from 2.5 and 2.8 µs of processor time a ballot to 4.3 and 5.9. That adds 13 to 22 processor-seconds to a mix of a million, shared among each mixer's cores.
 
 **Wrong guesses.** We first wrote that nothing could be done. Deriving only the permutation from the input would not do: the same re-encryption then cancels between the two outputs, which leaves differences of input rows to match.
 
