@@ -9,3 +9,6 @@
 **Tests.** The tests in `cmd/hustings/registrars_linux_test.go`. `TestGuidesJoining` let the first registrar finish a late list alone, and now runs both. Two tests waited for the words of the harmful advice, and now wait for the new ones.
 
 **Cost.** For late members, the first registrar's `join` runs until each other one has joined. Withdrawing the digest on exit would not have been enough, since a killed process withdraws nothing. This fix still trusted [digests that were left behind](stale-digests.md).
+
+**After an upgrade.** A tester of the operator's tools found one more. The third release fixed every slot that it took from a file, so after an upgrade in the set-up the second registrar passed over the file of a new draw as an old one, and both waited for ever.
+It now compares that file with its slots, and says to move its folder away. `TestARegistrarWhoCannotTakeANewDrawIsToldWhatToDo` follows that advice.

@@ -242,3 +242,23 @@ func TestNoSlotFileStaysAtTheSetUpServer(t *testing.T) {
 		t.Errorf("the officer still has %s", files)
 	}
 }
+
+// --trust-slots leaves the folder as the third release left it.
+func TestARegistrarWhoCannotTakeANewDrawIsToldWhatToDo(t *testing.T) {
+	v := inviteTwoRegistrars(t)
+	v.again("east/registrar", "has yet to find the same members")
+	v.kill("east/registrar")
+	v.again("north/registrar", "has yet to publish these members")
+	v.kill("north/registrar")
+	v.run("east/registrar", "hustings roll slots --out ../../slots")
+	v.run("north/registrar", "hustings roll import members.csv --slots ../../slots --trust-slots")
+	right := "id,name\na,Ann\nb,Bo\n"
+	v.write("east/registrar/members.csv", right)
+	v.write("north/registrar/members.csv", right)
+	v.again("east/registrar", "has yet to find the same members")
+	v.again("north/registrar")
+	v.await("the advice", func() bool { return strings.Contains(v.read("north/registrar/said"), "move that folder away") })
+	v.kill("north/registrar")
+	v.run("north/registrar", "mv roll earlier")
+	v.again("north/registrar", "keys for all 2 slots")
+}

@@ -137,6 +137,21 @@ func (b *Book) slotFile(onlyPublished bool) ([]byte, error) {
 	return file, errors.Join(err, errDraw)
 }
 
+// Contradicts reports whether a slot file gives any of the book's slots to another member.
+func (b *Book) Contradicts(file []byte) (differs bool, err error) {
+	rows, err := b.rows()
+	if err != nil {
+		return false, err
+	}
+	err = readLines("the slot file", bytes.NewReader(file), b.slotsHeading(), func(_ string, line []byte) error {
+		if id, _, _ := strings.Cut(string(line), "\t"); len(rows) > 0 {
+			differs, rows = differs || members.KeyOf(id) != members.KeyOf(rows[0].ID()), rows[1:]
+		}
+		return nil
+	})
+	return differs, err
+}
+
 // CountSlots returns the number of slots in what SlotFile returned.
 func CountSlots(file []byte) int { return bytes.Count(file, []byte("\n")) - 1 }
 

@@ -176,7 +176,12 @@ func (r *rolling) receiveSlots(ctx context.Context) (err error) {
 			if imported = registrar.CountSlots(slots) > r.book.Owned(); imported {
 				return r.importList(ctx, slots)
 			}
-			return nil
+			if differs, err := r.book.Contradicts(slots); err != nil || !differs {
+				return err
+			}
+			// The third release fixed a slot as soon as it had taken it from a file.
+			return fmt.Errorf("the first registrar has drawn the slots again, and the folder %s cannot give up the earlier ones: "+
+				"if the board shows that you have published none, move that folder away and join again", rollFolder)
 		})
 	}
 	return err
