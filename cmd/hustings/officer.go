@@ -129,6 +129,9 @@ func newOpenCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		if err := officer.CheckTimeLeft(status, time.Now()); err != nil {
+			return err
+		}
 		if unsent := officer.Unsent(p.Election, status); len(unsent) > 0 {
 			fmt.Fprintln(cmd.ErrOrStderr(), strings.Join(unsent, "\n"))
 			if status.Phase == election.Setup {

@@ -100,6 +100,14 @@ func Open(ctx context.Context, id *node.Identity, members int) (int, error) {
 	return roll.Total(), err
 }
 
+// CheckTimeLeft refuses to approve a poll that would close as soon as it had opened.
+func CheckTimeLeft(s *boardapi.Status, now time.Time) error {
+	if s.Phase != election.Setup || s.Deadline == 0 || now.Unix() < s.Deadline {
+		return nil
+	}
+	return fmt.Errorf("the closing time, %s, has passed, so nobody could vote: first run 'hustings officer extend'", FormatTime(s.Deadline, time.Local))
+}
+
 func notReady(e *election.Election, s *boardapi.Status) error {
 	approval := func(o election.Owed) bool { return o.Party.Role == election.Officer && s.Phase == election.Setup }
 	if missing := slices.DeleteFunc(s.WaitingFor, approval); s.Phase < election.Approved && len(missing) > 0 {
