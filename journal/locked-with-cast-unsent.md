@@ -7,7 +7,7 @@
 **The fix.** While a visit has a press of Cast and no receipt, an unencrypted note under the visit's tag says so, and every way of locking reads it. The tab that is casting does not depend on the note, which may have been evicted.
 The next person can see that somebody's ballot is unconfirmed, as they could from the screen.
 
-**Test.** "a page that locks with a Cast unsent…" in `web/test/interruptions.test.ts`.
+**Test.** "a page that locks with a Cast unsent…" in `web/test/tabs.test.ts`.
 
 **The first fix had a hole.** A tester in Firefox pressed Cast just after a correction, and turned to another tab. The page took the press back, erased its note, locked itself, and said only "This page is locked".
 The note now lasts until there is a receipt, and says whether the press is unconfirmed or was stopped, by a change or by a refusal. The test is "a page that stops a Cast while it is hidden…" in `web/test/mishaps.test.ts`.

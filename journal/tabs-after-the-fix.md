@@ -10,4 +10,4 @@ It thus noted a blank ballot as the last that it had shown. It now notes nothing
 **Two idle tabs woke each other without end, and neither finished a Cast that a third had left.** Each look at the wallet wrote the note of an unconfirmed Cast again, with a new expiry, and each such write restarted the other tab's wait.
 The same engineer found it by reading. The note is now written only when it changes.
 
-**Tests.** The first test in `web/test/interruptions.test.ts`, and "a Cast whose page is closed is finished by the member's other tabs…". The fixes have no cost.
+**Tests.** The first test in `web/test/tabs.test.ts`, and "a Cast whose page is closed is finished by the member's other tabs…". The fixes have no cost.

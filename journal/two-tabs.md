@@ -10,4 +10,4 @@ The hash takes the seed of the candidates' order, which is erased with the marks
 
 **What was rejected.** Keeping the marks beside the receipt would leave the vote on a shared computer. Comparing ciphertexts would tell a tab with the very same marks that they do not count.
 
-**Tests.** The first three in `web/test/interruptions.test.ts`, and the one on evicted storage. The first way to freeze a tab there, a capturing listener on the window, did not come first in Chromium. The fix costs two more writes to the wallet.
+**Tests.** The first three in `web/test/tabs.test.ts`, and the one on evicted storage. The first way to freeze a tab there, a capturing listener on the window, did not come first in Chromium. The fix costs two more writes to the wallet.

@@ -113,6 +113,16 @@ export async function startCluster(...flags: string[]) {
     status: async () => (await (await fetch(`${url("board:1")}/status`)).json()) as Status,
     kill: (party: string) => order(`kill ${party}`),
     restart: (party: string) => order(`restart ${party}`),
+    /** Does some work while every node of some roles is down. */
+    async whileDown(roles: string[], work: () => Promise<void>) {
+      const parties = Object.keys(nodes).filter((party) => roles.some((role) => party.startsWith(`${role}:`)));
+      for (const party of parties) await order(`kill ${party}`);
+      try {
+        await work();
+      } finally {
+        for (const party of parties) await order(`restart ${party}`);
+      }
+    },
     /** Has a rehearsal's generated device vote for the last unused member, and returns its requests. */
     trace() {
       codes.pop();

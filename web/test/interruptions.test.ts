@@ -1,191 +1,17 @@
-/** A Cast that meets an outage, a second tab, a lock or the close, in all three engines on real nodes. */
+/** A Cast that meets an outage, an eviction or the close, in all three engines on real nodes. */
 import assert from "node:assert/strict";
 import { after, test } from "node:test";
 import type { Status } from "../board/status.ts";
 import { en } from "../locale/en.ts";
 import { startCluster } from "./cluster.ts";
 import { until } from "./engines.ts";
-import { startReaders, STEPS, type Reader } from "./reader.ts";
+import { perEngine, startReaders, STEPS } from "./reader.ts";
 
 const [cluster, { each, quit }] = await Promise.all([startCluster(), startReaders()]);
 after(() => Promise.all([quit(), cluster.stop()]));
 await cluster.next();
 
-const all = (role: string) => cluster.urls(role).map((_, i) => `${role}:${i + 1}`);
 const elsewhere = (link: string) => link.replace(cluster.url("board:1"), cluster.url("board:2"));
-
-async function whileDown(parties: string[], work: () => Promise<void>) {
-  for (const party of parties) await cluster.kill(party);
-  try {
-    await work();
-  } finally {
-    for (const party of parties) await cluster.restart(party);
-  }
-}
-
-/** Gives each engine a value of its own, which lasts from one `each` to the next. */
-function perEngine<T>(make: () => T): (reader: Reader) => T {
-  const values = new Map<Reader, T>();
-  return (reader) => values.set(reader, values.get(reader) ?? make()).get(reader) as T;
-}
-
-/** Opens a member's review in tabs 0 and 1, freezes the second, and returns the first's fingerprint. */
-async function twoReviews({ reopen, openFreezable, tab, press, find, fact, setFrozen }: Reader, link: string) {
-  await reopen(link);
-  await press(...STEPS);
-  await find(en.cast);
-  await openFreezable(link);
-  await press(en.continue, en.toReview);
-  await find(en.cast);
-  await setFrozen(true);
-  await tab(0);
-  return fact("ballotFingerprint");
-}
-
-const CHANGE = ["Change: Buy a second ferry", "Against", en.backToReview];
-
-test("a tab that showed other marks than were cast says so, and one that showed the same says that", async () => {
-  for (const [steps, verdict] of [
-    [CHANGE, "otherText"],
-    [[], "sameText"],
-    [[en.cast], "sameText"],
-  ] as const) {
-    await each(async (reader) => {
-      const { tab, press, shows, setFrozen, fact } = reader;
-      const fingerprint = await twoReviews(reader, cluster.member().link);
-      await press(en.cast);
-      await shows("savedText");
-      await tab(1);
-      await press(...steps);
-      // A second look at the storage makes the page draw the review once more, after the first has found the receipt.
-      await reader.run(() => {
-        const get = Reflect.get(IDBObjectStore.prototype, "get");
-        let left = 50;
-        IDBObjectStore.prototype.get = function (key) {
-          const read = get.call(this, key);
-          if (left-- > 0) read.addEventListener("success", () => dispatchEvent(new Event("storage")));
-          return read;
-        };
-      });
-      await setFrozen(false);
-      await shows(verdict);
-      assert.equal(await fact("ballotFingerprint"), fingerprint);
-    });
-  }
-});
-
-test("in a full outage the first Cast wins, even if its page is closed, and the other tab says so", async () => {
-  const visit = perEngine(() => ({ ...cluster.member(), fingerprint: "" }));
-  await each(async (reader) => (visit(reader).fingerprint = await twoReviews(reader, visit(reader).link)));
-  await whileDown([...all("board"), ...all("issuer")], () =>
-    each(async ({ tab, press, shows, follow }) => {
-      await press(en.cast);
-      await shows("castingSlow");
-      await follow("about:blank");
-      await tab(1);
-      await press(...CHANGE, en.cast);
-      await shows("castingSlow");
-    }),
-  );
-  await each(async (reader) => {
-    await reader.shows("yourReceipt");
-    assert.equal(await reader.fact("ballotFingerprint"), visit(reader).fingerprint);
-    await reader.shows("otherText");
-  });
-});
-
-test("a Cast whose page is closed is finished by the member's other tabs, however many there are", async () => {
-  await each(async (reader) => {
-    const { link } = cluster.member();
-    await twoReviews(reader, link);
-    await reader.open(link);
-    await reader.shows("resumed");
-    await reader.tab(1);
-    await reader.setFrozen(false);
-    await reader.tab(0);
-  });
-  await whileDown(all("issuer"), () =>
-    each(async ({ press, shows, follow }) => {
-      await press(en.cast);
-      await shows("castingSlow");
-      await follow("about:blank");
-    }),
-  );
-  await each(({ tab, shows }) => tab(1).then(() => shows("sameText")));
-});
-
-test("two tabs that both cast, and are reloaded while sending, each say whose marks count", async () => {
-  await each((reader) => twoReviews(reader, cluster.member().link));
-  await whileDown(all("issuer"), () =>
-    each(async ({ tab, press, shows, reload }) => {
-      await press(en.cast);
-      await shows("castingSlow");
-      await tab(1);
-      await press(...CHANGE, en.cast);
-      await shows("castingSlow");
-      for (const i of [0, 1]) {
-        await tab(i);
-        await reload();
-        await shows("castingTitle");
-      }
-      await shows("castingOther");
-    }),
-  );
-  await each(async ({ tab, shows }) => {
-    await shows("otherText");
-    await tab(0);
-    await shows("savedText");
-  });
-});
-
-test("a page that locks with a Cast unsent says that the ballot may not be saved", async () => {
-  const member = perEngine(() => cluster.member());
-  await each((reader) => twoReviews(reader, member(reader).link));
-  await whileDown(all("issuer"), () =>
-    each(async (reader) => {
-      const { tab, press, shows, reopen, open, loseStorage } = reader;
-      await press(en.cast);
-      await shows("castingSlow");
-      await tab(1);
-      await press(en.leave);
-      await shows("leftUnconfirmedTitle");
-      await tab(0);
-      await shows("leftUnconfirmedTitle");
-
-      await reopen(member(reader).link);
-      await shows("castingTitle");
-      await reader.putClockBack();
-      await reader.reload();
-      await shows("leftUnconfirmedTitle");
-
-      await reopen(member(reader).link);
-      await shows("castingSlow");
-      await loseStorage();
-      await open(cluster.member().link);
-      await shows("startTitle");
-      await press(en.leave);
-      await shows("leftUncastTitle");
-      await tab(0);
-      await shows("leftUnconfirmedTitle");
-    }),
-  );
-});
-
-test("a Cast whose storage is evicted during an outage still ends in its receipt", async () => {
-  const visit = perEngine(() => ({ fingerprint: "" }));
-  await each(async (reader) => (visit(reader).fingerprint = await twoReviews(reader, cluster.member().link)));
-  await whileDown(all("issuer"), () =>
-    each(async ({ press, shows, loseStorage }) => {
-      await press(en.cast);
-      await shows("castingSlow");
-      await loseStorage();
-    }),
-  );
-  await each(async (reader) => {
-    await reader.shows("savedText");
-    assert.equal(await reader.fact("ballotFingerprint"), visit(reader).fingerprint);
-  });
-});
 
 test("a secret that is evicted while its claim is on the way is stored again with the credential", () =>
   each(async (reader) => {
@@ -220,7 +46,7 @@ test("no slot is spent while no ballot can be saved", async () => {
     await press(...STEPS);
   });
   const { claims } = await cluster.status();
-  await whileDown(all("intake"), async () => {
+  await cluster.whileDown(["intake"], async () => {
     for (const url of cluster.urls("board")) {
       await until(
         "the outage",
@@ -244,7 +70,7 @@ test("a Cast that stalled before its credential is not sent for a candidate who 
     await reader.press(...steps);
     await reader.find(en.cast);
   });
-  await whileDown(all("issuer"), async () => {
+  await cluster.whileDown(["issuer"], async () => {
     await each(async ({ press, shows, reopen }) => {
       await press(en.cast);
       await shows("castingSlow");
@@ -286,7 +112,7 @@ test("after the close, a member learns that their ballot never arrived, or finds
     await find(en.cast);
     await reader.missOutage();
   });
-  await whileDown(all("intake"), () =>
+  await cluster.whileDown(["intake"], () =>
     each(async ({ press, shows, follow }) => {
       await press(en.cast);
       await shows("castingSend");
@@ -295,7 +121,7 @@ test("after the close, a member learns that their ballot never arrived, or finds
     }),
   );
   await cluster.next();
-  await whileDown(all("intake"), async () => {
+  await cluster.whileDown(["intake"], async () => {
     await each(async (reader) => {
       const { tab, press, shows, lacks, fact } = reader;
       await reader.open(unlucky(reader).link);

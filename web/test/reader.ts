@@ -260,3 +260,9 @@ export async function startReaders() {
     quit: () => Promise.all(readers.map((reader) => reader.quit())),
   };
 }
+
+/** Gives each engine a value of its own, which lasts from one `each` to the next. */
+export function perEngine<T>(make: () => T): (reader: Reader) => T {
+  const values = new Map<Reader, T>();
+  return (reader) => values.set(reader, values.get(reader) ?? make()).get(reader) as T;
+}

@@ -1,0 +1,168 @@
+/** A Cast while the member has a second tab open, in all three engines on real nodes. */
+import assert from "node:assert/strict";
+import { after, test } from "node:test";
+import { en } from "../locale/en.ts";
+import { startCluster } from "./cluster.ts";
+import { perEngine, startReaders, STEPS, type Reader } from "./reader.ts";
+
+const [cluster, { each, quit }] = await Promise.all([startCluster(), startReaders()]);
+after(() => Promise.all([quit(), cluster.stop()]));
+await cluster.next();
+
+/** Opens a member's review in tabs 0 and 1, freezes the second, and returns the first's fingerprint. */
+async function twoReviews({ reopen, openFreezable, tab, press, find, fact, setFrozen }: Reader, link: string) {
+  await reopen(link);
+  await press(...STEPS);
+  await find(en.cast);
+  await openFreezable(link);
+  await press(en.continue, en.toReview);
+  await find(en.cast);
+  await setFrozen(true);
+  await tab(0);
+  return fact("ballotFingerprint");
+}
+
+const CHANGE = ["Change: Buy a second ferry", "Against", en.backToReview];
+
+test("a tab that showed other marks than were cast says so, and one that showed the same says that", async () => {
+  for (const [steps, verdict] of [
+    [CHANGE, "otherText"],
+    [[], "sameText"],
+    [[en.cast], "sameText"],
+  ] as const) {
+    await each(async (reader) => {
+      const { tab, press, shows, setFrozen, fact } = reader;
+      const fingerprint = await twoReviews(reader, cluster.member().link);
+      await press(en.cast);
+      await shows("savedText");
+      await tab(1);
+      await press(...steps);
+      // A second look at the storage makes the page draw the review once more, after the first has found the receipt.
+      await reader.run(() => {
+        const get = Reflect.get(IDBObjectStore.prototype, "get");
+        let left = 50;
+        IDBObjectStore.prototype.get = function (key) {
+          const read = get.call(this, key);
+          if (left-- > 0) read.addEventListener("success", () => dispatchEvent(new Event("storage")));
+          return read;
+        };
+      });
+      await setFrozen(false);
+      await shows(verdict);
+      assert.equal(await fact("ballotFingerprint"), fingerprint);
+    });
+  }
+});
+
+test("in a full outage the first Cast wins, even if its page is closed, and the other tab says so", async () => {
+  const visit = perEngine(() => ({ ...cluster.member(), fingerprint: "" }));
+  await each(async (reader) => (visit(reader).fingerprint = await twoReviews(reader, visit(reader).link)));
+  await cluster.whileDown(["board", "issuer"], () =>
+    each(async ({ tab, press, shows, follow }) => {
+      await press(en.cast);
+      await shows("castingSlow");
+      await follow("about:blank");
+      await tab(1);
+      await press(...CHANGE, en.cast);
+      await shows("castingSlow");
+    }),
+  );
+  await each(async (reader) => {
+    await reader.shows("yourReceipt");
+    assert.equal(await reader.fact("ballotFingerprint"), visit(reader).fingerprint);
+    await reader.shows("otherText");
+  });
+});
+
+test("a Cast whose page is closed is finished by the member's other tabs, however many there are", async () => {
+  await each(async (reader) => {
+    const { link } = cluster.member();
+    await twoReviews(reader, link);
+    await reader.open(link);
+    await reader.shows("resumed");
+    await reader.tab(1);
+    await reader.setFrozen(false);
+    await reader.tab(0);
+  });
+  await cluster.whileDown(["issuer"], () =>
+    each(async ({ press, shows, follow }) => {
+      await press(en.cast);
+      await shows("castingSlow");
+      await follow("about:blank");
+    }),
+  );
+  await each(({ tab, shows }) => tab(1).then(() => shows("sameText")));
+});
+
+test("two tabs that both cast, and are reloaded while sending, each say whose marks count", async () => {
+  await each((reader) => twoReviews(reader, cluster.member().link));
+  await cluster.whileDown(["issuer"], () =>
+    each(async ({ tab, press, shows, reload }) => {
+      await press(en.cast);
+      await shows("castingSlow");
+      await tab(1);
+      await press(...CHANGE, en.cast);
+      await shows("castingSlow");
+      for (const i of [0, 1]) {
+        await tab(i);
+        await reload();
+        await shows("castingTitle");
+      }
+      await shows("castingOther");
+    }),
+  );
+  await each(async ({ tab, shows }) => {
+    await shows("otherText");
+    await tab(0);
+    await shows("savedText");
+  });
+});
+
+test("a page that locks with a Cast unsent says that the ballot may not be saved", async () => {
+  const member = perEngine(() => cluster.member());
+  await each((reader) => twoReviews(reader, member(reader).link));
+  await cluster.whileDown(["issuer"], () =>
+    each(async (reader) => {
+      const { tab, press, shows, reopen, open, loseStorage } = reader;
+      await press(en.cast);
+      await shows("castingSlow");
+      await tab(1);
+      await press(en.leave);
+      await shows("leftUnconfirmedTitle");
+      await tab(0);
+      await shows("leftUnconfirmedTitle");
+
+      await reopen(member(reader).link);
+      await shows("castingTitle");
+      await reader.putClockBack();
+      await reader.reload();
+      await shows("leftUnconfirmedTitle");
+
+      await reopen(member(reader).link);
+      await shows("castingSlow");
+      await loseStorage();
+      await open(cluster.member().link);
+      await shows("startTitle");
+      await press(en.leave);
+      await shows("leftUncastTitle");
+      await tab(0);
+      await shows("leftUnconfirmedTitle");
+    }),
+  );
+});
+
+test("a Cast whose storage is evicted during an outage still ends in its receipt", async () => {
+  const visit = perEngine(() => ({ fingerprint: "" }));
+  await each(async (reader) => (visit(reader).fingerprint = await twoReviews(reader, cluster.member().link)));
+  await cluster.whileDown(["issuer"], () =>
+    each(async ({ press, shows, loseStorage }) => {
+      await press(en.cast);
+      await shows("castingSlow");
+      await loseStorage();
+    }),
+  );
+  await each(async (reader) => {
+    await reader.shows("savedText");
+    assert.equal(await reader.fact("ballotFingerprint"), visit(reader).fingerprint);
+  });
+});
