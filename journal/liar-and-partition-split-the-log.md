@@ -40,3 +40,7 @@ and the flag could only lose receipts: it lets four witnesses stand for five. Th
 
 Its code stays, for two kinds of election. A board of four or six cannot restart without a replica, and on one of three nothing shows that every split ends. An election of version 2 or 3 may hold a split that an earlier release left, in which both branches were signed as checkpoints.
 A replica cannot tell reliably which release left a split, since the pair may have gone on with the liar after the upgrade. Refusing there could halt such a poll for good, so it takes `--accept-risk` as before, and the status names the flag only in those elections.
+
+**With `receipt_quorum` 4,** a tester of forks left one replica alone on a branch, and the split never ended. The other three went on without it, but a backing then takes four, so it could never leave. The simulation had only ever run a bare majority,
+and I had just refused the flag there. Three now go on past a fourth only if they are enough to sign, and otherwise all retreat. `TestWitnessedASplitOfThreeAgainstOneEndsThoughReceiptsNeedFour` failed before.
+By reading, a split can still last there if both sides have signed their branch as a checkpoint, since neither may then retreat. So the flag is allowed with any quorum above a majority. That case has no test.

@@ -32,8 +32,9 @@ func newBoardCommand() *cobra.Command {
 		"issuers have shown that no entry is lost. If those cannot be started, add --accept-risk.\n" +
 		"If two replicas are gone for good, or one in an election of version 1, start\n" +
 		"each of the others with --without and their numbers. A split log ends by itself, except\n" +
-		"on a board of three, four or six, or if an earlier release left it. Only then can you start\n" +
-		"each of the others with --resolve-split and the number of the one that lied."
+		"on a board of three, four or six, with a raised receipt_quorum, or if an earlier release\n" +
+		"left it. Only then can you start each of the others with --resolve-split and the number of\n" +
+		"the one that lied."
 	cmd.PreRunE = func(*cobra.Command, []string) error {
 		if readMiB < 1 || readMiB > 1<<10 {
 			return cli.Usagef("--read-rate must be from 1 to 1024")
@@ -57,7 +58,7 @@ func newBoardCommand() *cobra.Command {
 	// only when their disks cannot be recovered. The gain was not measured. See journal/rejoin.md.
 	flags.IntSliceVar(&without, "without", nil, "go on without the replicas with these `numbers`, which are gone for good")
 	// --resolve-split ends the halt of a split log, and is off since the discarded branch may have receipts. Turn it on only for a split on a board
-	// of three, four or six, or from before an upgrade; other elections refuse it. The gain was not measured. See journal/liar-and-partition-split-the-log.md.
+	// of three, four or six, with a raised receipt_quorum, or from before an upgrade; other elections refuse it. The gain was not measured. See journal/liar-and-partition-split-the-log.md.
 	flags.IntVar(&liar, "resolve-split", 0, "choose one branch of a split log, without the replica with this `number`")
 	// --accept-risk ends a wait for parties that will not return, and is off since the board may then go on from a log that lacks saved ballots.
 	// Turn it on for one start, once they have proved unrecoverable. The gain was not measured. See journal/three-lost-disks.md.

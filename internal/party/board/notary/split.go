@@ -12,12 +12,13 @@ var ErrSplitsEndUnaided = errors.New("--resolve-split could lose receipts, and t
 	"start every replica and mixer without it, and the replicas choose a branch by themselves")
 
 // MayResolveSplit returns an error unless an election can have a split that only [Config.Split] ends. That takes a board
-// that is too small for the rules in leave.go, or an earlier release. None of those can run an election of version 4.
+// that is too small for the rules in leave.go, or whose honest majority cannot sign a backing, or an earlier release.
+// No earlier release can run an election of version 4.
 func MayResolveSplit(e *election.Election) error {
 	switch q := record.QuorumOf(e); {
 	case q.Witnesses == 0:
 		return errors.New("a split cannot be resolved in an election of version 1, which has no witnesses")
-	case e.Version >= 4 && q.Replicas >= 5 && q.MayOmit():
+	case e.Version >= 4 && q.Replicas >= 5 && q.MayOmit() && q.Signers == election.Majority(q.Replicas):
 		return ErrSplitsEndUnaided
 	}
 	return nil

@@ -68,6 +68,16 @@ func TestWitnessedAWipedReplicaCatchesUpOverANarrowLink(t *testing.T) {
 	})
 }
 
+// Voting resumes in 2 s, and no promise is broken. But two honest replicas are left out one after the other, so the
+// four miss the simulation's 25 s. The seed replays only on the present rules.
+func TestWitnessedFourServeAgainSoonThoughTheirClocksEndATurnAtDifferentTimes(t *testing.T) {
+	bugtest.Expect(t, "journal/a-turn-ends-at-different-times.md", "no progress")
+	t.Parallel()
+	if err := catch(randomWorld(10003356, true).runRandomFaults); err != nil {
+		t.Fatal(err)
+	}
+}
+
 // When the stale replica returns, it could ask every replica and witness, and none has signed what it has forgotten.
 func TestWitnessedALiarBesideAStaleReplicaCannotForkTheLog(t *testing.T) {
 	bugtest.Expect(t, "journal/two-bad-replicas.md", "fork: both")

@@ -195,3 +195,24 @@ func TestWitnessedThreeGoOnThoughTheFifthWitnessIsSlow(t *testing.T) {
 		})
 	}
 }
+
+// Three are then too few for a backing, so they must not go on without the fourth.
+func TestWitnessedASplitOfThreeAgainstOneEndsThoughReceiptsNeedFour(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(5) {
+		w := newWorld(seed, 5, 7)
+		w.receiptQuorum = 4
+		if err := catch(func() {
+			w.startAll()
+			w.progress()
+			p := w.takeOverLeader()
+			if p.leaveOneApart(); !w.isSplit() {
+				w.failf("the log has not split")
+			}
+			w.puppet = nil
+			w.healsWithoutOperators()
+		}); err != nil {
+			t.Fatalf("seed %d: %v", seed, err)
+		}
+	}
+}

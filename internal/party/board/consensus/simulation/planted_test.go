@@ -146,6 +146,7 @@ var bugs = []struct{ name, file, right, wrong string }{
 	{"11: take nobody's word that four agree", "agree.go", "seen, told))", "seen, 0*told))"},
 	{"11: refuse a checkpoint that the head has passed", inWitness + "rule.go", "a.Backing.Round == round && a.N", "false && a.N"},
 	{"11: cosign a passed checkpoint of any round", inWitness + "rule.go", "a.Backing.Round == round && a.N", "round > 0 && a.N"},
+	{"11: go on with too few for a backing", "exchange.go", "len(participants)-1, c.cfg.Witnessed.Signers)", "len(participants)-1, c.cfg.majority())"},
 	{"11: never retreat", "exchange.go", "			c.cfg.Witnessed.Log.Retreat()\n", ""},
 	{"11: never sign what is backed", inNotary + "pledge.go", "	if n.backing != nil {\n		bind(", "	if n.backing != nil && false {\n		bind("},
 	{"11: never make a detour", inNotary + "news.go", "		n.considerDetour(from, offer)\n", ""},

@@ -33,7 +33,7 @@ func TestRandomFaults(t *testing.T) {
 		wg.Go(func() {
 			for i := next.Add(1) - 1; i < *seeds && failures.Load() < *maxFailures; i = next.Add(1) - 1 {
 				seed := *firstSeed + i
-				w := randomWorld(seed)
+				w := randomWorld(seed, *liar)
 				if err := catch(w.runRandomFaults); err != nil {
 					failures.Add(1)
 					t.Errorf("seed %d: %v\nreplay with -run Random -first %d -seeds 1%s -args -trace", seed, err, seed, map[bool]string{true: " -liar"}[*liar])
@@ -67,7 +67,7 @@ func TestSeedReplaysExactly(t *testing.T) {
 	for seed := range uint64(5) {
 		var traces [2][]string
 		for i := range traces {
-			w := randomWorld(seed)
+			w := randomWorld(seed, *liar)
 			w.trace = func(line string) { traces[i] = append(traces[i], line) }
 			w.runRandomFaults()
 		}
@@ -80,7 +80,7 @@ func TestSeedReplaysExactly(t *testing.T) {
 // randomWorld has five replicas and seven witnesses, except that every tenth seed
 // tries other sizes, and every seventh has no witnesses. With witnesses, it has
 // either a liar or stale replicas, since the two together can fork the log.
-func randomWorld(seed uint64) *world {
+func randomWorld(seed uint64, liar bool) *world {
 	size, witnesses := 5, 7
 	if seed%10 == 0 {
 		size, witnesses = []int{1, 2, 3, 4, 7}[seed/10%5], []int{1, 3, 4, 7}[seed/50%4]
@@ -88,11 +88,11 @@ func randomWorld(seed uint64) *world {
 	if seed%7 == 0 {
 		witnesses = 0
 	}
-	if *liar {
+	if liar {
 		size, witnesses = 5, 7
 	}
 	w := newWorld(seed, size, witnesses)
-	if witnesses > 0 && size > 2 && (w.chance(0.45) || *liar) {
+	if witnesses > 0 && size > 2 && (w.chance(0.45) || liar) {
 		w.corrupt(pick(w, w.replicas...))
 	}
 	// Any two quorums of witnesses have a good one in common.
@@ -102,7 +102,7 @@ func randomWorld(seed uint64) *world {
 			w.liars.witnesses |= 1 << m.id
 		}
 	}
-	if *liar {
+	if liar {
 		w.maxBadWitnesses, w.liars.witnesses = 1, 1<<w.rand.IntN(witnesses)
 	}
 	w.randomizeMachines()

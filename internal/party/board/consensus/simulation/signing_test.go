@@ -71,7 +71,7 @@ func (w *world) sign(h record.Head, by signers) {
 }
 
 func (w *world) quorum() record.Quorum {
-	return record.NewQuorum(len(w.replicas), len(w.replicas)/2+1, len(w.witnesses))
+	return record.NewQuorum(len(w.replicas), max(w.receiptQuorum, len(w.replicas)/2+1), len(w.witnesses))
 }
 
 // keys are one replica's.
