@@ -94,7 +94,7 @@ second-check:
 $(WEB_PACKAGES): web/package-lock.json
 	cd web && npm ci --no-audit --no-fund --loglevel=error
 
-# The browser tests use the programs on PATH, or those that CHROMIUM, FIREFOX, WEBKIT_WEBDRIVER, XVFB and PDFTOTEXT name.
+# The browser tests use the programs on PATH, or those that CHROMIUM, FIREFOX, WEBKIT, WEBKIT_WEBDRIVER, XVFB and PDFTOTEXT name.
 needs = $(if $(or $($1),$(shell command -v $2)),,$3)
 BROWSERS = $(strip $(call needs,CHROMIUM,chromium,chromium) $(call needs,FIREFOX,firefox-esr,firefox-esr) \
 	$(call needs,WEBKIT_WEBDRIVER,WebKitWebDriver,webkit2gtk-driver) $(call needs,XVFB,Xvfb,xvfb) $(call needs,PDFTOTEXT,pdftotext,poppler-utils))

@@ -48,7 +48,7 @@ func (p *runner) metered(c *checker) map[string]host.Metered {
 // idleWindow is how long a machine's processes must rest to count as idle.
 const idleWindow = 3 * time.Second
 
-// awaitIdle waits until the processes of a saved poll have caught up and precomputed,
+// awaitIdle waits until the processes of a saved poll have caught up,
 // as they would have while it was open. They are then idle.
 func (p *runner) awaitIdle(ctx context.Context, c *checker) error {
 	for {

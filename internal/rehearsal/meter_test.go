@@ -13,7 +13,7 @@ func TestAProcessThatStillDownloadsHasNotCaughtUp(t *testing.T) {
 		idle       bool
 	}{
 		{"a mixer that polls", "mixer:1", host.Span{CPUSeconds: 0.05, InMiB: 0.01}, true},
-		{"a mixer that precomputes", "mixer:1", host.Span{CPUSeconds: 3, InMiB: 0.01}, false},
+		{"a mixer that computes", "mixer:1", host.Span{CPUSeconds: 3, InMiB: 0.01}, false},
 		{"a checker that reads at 1 Mbit/s", "checker", host.Span{CPUSeconds: 0.05, InMiB: 0.35}, false},
 		{"a replica among its peers", replica(0).String(), host.Span{CPUSeconds: 0.3, InMiB: 0.2}, true},
 		{"a replica that replays its log", replica(0).String(), host.Span{CPUSeconds: 3, InMiB: 0.2}, false},
