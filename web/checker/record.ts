@@ -100,22 +100,27 @@ export class RecordCopy {
 
   /** Makes check A5, and returns the log's entries with their leaf hashes. */
   async log({ size, root }: Tree, onProgress: (done: number) => void) {
-    // Only the whole log can be compared with the root, so if it differs, the next source gets the first say.
-    const log = await fromAny([...this.sources], async (preferred) => {
-      const sources = [preferred, ...this.sources.filter((source) => source !== preferred)];
+    const read = async (sources: Source[], patient: boolean) => {
       const entries: Uint8Array[] = [];
       for (let index = 0; entries.length < size; index++) {
         onProgress(entries.length);
         const width = Math.min(TILE_WIDTH, size - entries.length);
-        entries.push(...(await fromAny(sources, (source) => this.bundle(source, index, width))));
+        entries.push(...(await fromAny(sources, (source) => this.bundle(source, index, width), patient)));
       }
       const leaves = entries.map(leafHash);
-      if (equalBytes(treeRoot(leaves), root)) return { entries, leaves };
+      return equalBytes(treeRoot(leaves), root) ? { entries, leaves } : undefined;
+    };
+    // Only the whole log can be compared with the root. If it differs, each source in turn gets the first say, however slow.
+    const prefer = async (preferred: Source) => {
+      const sources = [preferred, ...this.sources.filter((source) => source !== preferred)];
+      const found = await read(sources, true);
+      if (found) return found;
       const message = "R3: the entries do not hash into the signed root";
       throw sources[0] === preferred
         ? damaged("A5", message)
         : new Unavailable(`it lacks a bundle, and with the others' ${message}`);
-    });
+    };
+    const log = (await read(this.sources, false)) ?? (await fromAny([...this.sources], prefer, true));
     if (this.exhaustive) await this.checkTiles(0, log.leaves);
     return log;
   }

@@ -31,6 +31,19 @@ export class Unavailable extends Error {
 export class Unfinished extends Error {}
 
 const ROUNDS = 5;
+/** An answer that comes within this time leaves its source where it is. */
+const PROMPT_MS = 1000;
+
+/** How long each source's last answer took. It is Infinity after a failure. */
+const lastTook = new WeakMap<Source, number>();
+
+/** Notes a source's answer. If that was not prompt, the source goes behind all that were quicker or are untried. */
+function rank(sources: Source[], source: Source, took: number): void {
+  lastTook.set(source, took);
+  if (took <= PROMPT_MS) return;
+  sources.splice(sources.indexOf(source), 1);
+  sources.splice(sources.findLastIndex((other) => (lastTook.get(other) ?? 0) <= took) + 1, 0, source);
+}
 
 function sleep(seconds: number): Promise<void> {
   return new Promise((resolve) => setTimeout(resolve, 1000 * seconds));
@@ -38,20 +51,24 @@ function sleep(seconds: number): Promise<void> {
 
 /**
  * Asks each source in turn until `ask` returns. If every one gave a wrong answer, it throws the first Fault, and if any
- * gave none, Unfinished. A source that fails goes to the end of `sources`.
+ * gave none, Unfinished. A source that fails goes to the end of `sources`. A slow one goes behind the
+ * quicker ones, unless the caller is `patient`.
  */
-export async function fromAny<T>(sources: Source[], ask: (source: Source) => Promise<T>): Promise<T> {
+export async function fromAny<T>(sources: Source[], ask: (source: Source) => Promise<T>, patient = false): Promise<T> {
   const errors = new Map<Source, Fault | Unavailable>();
   for (let round = 1, asking = [...sources]; ; round++) {
     const pauses = new Map<Source, number>();
     for (const source of asking) {
       try {
-        return await ask(source);
+        const began = performance.now();
+        const answer = await ask(source);
+        if (!patient) rank(sources, source, performance.now() - began);
+        return answer;
       } catch (error) {
         if (!(error instanceof Fault || error instanceof Unavailable)) throw error;
         errors.set(source, error);
         if (error instanceof Unavailable && error.pause !== undefined) pauses.set(source, error.pause);
-        sources.push(...sources.splice(sources.indexOf(source), 1));
+        rank(sources, source, Infinity);
       }
     }
     asking = [...pauses.keys()];
