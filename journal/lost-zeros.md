@@ -24,6 +24,9 @@ One such row stops the whole list. That replaces the rules for members with no n
 
 The cost is that a late member with an earlier member's name or address needs a list that has both, which on a large roll means the whole list. An import that adds members also reads the history once.
 
+**Ids that are row numbers.** A tester of these fixes put a row into such a list. Every later id passed to the next person, and the last one came in as new and voted twice. The list lacked no id, so nothing was compared.
+An import now refuses to give one id the name that it takes from another (`TestAListWhoseIdsHaveShiftedIsRefused`, which failed before). If only the last member moves up, and their old id is dropped, that is still taken for a change of name, and named.
+
 **What is left.** A member whose id, name and every address are all new passes for a new member, and no reading of the lists can mend that. The same two files describe a club that one member has left and another has joined, and that one must get a vote.
 To refuse every list that both adds and lacks members would only send the registrar to a list of late members alone, which hides the same thing. An import names whom it adds, and counts those whom the list lacks.
 `TestAMemberWhoseEveryDetailIsNewGetsNoSecondSlot` is expected to fail.

@@ -23,5 +23,9 @@ A refused recipient is likewise named again after the good one. `TestAQuotaAtThe
 The same tester then lost 3 of 60 to a limit of one mail in 3 s, which the mail in between had just used up. So the rest is now longer by the time since the mail that was taken before, up to a minute (`TestALimitThatLiftsSlowlyCountsAgainstNoMember`).
 A limit that takes one mail and still refuses after that rest passes for the member's.
 
+**Limits on recipients.** A tester of these fixes lost up to 11 of 40 members to a server with slow replies, whose limit let just the good address through. Every refused recipient without a mailbox's code now gets the rest and the second offer, which costs a second for each.
+A limit for one domain gave up all its members. A lasting refusal whose words speak of a rate is now put off instead, but one in other words still counts against them.
+`TestALimitOnRecipientsCountsAgainstNoMember` and `TestALimitForOneDomainThatSaysSoCountsAgainstNoMember` failed before.
+
 **Still open.** If such a server is at its limit before it has taken any member's mail, no good outside address is known. Its replies are then, word for word, those of a server whose members all have dead mailboxes, and those must get letters.
 One refusal at the very end of a mailing is also still taken for the member's. The command names them and exits with 1, and `roll send --failed` mails them again. A club writes them letters, and there `roll send --again` mails them. `TestALimitThatIsMetBeforeAnyMembersMailCountsAgainstNoMember` is expected to fail.

@@ -81,3 +81,17 @@ func TestAFolderAndASlotFileOfVersion1StillOpen(t *testing.T) {
 	must(newOffice(t, offlineIdentity(p, 1)).Import(list(numbered(0, 2)), registrar.ImportOptions{Slots: first.slotFile()}))
 	check(first.Close())
 }
+
+func TestACorrectedClassGivesTheDrawANewName(t *testing.T) {
+	t.Parallel()
+	p := electiontest.New(t, electiontest.Config{Classes: []election.ClassSpec{{ID: "a", Title: "A", Weight: 1}, {ID: "b", Title: "B", Weight: 1}}})
+	o := newOffice(t, offlineIdentity(p, 0))
+	heading := func(row string) string {
+		must(o.Import(listOf("id,name,class\n"+row), registrar.ImportOptions{Update: true}))
+		line, _, _ := strings.Cut(string(o.slotFile()), "\n")
+		return line
+	}
+	if first, renamed, moved := heading("1,Ann,a"), heading("1,Anne,a"), heading("1,Anne,b"); first != renamed || first == moved {
+		t.Errorf("the headings are\n%s\n%s\n%s", first, renamed, moved)
+	}
+}

@@ -15,6 +15,7 @@ const namedAdditions = 20
 // The classes of the first owned slots are fixed.
 func (m *merger) matchEarlier(o ImportOptions, owned int) error {
 	var problems members.Problems
+	replaced := map[int]members.Row{}
 	for slot, row := range m.rows {
 		i, ok := m.list.Find(row.ID())
 		if !ok {
@@ -39,7 +40,8 @@ func (m *merger) matchEarlier(o ImportOptions, owned int) error {
 		case m.mayUpdate(i, row, listed, o, &problems):
 			m.change.Updated, m.change.Expected = append(m.change.Updated, listed), append(m.change.Expected, row)
 			m.change.Events = append(m.change.Events, m.book.corrections(slot, row.Member(), listed.Member())...)
-			m.rows[slot] = listed
+			m.rows[slot], replaced[i] = listed, row
+			m.reclassed = m.reclassed || m.book.slotClass(listed) != m.book.slotClass(row)
 		}
 	}
 	m.carry(o, &problems)
@@ -51,10 +53,11 @@ func (m *merger) matchEarlier(o ImportOptions, owned int) error {
 			return err
 		}
 	}
-	duplicates, warnings := m.list.CompareNew(func(i int) bool { return !m.placed[i] }, earlier)
+	isNew := func(i int) bool { return !m.placed[i] }
+	duplicates, warnings := m.list.CompareNew(isNew, earlier)
 	m.nameAdditions()
 	m.notes = append(m.notes, warnings...)
-	return append(problems, duplicates...).Err()
+	return slices.Concat(problems, duplicates, m.list.CompareMoved(isNew, replaced)).Err()
 }
 
 // mayUpdate reports whether a member takes the list's details, and says so or says why not.

@@ -164,6 +164,8 @@ type merger struct {
 	// carried holds, by their index in the list, the members who take a history to a new slot.
 	carried map[int]carried
 	change  store.Change
+	// reclassed says that an unpublished slot changes its class, so that earlier slot files are out of date.
+	reclassed bool
 	// notes is what ImportOptions.Say is told.
 	notes members.Problems
 }
@@ -189,7 +191,7 @@ func (m *merger) draw() {
 	crand.Read(seed[:])
 	added := m.rows[first:]
 	rand.New(rand.NewChaCha8(seed)).Shuffle(len(added), func(i, j int) { added[i], added[j] = added[j], added[i] })
-	if len(added) > 0 {
+	if len(added) > 0 || m.reclassed {
 		var name election.Draw
 		crand.Read(name[:])
 		m.noteDraw(name)

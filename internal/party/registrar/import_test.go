@@ -315,3 +315,23 @@ func TestAMemberWhoseEveryDetailIsNewGetsNoSecondSlot(t *testing.T) {
 		t.Error("a member who married and moved has two slots")
 	}
 }
+
+func TestAListWhoseIdsHaveShiftedIsRefused(t *testing.T) {
+	t.Parallel()
+	o, _ := offline(t)
+	rows := func(names ...string) *members.List {
+		text := ""
+		for i, name := range names {
+			text += fmt.Sprintf("%d,%s Lee,%[2]s@example.org\n", i+1, name)
+		}
+		return list(text)
+	}
+	must(o.Import(rows("Ann", "Bob", "Dee", "Eve"), registrar.ImportOptions{}))
+	for _, shifted := range []*members.List{rows("Ann", "Bob", "Cy", "Dee", "Eve"), rows("Ann", "Bob", "Dee", "Di", "Eve"), rows("Ann", "Dee", "Eve")} {
+		_, err := o.Import(shifted, registrar.ImportOptions{Update: true, DryRun: true})
+		wantError(t, err, "is likely the member who had the id")
+	}
+	if got := must(o.Import(rows("Anne", "Bob", "Dee", "Eve", "Cy"), registrar.ImportOptions{Update: true})); got.Added != 1 || got.Updated != 1 {
+		t.Errorf("got %+v", got)
+	}
+}

@@ -85,7 +85,10 @@ func (m *mailing[T]) weighRefusal(ctx context.Context, c *connection, j *job[T],
 			outcome.Later = !personal
 		}
 	}
-	// A limit may have lifted just before the good address was named.
+	// A limit may have lifted just before the good address was named, and that may have used it up again.
+	if personal && !coded {
+		return m.offerAgain(ctx, c, []doubted[T]{{job: j, Failure: outcome}}, m.pause)
+	}
 	if personal && (errors.Is(failure, errNoUTF8) || !m.isFickle(outcome) && c.refuses(ctx, j.to)) {
 		return m.done(j.tag, outcome)
 	}

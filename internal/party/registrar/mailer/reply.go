@@ -76,6 +76,8 @@ func judge(err error, at stage) verdict {
 		return overQuota
 	case lasting && (at == opening || reply.Code == loginRequired):
 		return fatal // To repeat a wrong password could lock the account.
+	case lasting && !personal && aboutLoad.MatchString(words):
+		return deferred // Its words say what its code does not.
 	case lasting:
 		return refused
 	case at == opening || reply.Code == closing || !personal && aboutLoad.MatchString(words):

@@ -434,3 +434,36 @@ func TestALimitThatLiftsSlowlyCountsAgainstNoMember(t *testing.T) {
 		}
 	}
 }
+
+// The limit allows one recipient in 20 ms, and each reply takes 12. So the good address gets what it allows, between two refusals of a member.
+func TestALimitOnRecipientsCountsAgainstNoMember(t *testing.T) {
+	t.Parallel()
+	var last time.Time
+	s := &script{answer: func(_ *script, _ int, line string) string {
+		if !strings.HasPrefix(line, "RCPT") {
+			return ""
+		}
+		if time.Sleep(12 * time.Millisecond); time.Since(last) < 20*time.Millisecond {
+			return "554 5.7.1 Nicht so schnell"
+		}
+		last = time.Now()
+		return ""
+	}}
+	server := must(New(Config{URL: s.start(t), From: "vote@example.org", Rate: 1e4, Connections: 1, Pause: 30 * time.Millisecond}))
+	_ = Send(t.Context(), server, slices.All(some(6)), func(i int, f *Failure) error { // It may stop.
+		if f != nil && !f.Later {
+			t.Errorf("member %d was given up", i)
+		}
+		return nil
+	})
+}
+
+func TestALimitForOneDomainThatSaysSoCountsAgainstNoMember(t *testing.T) {
+	t.Parallel()
+	s := &script{answer: func(_ *script, _ int, line string) string {
+		return when(strings.HasPrefix(line, "RCPT TO:<m3@"), "550 5.7.1 Too many messages to this domain per hour, try later")
+	}}
+	if failed, err := send(t, Config{URL: s.start(t), Connections: 1}, some(6)...); err != nil || len(failed) != 1 || !strings.HasPrefix(failed[3], putOff) {
+		t.Errorf("%v failed: %v", failed, err)
+	}
+}

@@ -1,6 +1,7 @@
 package members
 
 import (
+	"cmp"
 	"hash/maphash"
 	"slices"
 	"strings"
@@ -179,3 +180,34 @@ func Words(text string) (words []string) {
 	}
 	return words
 }
+
+// CompareMoved refuses a list that gives one id the person whom it takes from another, as when ids are row numbers and a row
+// was put in. replaced holds, by their index in the list, the members whom the import would change, as they were before.
+func (l *List) CompareMoved(isNew func(i int) bool, replaced map[int]Row) (problems Problems) {
+	taken, renamed := map[trait]Row{}, map[int]bool{}
+	for i, was := range replaced {
+		person := was.Member().person()
+		if renamed[i] = !overlap(person, l.Over(i, was).Member().traits()); renamed[i] {
+			for _, t := range person {
+				taken[t] = max(taken[t], was)
+			}
+		}
+	}
+	for i := 0; i < len(l.Rows) && len(taken) > 0; i++ {
+		if !isNew(i) && !renamed[i] {
+			continue
+		}
+		var from Row
+		for _, t := range l.Rows[i].Member().traits() {
+			from = max(from, taken[t])
+		}
+		if from != "" {
+			problems.Add(l.Line(i), "%q is likely the member who had the id %q, and would get a second vote: give every member the id that they had. "+
+				"If they are two people, first import only the change to %[2]q", l.Rows[i].ID(), from.ID())
+		}
+	}
+	return problems
+}
+
+// person returns the traits of what says most about who a member is.
+func (m Member) person() []trait { return Member{Name: cmp.Or(m.Name, m.Email, m.Address)}.traits() }
