@@ -9,9 +9,10 @@
 The command reviews a stored ballot again if the paper has any change. The load generator makes the page's new requests.
 
 **The officer alone could change a ballot on its way.** A change needed the registrars only once the log held a ballot. So the officer could reverse a motion while the first ballots were in flight, or held up by the intake nodes.
-We found that while checking the argument below, which fails without it. In version 4 a change needs every registrar once the open poll has a claim, and the vectors hold both checkers to that.
-The cost is that one registrar can block a change a little sooner. We first required them from the opening, which took away the officer's documented way to correct an open poll that nobody has used.
-So one gap stays by choice: the officer alone can still make a change between the very first members' last question and the logging of the poll's first claim.
+We found that while checking the argument below, which fails without it. In version 4 a change needs every registrar from the opening on, and the vectors hold both checkers to that.
+The cost is that one registrar can block a change between the opening and the first ballot, and that the officer can no longer correct alone an open poll that nobody has used.
+To spare that, we tried asking for the registrars only once the open poll had a claim. A tester then showed that the officer alone could change the paper between the first members' last question and the first claim, so we went back.
+That rule would do if devices also looked for changes after their claim. We did not try that.
 
 **What is left, and why no fix is possible.** A change can come between a device's last question and the logging of its ballot, and two groups together can hide one. The ballot then counts under a wording that its member did not see.
 `TestABallotOnItsWayIsNotSavedAfterAChange` shows the first, and is expected to fail.

@@ -80,7 +80,7 @@ func newAgreeCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "agree",
 		Short: "Agree to a withdrawal or correction",
-		Long: "Once voting has begun, a withdrawal or correction changes what ballots mean. So the officer can then make\n" +
+		Long: "Once the poll is open, a withdrawal or correction changes what ballots mean. So the officer can then make\n" +
 			"one only after every registrar has run the same command here. Agree only to what you know to be true.",
 	}
 	cmd.AddCommand(newWithdrawCommand(election.Registrar), newCorrectCommand(election.Registrar))
@@ -96,7 +96,7 @@ func candidateArguments(e *election.Election, args []string) (election.Place, er
 	return officer.FindCandidate(e, args[0], number)
 }
 
-const consentHelp = "Once voting has begun, every registrar must first agree, with 'hustings roll agree'."
+const consentHelp = "Once the poll is open, every registrar must first agree, with 'hustings roll agree'."
 
 func newWithdrawCommand(role election.Role) *cobra.Command {
 	cmd := &cobra.Command{

@@ -70,11 +70,10 @@ function lastCall(log: Log, entry: Entry<"last-call">): void {
   log.poll.lastCall = entry.deadline;
 }
 
-/** Tells whether a change needs every registrar. Once an open poll has a claim, a ballot may be on its way. */
+/** Tells whether a withdrawal or correction needs every registrar. From the opening on, a ballot may be on its way. */
 function needsConsent({ election, phase, poll }: Log): boolean {
   const { version } = election.manifest;
-  const claimed = (phase === "voting" || phase === "closing") && poll.turnout.some(({ claims }) => claims > 0);
-  return version >= 3 && (poll.hasBallots || (version >= 4 && claimed));
+  return version < 4 ? version === 3 && poll.hasBallots : phase === "voting" || phase === "closing";
 }
 
 function result(log: Log, entry: Entry<"result">): void {

@@ -5,7 +5,6 @@ import (
 	"strings"
 	"testing"
 
-	"hustings/internal/crypto/group"
 	"hustings/internal/crypto/vectortest"
 	"hustings/internal/protocol/count"
 	"hustings/internal/protocol/election"
@@ -23,10 +22,8 @@ func tellVersion4(t *testing.T, suite string, reissuing bool) *story {
 	s.Post(&election.Start{})
 	s.refuse("L11 a list of 20,000,001 before the approval", election.TooLarge, &election.Roll{Keys: election.Blob{Rows: 20_000_001, RowSize: s.RollRowSize()}})
 	s.OpenStarted()
-	first := s.NewVoters(1)[0]
-	s.Post(&election.Correct{Number: 1, Text: "Merger"}, first.Claim)
-	s.refuse("O11 a correction by the officer alone, between a claim and its ballot", election.OutOfOrder, &election.Correct{Number: 2, Text: "Against"})
-	s.Post(s.NewBallot(first, s.Pack(count.Marks{{count.For}}), group.ScalarFromUint64(7)))
+	s.refuse("O11 a correction by the officer alone, before the first ballot", election.OutOfOrder, &election.Correct{Number: 1, Text: "Against"})
+	s.Vote(count.Marks{{count.For}})
 	s.claimAfterExtensions(t)
 	if reissuing {
 		s.reissueTooMany()
