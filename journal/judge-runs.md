@@ -17,10 +17,16 @@ All were on one virtual machine with 32 cores, which other builds and tests shar
 
 One load became lighter. Visitors and the Go client now back off to a minute, as the new page does. So the third release's page, which retries every 4 s and which a poll that began under that release keeps, is no longer tried under a backlog.
 
-Two demands were replaced, and no other limit was changed.
+Two demands were replaced, and no other limit was changed. The first was put back after run 8.
 
-- `backlog-long` no longer has to drain while voters come at the whole rate, which would take a third more than the limit. That was the only demand that trial 2 below missed, but later runs missed the 80% as well. It must still serve 80% of the limit in every 10 s, and everyone in the end. A review saw that nothing then checked a drain after 60 s, so `backlog-drain` demands one at three quarters of the limit.
+- In runs 3 to 8, `backlog-long` did not have to drain while voters come at the whole rate, which would take a third more than the limit. That was the only demand that trial 2 below missed, but later runs missed the 80% as well. It still had to serve 80% of the limit in every 10 s, and everyone in the end. A review saw that nothing then checked a drain after 60 s, so `backlog-drain` demands one at three quarters of the limit.
+  The demand may go only when it is the only one that fails. No run of committed code has met that condition, so `backlog-long` must drain again.
 - No replica could say that its log "was once longer" unless receipts were lost. Replicas now say so and wait while the only holder is down, which is right. The words are allowed from the start of such a case to its recovery, in `faults`, `stale` and `chaos`. The author of the board's fixes checked that change.
+
+Two faults of the judge's own were mended after run 7.
+
+- In `pair-old-disk`, the mixer now runs inside `hustings-lab`, and its proofs wait until the judge has cut it off. Before, a pause had to reach it within 0.3 s.
+- `backlog-cut` starved its generators in run 14, so it has 16 cores in place of 11. The nodes keep their 6. The judge keeps 48 devices under way for each core while it measures the limit, so that is now 768 in place of 528.
 
 The flags `-keep` and `-list` are off by default. The first leaves up to 2 GB for each run, and the second runs nothing.
 
@@ -113,7 +119,68 @@ These did not fit, and last held on the commit of the run given.
 | 2 | `cheats`, both `custodians*`, `dripping`, `forger`, `forger-cut-two`, `forger-dead`, `last-blip`, `last-host`, `last-issuers`, `last-outage-quiet`, `liar-overload`, `middle-one`, `mixers`, `moves`, `narrow`, `pair-cut`, `pair-long`, `pair-one-way`, `pair-pause`, `pair-rollback`, `roll`, `rolling`, `two-mixers`, `withdrawal`, `within-steps` |
 | 4 | `browsers`, `liar-cut-two`, `three-stale` |
 
-## Not run on this release
+## Runs after the first landing was refused
 
-No run in this file had `backlog-cut`, `backlog-cut-small`, `backlog-down`, `backlog-drain`, `chaos`, `clocks`, `crowd-out`, `disk`, `forger-cut-off`, `forger-overload`, `full`, `lame-restart`, `loops`, `nuisance`, `old-keys`, `one-way`, `quiet`, `revenant` or `slow`.
-So none of the sets `backlog`, `closing`, `liars` and `mix` has been run whole.
+These had 11 cores. Other builds and tests kept the machine's other 21 busy, with a load of up to 190, and shared its disk.
+No run lost a receipt, forked or miscounted, and the checker passed every link of every run alone.
+
+### Run 8: `backlog-long`, on 04ec118
+
+It broke D52. The limit was 112 a second, at a core speed of 38, and the slowest 10 s served 73% of it. All 30,236 members got receipts.
+It did not drain, which was not demanded then: 6,919 devices waited at the repair, and 8,203 after 180 s.
+
+| seconds after the repair | share of the limit in each 10 s, in % |
+| --- | --- |
+| 0 to 60 | 93, 121, 94, 107, 128, 97 |
+| 60 to 120 | 88, 85, 101, 100, 83, 83 |
+| 120 to 180 | 83, 80, 83, 83, 73, 107 |
+
+The nodes' cores were 97 to 99% busy from 15 s into the outage, when they served nobody. The generators were under half busy, and no other process had those cores. The core speed after the repair was 26 to 44.
+So the waiting devices' retries took the nodes' time, and slower cores may have added to that. `hustings status` also said that no member could vote while about 100 a second finished, which c55c7f1 addressed.
+
+### Run 9: most of the scenarios that had never run, on 04ec118
+
+These held at their first run: `chaos`, `clocks`, `disk`, `forger-cut-off`, `forger-overload`, `full`, `lame-restart`, `loops`, `old-keys`, `one-way`, `quiet`, `revenant` and `slow`.
+So did `last-all`, `last-blip`, `last-host`, `last-outage`, `last-outage-quiet` and both `unseen-*`.
+
+`last-issuers` broke D11, with the close 90 s after the deadline. I had starved it, by building the next commit on its two cores from 14 s before its deadline until 77 s after.
+The cores were 99 to 100% busy from 9 s before the deadline to 43 s after, the judge's own samples came up to 16 s apart in place of 2 s, and syncs took up to 3 s. All 241 members got receipts.
+
+### Run 10: on two spare cores, on 9c1a684
+
+`last-issuers` held, with nothing else on its cores.
+
+`clocks-late` broke D10: 7 of 2,621 members who began in time were refused as late. I had given it two cores, and it wants three. They were 96 to 100% busy for the whole poll, and new devices waited up to 57 s.
+I then stopped `clocks-ghost`, which had the same two cores, after 19 s. Both held on three cores in run 13.
+
+### Run 11: `backlog-drain`, on 78e553e
+
+It held. The limit was 138 a second, the slowest 10 s served 96% of it, and 6,326 waiting devices drained in 101 s. The author of the brake had said that they would sample the nodes' cores with `perf`, at 99 Hz for 20 s of this run.
+
+### Run 12: on b1f1f1d
+
+`nuisance` and `crowd-out` held at their first run. So did `cheats`, both `custodians*`, `dripping`, `replaced`, `withdrawal` and the mended `pair-old-disk`, whose mixer released both proofs before its disk was restored and again afterwards.
+
+### Run 13: after a change to the rules of replication, on c4a9132
+
+These held: `clocks-ghost`, `clocks-late`, `false-fronts`, `false-witnesses`, `forger`, `forger-cut-off`, `forger-cut-two`, `forger-dead`, both `halt-*`, `liar-cut-off`, `liar-cut-two`, `liar-dead`, `liar-overload`,
+`middle-one`, `pair-cut`, `pair-long`, `pair-one-way`, `pair-pause`, `power`, `stale`, `three-stale` and the three `twin-split-*`.
+
+`pair-rollback` broke D10, before its first fault. 345 members who began up to 23 s before the officer's stop were refused a credential as late.
+Its cores were 95 to 100% busy for the whole poll, syncs of the shared disk took 1.0, 3.1 and 5.0 s, and the median wait was 13 to 17 s. For 2.15 s nobody finished, which ended 6 s before the stop.
+The judge takes 2 s for an outage, and then excuses nobody. The board did not wait a grace period after it. That fits its rule, by which an entry must have waited 2 s and that must last for another second.
+So the machine caused the stall, but a stall of 2 to 3 s is an outage to the judge and none to the board. I changed neither, and did not repeat the run.
+
+### Run 14: the other backlogs, on 41f1578
+
+`roll` and `two-mixers` held. In each backlog, every member got a receipt in the end.
+
+| scenario | verdict | limit | slowest 10 s | drained | cause |
+| --- | --- | --- | --- | --- | --- |
+| `backlog-cut-small` | held | 182 | 81% | in 70 s | |
+| `backlog-down` | broke D52 | 206 | 72% | in 141 s | For 20 s, from 45 s after the repair, it served only as many as came, while 3,050 waited. The nodes were 99% busy and newcomers waited a median of 5 s, so it was full. The generators were under 40% busy. |
+| `backlog-cut` | broke D52 and its set-up | 413 | 56% | no | The generators were 98 to 100% busy and up to 17 s late, and lacked a file or port 1,085 times. But the nodes were 92 to 97% busy too, so this does not clear them. |
+
+### Run 15: on 41f1578
+
+`browsers` and `within-steps` held.
