@@ -25,6 +25,11 @@ If [two have restarted](two-restarts-beside-a-dead-replica.md), the four still n
 A tester of the core found one more way, with one replica dead and no liar. The leader died within a second of an exchange, and the other three took its tail as their goal. Nobody could serve that, and having a goal
 counted as having forgotten, so they waited for a fourth. The cure for a liar's [false goal](liar-beside-a-dead-replica.md) ends this too, after 4 s. `TestWitnessedThreeGoOnThoughTheHolderOfTheirGoalHasDied` shows it.
 
+**That cure widened another halt,** which a tester of forks found. Four began an epoch, and one of them was cut off before it had entered it, so it went back to its old term. When two of the others later died, only one of the three
+that were left knew the epoch, and nobody took its term without a second opinion. By reading, the same could happen before if the cut came a moment earlier. A replica that hears just a bare majority and has no leader now takes
+one new epoch on a single word. A liar can use that only while two others are out of a replica's reach, and only once until that replica has followed a leader. The new epoch signs nothing until five witnesses have cosigned it.
+`TestWitnessedThreeGoOnThoughOnlyOneOfThemIsInTheLatestEpoch` shows it.
+
 **Tests.** `TestWitnessedThreeGoOnThoughOneHadLostItsLinkToTheLeader`, `TestWitnessedFourOutlastAStallOfTheirDisksWithoutWitnesses` and `TestWitnessedThreeGoOnThoughTwoAreHeardAndCannotHear`.
 
 **Cost.** An exchange whose witnesses take more than 2 s to answer is tried again a turn later. Two followers that get no entries still pause voting for 2 to 4 s.

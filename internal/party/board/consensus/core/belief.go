@@ -36,7 +36,14 @@ func (c *Core) believes(from int, m *wire.Raft) bool {
 		p.upsets += oddUpsets - 1
 	}
 	backs := func(term uint64, seeking bool) bool { return m.Term <= term || seeking && m.Term <= term+smallStep }
-	return !suspect && !c.refuses(from) && (backs(c.term, c.seeking()) || c.seconded(from, func(now *wire.Now) bool { return backs(now.Term, now.Seeking) }))
+	return !suspect && !c.refuses(from) && (backs(c.term, c.seeking()) || c.mayHaveMissedEpoch(p, m.Term) || c.seconded(from, func(now *wire.Now) bool { return backs(now.Term, now.Seeking) }))
+}
+
+// mayHaveMissedEpoch reports whether a replica takes a far term on one peer's word, because the others that could know it
+// are down and it needs that peer for any majority. It does so once: its log must reach the new epoch before it takes another.
+func (c *Core) mayHaveMissedEpoch(p *peer, term uint64) bool {
+	return p.now != nil && c.takesTurns() && c.seeking() && c.cfg.Replicas-len(c.missing()) == c.cfg.majority() &&
+		c.newEpoch(c.term, term) && !c.newEpoch(c.log.last().Term, c.term) && term <= c.term+maxLead/2
 }
 
 // seeking reports whether the replica would welcome an election: it is handing over, or

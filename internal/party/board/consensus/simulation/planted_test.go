@@ -115,6 +115,7 @@ var bugs = []struct{ name, file, right, wrong string }{
 	{"split: go on with three witnesses", inNotary + "notary.go", "(cfg.Quorum.Witnesses + 1) / 2", "cfg.Quorum.Witnesses / 2"},
 	{"split: wait for more than half of the witnesses", inNotary + "notary.go", "(cfg.Quorum.Witnesses + 1) / 2", "cfg.Quorum.Witnesses/2 + 1"},
 	{"7: believe any term", "belief.go", "return !suspect &&", "return true || !suspect &&"},
+	{"7: need a second opinion on an epoch that only the dead share", "belief.go", " || c.mayHaveMissedEpoch(p, m.Term)", ""},
 	{"7: follow whoever claims to lead", "belief.go", "return votes >= c.cfg.majority() ||", "return true ||"},
 	{"7: follow two leaders in one term", "belief.go", "return c.watch.leader == from", "return true"},
 	{"7: take any term in an exchange", "exchange.go", "return len(c.peers) > 1 && term >", "return false && term >"},

@@ -191,3 +191,27 @@ func TestWitnessedThreeGoOnThoughTheHolderOfTheirGoalHasDied(t *testing.T) {
 		w.resumes()
 	})
 }
+
+// Four begin an epoch, which one of them never enters. Then two of those that did die, and the absent one returns.
+func TestWitnessedThreeGoOnThoughOnlyOneOfThemIsInTheLatestEpoch(t *testing.T) {
+	witnessed(t, func(w *world) {
+		ahead := w.leader()
+		rest := w.others(ahead)
+		absent, late, pair := rest[0], w.replica(rest[1]), rest[2:]
+		w.partition(absent)
+		w.runLoaded(2 * time.Second)
+		w.replica(pair[0]).restart()
+		w.replica(pair[1]).restart()
+		w.runUntil(10*time.Second, func() bool { return late.status.Phase == core.Waiting })
+		w.run(1200 * ms)
+		late.pausedUntil = w.now + time.Second // The others end the exchange with its last report.
+		w.partition(absent, late.id)
+		if w.runLoaded(8 * time.Second); core.Epoch(ahead.status.Term) == 0 || core.Epoch(late.status.Term) != 0 {
+			w.failf("the terms are %d and %d", ahead.status.Term, late.status.Term)
+		}
+		w.replica(pair[0]).kill()
+		w.replica(pair[1]).kill()
+		w.partition()
+		w.resumes()
+	})
+}
