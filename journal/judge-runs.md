@@ -184,3 +184,15 @@ So the machine caused the stall, but a stall of 2 to 3 s is an outage to the jud
 ### Run 15: on 41f1578
 
 `browsers` and `within-steps` held.
+
+### Run 16: `backlog-cut` with its 16 cores, on c2d5dcc
+
+It broke D52, and this time the generators kept up: they were 57 to 87% busy after the repair, and at most 0.2 s late. The limit was 603 a second, and 13,779 waiting devices drained in 63 s. All 55,524 members got receipts.
+But the slowest 10 s served 57% of the limit. The 5 s samples after the repair were 379, 789, 628, 367 and 497 a second, and then 553 to 838.
+The board kept its leader, and the cores were no slower. The nodes were 92% busy as the dip began, and 97 to 99% after it. That fits a brake that overshoots after the first rush, but I have not shown that.
+Three nodes of another test were on two of the nodes' cores 20 s into the run, and were gone by its end. The author of the brake had said that they would sample this run with `perf` too.
+
+## What has run on this release
+
+Every scenario has now run at least once, but neither `standard` nor `all` has run whole on one commit.
+The last runs of `backlog-long`, `backlog-cut` and `backlog-down` broke D52, and that of `pair-rollback` broke D10. The last finished run of every other scenario held, and `control` failed as it must.
