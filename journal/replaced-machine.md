@@ -17,4 +17,7 @@ used to read a flag, and now runs a node. The cost is one more small file.
 That alone would have caused a new fault: nodes do not follow a moved URL to a private address, so a group whose names resolve inside its own network would have lost sight of its restored node.
 Each node now notes whether the moves have kept the approved URL (`TestOnlyTheFirstURLCountsAsApprovedAfterAMove`). The cost is version 3 of `network.json`, which is written only then.
 
+A tester of that fix found that it missed the guide's usual path. A restore that may not listen on port 443 stops, and the service then starts the node. The move had been signed only in memory, so the old machine ran on.
+A restore now stores a move to the same addresses before it listens. New addresses are still stored only once they work. `TestARestoreThatCannotListenStillTakesTheOldMachinesPlace` failed without that.
+
 A key that is put back by hand, with `hustings keys restore`, signs no move, since its address book may be out of date. The runbook uses that command only before any replica runs.

@@ -88,11 +88,16 @@ func (c Config) Open(role election.Role) (*Node, error) {
 	if err := id.Network.Verify(id.Election); err != nil && role == election.Board {
 		return nil, fmt.Errorf("%w\ndo not edit the address book: a party moves by starting its node with --public", err)
 	}
-	move := id.Network.Move
+	// This is stored before any listener can fail, since the next start may be by a service, which restores nothing.
 	if c.Restored {
-		move = id.Network.TakeOver
+		if id.Network, err = id.Network.TakeOver(id.Election, id.Self, id.Key.Signing(), record.Address{}, time.Now()); err != nil {
+			return nil, err
+		}
+		if err := id.storeBook(); err != nil {
+			return nil, err
+		}
 	}
-	if id.Network, err = move(id.Election, id.Self, id.Key.Signing(), c.Address, time.Now()); err != nil {
+	if id.Network, err = id.Network.Move(id.Election, id.Self, id.Key.Signing(), c.Address, time.Now()); err != nil {
 		return nil, err
 	}
 	if err := errors.Join(id.checkSuperseded(), durable.Settle(c.KeyDir)); err != nil {
