@@ -18,8 +18,9 @@ A tester of forks found that the second case returned if the mixers' disks hung.
 question (`TestWitnessWhoseDiskHangsDoesNotAnswerASurvey`).
 
 That left mixers whose writes fail at once, or that fail between the question and the cosignature. No better question could close that gap, so the four now begin no epoch unless they need one.
-An epoch shuts out what only the absent replica and stale ones held. If three of the four have not restarted and all are on one branch, there is nothing of the kind, since any three signers or voters include one of those three.
-They then go on without asking the witnesses. A fourth that has restarted may have forgotten a vote, so it waits for a marker. `TestWitnessedFourGoOnThoughTheWitnessesFailJustAfterAnExchange` failed before.
+An epoch shuts out what only the absent replica and stale ones held. If none of the four has restarted and all are on one branch, there is nothing of the kind.
+They then go on without asking the witnesses. `TestWitnessedFourGoOnThoughTheWitnessesFailJustAfterAnExchange` failed before.
+The gap is still open if one of the four has just restarted, and `TestWitnessedFourGoOnThoughOneRestartsInAnExchangeAndTheWitnessesThenFail` is expected to fail. I let that one wait for a marker, which [caused a worse halt](seeds-that-halted-for-good.md).
 If [two have restarted](two-restarts-beside-a-dead-replica.md), the four still need the mixers.
 
 A tester of the core found one more way, with one replica dead and no liar. The leader died within a second of an exchange, and the other three took its tail as their goal. Nobody could serve that, and having a goal

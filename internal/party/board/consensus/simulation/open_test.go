@@ -78,6 +78,12 @@ func TestWitnessedFourServeAgainSoonThoughTheirClocksEndATurnAtDifferentTimes(t 
 	}
 }
 
+// The restart makes the four begin an epoch.
+func TestWitnessedFourGoOnThoughOneRestartsInAnExchangeAndTheWitnessesThenFail(t *testing.T) {
+	bugtest.Expect(t, "journal/left-raft-by-itself.md", "voting did not resume")
+	witnessed(t, func(w *world) { w.failWitnessesAfterAnExchange(true) })
+}
+
 // When the stale replica returns, it could ask every replica and witness, and none has signed what it has forgotten.
 func TestWitnessedALiarBesideAStaleReplicaCannotForkTheLog(t *testing.T) {
 	bugtest.Expect(t, "journal/two-bad-replicas.md", "fork: both")

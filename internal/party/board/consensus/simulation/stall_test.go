@@ -126,39 +126,32 @@ func (r *replica) lastEntry(batches ...string) (last string) {
 
 // A stall of their disks begins such a turn. An epoch that it began would sign nothing until the witnesses returned.
 func TestWitnessedFourGoOnThoughTheWitnessesFailJustAfterAnExchange(t *testing.T) {
-	for name, restarts := range map[string]bool{"none has restarted": false, "one has restarted": true} {
-		t.Run(name, func(t *testing.T) {
-			witnessed(t, func(w *world) {
-				w.follower().kill()
-				w.resumes()
-				w.run(2 * time.Second)
-				leader := w.leader()
-				if w.forceTurn(6); restarts {
-					leader.restart()
-				}
-				w.runUntil(10*time.Second, func() bool {
-					return slices.ContainsFunc(w.replicas, func(r *replica) bool { return r.status.Phase == core.CatchingUp })
-				})
-				w.keepWitnesses(4)
-				w.resumes()
-			})
-		})
-	}
+	witnessed(t, func(w *world) { w.failWitnessesAfterAnExchange(false) })
 }
 
-// With no new epoch, only a marker shows that no election which it has forgotten is still open.
-func TestWitnessedAReplicaThatRestartedNeedsAMarkerIfTheOthersBeginNoEpoch(t *testing.T) {
-	witnessed(t, func(w *world) {
-		restarted := w.leader()
-		w.follower().kill()
-		w.run(2 * time.Second)
-		w.forceTurn(6)
-		restarted.restart()
-		if w.runUntil(10*time.Second, func() bool { return restarted.status.Phase != core.Waiting }); w.leader() == nil {
-			w.failf("it is %v, and nobody leads", restarted.status.Phase)
-		}
-		w.resumes()
+func (w *world) failWitnessesAfterAnExchange(oneRestarts bool) {
+	w.follower().kill()
+	w.resumes()
+	w.run(2 * time.Second)
+	leader := w.leader()
+	if w.forceTurn(6); oneRestarts {
+		leader.restart()
+	}
+	w.runUntil(10*time.Second, func() bool {
+		return slices.ContainsFunc(w.replicas, func(r *replica) bool { return r.status.Phase == core.CatchingUp })
 	})
+	w.keepWitnesses(4)
+	w.resumes()
+}
+
+// journal/seeds-that-halted-for-good.md says what each met. A seed replays only on the present rules.
+func TestWitnessedSeedsThatHaltedForGood(t *testing.T) {
+	t.Parallel()
+	for _, seed := range []uint64{10012880, 10028427} {
+		if err := catch(randomWorld(seed, true).runRandomFaults); err != nil {
+			t.Errorf("seed %d: %v", seed, err)
+		}
+	}
 }
 
 // One of the four has restarted with a term of a later epoch, so their exchange would need the witnesses.
