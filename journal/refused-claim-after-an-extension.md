@@ -14,7 +14,10 @@ While writing this we saw that the Go client took the member's own claim under a
 **Tests.** `TestAClaimThatWasRefusedAsLateUsesNoSlot` was expected to fail, and now passes. It now posts its own last calls, reopens the poll twice, and has the member vote on another device.
 `TestAClaimIsSignedAgainForAPollThatHasReopened`, `TestASavedLogKeepsTheDeadlineOfAClaim` and `web/client/reopened.test.ts` cover the rest, and the vectors of version 4 hold both checkers to the rule.
 
-**Cost.** In a poll that has reopened, the page's first claim is refused, so each member makes one more round of requests. Polls of versions 2 and 3 keep their rules, and so keep the fault.
+A tester of that fix found that the devices signed again only after three issuers had refused. A member who reached two issuers was then stuck, and two silent ones made a claim take up to 20 s.
+The extension has a receipt, so one refusal now makes a device look for it. `TestOneIssuerIsEnoughForAClaimInAPollThatHasReopened` and `reopened.test.ts` both hung without that.
+
+**Cost.** In a poll that has reopened, the page's first claim is refused, so each member makes two more requests. Polls of versions 2 and 3 keep their rules, and so keep the fault.
 
 **What we did not take.** Dropping stale submissions needs no format, but stops only a paused replica, and not a slow line or a liar.
 Binding every claim to the current deadline would make every claim in flight start again at each extension.

@@ -60,3 +60,21 @@ func TestAClaimIsSignedAgainForAPollThatHasReopened(t *testing.T) {
 		t.Error("a retry got another credential")
 	}
 }
+
+func TestOneIssuerIsEnoughForAClaimInAPollThatHasReopened(t *testing.T) {
+	t.Parallel()
+	b, lastCall, extend := reopenable(t)
+	claim := b.claim(b.NextMember())
+	lastCall()
+	extend()
+	// The member cannot reach the other issuers, though the issuers reach one another.
+	for issuer := 1; issuer < len(b.Cluster().Issuers); issuer++ {
+		b.Replace(t, election.Issuer, issuer, func(w http.ResponseWriter, r *http.Request, honest http.Handler) {
+			if r.URL.Path == "/claim" {
+				panic(http.ErrAbortHandler)
+			}
+			honest.ServeHTTP(w, r)
+		})
+	}
+	must(b.Obtain(b.ctx, claim, 0))
+}

@@ -59,15 +59,19 @@ export async function obtainSignature(board: Board, codes: readonly Code[], blin
   const keys = await board.keys(at(codes, 0).class, signal);
   let [entry, deadline] = [makeClaim(election, keys, codes, blinding.blinded), 0];
   /** A poll that was extended after a last call takes only claims that are signed for the new closing time. */
-  const heed = async (error: unknown, signal: AbortSignal) => {
-    const reason = error instanceof Refusal && error.reason;
-    if (reason === "too-late" && deadline > 0) await proveOver(board, deadline, signal);
-    if (reason !== "out-of-order") throw error;
-    deadline = await laterDeadline(board, deadline, signal);
-    entry = makeClaim(election, keys, codes, blinding.blinded, deadline);
+  const send = async (url: string, signal: AbortSignal): Promise<Uint8Array> => {
+    const signed = deadline;
+    try {
+      return await call(`${url}/claim`, MAX_RECEIPT_SIZE, signal, entry);
+    } catch (error) {
+      if (!(error instanceof Refusal && error.reason === "out-of-order")) throw error;
+      const later = await laterDeadline(board, signed, signal);
+      if (later > deadline) [entry, deadline] = [makeClaim(election, keys, codes, blinding.blinded, later), later];
+      return send(url, signal);
+    }
   };
   const ask = (url: string, signal: AbortSignal) =>
-    call(`${url}/claim`, MAX_RECEIPT_SIZE, signal, entry).catch((error: unknown) => {
+    send(url, signal).catch((error: unknown) => {
       const earlier = prove(election, "claim", earlierReceipt(error));
       const rival = earlier.entry.slot === at(codes, 0).slot && !equalBytes(earlier.entry.blinded, blinding.blinded);
       throw rival ? new Used(earlier) : new RangeError("the receipt shows no rival claim");
@@ -86,8 +90,9 @@ export async function obtainSignature(board: Board, codes: readonly Code[], blin
     const left = (urls: Map<number, string>) => new Map([...urls].filter(([issuer]) => unasked.has(issuer)));
     const attempt = (urls: Map<number, string>, signal: AbortSignal): Promise<void> =>
       gather({ urls: left(urls), ask, belief }, answers, need, signal).catch(async (error: unknown) => {
-        await heed(error, signal);
-        return attempt(urls, signal);
+        const late = error instanceof Refusal && error.reason === "too-late";
+        if (late && deadline > 0) await proveOver(board, deadline, signal);
+        throw error;
       });
     await board.persist("issuer", attempt, signal);
     const fresh = [...answers].flatMap(([issuer, answer]) => readShares(election, issuer, answer));

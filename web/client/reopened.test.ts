@@ -21,7 +21,7 @@ const log = steps.filter(({ refusal }) => !refusal).map(({ entry }) => bytes64(e
 const ofKinds = (entries: Uint8Array[], kinds: readonly Kind[]) =>
   entries.filter((entry) => kinds.includes(parseEntry(election, entry).kind));
 
-test("a claim is signed again for each reopening, and an earlier last call does not prove it late", async (t) => {
+test("a claim is signed again for each reopening, and an earlier last call does not prove it late", { timeout: 60_000 }, async (t) => {
   const timetable = ofKinds(log, ["last-call", "extend"]);
   const [first, second] = [election.manifest.closes + 60, election.manifest.closes + 120];
   const deadlines = new Set<number>();
@@ -29,6 +29,8 @@ test("a claim is signed again for each reopening, and an earlier last call does 
   const server = createServer((request, response) => {
     void buffer(request).then((body) => {
       const { deadline } = parseEntry(election, body) as Entry<"claim">;
+      // Until the claim is signed for the last reopening, the member reaches one issuer alone.
+      if (deadline !== second && !request.url?.startsWith("/0/")) return void response.destroy();
       deadlines.add(deadline);
       if (deadline === first) shown = Math.max(shown, 4);
       response.writeHead(403).end(JSON.stringify({ code: deadline === second ? "too-late" : "out-of-order" }));
