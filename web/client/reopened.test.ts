@@ -21,46 +21,50 @@ const log = steps.filter(({ refusal }) => !refusal).map(({ entry }) => bytes64(e
 const ofKinds = (entries: Uint8Array[], kinds: readonly Kind[]) =>
   entries.filter((entry) => kinds.includes(parseEntry(election, entry).kind));
 
-test("a claim is signed again for each reopening, and an earlier last call does not prove it late", { timeout: 60_000 }, async (t) => {
-  const timetable = ofKinds(log, ["last-call", "extend"]);
-  const [first, second] = [election.manifest.closes + 60, election.manifest.closes + 120];
-  const deadlines = new Set<number>();
-  let [shown, unproved] = [2, 0];
-  const server = createServer((request, response) => {
-    void buffer(request).then((body) => {
-      const { deadline } = parseEntry(election, body) as Entry<"claim">;
-      // Until the claim is signed for the last reopening, the member reaches one issuer alone.
-      if (deadline !== second && !request.url?.startsWith("/0/")) return void response.destroy();
-      deadlines.add(deadline);
-      if (deadline === first) shown = Math.max(shown, 4);
-      response.writeHead(403).end(JSON.stringify({ code: deadline === second ? "too-late" : "out-of-order" }));
+test(
+  "a claim is signed again for each reopening, and an earlier last call does not prove it late",
+  { timeout: 60_000 },
+  async (t) => {
+    const timetable = ofKinds(log, ["last-call", "extend"]);
+    const [first, second] = [election.manifest.closes + 60, election.manifest.closes + 120];
+    const deadlines = new Set<number>();
+    let [shown, unproved] = [2, 0];
+    const server = createServer((request, response) => {
+      void buffer(request).then((body) => {
+        const { deadline } = parseEntry(election, body) as Entry<"claim">;
+        // Until the claim is signed for the last reopening, the member reaches one issuer alone.
+        if (deadline !== second && !request.url?.startsWith("/0/")) return void response.destroy();
+        deadlines.add(deadline);
+        if (deadline === first) shown = Math.max(shown, 4);
+        response.writeHead(403).end(JSON.stringify({ code: deadline === second ? "too-late" : "out-of-order" }));
+      });
+    }).listen(0, "127.0.0.1");
+    t.after(() => server.close().closeAllConnections());
+    await once(server, "listening");
+    const root = `http://127.0.0.1:${(server.address() as AddressInfo).port}`;
+    const board = Object.assign(Object.create(Board.prototype) as Board, {
+      election,
+      urls: () => new Map(election.cards.issuer.map((_, i) => [i, `${root}/${i}`])),
+      get: () => Promise.resolve(),
+      keys: () => Promise.resolve(jointKeys(election, 0, ofKinds(log, ["confirm", "mixer-key"]))),
+      entries<T>(kinds: readonly Kind[], read: (entries: Uint8Array[]) => T) {
+        try {
+          return Promise.resolve(read(ofKinds(timetable.slice(0, shown), kinds)));
+        } catch {
+          [shown, unproved] = [timetable.length, unproved + 1]; // Only now does the third last call come.
+          return Promise.reject(new NoAnswer());
+        }
+      },
     });
-  }).listen(0, "127.0.0.1");
-  t.after(() => server.close().closeAllConnections());
-  await once(server, "listening");
-  const root = `http://127.0.0.1:${(server.address() as AddressInfo).port}`;
-  const board = Object.assign(Object.create(Board.prototype) as Board, {
-    election,
-    urls: () => new Map(election.cards.issuer.map((_, i) => [i, `${root}/${i}`])),
-    get: () => Promise.resolve(),
-    keys: () => Promise.resolve(jointKeys(election, 0, ofKinds(log, ["confirm", "mixer-key"]))),
-    entries<T>(kinds: readonly Kind[], read: (entries: Uint8Array[]) => T) {
-      try {
-        return Promise.resolve(read(ofKinds(timetable.slice(0, shown), kinds)));
-      } catch {
-        [shown, unproved] = [timetable.length, unproved + 1]; // Only now does the third last call come.
-        return Promise.reject(new NoAnswer());
-      }
-    },
-  });
-  const codes = election.cards.registrar.map((_, registrar) => ({
-    registrar,
-    class: 0,
-    slot: 1,
-    version: 0,
-    secret: 7n,
-  }));
-  const { blinding } = derive(election, newSecret());
-  await assert.rejects(obtainSignature(board, codes, blinding, t.signal), { reason: "too-late" });
-  assert.deepEqual([[...deadlines], unproved], [[0, first, second], 1]);
-});
+    const codes = election.cards.registrar.map((_, registrar) => ({
+      registrar,
+      class: 0,
+      slot: 1,
+      version: 0,
+      secret: 7n,
+    }));
+    const { blinding } = derive(election, newSecret());
+    await assert.rejects(obtainSignature(board, codes, blinding, t.signal), { reason: "too-late" });
+    assert.deepEqual([[...deadlines], unproved], [[0, first, second], 1]);
+  },
+);
