@@ -6,4 +6,5 @@
 
 **Test.** `TestAPollIsNotApprovedAfterItsClosingTime` tests the comparison alone, and not the command.
 
-**What is left.** A club that is first started, or goes on with its set-up, after its closing time does not make this check.
+**A club.** One that went on with its set-up after the closing time approved the poll and mailed codes. It now makes the same check, before its set-up and again before the approval.
+Its board stops with it, so it cannot be extended, and the officer is told to start again. `TestAClubsSetUpStopsAfterItsClosingTime` shows the first of the two checks.

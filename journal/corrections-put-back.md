@@ -16,3 +16,5 @@ addresses were equally near, and `--update` or a club's restart put the old one 
 Now that guess only decides whether the row is passed over or stops the import, and nothing but `--undo-corrections` or the desk changes those two details again. To pass over every such row would have sent a replacement code to an address that
 the registrar meant to correct a second time. An email address has only one spelling, so a third one is still taken. `TestNoUpdateChangesACorrectedNameOrAddressAgain` failed before.
 Three rows of `TestAnOldListThatWasSavedAgainPutsBackNoCorrection` were updates, and are now refusals. That is the cost: a member who moves twice needs the flag or the desk.
+
+**An accented domain.** A review of these fixes found that an old email address returned if the list spelled its domain in the `xn--` form, or the other way round. Addresses are now compared as they are mailed (`TestAnOldEmailAddressDoesNotReturnInAnotherSpelling`).

@@ -25,7 +25,13 @@ One such row stops the whole list. That replaces the rules for members with no n
 The cost is that a late member with an earlier member's name or address needs a list that has both, which on a large roll means the whole list. An import that adds members also reads the history once.
 
 **Ids that are row numbers.** A tester of these fixes put a row into such a list. Every later id passed to the next person, and the last one came in as new and voted twice. The list lacked no id, so nothing was compared.
-An import now refuses to give one id the name that it takes from another (`TestAListWhoseIdsHaveShiftedIsRefused`, which failed before). If only the last member moves up, and their old id is dropped, that is still taken for a change of name, and named.
+An import now refuses to give one id the name that it takes from another (`TestAListWhoseIdsHaveShiftedIsRefused`, which failed before).
+
+**Three more ways.** A review of these fixes found them.
+- If a row was taken out and only the last member moved up, that passed for a change of name, and they had two votes. A renamed row is now refused if it gains a detail of a member whom the list lacks, and keeps none that tells the two apart (`TestTheLastMemberCannotMoveUpToAnotherId`).
+  If they are two people, that takes a list with both. If the list has no column for an address, the row keeps the old one, and still passes for a change of name.
+- `007, Ann Lee` followed by `7, Ms Ann Lee` got only a warning. An id that differs only in zeros from that of a member whom the list lacks is now refused, whatever its details (`TestANewRowIsComparedWithTheEarlierMembers`).
+- With `--eligible`, the advice to list both did not help the late child of a lapsed parent, whose row is left out. To count that row as listed would give two votes to a member who has lapsed and joined again. So the refusal stays, and now says what works (`TestTheAdviceHelpsTheLateChildOfALapsedMember`).
 
 **What is left.** A member whose id, name and every address are all new passes for a new member, and no reading of the lists can mend that. The same two files describe a club that one member has left and another has joined, and that one must get a vote.
 To refuse every list that both adds and lacks members would only send the registrar to a list of late members alone, which hides the same thing. An import names whom it adds, and counts those whom the list lacks.

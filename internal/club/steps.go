@@ -44,6 +44,9 @@ func (c *club) takeSteps(ctx context.Context) error {
 		if err := officer.CheckUnedited(c.ElectionFile, c.e); err != nil {
 			return fmt.Errorf("%w. In a club, do that by deleting the folder %s; no code has been sent", err, c.Dir)
 		}
+		if err := c.checkTimeLeft(ctx); err != nil {
+			return err
+		}
 		if err := c.awaitReach(ctx); err != nil {
 			return fmt.Errorf("members could not reach %s, so no code was sent: %w", c.Public, err)
 		}
@@ -66,6 +69,10 @@ func (c *club) takeSteps(ctx context.Context) error {
 		if err := c.admitImported(ctx, status.Phase); err != nil {
 			c.Say("warning: members who were imported are not on the roll, and cannot vote: %v", err)
 		}
+	}
+	// The steps above may have waited for an answer.
+	if err := c.checkTimeLeft(ctx); err != nil {
+		return err
 	}
 	n, err := officer.Open(ctx, self, 0)
 	if err != nil {
@@ -91,6 +98,16 @@ func (c *club) takeSteps(ctx context.Context) error {
 
 func (c *club) status(ctx context.Context) (*boardapi.Status, error) {
 	return hedge.Retry(ctx, func() (*boardapi.Status, error) { return officer.Status(ctx, c.ids[election.Officer]) })
+}
+
+// checkTimeLeft stops a set-up that has outlasted the closing time. The board stops with the club, so the poll cannot be extended.
+func (c *club) checkTimeLeft(ctx context.Context) error {
+	status, err := c.status(ctx)
+	if err != nil || officer.CheckTimeLeft(status, time.Now()) == nil {
+		return err
+	}
+	return fmt.Errorf("the closing time, %s, has passed, so nobody could vote: put a later one in %s, and delete the folder %s; no code has been sent",
+		officer.FormatTime(status.Deadline, time.Local), c.ElectionFile, c.Dir)
 }
 
 // backUp copies the keys, and shows that the copy restores the mixer's.

@@ -130,16 +130,45 @@ func Amendment(ctx context.Context, id *node.Identity) (Change, error) {
 	if !id.Election.Has(election.KindAmend) {
 		return Change{}, errVersion1
 	}
+	listed, err := countListed(ctx, id)
+	if err != nil {
+		return Change{}, err
+	}
 	p, err := id.Board.Proposal(ctx)
 	if err != nil {
 		return Change{}, err
 	}
-	if p.Added+p.Struck == 0 {
-		return Change{Effect: fmt.Sprintf("The roll has %s, and no change to it has the agreement of every registrar.", plural(p.Total(), "member"))}, nil
+	// The proposal is the later reading, so a list that comes in between is not taken for a dispute.
+	disputed := ""
+	if n := listed - p.Total() - p.Struck; n > 0 {
+		disputed = fmt.Sprintf(" The registrars disagree on the class of %s, who cannot vote: have them added again under another id.", plural(n, "member"))
 	}
-	c := Change{Entry: p.Amend(), Effect: fmt.Sprintf("The roll gains %s and loses %d, so that it has %d.", plural(p.Added, "member"), p.Struck, p.Total())}
+	if p.Added+p.Struck == 0 {
+		return Change{Effect: fmt.Sprintf("The roll has %s, and no change to it has the agreement of every registrar.", plural(p.Total(), "member")) + disputed}, nil
+	}
+	c := Change{Entry: p.Amend(), Effect: fmt.Sprintf("The roll gains %s and loses %d, so that it has %d.", plural(p.Added, "member"), p.Struck, p.Total()) + disputed}
 	if small := id.Election.CheckBoxSizes(p.Members); small != nil {
 		c.Effect += fmt.Sprintf(" Beware: %v.", small)
 	}
 	return c.asked(), nil
+}
+
+// countListed counts the slots that every registrar has listed, less those struck on purpose. It is 0 where no class can be disputed.
+func countListed(ctx context.Context, id *node.Identity) (int, error) {
+	if len(id.Election.Classes) == 1 || len(id.Election.Registrars) == 1 {
+		return 0, nil
+	}
+	entries, err := id.Board.AllEntries(ctx, election.KindRoll, election.KindStrike, election.KindAmend)
+	lengths, struck := make([]int, len(id.Election.Registrars)), 0
+	for _, entry := range entries {
+		switch x := entry.(type) {
+		case *election.Roll:
+			lengths[x.Registrar] = x.First + x.Keys.Rows
+		case *election.Strike:
+			struck++
+		case *election.Amend:
+			struck += x.Struck
+		}
+	}
+	return slices.Min(lengths) - struck, err
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"maps"
 	"math/bits"
@@ -19,6 +20,7 @@ import (
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
 	"hustings/internal/util/durable"
+	"hustings/internal/util/hedge"
 	"hustings/internal/util/wait"
 )
 
@@ -134,11 +136,7 @@ func (b *Book) readBoard(ctx context.Context, receipts ...*record.Receipt) error
 	}
 	v.asked, v.Claims, v.Lengths = time.Now(), slices.Clone(v.Claims), slices.Clone(v.Lengths)
 	v.Struck, v.Removals, v.Versions, v.Draws = maps.Clone(v.Struck), maps.Clone(v.Removals), maps.Clone(v.Versions), maps.Clone(v.Draws)
-	least = max(least, b.longestLog(ctx))
-	checkpoint, err := v.log.Latest(ctx)
-	for err == nil && checkpoint.N < least {
-		checkpoint, err = v.log.Next(ctx)
-	}
+	checkpoint, err := b.latest(ctx, v.log, least)
 	if err == nil {
 		err = v.log.Read(ctx, checkpoint, v.Read, func(_ int64, entries [][]byte) error { return v.apply(b.id.Election, entries) })
 	}
@@ -157,6 +155,24 @@ func (b *Book) readBoard(ctx context.Context, receipts ...*record.Receipt) error
 	b.current.Store(&v)
 	body, _ := json.Marshal(v) // Every field can be marshalled.
 	return durable.WriteFile(b.path(boardFile), seal(append([]byte(b.heading(boardFile)), body...)), 0o600)
+}
+
+// busyPatience is how long a reading waits for replicas that ask it to, as they do until they have joined each other.
+const busyPatience = time.Minute
+
+// latest returns the board's checkpoint, of at least some entries.
+func (b *Book) latest(ctx context.Context, log *record.Log, least int64) (record.Checkpoint, error) {
+	for try, began := 0, time.Now(); ; try++ {
+		least = max(least, b.longestLog(ctx))
+		checkpoint, err := log.Latest(ctx)
+		for err == nil && checkpoint.N < least {
+			checkpoint, err = log.Next(ctx)
+		}
+		problem, answered := errors.AsType[*record.Problem](err)
+		if !answered || problem.Code != record.Busy || time.Since(began) > busyPatience || hedge.Pause(ctx, try) != nil {
+			return checkpoint, err
+		}
+	}
 }
 
 const followEvery = time.Second

@@ -57,7 +57,7 @@ func (m *merger) matchEarlier(o ImportOptions, owned int) error {
 	duplicates, warnings := m.list.CompareNew(isNew, earlier)
 	m.nameAdditions()
 	m.notes = append(m.notes, warnings...)
-	return slices.Concat(problems, duplicates, m.list.CompareMoved(isNew, replaced)).Err()
+	return slices.Concat(problems, duplicates, m.list.CompareMoved(isNew, replaced, earlier)).Err()
 }
 
 // mayUpdate reports whether a member takes the list's details, and says so or says why not.

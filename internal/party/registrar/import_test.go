@@ -136,7 +136,8 @@ func TestANewRowIsComparedWithTheEarlierMembers(t *testing.T) {
 		"0007,Ann Lee,moved@example.org\n":                         `"0007" is likely a duplicate of "007"`,
 		"7,Ann Wed,ann@example.org\n":                              `"7" is likely a duplicate of "007"`,
 		"a8,Bo Chan,\n":                                            `"a8" is likely a duplicate of "0A8"`,
-		"7,Cy Diaz,cy@example.org\n":                               `warning: "7" may be a duplicate of "007"`,
+		"7,Cy Diaz,cy@example.org\n":                               `"7" is likely a duplicate of "007"`,
+		"7,Ms Ann Lee,\n":                                          `"7" is likely a duplicate of "007"`,
 		"9,Ann Lee,ann@example.org\n":                              `"9" is likely a duplicate of "007"`,
 		"007,Ann Lee,ann@example.org\n9,Ann Lee,ann@example.org\n": `warning: "9" may be a duplicate of "007"`,
 		"007,Ann Lee,ann@example.org\n7,Al Lee,ann@example.org\n":  `line 3: member "7" (Al Lee, ann@example.org) is new.`,
@@ -204,6 +205,8 @@ func TestAnOldListThatWasSavedAgainPutsBackNoCorrection(t *testing.T) {
 		// What is not plainly old is refused, since it may be old all the same.
 		if got, err := o.Import(row(c.name, c.address), registrar.ImportOptions{Update: true, DryRun: true}); got.Kept != c.kept || got.Updated != 0 || (err == nil) != (c.kept == 1) {
 			t.Errorf("%v: got %+v, %v", c, got, err)
+		} else if c.kept == 0 {
+			wantError(t, err, `line 2: member "1" was corrected to (Lee, Ann, 9 New Rd, Boston, 02110), and nothing shows whether`)
 		}
 	}
 }
@@ -333,5 +336,56 @@ func TestAListWhoseIdsHaveShiftedIsRefused(t *testing.T) {
 	}
 	if got := must(o.Import(rows("Anne", "Bob", "Dee", "Eve", "Cy"), registrar.ImportOptions{Update: true})); got.Added != 1 || got.Updated != 1 {
 		t.Errorf("got %+v", got)
+	}
+}
+
+func TestTheLastMemberCannotMoveUpToAnotherId(t *testing.T) {
+	t.Parallel()
+	const heading, dee, eve = "id,name,email,address\n", "1,Dee Lee,dee@example.org,1 Quay St\n", "2,Eve Lee,eve@example.org,1 Quay St\n"
+	o, _ := offline(t)
+	must(o.Import(listOf(heading+dee+eve), registrar.ImportOptions{}))
+	for rows, refused := range map[string]bool{
+		"1,Eve Lee,eve@example.org,1 Quay St\n":    true,
+		"1,Ms Eve Lee,eve@example.org,1 Quay St\n": true,
+		"1,Eve Lee,new@example.org,2 Low Rd\n":     true,
+		"1,Eve Lee,dee@example.org,1 Quay St\n":    false, // The email address is still Dee's own.
+		"1,Di Wed,di@example.org,1 Quay St\n":      false,
+		"1,Eve Lee,,1 Quay St\n" + eve:             false,
+	} {
+		if _, err := o.Import(listOf(heading+rows), registrar.ImportOptions{Update: true, DryRun: true}); (err != nil) != refused {
+			t.Errorf("%q: %v", rows, err)
+		} else if refused {
+			wantError(t, err, `"1" is likely the member who had the id "2"`)
+		}
+	}
+}
+
+func TestAnOldEmailAddressDoesNotReturnInAnotherSpelling(t *testing.T) {
+	t.Parallel()
+	const accented, ascii = "1,Ann,ann@bücher.example\n", "1,Ann,ann@xn--bcher-kva.example\n"
+	for _, old := range [][2]string{{accented, ascii}, {ascii, accented}} {
+		o, _ := offline(t)
+		must(o.Import(list(old[0]), registrar.ImportOptions{}))
+		must(o.Import(list("1,Ann,new@example.org\n"), registrar.ImportOptions{Update: true}))
+		if got := must(o.Import(list(old[1]), registrar.ImportOptions{Update: true})); got.Kept != 1 || got.Updated != 0 {
+			t.Errorf("%q: got %+v", old[1], got)
+		}
+	}
+}
+
+// The two rows may as well be one member, who has lapsed and joined again.
+func TestTheAdviceHelpsTheLateChildOfALapsedMember(t *testing.T) {
+	t.Parallel()
+	o, _ := offline(t)
+	load := func(rows string) error {
+		text := "id,name,email,status\n" + rows
+		_, err := o.Import(must(members.Read(strings.NewReader(text), members.Options{Eligible: []string{"Active"}})), registrar.ImportOptions{})
+		return err
+	}
+	const parent, child = "1,Ann Lee,lee@example.org,", "2,Al Lee,lee@example.org,Active\n"
+	check(load(parent + "Active\n"))
+	wantError(t, load(parent+"Lapsed\n"+child), "strike that member, or give them a status that may vote")
+	if check(load(parent + "Active\n" + child)); o.Len() != 2 {
+		t.Errorf("there are %d slots", o.Len())
 	}
 }

@@ -81,7 +81,7 @@ func BackUpSlots(book *registrar.Book) error {
 		err = errors.New("this folder knows of none that exists")
 	} else if err == nil {
 		for _, backup := range backups {
-			if held, errHeld := backedUpSlots(id, backup); errHeld == nil && len(held) > len(slots) {
+			if held, errHeld := backedUpSlots(id, backup); errHeld == nil && registrar.CountSlots(held) > registrar.CountSlots(slots) {
 				return fmt.Errorf("%s has more slots than the folder %s, and is kept: restore from that backup, with --members", backup+slotsSuffix, rollFolder)
 			}
 			err = errors.Join(err, durable.WriteFile(backup+slotsSuffix, own.Seal(nil, slots, nil), 0o600))

@@ -43,6 +43,9 @@ func withASCIIDomain(address string) string {
 	return address
 }
 
+// SameAddress reports whether two addresses differ only in case, or in how they spell an accented domain.
+func SameAddress(a, b string) bool { return strings.EqualFold(withASCIIDomain(a), withASCIIDomain(b)) }
+
 func (m Mail) encode(from *mail.Address, now time.Time) []byte {
 	// Text that looks like an encoded word would be decoded by the reader.
 	subject := mime.QEncoding.Encode("utf-8", strings.ReplaceAll(m.Subject, "=?", "=\u200b?"))

@@ -416,22 +416,27 @@ func TestALimitThatComesAndGoesCountsAgainstNoMember(t *testing.T) {
 func TestALimitThatLiftsSlowlyCountsAgainstNoMember(t *testing.T) {
 	t.Parallel()
 	var last time.Time
+	offers := 0
 	s := &script{answer: func(_ *script, _ int, line string) string {
 		if line[0] != '.' {
 			return ""
-		} else if time.Since(last) < 125*time.Millisecond {
+		}
+		// The second mail meets the limit however slow the machine is, so the last is never the first to.
+		if offers++; offers == 2 || time.Since(last) < 125*time.Millisecond {
 			return "554 5.7.1 Nicht so schnell"
 		}
 		last = time.Now()
 		return ""
 	}}
-	// The last refusal of a mailing has no later mail to be weighed against.
-	const members = 8
-	failed, _ := send(t, Config{URL: s.start(t), Connections: 1, Rate: 20}, some(members)...) // It may stop.
+	const n = 8
+	failed, err := send(t, Config{URL: s.start(t), Connections: 1, Rate: 20}, some(n)...)
 	for i, why := range failed {
-		if i < members-maxDoubted && !strings.HasPrefix(why, putOff) {
+		if !strings.HasPrefix(why, putOff) {
 			t.Errorf("member %d was given up", i)
 		}
+	}
+	if members, mails := s.received(); members != mails || !errors.Is(err, ErrQuota) && (err != nil || members+len(failed) != n) {
+		t.Errorf("%d members got %d mails, and %d wait: %v", members, mails, len(failed), err)
 	}
 }
 
@@ -465,5 +470,18 @@ func TestALimitForOneDomainThatSaysSoCountsAgainstNoMember(t *testing.T) {
 	}}
 	if failed, err := send(t, Config{URL: s.start(t), Connections: 1}, some(6)...); err != nil || len(failed) != 1 || !strings.HasPrefix(failed[3], putOff) {
 		t.Errorf("%v failed: %v", failed, err)
+	}
+}
+
+func TestALimitForOneDomainInOtherWordsCountsAgainstNoMember(t *testing.T) {
+	bugtest.Expect(t, "journal/sender-limit-with-a-mailbox-code.md", "was given up")
+	s := &script{answer: func(s *script, _ int, line string) string {
+		return when(strings.HasPrefix(line, "RCPT") && strings.Contains(line, "@big.") && s.copies["<a@big.example>"] > 0, "550 5.7.1 Nicht so schnell")
+	}}
+	failed, _ := send(t, Config{URL: s.start(t), Connections: 1}, Mail{To: "a@big.example"}, Mail{To: "b@small.example"}, Mail{To: "c@big.example"}) // It may stop.
+	for i, why := range failed {
+		if !strings.HasPrefix(why, putOff) {
+			t.Errorf("member %d was given up", i)
+		}
 	}
 }

@@ -1,0 +1,79 @@
+package registrar_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"hustings/internal/party/board/reading"
+	"hustings/internal/party/officer"
+	"hustings/internal/party/registrar"
+	"hustings/internal/protocol/election"
+	"hustings/internal/protocol/record/boardapi"
+	"hustings/internal/server/node"
+	"hustings/internal/testkit/clustertest"
+	"hustings/internal/testkit/electiontest"
+	"hustings/internal/testkit/votertest"
+)
+
+func TestAnAmendmentTellsOfAMemberWhoseClassIsDisputed(t *testing.T) {
+	t.Parallel()
+	p := &poll{t: t, Poll: votertest.StartWithoutRoll(t, election.TestSmall, func(m *election.Manifest) {
+		m.ClassList = []election.ClassSpec{{ID: "a", Title: "A", Weight: 1}, {ID: "b", Title: "B", Weight: 1}}
+	})}
+	p.first, p.second = newOffice(t, p.Registrar(0)), newOffice(t, p.Registrar(1))
+	const heading = "id,name,class\n"
+	load := func(rows string) {
+		must(p.first.Import(listOf(heading+rows), registrar.ImportOptions{}))
+		must(p.second.Import(listOf(heading+rows), registrar.ImportOptions{Slots: p.first.slotFile()}))
+	}
+	publish := func() {
+		check(errors.Join(p.first.PublishAgreed(t.Context()), p.second.PublishAgreed(t.Context())))
+	}
+	effect := func() string {
+		return must(officer.Amendment(t.Context(), p.Cluster().Officer)).Effect
+	}
+	rows := ""
+	for i := range 40 {
+		rows += fmt.Sprintf("%d,Member %[1]d,%c\n", i+1, "ab"[i%2])
+	}
+	load(rows)
+	publish()
+	must(p.first.Strike(t.Context(), []string{"1"}))
+	p.Open()
+	if said := effect(); strings.Contains(said, "disagree") {
+		t.Error(said)
+	}
+	load("late,Late Comer,a\n")
+	must(p.first.Import(listOf(heading+"late,Late Comer,b\n"), registrar.ImportOptions{Update: true}))
+	publish()
+	p.Cluster().Await(4, election.KindRoll)
+	wantText(t, effect(), "disagree on the class of 1 member,")
+}
+
+func TestARegistrarWaitsForReplicasThatHaveYetToJoin(t *testing.T) {
+	t.Parallel()
+	c := clustertest.New(t, electiontest.Config{Replicas: 1})
+	c.Post(&election.Start{})
+	files := c.Files()
+	var asked atomic.Int32
+	c.StartNode(election.Party{Role: election.Board}, func(ctx context.Context, n *node.Node) error {
+		n.Private.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
+			if asked.Add(1) <= 6 {
+				boardapi.WriteProblem(w, reading.ErrNotJoined)
+			} else {
+				files.ServeHTTP(w, r)
+			}
+		})
+		return n.Serve(ctx)
+	})
+	o := newOffice(t, c.Identity(election.Party{Role: election.Registrar}))
+	must(o.Import(list(numbered(0, 2)), registrar.ImportOptions{}))
+	if _, err := o.Published(c.Ctx); err != nil {
+		t.Error(err)
+	}
+}

@@ -1,0 +1,41 @@
+package join
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+	"testing"
+
+	"hustings/internal/party/registrar"
+	"hustings/internal/party/registrar/members"
+	"hustings/internal/protocol/election"
+	"hustings/internal/server/node"
+	"hustings/internal/testkit/electiontest"
+)
+
+// The name of a draw makes a file of one slot longer than one of two that has none.
+func TestALongerFileWithFewerSlotsDoesNotReplaceTheBackups(t *testing.T) {
+	t.Chdir(t.TempDir())
+	check := func(errs ...error) {
+		t.Helper()
+		if err := errors.Join(errs...); err != nil {
+			t.Fatal(err)
+		}
+	}
+	p := electiontest.New(t, electiontest.Config{})
+	id := &node.Identity{Election: p.Election, Key: p.Key(election.Registrar, 0), Self: election.Party{Role: election.Registrar}}
+	book, errBook := registrar.Open(rollFolder, id)
+	list, errList := members.Read(strings.NewReader("id,name\n1,Ann\n"), members.Options{})
+	progress, errProgress := OpenProgress()
+	own, errChannel := id.Channel(id.Self)
+	check(errBook, errList, errProgress, errChannel)
+	defer func() { check(book.Close(), progress.Close()) }()
+	_, err := book.Import(list, registrar.ImportOptions{Slots: fmt.Appendf(nil, "hustings-slots 3 %s 1 %x\n1\n", p.ID, election.Draw{1})})
+	held := fmt.Appendf(nil, "hustings-slots 3 %s 2\n1\n2\n", p.ID)
+	progress.Role, progress.Election = election.Registrar, p.ID
+	check(err, os.WriteFile("backup", nil, 0o600), os.WriteFile("backup"+slotsSuffix, own.Seal(nil, held, nil), 0o600), progress.noteBackup("backup"))
+	if err := BackUpSlots(book); err == nil || !strings.Contains(err.Error(), "has more slots") {
+		t.Errorf("got %v", err)
+	}
+}
