@@ -84,6 +84,28 @@ func TestWitnessedFourGoOnThoughOneRestartsInAnExchangeAndTheWitnessesThenFail(t
 	witnessed(t, func(w *world) { w.failWitnessesAfterAnExchange(true) })
 }
 
+// The replica is as a liar leaves one that had to take a snapshot on its word: with the true log, at a position that nobody else
+// has reached. The random seed 10017361 found this.
+func TestWitnessedFourRestartThoughALiarGaveOneTheTrueLogAtAFalsePosition(t *testing.T) {
+	bugtest.Expect(t, "journal/seeds-that-halted-for-good.md", "voting did not resume")
+	witnessed(t, func(w *world) {
+		w.run(time.Second)
+		w.corrupt(w.leader())
+		for _, r := range w.replicas {
+			r.crash()
+		}
+		d := &w.replica(w.others(w.liar)[0]).disk
+		d.records, d.stored = nil, w.next(d.stored, core.Batch{Position: core.Position{Index: 1000, Term: d.stored.batch.Term}})
+		w.oneOrder = false
+		for _, id := range w.others(w.liar) {
+			w.replica(id).start()
+		}
+		if !w.progressWithin(longestHalt) {
+			w.failf("voting did not resume")
+		}
+	})
+}
+
 // When the stale replica returns, it could ask every replica and witness, and none has signed what it has forgotten.
 func TestWitnessedALiarBesideAStaleReplicaCannotForkTheLog(t *testing.T) {
 	bugtest.Expect(t, "journal/two-bad-replicas.md", "fork: both")
