@@ -13,6 +13,6 @@ The member casts again and gets the receipt of whichever ballot counts, with a w
 
 **Tests.** The last two in `web/test/staleness.test.ts`.
 
-**Cost.** In an outage of the intake nodes each round asks a majority of the replicas one small question, and a page that cannot reach them makes no further try. The wallet has a new item, `recalled`.
+**Cost.** In an outage of the intake nodes each round asks a majority of the replicas one small question, and a page that could not reach them made no further try. That and two other faults of this fix are [mended](recalled-ballot.md). The wallet has a new item, `recalled`.
 
 **What remains.** A page that is closed or hidden while it is sending posts its ballot once more with no time to ask. A change since its last round does not stop that ballot, and rounds are up to a minute apart.

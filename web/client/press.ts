@@ -15,6 +15,8 @@ export interface Press extends Told {
   readonly encryption: Encryption;
   /** The `seal` of the marks. */
   readonly marks: string;
+  /** The `seal` of the stored marks that they came from, which may still hold a candidate who has withdrawn. */
+  readonly draft?: string;
 }
 
 export function encodePress(election: Election, press: Press): Uint8Array {
@@ -25,6 +27,16 @@ export function encodePress(election: Election, press: Press): Uint8Array {
 export function decodePress(election: Election, bytes: Uint8Array): Press {
   const press = JSON.parse(fromUtf8(bytes)) as Omit<Press, "encryption"> & { encryption: string };
   return { ...press, encryption: decodeEncryption(election, fromHex(press.encryption)) };
+}
+
+/** Adds a press to a list of them, which has a line for each. */
+export function appendPress(election: Election, list: Uint8Array | undefined, press: Press): Uint8Array {
+  return join([...(list ? [list, utf8("\n")] : []), encodePress(election, press)]);
+}
+
+export function decodePresses(election: Election, list: Uint8Array | undefined): Press[] {
+  const lines = list ? fromUtf8(list).split("\n") : [];
+  return lines.map((line) => decodePress(election, utf8(line)));
 }
 
 /** Names some marks. It shows nothing of them without the seed, which the wallet erases together with the marks. */

@@ -18,8 +18,8 @@ const STORE = "wallets";
  * `secret` is this device's own, and `restored` the one that is known to have claimed, here or on another device.
  * `order` is the seed for the order of candidates.
  * `seen` names the changes that the ballot had at first sight. `pressed` is the member's first press of Cast, and
- * `confirmed` its encryption from the moment that the ballot may leave the device. `recalled` is a press whose ballot may
- * have left, and is no longer sent because of a change.
+ * `confirmed` its encryption from the moment that the ballot may leave the device. `recalled` lists each press whose
+ * ballot may have left, and is no longer sent because of a change.
  */
 const ITEMS = [
   "secret",

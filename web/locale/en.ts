@@ -193,7 +193,7 @@ export const en = {
     "Check your choices, then cast it. If you already finished on another device, that ballot stays, and you will see its receipt.",
   recalled: "Your earlier Cast may have been saved",
   recalledText:
-    "The page stopped sending your ballot because of a change, but it may already be saved. If so, it counts and cannot be changed. Check your choices and cast again, and you will see the receipt of the ballot that counts.",
+    "This page stopped sending your ballot because of a change, but it may be saved all the same. If so, it counts and cannot be changed. Check your choices and cast again, and you will see the receipt of the ballot that counts.",
   change: "Change",
   changeContest: "Change: {name}",
   blank: "Left blank",
@@ -257,6 +257,8 @@ export const en = {
     "It was cast from another tab, with the choices that you last saw here, and will be counted. Its fingerprint is the one that the other tab showed.",
   earlierTitle: "You have already voted",
   earlierText: "Your ballot is saved, and cannot be changed. Here is its receipt.",
+  olderText:
+    "A ballot that you cast earlier is saved, and is the one that counts. The choices that you made later in another tab do not.",
   otherText:
     "A ballot that you cast earlier is saved, and is the one that counts. The choices that you last saw here do not.",
   yourReceipt: "Your receipt",

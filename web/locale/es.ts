@@ -188,7 +188,7 @@ export const es: Messages = {
     "Revise sus opciones y deposítela. Si ya terminó en otro dispositivo, aquella papeleta se mantiene y verá su recibo.",
   recalled: "Puede que su envío anterior se haya guardado",
   recalledText:
-    "La página dejó de enviar su papeleta por un cambio, pero puede que ya esté guardada. En ese caso cuenta y no se puede cambiar. Revise sus opciones y deposítela de nuevo: verá el recibo de la papeleta que cuenta.",
+    "Esta página dejó de enviar su papeleta por un cambio, pero aun así puede quedar guardada. En ese caso cuenta y no se puede cambiar. Revise sus opciones y deposítela de nuevo: verá el recibo de la papeleta que cuenta.",
   change: "Cambiar",
   changeContest: "Cambiar: {name}",
   blank: "En blanco",
@@ -255,6 +255,8 @@ export const es: Messages = {
     "Se depositó desde otra pestaña, con las últimas opciones que vio aquí, y se contará. Su huella es la que mostró esa pestaña.",
   earlierTitle: "Ya ha votado",
   earlierText: "Su papeleta está guardada y no puede cambiarse. Este es su recibo.",
+  olderText:
+    "Una papeleta que depositó antes está guardada y es la que cuenta. Las opciones que eligió después en otra pestaña no cuentan.",
   otherText:
     "Una papeleta que depositó antes está guardada y es la que cuenta. Las últimas opciones que vio aquí no cuentan.",
   yourReceipt: "Su recibo",

@@ -15,6 +15,7 @@ const WORDS = {
   same: { title: "savedTitle", text: "sameText" },
   earlier: { title: "earlierTitle", text: "earlierText" },
   other: { title: "earlierTitle", text: "otherText" },
+  older: { title: "earlierTitle", text: "olderText" },
 } as const;
 
 export function SavedScreen({ board, saved, onForget }: { board: Board; saved: Saved; onForget: () => void }) {
