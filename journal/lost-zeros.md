@@ -36,3 +36,6 @@ An import now refuses to give one id the name that it takes from another (`TestA
 **What is left.** A member whose id, name and every address are all new passes for a new member, and no reading of the lists can mend that. The same two files describe a club that one member has left and another has joined, and that one must get a vote.
 To refuse every list that both adds and lacks members would only send the registrar to a list of late members alone, which hides the same thing. An import names whom it adds, and counts those whom the list lacks.
 `TestAMemberWhoseEveryDetailIsNewGetsNoSecondSlot` is expected to fail.
+
+Two smaller holes are open, and no fix has been tried. The comparison of new ids takes an accented domain and its punycode for two addresses (`TestAnotherSpellingOfADomainHidesNoMemberUnderANewId`).
+The other is the list with no column for an address, above (`TestTheLastMemberCannotMoveUpInAListWithoutAddresses`). Both tests are expected to fail.

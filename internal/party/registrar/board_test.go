@@ -15,6 +15,7 @@ import (
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record/boardapi"
 	"hustings/internal/server/node"
+	"hustings/internal/testkit/bugtest"
 	"hustings/internal/testkit/clustertest"
 	"hustings/internal/testkit/electiontest"
 	"hustings/internal/testkit/votertest"
@@ -22,6 +23,24 @@ import (
 
 func TestAnAmendmentTellsOfAMemberWhoseClassIsDisputed(t *testing.T) {
 	t.Parallel()
+	disputeLateMember(t, "")
+}
+
+func TestARegistrarsListNamesAMemberWhoseClassIsDisputed(t *testing.T) {
+	bugtest.Expect(t, "journal/stale-digests.md", "as any other member")
+	p := disputeLateMember(t, "also,Other Person,a\n")
+	p.Amend()
+	byID := map[string]registrar.Standing{}
+	for s := range must(p.first.List(t.Context(), func(registrar.State) bool { return true })) {
+		byID[s.ID] = s
+	}
+	if late, other := byID["late"], byID["also"]; late.State == other.State && late.Reason == other.Reason {
+		t.Errorf("a member who cannot vote is listed as any other member is: %+v", late)
+	}
+}
+
+// disputeLateMember has two registrars publish a late member in different classes, beside other late rows, and checks what the officer is told.
+func disputeLateMember(t *testing.T, others string) *poll {
 	p := &poll{t: t, Poll: votertest.StartWithoutRoll(t, election.TestSmall, func(m *election.Manifest) {
 		m.ClassList = []election.ClassSpec{{ID: "a", Title: "A", Weight: 1}, {ID: "b", Title: "B", Weight: 1}}
 	})}
@@ -48,11 +67,12 @@ func TestAnAmendmentTellsOfAMemberWhoseClassIsDisputed(t *testing.T) {
 	if said := effect(); strings.Contains(said, "disagree") {
 		t.Error(said)
 	}
-	load("late,Late Comer,a\n")
+	load("late,Late Comer,a\n" + others)
 	must(p.first.Import(listOf(heading+"late,Late Comer,b\n"), registrar.ImportOptions{Update: true}))
 	publish()
 	p.Cluster().Await(4, election.KindRoll)
 	wantText(t, effect(), "disagree on the class of 1 member,")
+	return p
 }
 
 func TestARegistrarWaitsForReplicasThatHaveYetToJoin(t *testing.T) {

@@ -389,3 +389,21 @@ func TestTheAdviceHelpsTheLateChildOfALapsedMember(t *testing.T) {
 		t.Errorf("there are %d slots", o.Len())
 	}
 }
+
+func TestAnotherSpellingOfADomainHidesNoMemberUnderANewId(t *testing.T) {
+	bugtest.Expect(t, "journal/lost-zeros.md", "two slots")
+	o, _ := offline(t)
+	must(o.Import(list("1,Ann Lee,ann@bücher.example\n"), registrar.ImportOptions{}))
+	if _, err := o.Import(list("A,Annie Wed,ann@xn--bcher-kva.example\n"), registrar.ImportOptions{}); err == nil {
+		t.Error("a member with one address has two slots")
+	}
+}
+
+func TestTheLastMemberCannotMoveUpInAListWithoutAddresses(t *testing.T) {
+	bugtest.Expect(t, "journal/lost-zeros.md", "two slots")
+	o, _ := offline(t)
+	must(o.Import(list("1,Dee Lee,dee@example.org\n2,Eve Lee,eve@example.org\n"), registrar.ImportOptions{}))
+	if _, err := o.Import(listOf("id,name\n1,Eve Lee\n"), registrar.ImportOptions{Update: true}); err == nil {
+		t.Error("one member's name is on two slots")
+	}
+}
