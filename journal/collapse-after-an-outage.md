@@ -46,6 +46,14 @@ Both runs with 6e554ed were worse than the one before it, so it was taken out ag
 
 The cost: in an outage with a crowd that fills the processors, each replica gives its page to as few as 15 new members a second, so most cannot fill in their ballot meanwhile. A replica behind a proxy has no brake, since the proxy makes the handshakes, and no backlog was run that way.
 
+## What the whole set showed
+
+Once every backlog scenario had run, two held and three missed the 80%, with 57 to 73%. [The judge's runs](judge-runs.md) have the figures. All those at three quarters of the limit drained, once their generators had room.
+
+Two profiles of the nodes' cores during a drain showed no great waste. Refusing connections took about 3% of the time with 4,000 devices waiting, and the gate's ticking too little to see. So cheaper refusals would not close the gap.
+In `backlog-cut` the dip came 13 to 23 s after the repair, and the nodes were 8% idle as it began. The brake takes about 8 s to climb from its floor to that cluster's rate, and the rush of devices that already have the page probably holds it at the floor first.
+That is not shown. A brake that eases faster while processors are idle is the next thing to try. It would not explain `backlog-down` or `backlog-long`, whose nodes were full in their dips, on a machine whose cores' speed varied by a fifth.
+
 ## Ideas that were dropped
 
 Braking whenever the issuers are overloaded would let a flood on them take the page from everyone. Braking on slowness alone would choke a board that only has slow disks.

@@ -78,6 +78,16 @@ func TestWitnessedFourServeAgainSoonThoughTheirClocksEndATurnAtDifferentTimes(t 
 	}
 }
 
+// The seed replays only on the present rules.
+func TestWitnessedVotingResumesInTimeThoughReceiptsNeedFour(t *testing.T) {
+	bugtest.Expect(t, "journal/liar-and-partition-split-the-log.md", "no progress")
+	w := randomWorld(433, true)
+	w.receiptQuorum = 4
+	if err := catch(w.runRandomFaults); err != nil {
+		t.Fatal(err)
+	}
+}
+
 // The restart makes the four begin an epoch.
 func TestWitnessedFourGoOnThoughOneRestartsInAnExchangeAndTheWitnessesThenFail(t *testing.T) {
 	bugtest.Expect(t, "journal/left-raft-by-itself.md", "voting did not resume")
