@@ -53,6 +53,7 @@ Once every backlog scenario had run, two held and three missed the 80%, with 57 
 Two profiles of the nodes' cores during a drain showed no great waste. Refusing connections took about 3% of the time with 4,000 devices waiting, and the gate's ticking too little to see. So cheaper refusals would not close the gap.
 In `backlog-cut` the dip came 13 to 23 s after the repair, and the nodes were 8% idle as it began. The brake takes about 8 s to climb from its floor to that cluster's rate, and the rush of devices that already have the page probably holds it at the floor first.
 That is not shown. A brake that eases faster while processors are idle is the next thing to try. It would not explain `backlog-down` or `backlog-long`, whose nodes were full in their dips, on a machine whose cores' speed varied by a fifth.
+A later run of `backlog-long`, with no compiler or tester on the machine and the same brake, met the 80% with 92%.
 
 ## Ideas that were dropped
 
