@@ -261,3 +261,9 @@ Two parsers were rewritten afterwards, and each ran for 10 more minutes on three
 These have no target: the seal around a backup's slots, which must open before anything is parsed; `manifest-source.json` and the registrar's
 database, which libraries decode; the query of an issuer's list of changes, which is one number; and the page's reading of its language files, which are checked by hash first.
 `FuzzLoans` ends where a mixer has noted what it was offered. The mixers' own tests cover the taking of columns.
+
+## The fourth release
+
+Forty of the Go targets in packages that this release changed ran for ten minutes each, on one worker, and none failed. Thirty-eight ran at 3d1eace, on processor time that other work left idle, and took from 12,000 to 5 million inputs.
+`FuzzSheet` spent its first run on shrinking one input, so it ran again with `-fuzzminimizetime 20x`, and took 82,000. It and the new `FuzzMemory` ran at 1a61668.
+The deadline of a claim, the draw of a roll and version 3 of the address book came after 3d1eace, so their parsers have had only their seed inputs. The page's parsers had only their seeded tests.
