@@ -264,6 +264,6 @@ database, which libraries decode; the query of an issuer's list of changes, whic
 
 ## The fourth release
 
-Forty of the Go targets in packages that this release changed ran for ten minutes each, on one worker, and none failed. Thirty-eight ran at 3d1eace, on processor time that other work left idle, and took from 12,000 to 5 million inputs.
+Forty of the Go targets in packages that this release changed ran for ten minutes each, on one worker, and none failed. Thirty-eight ran at 4c79a0f, on processor time that other work left idle, and took from 12,000 to 5 million inputs.
 `FuzzSheet` spent its first run on shrinking one input, so it ran again with `-fuzzminimizetime 20x`, and took 82,000. It and the new `FuzzMemory` ran at 1a61668.
-The deadline of a claim, the draw of a roll and version 3 of the address book came after 3d1eace, so their parsers have had only their seed inputs. The page's parsers had only their seeded tests.
+The deadline of a claim, the draw of a roll and version 3 of the address book came after 4c79a0f, so their parsers have had only their seed inputs. The page's parsers had only their seeded tests.
