@@ -192,7 +192,51 @@ But the slowest 10 s served 57% of the limit. The 5 s samples after the repair w
 The board kept its leader, and the cores were no slower. The nodes were 92% busy as the dip began, and 97 to 99% after it. That fits a brake that overshoots after the first rush, but I have not shown that.
 Three nodes of another test were on two of the nodes' cores 20 s into the run, and were gone by its end. The author of the brake had said that they would sample this run with `perf` too.
 
+## Runs after the last fixes
+
+A model that wrote neither the fixes nor the judge made these runs. They had 31 cores, and a few tests and compilers ran on the other one.
+
+### Run 17: the whole of `standard`, on 1a61668
+
+It took 992 s. Of its 60 scenarios, 57 held, `control` failed as it must, and two broke a promise. None was aborted, missed its set-up or was repeated.
+Outside `control`, each of the 887,286 claims in the logs had a ballot with a receipt. No run forked or miscounted, and the checker passed every link alone.
+
+`backlog-long` broke D52, but only its demand for a drain. The limit was 176 a second, the slowest 10 s served 92% of it, and all 46,980 members got receipts.
+After the repair it served 204 a second on average while 176 came, so the 10,785 waiting devices fell to 5,720 in 180 s. A drain would have taken 233 a second. The longest wait was 282 s.
+The nodes' cores were 95 to 98% busy and the generators about half busy, so the machine is not to blame. This is the first run of committed code in which the drain is the only demand that fails. I left the demand in.
+
+`weak-close` broke D10. One of 4,932 members who began in time was refused as late. The machine is not to blame: the cores were full for 2% of the run, and the disk was never slow.
+The member was one of the judge's new devices, and began 0.015 s before the deadline, with two replicas, two issuers and two intake nodes paused.
+
+| seconds after the deadline | what happened |
+| --- | --- |
+| 15.5 | The judge saw the last call. The device sent its first claim, to a paused issuer. |
+| 16.5 to 16.7 | It asked the three running issuers, and each said that it was too late. |
+
+Such a device draws a replica at random for each try, even one that it has tried, and a try that fails takes 5.1 s. So its 15.5 s fit three tries at the two paused replicas. That is an inference, since the history does not name the hosts.
+The board waits 15 s, which is meant for two silent hosts and two silent issuers. A member who follows the three links of a letter would have met at most two silent hosts here.
+So the board kept [its rule](../docs/board.md), and this device is slower than the member whom the rule assumes. But D10 has no such condition: without an outage, a member who takes over 15 s to reach an issuer can be refused.
+I changed neither the board nor the judge, so the scenario can fail again by the same chance.
+
+`pair-rollback` held, with its cores full for 26% of the run. That does not clear what run 13 found about a stall of 2 to 3 s.
+
+### Run 18: other scenarios of the board, on 1a61668
+
+These held: `forger-cut-off`, `forger-long`, `forger-overload`, `power`, `twin-split-2` and `twin-split-5`.
+
+`chaos` was aborted. I stopped it after 415 s, since the machine was needed. Its faults were over and its 27 checks so far had passed, but it had no result yet, and its record was not judged.
+
+### A check of the last three changes to the judge
+
+I read the three changes that were made after run 8. None makes the judge less strict.
+
+| change | finding |
+| --- | --- |
+| `pair-old-disk` holds the mixer's proofs | Its load, faults and checks are the same, and both traps must still spring. The proof is now sure to come after the cut. The mixer is the real one inside the wrapper of `hustings-lab`, and is never told to lie. It held in run 17. |
+| `backlog-long` must drain | It only removes an exemption, so it is stricter. |
+| `backlog-cut` has 16 cores | The nodes keep 6, and the 80% and the times are the same. The measured limit rose from 413 to 603 a second, and both the load and the rate demanded follow it. So figures from before and after the change cannot be compared. |
+
 ## What has run on this release
 
-Every scenario has now run at least once, but neither `standard` nor `all` has run whole on one commit.
-The last runs of `backlog-long`, `backlog-cut` and `backlog-down` broke D52, and that of `pair-rollback` broke D10. The last finished run of every other scenario held, and `control` failed as it must.
+Every scenario has run at least once, and `standard` has run whole on 1a61668. `all` has not run whole on one commit.
+The last runs of `backlog-cut` and `backlog-down` missed D52's 80%, that of `backlog-long` missed its drain, and that of `weak-close` broke D10. The last finished run of every other scenario held, and `control` failed as it must.
