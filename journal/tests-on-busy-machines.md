@@ -28,3 +28,8 @@ many before their replicas had found one another, and a rehearsal's sampler miss
 
 A test of the help desk once failed with "CloseIdleConnections called". Closing any `httptest` server closes the default transport's idle connections, and Go marks a connection idle before it hands on an answer
 that has no body, such as the desk's redirects. The desk's tests now have transports of their own.
+
+## An address book that a test changed
+
+The race detector once failed the board's package. A test had stopped its replicas and changed their address book, while a dial that package http had begun for one of them was still reading it.
+Two tests change the book in that way. Each run of a replica now gets its own copy, as a real process does. No assertion changed.
