@@ -29,7 +29,7 @@ An import now refuses to give one id the name that it takes from another (`TestA
 
 **Three more ways.** A review of these fixes found them.
 - If a row was taken out and only the last member moved up, that passed for a change of name, and they had two votes. A renamed row is now refused if it gains a detail of a member whom the list lacks, and keeps none that tells the two apart (`TestTheLastMemberCannotMoveUpToAnotherId`).
-  If they are two people, that takes a list with both. If the list has no column for an address, the row keeps the old one, and still passes for a change of name.
+  If they are two people, that takes a list with both.
 - `007, Ann Lee` followed by `7, Ms Ann Lee` got only a warning. An id that differs only in zeros from that of a member whom the list lacks is now refused, whatever its details (`TestANewRowIsComparedWithTheEarlierMembers`).
 - With `--eligible`, the advice to list both did not help the late child of a lapsed parent, whose row is left out. To count that row as listed would give two votes to a member who has lapsed and joined again. So the refusal stays, and now says what works (`TestTheAdviceHelpsTheLateChildOfALapsedMember`).
 
@@ -37,5 +37,4 @@ An import now refuses to give one id the name that it takes from another (`TestA
 To refuse every list that both adds and lacks members would only send the registrar to a list of late members alone, which hides the same thing. An import names whom it adds, and counts those whom the list lacks.
 `TestAMemberWhoseEveryDetailIsNewGetsNoSecondSlot` is expected to fail.
 
-Two smaller holes are open, and no fix has been tried. The comparison of new ids takes an accented domain and its punycode for two addresses (`TestAnotherSpellingOfADomainHidesNoMemberUnderANewId`).
-The other is the list with no column for an address, above (`TestTheLastMemberCannotMoveUpInAListWithoutAddresses`). Both tests are expected to fail.
+Two smaller holes were [closed later](members-who-move-between-ids.md).

@@ -15,7 +15,7 @@ const namedAdditions = 20
 // The classes of the first owned slots are fixed.
 func (m *merger) matchEarlier(o ImportOptions, owned int) error {
 	var problems members.Problems
-	replaced := map[int]members.Row{}
+	var replaced []members.Replaced
 	for slot, row := range m.rows {
 		i, ok := m.list.Find(row.ID())
 		if !ok {
@@ -40,14 +40,14 @@ func (m *merger) matchEarlier(o ImportOptions, owned int) error {
 		case m.mayUpdate(i, row, listed, o, &problems):
 			m.change.Updated, m.change.Expected = append(m.change.Updated, listed), append(m.change.Expected, row)
 			m.change.Events = append(m.change.Events, m.book.corrections(slot, row.Member(), listed.Member())...)
-			m.rows[slot], replaced[i] = listed, row
+			m.rows[slot], replaced = listed, append(replaced, members.Replaced{Slot: slot, Index: i, Was: row})
 			m.reclassed = m.reclassed || m.book.slotClass(listed) != m.book.slotClass(row)
 		}
 	}
 	m.carry(o, &problems)
 	// A request for a strike is not enough, since the member can vote until the amendment.
 	earlier := members.Earlier{Rows: m.rows, IsStruck: func(slot int) bool { return slot < owned && m.book.view().Struck[slot] }}
-	if len(m.rows) > 0 && slices.Contains(m.placed, false) {
+	if len(replaced) > 0 || len(m.rows) > 0 && slices.Contains(m.placed, false) {
 		var err error
 		if earlier.Former, err = m.book.formerMembers(m.rows); err != nil {
 			return err

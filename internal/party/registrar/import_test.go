@@ -391,7 +391,7 @@ func TestTheAdviceHelpsTheLateChildOfALapsedMember(t *testing.T) {
 }
 
 func TestAnotherSpellingOfADomainHidesNoMemberUnderANewId(t *testing.T) {
-	bugtest.Expect(t, "journal/lost-zeros.md", "two slots")
+	t.Parallel()
 	o, _ := offline(t)
 	must(o.Import(list("1,Ann Lee,ann@bücher.example\n"), registrar.ImportOptions{}))
 	if _, err := o.Import(list("A,Annie Wed,ann@xn--bcher-kva.example\n"), registrar.ImportOptions{}); err == nil {
@@ -400,7 +400,7 @@ func TestAnotherSpellingOfADomainHidesNoMemberUnderANewId(t *testing.T) {
 }
 
 func TestTheLastMemberCannotMoveUpInAListWithoutAddresses(t *testing.T) {
-	bugtest.Expect(t, "journal/lost-zeros.md", "two slots")
+	t.Parallel()
 	o, _ := offline(t)
 	must(o.Import(list("1,Dee Lee,dee@example.org\n2,Eve Lee,eve@example.org\n"), registrar.ImportOptions{}))
 	if _, err := o.Import(listOf("id,name\n1,Eve Lee\n"), registrar.ImportOptions{Update: true}); err == nil {

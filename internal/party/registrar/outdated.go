@@ -54,7 +54,7 @@ func (m *merger) keepCorrections(i int, row, listed members.Row, history []store
 			kept.NoEmail = kept.NoEmail || now.NoEmail
 		}
 		for _, was := range formerDetails(now, e) {
-			if names, addresses = append(names, was.Name), append(addresses, was.Address); mailer.SameAddress(was.Email, given.Email) && was.Email != now.Email {
+			if names, addresses = append(names, was.Name), append(addresses, was.Address); mailer.NormalAddress(was.Email) == mailer.NormalAddress(given.Email) && was.Email != now.Email {
 				kept.Email = now.Email
 			}
 		}

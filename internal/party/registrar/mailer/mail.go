@@ -43,8 +43,8 @@ func withASCIIDomain(address string) string {
 	return address
 }
 
-// SameAddress reports whether two addresses differ only in case, or in how they spell an accented domain.
-func SameAddress(a, b string) bool { return strings.EqualFold(withASCIIDomain(a), withASCIIDomain(b)) }
+// NormalAddress is what two addresses share if they differ only in case, or in how they spell an accented domain.
+func NormalAddress(address string) string { return strings.ToLower(withASCIIDomain(address)) }
 
 func (m Mail) encode(from *mail.Address, now time.Time) []byte {
 	// Text that looks like an encoded word would be decoded by the reader.

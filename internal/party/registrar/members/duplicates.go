@@ -1,10 +1,10 @@
 package members
 
 import (
-	"cmp"
 	"hash/maphash"
 	"strings"
 
+	"hustings/internal/party/registrar/mailer"
 	"hustings/internal/util/parallel"
 )
 
@@ -16,14 +16,18 @@ var likenessSeed = maphash.MakeSeed()
 
 func (m Member) likenesses() []likeness {
 	hashes := make([]likeness, 0, 2)
-	contacts := []string{m.Email, m.Address}
-	if !m.hasAddress() {
-		contacts = []string{unpadded(m.ID)}
+	contacts := []string{mailer.NormalAddress(m.Email), m.Address}
+	name := appendNormal(make([]byte, 0, 256), m.Name)
+	// An id stands in for what a row lacks. Its punctuation counts: 1-12 and 11-2 are two members.
+	if m.Name == "" || !m.hasAddress() {
+		name = appendFolded(append(name, 0), unpadded(m.ID))
 	}
-	name := append(appendFolded(make([]byte, 0, 256), cmp.Or(m.Name, unpadded(m.ID))), 0)
+	if !m.hasAddress() {
+		return append(hashes, likeness(maphash.Bytes(likenessSeed, name)))
+	}
 	for _, contact := range contacts {
 		if contact != "" {
-			hashes = append(hashes, likeness(maphash.Bytes(likenessSeed, appendFolded(name, contact))))
+			hashes = append(hashes, likeness(maphash.Bytes(likenessSeed, appendNormal(append(name, 0), contact))))
 		}
 	}
 	return hashes

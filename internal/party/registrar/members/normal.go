@@ -1,0 +1,98 @@
+package members
+
+import (
+	"bytes"
+	"hash/maphash"
+	"slices"
+	"strings"
+	"unicode"
+	"unicode/utf8"
+
+	"golang.org/x/text/unicode/norm"
+
+	"hustings/internal/party/registrar/mailer"
+)
+
+// Every comparison of two members' names or addresses goes through this file, so that none is misled by a spelling that another sees through.
+
+// appendNormal appends a text without its case, spaces, punctuation and accents.
+func appendNormal(normal []byte, text string) []byte {
+	start := len(normal)
+	normal = appendFolded(normal, text)
+	folded := normal[start:]
+	if bytes.ContainsFunc(folded, func(r rune) bool { return r > unicode.MaxASCII }) {
+		folded = norm.NFD.Bytes(folded)
+	}
+	normal = normal[:start]
+	for _, r := range string(folded) {
+		// Only these marks are accents. Those of other scripts are their vowels.
+		if isAccent := '\u0300' <= r && r <= '\u036f'; !isAccent && !unicode.IsPunct(r) {
+			normal = utf8.AppendRune(normal, r)
+		}
+	}
+	return normal
+}
+
+// Words returns a text's words without what a spreadsheet or a tidy hand may change: case, punctuation, accents and leading zeros.
+func Words(text string) (words []string) {
+	for word := range strings.FieldsFuncSeq(text, func(r rune) bool { return unicode.IsSpace(r) || unicode.IsPunct(r) }) {
+		if word = unpadded(string(appendNormal(nil, word))); word != "" {
+			words = append(words, word)
+		}
+	}
+	return words
+}
+
+// A trait is a hash of a name or address.
+type trait uint64
+
+// A detail is a name or address as it is compared: the trait of its normal text, and that of its Words in any order.
+// Two that share either are the same.
+type detail [2]trait
+
+func detailOf(text string) detail {
+	whole := trait(maphash.Bytes(likenessSeed, appendNormal(nil, text)))
+	words := Words(text)
+	if len(words) == 0 {
+		return detail{whole, whole}
+	}
+	slices.Sort(words)
+	return detail{whole, trait(maphash.String(likenessSeed, strings.Join(words, " ")))}
+}
+
+func (d detail) isAmong(others []detail) bool {
+	return slices.ContainsFunc(others, func(other detail) bool { return overlap(d[:], other[:]) })
+}
+
+const detailKinds = 3
+
+func (m Member) texts() [detailKinds]string {
+	return [...]string{m.Name, mailer.NormalAddress(m.Email), m.Address}
+}
+
+// kinds has a bit for each detail that a member has.
+func (m Member) kinds() (bits int) {
+	for i, text := range m.texts() {
+		if text != "" {
+			bits |= 1 << i
+		}
+	}
+	return bits
+}
+
+// details returns those that a member has. The first says most about who they are.
+func (m Member) details() (details []detail) {
+	for _, text := range m.texts() {
+		if text != "" {
+			details = append(details, detailOf(text))
+		}
+	}
+	return details
+}
+
+func (m Member) traits() (traits []trait) {
+	for _, d := range m.details() {
+		traits = append(traits, d[:]...)
+	}
+	return traits
+}
