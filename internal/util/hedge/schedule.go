@@ -22,11 +22,17 @@ const (
 
 	// AnswerTime is the longest that a node which is well keeps a member waiting.
 	AnswerTime = 2 * time.Second
-	// RoundTime lets a device be served by the third node that it asks, after two that stay silent.
-	RoundTime = FirstHedge + 2*FirstHedge + AnswerTime
-	// VisitTime lets a member load the page from the third link, after two that stay silent, and then claim.
-	VisitTime = FirstLinkWait + 2*FirstLinkWait + FirstHedge + RoundTime
-	// LateVisitTime is the same for a member who has been trying their links for some time.
+	// passTime is how long two nodes that stay silent keep a device from asking a third.
+	passTime = FirstHedge + 2*FirstHedge
+	// RoundTime lets a device be served by that third node.
+	RoundTime = passTime + AnswerTime
+	// visitSteps counts a device's questions that each wait for the one before. The page asks for the manifest, the
+	// keys, whether it can cast, the latest changes and the credential. The command has as many that can be slow.
+	visitSteps = 5
+	// VisitTime lets a member load the page from the third link, after two that stay silent, and then claim, although each
+	// step meets two silent nodes. It has an AnswerTime each for the page, a second opinion on the poll, and the claim.
+	VisitTime = FirstLinkWait + 2*FirstLinkWait + visitSteps*passTime + 3*AnswerTime
+	// LateVisitTime lets a member who has been trying their links for some time reach the third, and then claim.
 	LateVisitTime = 3*lastLinkWait + FirstHedge + RoundTime
 )
 

@@ -26,6 +26,20 @@ func TestADeviceAsksEverLessOftenAndIsBackInTime(t *testing.T) {
 	}
 }
 
+// The member's first two links are silent, and so are the first two issuers that the page asks at Cast, and for the claim.
+func TestAVisitFitsThePagesWayPastTwoHostsAndTwoIssuers(t *testing.T) {
+	source, err := os.ReadFile("../../../web/client/poll.ts")
+	if err != nil {
+		t.Fatal(err)
+	}
+	_, rest, _ := strings.Cut(string(source), "const SECOND_OPINION_MS = ")
+	digits, _, _ := strings.Cut(rest, ";")
+	opinion, err := time.ParseDuration(strings.ReplaceAll(digits, "_", "") + "ms")
+	if visit := 3*FirstLinkWait + opinion + 2*3*FirstHedge + AnswerTime; err != nil || opinion > AnswerTime || visit > VisitTime {
+		t.Errorf("a visit takes %v, with %v for a second opinion, and the board waits %v: %v", visit, opinion, VisitTime, err)
+	}
+}
+
 func TestThePageKeepsTheSameSchedule(t *testing.T) {
 	source, err := os.ReadFile("../../../web/client/nodes.ts")
 	if err != nil {
