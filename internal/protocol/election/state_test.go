@@ -263,6 +263,7 @@ func checkVectors(t *testing.T, name string) {
 
 func FuzzEntry(f *testing.F)         { fuzzEntry(f, "v2/log.json") }
 func FuzzVersion1Entry(f *testing.F) { fuzzEntry(f, "log.json") }
+func FuzzVersion4Entry(f *testing.F) { fuzzEntry(f, "v4/log.json") }
 
 func fuzzEntry(f *testing.F, name string) {
 	v, e := readVectors(f, name)

@@ -165,6 +165,7 @@ func FuzzBundleAndPath(f *testing.F) {
 
 func FuzzNetwork(f *testing.F) {
 	f.Add([]byte(`{"version":1,"nodes":{"board:1":{"public":"https://a.example/","peer":"a.example:7443"}}}`))
+	f.Add([]byte(`{"version":3,"nodes":{"board:1":{"public":"https://a.example/","peer":"a.example:7443","moved":2000,"kept":true}}}`))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if n, err := record.ParseNetwork(data); err == nil {
 			if _, err := record.ParseNetwork(n.Public().Bytes()); err != nil {

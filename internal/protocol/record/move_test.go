@@ -84,8 +84,9 @@ func TestAnIntakeNodeMovesOnlyInAnOlderElection(t *testing.T) {
 
 // FuzzMoves shows that no message makes a book that voters' devices would refuse.
 func FuzzMoves(f *testing.F) {
-	p, _, first, moved := moving(f)
+	p, issuer, first, moved := moving(f)
 	f.Add(moved.Moves().Bytes())
+	f.Add(must(first.TakeOver(p.Election, issuer, p.Key(election.Issuer, 1).Signing(), record.Address{}, time.Unix(2000, 0))).Bytes())
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if sent, err := record.ParseNetwork(data); err == nil {
 			if served, err := record.ParseNetwork(first.Follow(p.Election, sent).Public().Bytes()); err != nil || served.Verify(p.Election) != nil {
