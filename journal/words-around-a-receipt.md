@@ -7,7 +7,7 @@
 **The fix.** The page takes out of the text the checked proof, the true title and fingerprints, and the words that the page and the command save with a receipt, in any language.
 If anything is left, the verdict is a warning that the text has words which are no part of the receipt. A signature line that nobody in the manifest made counts as such words, since it is not checked and can spell anything.
 
-**What failed.** The first fix only reworded the verdict, to say that the signatures prove no other word. The added line still got a green "genuine".
+**What failed.** That check was itself fooled, and an [exact comparison](rearranged-receipt.md) has replaced it. The first fix only reworded the verdict, to say that the signatures prove no other word. The added line still got a green "genuine".
 
 **Test.** "a receipt whose title or fingerprint was changed is not called genuine" in `web/test/mishaps.test.ts`.
 

@@ -11,7 +11,7 @@ import { findReceipt } from "../protocol/receipt.ts";
 import { mutations, readVectors, verdict, type LogVectors } from "../protocol/testing.ts";
 import { readChallenge, writeChallenge } from "./challenge.ts";
 import { publicFragment, readIdentity, readLink, readUrl } from "./link.ts";
-import { wordsAgree } from "./receipt.ts";
+import { isAsSaved } from "./receipt.ts";
 
 const log = readVectors("v2/log") as LogVectors;
 const election = loadElection(utf8(log.manifest));
@@ -55,10 +55,12 @@ test("fuzz: a changed printout proves the same ballot, or nothing", () => {
   };
   const [saved, want] = [`Orchard\n${log.fingerprint}\n\n${receipts.good}`, proved(receipts.good)];
   assert.deepEqual(proved(quoted(saved)), want);
+  const proof = { text: receipts.good, receipt: verifyReceipt(election, receipts.good) };
+  const facts = { titles: ["Another title"], election: log.fingerprint, ballot: log.fingerprint };
   for (const [bytes] of mutations([utf8(saved), utf8(quoted(saved))], 50)) {
     const text = fromUtf8(bytes);
     verdict(() => assert.deepEqual(proved(text), want, text));
-    if (text.includes(log.fingerprint)) assert.ok(!wordsAgree(text, ["Another title"], [log.fingerprint]), text);
+    if (text.includes(log.fingerprint)) assert.ok(!isAsSaved(text, proof, facts), text);
   }
 });
 

@@ -1,44 +1,56 @@
+/** The file in which a member keeps a receipt. No signature covers the words above its proof. */
 import { RECEIPT_WORDS } from "../locale/receipt.ts";
 import type { Receipt } from "../protocol/checkpoint.ts";
-import { squeeze } from "../protocol/receipt.ts";
 
-/** What is left of a fingerprint after a few of its characters have been changed. */
-const LIKE_A_FINGERPRINT = /(-[0-9A-Z]{4}){3}/;
+/** Gives the words of one language. */
+type Words = (key: keyof typeof RECEIPT_WORDS.en) => string;
 
-/**
- * No signature covers the words around a receipt. This tells whether they agree with it: if they give any fingerprint,
- * each must be one of the true ones, and some whole lines must be one of the election's titles.
- */
-export function wordsAgree(text: string, titles: readonly string[], fingerprints: readonly string[]): boolean {
-  const lines = text
-    .split(/[\r\n]/)
-    .map(squeeze)
-    .filter(Boolean);
-  const all = lines.join("");
-  if (!LIKE_A_FINGERPRINT.test(all)) return true;
-  let length = 0;
-  const breaks = new Set([0, ...lines.map((line) => (length += line.length))]);
-  const stands = (title: string) =>
-    [...breaks].some((at) => all.startsWith(title, at) && breaks.has(at + title.length));
-  const others = fingerprints.reduce((rest, known) => rest.replaceAll(known, " "), all);
-  return !LIKE_A_FINGERPRINT.test(others) && titles.map(squeeze).some(stands);
+/** What a file says, with its fingerprints spelt out. Before release 4 it did not give the ballot's. */
+interface Facts {
+  readonly title: string;
+  readonly election: string;
+  readonly ballot?: string;
 }
 
-/** The sentences in the file of `hustings vote`. */
-const commandsWords = (index: number) =>
-  `Your ballot is saved, as entry ${index} of the public record. The text below proves it, and does not show your vote.`;
+/** After a label that runs right to left, a code's first digits would go to its far end without a left-to-right mark. */
+export const labelled = (label: string, code: string, rtl: boolean) => `${label}: ${rtl ? "\u200e" : ""}${code}`;
+
+function heading({ title, election, ballot }: Facts, words: Words, rtl: boolean): string[] {
+  const ballots = ballot ? [labelled(words("ballotFingerprint"), ballot, rtl)] : [];
+  return [title, labelled(words("fingerprint"), election, rtl), ...ballots];
+}
+
+/** Returns the file that the page saves. */
+export function receiptFile(facts: Facts, words: Words, rtl: boolean, proof: string): string {
+  return [...heading(facts, words, rtl), "", words("savedTitle"), words("receiptHelp"), "", proof].join("\n");
+}
+
+/** Returns the file that `hustings vote` saves. */
+function commandsFile(facts: Facts, index: number, proof: string): string {
+  const saved = `Your ballot is saved, as entry ${index} of the public record. The text below proves it, and does not show your vote.`;
+  return [...heading(facts, (key) => RECEIPT_WORDS.en[key], false), saved, "", proof].join("\n");
+}
 
 /**
- * Tells whether a text holds anything but a checked receipt, some `facts` that are true of it, and the words that the page
- * and the command save with it.
+ * Tells whether a text is exactly a checked proof, or a file that the page or the command would save with it under one of
+ * the election's `titles`. Only its line ends and the space around it may differ: with any more freedom, even in its
+ * spaces, a text can be made to say something else.
  */
-export function hasAddedWords(text: string, proof: { text: string; receipt: Receipt }, facts: readonly string[]) {
-  const { index, signers, witnesses } = proof.receipt;
-  const [body = "", ...signatures] = proof.text.split("—");
+export function isAsSaved(
+  text: string,
+  { text: proof, receipt }: { text: string; receipt: Receipt },
+  { titles, election, ballot }: { titles: readonly string[]; election: string; ballot: string },
+): boolean {
   // A line in an unknown signer's name is not checked, and can spell anything.
-  if (signatures.length !== signers.length + witnesses.length) return true;
-  const words = Object.values(RECEIPT_WORDS).flatMap((each) => Object.values(each));
-  const known = [body, ...signatures, ...facts, ...words, commandsWords(index)].map(squeeze).filter(Boolean);
-  known.sort((a, b) => b.length - a.length);
-  return /[^ :—]/.test(known.reduce((rest, piece) => rest.replaceAll(piece, " "), squeeze(text)));
+  if (proof.split("—").length - 1 !== receipt.signers.length + receipt.witnesses.length) return false;
+  const files = titles
+    .flatMap((title) => [ballot, undefined].map((ballot) => ({ title, election, ballot })))
+    .flatMap((facts) => [
+      commandsFile(facts, receipt.index, proof),
+      ...Object.values(RECEIPT_WORDS).flatMap((words) =>
+        [false, true].map((rtl) => receiptFile(facts, (key) => words[key], rtl, proof)),
+      ),
+    ]);
+  const given = text.replaceAll("\r\n", "\n").trim();
+  return [proof, ...files].some((file) => file.trim() === given);
 }

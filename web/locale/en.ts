@@ -47,12 +47,9 @@ export const en = {
   receiptGood: "The signatures are genuine",
   receiptGoodText:
     "They prove only the details below, and none of the words around them. No receipt shows a vote, whatever its text may say.",
-  receiptAltered: "This text does not match its signatures",
-  receiptAlteredText:
-    "Its title or a fingerprint has been changed, or is missing. The signatures prove only the details below.",
-  receiptAdded: "This text has words that are no part of the receipt",
-  receiptAddedText:
-    "Do not rely on them, whether a person, a mail or a printout added them. No receipt shows a vote. The signatures prove only the details below.",
+  receiptCopy: "Rely only on the details below, and not on this text",
+  receiptCopyText:
+    "The signatures prove those details. The text is not a receipt exactly as it was saved. That is usual for a printout or a mail, but anyone could have changed its other words or added some. No receipt shows a vote.",
   receiptElection: "Election",
   receiptAsking: "Asking the board for this ballot…",
   receiptOnBoard: "The board holds this ballot now.",

@@ -45,11 +45,9 @@ export const es: Messages = {
   receiptGood: "Las firmas son auténticas",
   receiptGoodText:
     "Solo prueban los datos siguientes, y ninguna de las palabras que las rodean. Ningún recibo muestra un voto, diga lo que diga su texto.",
-  receiptAltered: "Este texto no coincide con sus firmas",
-  receiptAlteredText: "Su título o una huella se ha cambiado o falta. Las firmas solo prueban los datos siguientes.",
-  receiptAdded: "Este texto tiene palabras que no son parte del recibo",
-  receiptAddedText:
-    "No se fíe de ellas, las haya añadido una persona, un correo o una impresión. Ningún recibo muestra un voto. Las firmas solo prueban los datos siguientes.",
+  receiptCopy: "Fíese solo de los datos siguientes, y no de este texto",
+  receiptCopyText:
+    "Las firmas prueban esos datos. El texto no es un recibo tal como se guardó. Es lo normal en una impresión o un correo, pero cualquiera pudo cambiar sus demás palabras o añadir otras. Ningún recibo muestra un voto.",
   receiptElection: "Elección",
   receiptAsking: "Consultando esta papeleta en el tablón…",
   receiptOnBoard: "El tablón contiene esta papeleta.",

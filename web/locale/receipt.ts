@@ -1,4 +1,4 @@
-/** The words of a saved receipt. The page has them in every language, so that it can tell them from added ones. */
+/** The words of a saved receipt. The page has them in every language, so that it can recognise any saved file. */
 export const RECEIPT_WORDS = {
   en: {
     fingerprint: "Election fingerprint",

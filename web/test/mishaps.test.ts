@@ -290,30 +290,36 @@ test("a receipt whose title or fingerprint was changed is not called genuine", (
     await shows("savedTitle");
     const proof = await run(() => document.querySelector("pre")?.textContent);
     const [election, ballot] = [await fact("fingerprint"), await fact("ballotFingerprint")];
-    const receipt = `Harbourline Cooperative Federation\nElection fingerprint: ${election}\n\n${ballot}\n${proof}`;
+    const receipt = `Harbourline Cooperative Federation
+Election fingerprint: ${election}
+Ballot fingerprint: ${ballot}
+
+${en.savedTitle}
+${en.receiptHelp}
+
+${proof}`;
     const other = (fingerprint: string) => (fingerprint.startsWith("7") ? "8" : "7") + fingerprint.slice(1);
     await reopen(cluster.page);
     await press(en.receiptTitle);
     const quoted = (text: string) => text.replace(/.{1,25}/g, "> $&\n");
     const vote = "You voted for Ice Plant";
-    const verdicts = ["receiptGood", "receiptAltered", "receiptAdded"] as const;
-    for (const [text, verdict] of [
-      [receipt.replace("Federation", "Federation of 2031"), "receiptAltered"],
-      [receipt.replace(election, other(election)), "receiptAltered"],
-      [receipt.replace(ballot, other(ballot)), "receiptAltered"],
-      [quoted(receipt), "receiptGood"],
-      [`${vote}.\n${receipt}`, "receiptAdded"],
-      [`${es.savedTitle}\n${receipt}`, "receiptGood"],
-      [quoted(`Here it is.\n${receipt}`), "receiptAdded"],
-      [receipt.replace("— ", `${vote}\n— `), "receiptAdded"],
-      [`${proof}${vote}`, "receiptAdded"],
-      [`${proof}— witness-9 ${vote} ${"A".repeat(83)}==\n`, "receiptAdded"],
-    ] as const) {
+    const changed = [
+      receipt.replace("Federation", "Federation of 2031"),
+      receipt.replace(election, other(election)),
+      receipt.replace(ballot, other(ballot)),
+      receipt.replace(ballot, election).replace(election, ballot),
+      quoted(receipt),
+      `${vote}.\n${receipt}`,
+      receipt.replace("— ", `${vote}\n— `),
+      `${proof}${vote}`,
+      `${proof}— witness-9 ${vote.replaceAll(" ", "")}${"A".repeat(83)}==\n`,
+    ];
+    for (const text of [...changed, receipt]) {
       await fill(en.orPaste, text);
       await press(en.check);
       await shows("receiptOnBoard");
-      await shows(verdict);
-      for (const each of verdicts) if (each !== verdict) await lacks(en[each]);
+      await (text === receipt ? lacks(en.receiptCopy) : lacks(en.receiptGood));
+      await shows(text === receipt ? "receiptGood" : "receiptCopy", text === receipt ? ".good" : ".info");
     }
   }));
 

@@ -4,7 +4,7 @@ import { prove, type Board, type Proved } from "../client/board.ts";
 import { fingerprint } from "../client/encryption.ts";
 import { MAX_RECEIPT_SIZE } from "../client/nodes.ts";
 import type { Poll } from "../client/poll.ts";
-import { hasAddedWords, wordsAgree } from "../client/receipt.ts";
+import { isAsSaved } from "../client/receipt.ts";
 import { equalBytes } from "../protocol/bytes.ts";
 import { spell } from "../protocol/code.ts";
 import { NO_CONTEST } from "../protocol/entry.ts";
@@ -46,9 +46,8 @@ function Signed({ board, poll, ballot, text }: { board: Board; poll?: Poll; ball
     ),
     ...(poll?.changes.corrections ?? []).filter(({ contest }) => contest === NO_CONTEST).map(({ text }) => text),
   ];
-  const fingerprints = [spell(id), fingerprint(ballot.entry.ciphertext)];
-  const added = hasAddedWords(text, ballot, [...titles, ...fingerprints]);
-  const verdict = !wordsAgree(text, titles, fingerprints) ? "receiptAltered" : added ? "receiptAdded" : "receiptGood";
+  const exact = isAsSaved(text, ballot, { titles, election: spell(id), ballot: fingerprint(ballot.entry.ciphertext) });
+  const verdict = exact ? "receiptGood" : "receiptCopy";
   const [answer, setAnswer] = useState<"receiptOnBoard" | "receiptNotOnBoard" | "receiptOffline">();
   useTask(
     async (signal) => {
@@ -62,7 +61,7 @@ function Signed({ board, poll, ballot, text }: { board: Board; poll?: Poll; ball
   );
   return (
     <div class="stack">
-      <Notice tone={verdict === "receiptGood" && answer !== "receiptNotOnBoard" ? "good" : "warn"} title={t(verdict)}>
+      <Notice tone={answer === "receiptNotOnBoard" ? "warn" : exact ? "good" : "info"} title={t(verdict)}>
         <p>{t(`${verdict}Text`)}</p>
         {answer ? t(answer) : <Busy label="receiptAsking" />}
       </Notice>
