@@ -3,15 +3,12 @@ import { useRef } from "preact/hooks";
 import { partyName, type Election, type Role } from "../protocol/manifest.ts";
 import { Fact, Notice, Progress } from "../ui/parts.tsx";
 import { useText } from "../ui/text.tsx";
-import { isBoardOut, PHASES, type Status } from "./status.ts";
+import { isBoardOut, PHASES, ranOver, type Status } from "./status.ts";
 
 const STEPS = ["phaseSetup", "phaseVoting", "phaseClosing", "phaseMixing", "phaseFinal"] as const;
 
 /** The first two are what the board itself needs. */
 const OUTAGES = { board: "replicas", mixers: "mixers", issuers: "issuers", intakes: "intakes" } as const;
-
-/** A poll with no outage keeps to its times within this many seconds. */
-const PUNCTUAL = 10;
 
 /** Returns the name on the card of a party such as `mixer:3`. */
 function cardName({ cards }: Election, party: string): string {
@@ -54,8 +51,7 @@ export function PhasePanel({ election, status, stale }: { election: Election; st
   seen.lastCall = status.last_call_at ?? seen.lastCall;
   seen.closed = status.closed_at ?? seen.closed;
   seen.held ||= !!status.held_for;
-  const lateCall = deadline > 0 && seen.lastCall > deadline + PUNCTUAL;
-  const lateClose = seen.lastCall > 0 && seen.closed > seen.lastCall + grace_seconds + PUNCTUAL;
+  const held = seen.held || ranOver(deadline, grace_seconds, seen);
   return (
     <div class="card">
       <Progress label="phaseLabel" steps={STEPS} current={step} />
@@ -75,9 +71,7 @@ export function PhasePanel({ election, status, stale }: { election: Election; st
       {step === "phaseMixing" && <p>{t("mixingText")}</p>}
       {deadline > closes && <p>{t("extendedText", { time: time(closes) })}</p>}
       {stopped && <p>{t("stoppedText", { time: time(closes) })}</p>}
-      {(over || step === "phaseClosing") && !status.held_for && (seen.held || lateCall || lateClose) && (
-        <p>{t("heldPastText")}</p>
-      )}
+      {(over || step === "phaseClosing") && !status.held_for && held && <p>{t("heldPastText")}</p>}
       {status.ended && <p>{t("endedText")}</p>}
       {awaited.size > 0 && <p class="muted">{t("waitingFor", { names: list([...awaited]) })}</p>}
     </div>

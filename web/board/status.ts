@@ -1,6 +1,6 @@
 /** A replica's own account of how the election stands. */
 import type { Board } from "../client/board.ts";
-import { NoAnswer, parseJson, within } from "../client/nodes.ts";
+import { LAST_CALL_MS, NoAnswer, parseJson, within } from "../client/nodes.ts";
 
 export const MAX_REPORT_SIZE = 16 * 2 ** 20;
 
@@ -52,6 +52,15 @@ export interface Status {
 
 /** Issuers and intake nodes fail their probes while the board gives no receipts, even those that are running. */
 export const isBoardOut = ({ outage = [] }: Status) => outage.includes("board") || outage.includes("mixers");
+
+/** A poll with no outage keeps to its times within this many seconds. */
+const PUNCTUAL = 10;
+
+/** Tells whether the last call or the close came later than it does with no outage. A time that is not known is 0. */
+export function ranOver(deadline: number, grace: number, { lastCall, closed }: { lastCall: number; closed: number }) {
+  const lateCall = deadline > 0 && lastCall > deadline + LAST_CALL_MS / 1000 + PUNCTUAL;
+  return lateCall || (lastCall > 0 && closed > lastCall + grace + PUNCTUAL);
+}
 
 /** A replica that is cut off from the others reports an outage that may be only its own, so its word comes last. */
 export async function readStatus(board: Board, signal: AbortSignal): Promise<Status> {

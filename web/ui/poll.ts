@@ -2,14 +2,14 @@
 import { useMemo, useState } from "preact/hooks";
 import type { Board } from "../client/board.ts";
 import { now } from "../client/clock.ts";
-import { chance } from "../client/nodes.ts";
+import { chance, LAST_CALL_MS } from "../client/nodes.ts";
 import { isReplaced, PollReader, type Poll, type Source } from "../client/poll.ts";
 import type { Manifest } from "../protocol/manifest.ts";
 import { useWatch } from "./watch.ts";
 
 export const secondsUntil = (time: number) => time - now() / 1000;
 
-/** Without an outage, a poll opens or closes within this many seconds of its time. */
+/** Without an outage, a poll changes its phase within this many seconds of when the board is to do so. */
 const PUNCTUAL = 30;
 
 /**
@@ -20,7 +20,8 @@ const PUNCTUAL = 30;
 export function pause(manifest: Manifest, { phase, deadline }: Poll, since: number): number | undefined {
   if (phase === "closed") return undefined;
   const due = secondsUntil(phase === "closing" ? since : phase === "early" ? manifest.opens : deadline);
-  const overdue = Math.min(-due, -secondsUntil(since)) - PUNCTUAL - (phase === "closing" ? manifest.grace_seconds : 0);
+  const delay = { early: 0, open: LAST_CALL_MS / 1000, closing: manifest.grace_seconds }[phase];
+  const overdue = Math.min(-due, -secondsUntil(since)) - delay - PUNCTUAL;
   const calm = Math.max(0, Math.min(due, manifest.closes_by_hand ? 15 : 60), Math.min(overdue, 60));
   return 1000 * (calm + 3 + 4 * chance());
 }
