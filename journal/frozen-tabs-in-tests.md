@@ -11,4 +11,6 @@ In those two the page is only told that it is hidden. The tests of two tabs stil
 **Also mended.** Two tests had 5 s in which to look at the casting screen before it said that it had stalled, and one failed on a starved machine. That timer is now held while they look.
 
 A test of two tabs also failed once in WebKit. It had found the first screen's Continue, and clicked after the next screen had come. It now waits for that screen.
-Any click in the three engines that would land on something else than its control is now kept from the page, and aimed again.
+For a time any click that missed its control was then aimed again. A tester pointed out that a button which moves under a member's finger would go unseen.
+Now the reader aims again only if the page put up its own guard against taps between the look and the click, as it does for each new screen. Any other miss fails the test, and names what was hit.
+"the reader of these tests notices a control that moves under its finger" in `web/test/mishaps.test.ts` shows both cases.

@@ -89,6 +89,26 @@ test("a change stops the member at the review and at Cast, takes no tap, and sta
   });
 });
 
+test("the reader of these tests notices a control that moves under its finger, unless the page guards against that", () =>
+  each(async ({ reopen, run, find, press, shows }) => {
+    const moveAtNextTap = (guard: boolean) =>
+      run((guard) => {
+        function move() {
+          const { style } = document.body;
+          style.paddingTop = `${parseInt(`0${style.paddingTop}`) + 100}px`;
+          if (guard) for (const on of [true, false]) document.body.toggleAttribute("data-guarded", on);
+        }
+        addEventListener("pointerdown", move, { once: true });
+      }, guard);
+    await reopen(cluster.member().link);
+    await find(en.start);
+    await moveAtNextTap(false);
+    await assert.rejects(press(en.start), /moved with no guard/);
+    await moveAtNextTap(true);
+    await press(en.start);
+    await shows("rankHelp");
+  }));
+
 test("a double tap counts once, a tap on another row counts, and a slip can be undone", () =>
   each(async (reader) => {
     const { press, find, click, run } = reader;

@@ -40,58 +40,67 @@ export function readerOf(engine: Engine) {
       words,
       selector,
     );
-  /** Brings the control with some text or label into view, and returns its middle once it would take a tap. */
-  const find = (name: string) =>
+  /**
+   * Brings the control with some text or label into view, and returns its middle once it would take a tap. To `aim` at it
+   * also notes in `data-aim` what becomes of the next click, and keeps one that misses from the page.
+   */
+  const find = (name: string, aim = false) =>
     waitFor(
       `the control "${name}"`,
-      (name, controls) => {
-        for (const control of document.querySelectorAll(controls)) {
-          if (control.textContent.trim() !== name && control.ariaLabel !== name) continue;
+      (name, controls, aim) => {
+        const meant = (each: EventTarget) =>
+          each instanceof Element &&
+          each.matches(controls) &&
+          (each.textContent.trim() === name || each.ariaLabel === name);
+        function watch(control: Element) {
+          const aiming = new AbortController();
+          let guarded = false;
+          const guards = new MutationObserver((changes) => {
+            guarded ||= changes.some(({ target }) => target === document.body || target.contains(control));
+          });
+          guards.observe(document.body, { subtree: true, attributeFilter: ["data-guarded"] });
+          function check(event: Event) {
+            aiming.abort();
+            if (event.composedPath().some(meant)) return;
+            event.preventDefault();
+            event.stopImmediatePropagation();
+            document.body.dataset.aim = guarded ? "guarded" : (event.target as Element).outerHTML.slice(0, 200);
+          }
+          aiming.signal.addEventListener("abort", () => guards.disconnect());
+          addEventListener("click", check, { capture: true, signal: aiming.signal });
+          addEventListener("aimed", () => aiming.abort(), { signal: aiming.signal });
+        }
+        for (const control of [...document.querySelectorAll(controls)].filter(meant)) {
           for (const scroll of [false, true]) {
             if (scroll && !control.closest("[data-guarded]")) control.scrollIntoView({ block: "center" });
             const box = control.getBoundingClientRect();
             const point: Point = [Math.round(box.x + box.width / 2), Math.round(box.y + box.height / 2)];
-            if (control.contains(document.elementFromPoint(...point))) return point;
+            if (!control.contains(document.elementFromPoint(...point))) continue;
+            if (aim) watch(control);
+            return point;
           }
         }
         return undefined;
       },
       name,
       CONTROLS,
+      aim,
     );
 
   /**
-   * Clicks a control. The screen may move between the look and the click, so a click that would land on something else
-   * is kept from the page, and the reader aims again.
+   * Clicks a control. If the page has put up its guard against taps since the look, it ignores a member's tap too, and
+   * the reader aims again. A control that has moved with no guard fails the test.
    */
   const pressOne = (name: string) =>
     until(`a click on "${name}"`, async () => {
-      const point = await find(name);
-      await run(
-        (name, controls) => {
-          const aiming = new AbortController();
-          function check(event: Event) {
-            const meant = (each: EventTarget) =>
-              each instanceof Element &&
-              each.matches(controls) &&
-              (each.textContent.trim() === name || each.ariaLabel === name);
-            aiming.abort();
-            if (event.composedPath().some(meant)) return;
-            event.preventDefault();
-            event.stopImmediatePropagation();
-            document.body.toggleAttribute("data-missed", true);
-          }
-          addEventListener("click", check, { capture: true, signal: aiming.signal });
-          addEventListener("aimed", () => aiming.abort(), { signal: aiming.signal });
-        },
-        name,
-        CONTROLS,
-      );
-      await engine.click(...point);
+      await engine.click(...(await find(name, true)));
       const missed = await leave(() => {
         dispatchEvent(new Event("aimed"));
-        return document.querySelector("[data-missed]")?.toggleAttribute("data-missed") === false;
+        const { aim } = document.querySelector("body")?.dataset ?? {};
+        if (aim) delete document.body.dataset.aim;
+        return aim;
       });
+      if (missed) assert.equal(missed, "guarded", `"${name}" moved with no guard, and the click landed on ${missed}`);
       return !missed;
     });
 
