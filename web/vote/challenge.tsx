@@ -30,7 +30,7 @@ const FILE_NAME = "test-encryption.txt";
 
 const noteCopy = () => copiedTest.write(["yes"]);
 
-/** Empties the clipboard, if any tab has put a test encryption on it. */
+/** Empties the clipboard, if any tab has copied or pasted a test encryption. */
 export function forgetCopy(): void {
   if (copiedTest.read().length === 0) return;
   const empty = async () => navigator.clipboard.writeText("");
@@ -123,11 +123,16 @@ function Opened({ board, body }: { board: Board; body: Uint8Array }) {
   );
 }
 
-/** `given` is the text that came in the link, if any did. */
-export function ChallengeCheck({ board, given }: { board: Board; given?: string }) {
+/** `given` is the text that came in the link, if any did. `onEdit` hears that the reader has brought one. */
+export function ChallengeCheck({ board, given, onEdit }: { board: Board; given?: string; onEdit: () => void }) {
   const { t } = useText();
   const [text, setText] = useState(given || undefined);
   const body = text === undefined ? undefined : readChallenge(board.election, text);
+  useListeners((signal) => addEventListener("paste", noteCopy, { signal }), []);
+  function take(next?: string) {
+    setText(next);
+    onEdit();
+  }
   const verdict = (
     <div role="status">
       {body ? (
@@ -141,7 +146,7 @@ export function ChallengeCheck({ board, given }: { board: Board; given?: string 
   return (
     <>
       <p class="muted">{t("openHelp")}</p>
-      <FileForm limit={MAX_CHALLENGE_SIZE} initial={given} onText={setText} />
+      <FileForm limit={MAX_CHALLENGE_SIZE} initial={given} onText={take} />
       {verdict}
     </>
   );
