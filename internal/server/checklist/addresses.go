@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"os"
 	"slices"
 
 	"hustings/internal/protocol/election"
@@ -19,6 +20,8 @@ const (
 	maxAddresses = 8
 
 	hostsFile, hostsVersion, maxHostsSize = "hosts.json", 1, 16 << 20
+	// unreadEnding is added to the name of a file that cannot be read. A person may still find evidence in it.
+	unreadEnding = ".unread"
 )
 
 // A hostAddress is the URL of a page's folder. Replica is the index of the one that signed it, if any.
@@ -71,8 +74,12 @@ func (p *Prober) recall(path string, log *slog.Logger) (store func()) {
 		err = fmt.Errorf("it has version %d, and this release reads version %d", stored.Version, hostsVersion)
 	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		log.Error("cannot read what was known of the page's hosts, and will store nothing until the file is removed", "file", path, "error", err)
-		return func() {}
+		if unmoved := os.Rename(path, path+unreadEnding); unmoved != nil {
+			log.Error("cannot read what was known of the page's hosts, and will store nothing until the file is removed", "file", path, "error", errors.Join(err, unmoved))
+			return func() {}
+		}
+		log.Error("cannot read what was known of the page's hosts, and has set the file aside", "file", path+unreadEnding, "error", err)
+		stored, held = storedHosts{}, nil
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()

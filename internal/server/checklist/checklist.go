@@ -44,7 +44,7 @@ type Row struct {
 	Name  string         `json:"name"`
 	State State          `json:"state"`
 	Next  Step           `json:"next,omitempty"`
-	// Address is how the party's public URL answers, and Problem says what is wrong with that or its peer address.
+	// Address is how the party's public URL answers, and Problem says what is wrong with that, its peer address or its node's health.
 	Address Answer `json:"address,omitempty"`
 	Problem string `json:"problem,omitempty"`
 	// Expires is the end of a certificate that is Expiring, in seconds since 1970.

@@ -14,6 +14,7 @@ import (
 	"unicode"
 
 	"hustings/internal/protocol/election"
+	"hustings/internal/protocol/record"
 	"hustings/internal/protocol/record/boardapi"
 	"hustings/internal/server/node"
 	"hustings/internal/testkit/electiontest"
@@ -137,4 +138,23 @@ func FuzzList(f *testing.F) {
 			t.Fatalf("the list is %q", text)
 		}
 	})
+}
+
+func TestANodeThatSaysThatItIsNotHealthyIsNotReady(t *testing.T) {
+	t.Parallel()
+	id := &node.Identity{Election: electiontest.New(t, electiontest.Config{}).Election}
+	const lack = "this replica lacks the election's voting page"
+	replica := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if w.Header().Set(node.ElectionHeader, id.Election.Fingerprint()); r.URL.Path == "/lacking/healthz" {
+			boardapi.WriteProblem(w, record.Problemf(record.Busy, lack))
+		}
+	}))
+	defer replica.Close()
+	for path, want := range map[string]Row{"/whole": {State: Ready}, "/lacking": {State: Preparing, Problem: lack}} {
+		probe := func() Probe { return ask(t.Context(), id, replica.Client(), replica.URL+path) }
+		f := Facts{Election: id.Election, Status: in(election.Voting), Probes: map[election.Party]Probe{first(election.Board): askBoth(probe, probe)}}
+		if row := rowOf(f.List(), first(election.Board)); row.State != want.State || row.Problem != want.Problem || row.IsDown() {
+			t.Errorf("%s: the row is %+v", path, row)
+		}
+	}
 }

@@ -9,6 +9,8 @@ import (
 	"log/slog"
 	"net/http"
 	"net/http/httptest"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -160,5 +162,24 @@ func TestOneReplicaCannotHideAChangedPage(t *testing.T) {
 	want := "https://h/ " + hostTexts[site.Changed] + " (seen by " + urls[0] + ", " + urls[2] + ": a"
 	if text := list.String(); !strings.Contains(text, want) || strings.Contains(text, "\x1b") || strings.Contains(text, "\nb") {
 		t.Errorf("got %q", text)
+	}
+}
+
+func TestAFindingOutlastsARestartThoughTheFileWasDamagedBefore(t *testing.T) {
+	t.Parallel()
+	const damaged = `{"version":1,"addresses":[{"url":"https://old/"}],"caught":[{"addr`
+	path, log := filepath.Join(t.TempDir(), hostsFile), slog.New(slog.DiscardHandler)
+	if err := os.WriteFile(path, []byte(damaged), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	var before, after Prober
+	store := before.recall(path, log)
+	before.hosts = []Host{{Finding: site.Finding{Address: "https://h/", State: site.Changed}, Caught: 1}}
+	store()
+	if after.recall(path, log); len(caught(after.Hosts())) != 1 {
+		t.Errorf("the finding is lost: %+v", after.Hosts())
+	}
+	if kept, err := os.ReadFile(path + ".unread"); string(kept) != damaged {
+		t.Errorf("the damaged file is not kept: %v", err)
 	}
 }
