@@ -43,10 +43,15 @@ func (c *plainClub) command() string {
 	return "hustings club election.toml members.csv --backup stick --from vote@club.test --smtp " + c.mail.URL + " --public http://" + net.JoinHostPort(c.hosts["club"], "18080")
 }
 
-func (c *plainClub) restart(words string) {
+func (c *plainClub) stop() {
 	if c.running != nil {
 		c.check(c.running.stop())
 	}
+	c.running = nil
+}
+
+func (c *plainClub) restart(words string) {
+	c.stop()
 	c.write("said", "")
 	command := c.command()
 	if c.answer != "" {
@@ -161,4 +166,21 @@ func TestACopyOfTheThirdReleaseBringsBackNoClerk(t *testing.T) {
 	if clerks := c.run("club", "hustings roll desk clerks --keys keys/registrar"); clerks != "" {
 		t.Errorf("these clerks are back: %s", clerks)
 	}
+}
+
+func TestAClubDoesNotGoOnFromAnOlderCopyOfItsData(t *testing.T) {
+	c := startPlainClub(t, 3, true, "Leave this running")
+	c.stop()
+	c.run("", "cp -a club/data older")
+	c.restart("Leave this running")
+	c.run("club", "hustings roll reissue 00001 --keys keys/registrar")
+	c.await("the issuer to note the whole log", func() bool {
+		tree, _, signed := strings.Cut(c.get("http://"+net.JoinHostPort(c.hosts["club"], "18080")+"/checkpoint"), "\n\n")
+		return signed && strings.Contains(c.run("club", "cat keys/issuer/*.checkpoint || true"), tree)
+	})
+	c.stop()
+	c.run("", "mv club/data latest && mv older club/data")
+	c.contains(c.run("", "! timeout 60 "+c.command()+" 2>&1"), "older than", "Put back")
+	c.run("", "rm -r club/data && mv latest club/data")
+	c.restart("Leave this running")
 }

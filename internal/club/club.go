@@ -29,6 +29,7 @@ import (
 
 	"hustings/audit"
 	"hustings/internal/party/board"
+	"hustings/internal/party/board/logstore"
 	"hustings/internal/party/intake"
 	"hustings/internal/party/issuer"
 	"hustings/internal/party/mixer"
@@ -110,6 +111,9 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	defer lock.Close()
+	if err := c.checkData(); err != nil {
+		return err
+	}
 	log, err := os.OpenFile(c.path("log.jsonl"), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 	if err != nil {
 		return err
@@ -177,6 +181,28 @@ func (c *club) load() (err error) {
 	c.Say("Going on with the election in %s.\n", c.Dir)
 	if old, err := record.ReadNetwork(c.path("network.json")); err == nil && old.URLs(c.e, election.Board)[0] != c.Public {
 		c.Say("warning: any code that has gone out sends its member to %s, which is not the --public given now.", old.URLs(c.e, election.Board)[0])
+	}
+	return nil
+}
+
+// checkData refuses a log that lacks what the issuer has read of it. A lone replica asks no issuer, and its witness's memory is in the same folder as the log.
+func (c *club) checkData() error {
+	head, _ := issuer.StoredHead(c.keyDir(election.Issuer), c.e) // The issuer itself reports a damaged one.
+	if head.N == 0 {
+		return nil
+	}
+	log, err := logstore.OpenReadOnly(c.path("data", string(election.Board), logstore.FileName), c.e.ID)
+	if err == nil {
+		defer log.Close()
+		if log.Size() < head.N {
+			err = fmt.Errorf("its log has %d entries, and once had %d", log.Size(), head.N)
+		} else {
+			_, err = log.OpenCheckpoint(c.e, head.Note)
+		}
+	}
+	if err != nil {
+		return fmt.Errorf("%s is damaged, or older than %s: %w. To go on could lose ballots that have receipts. "+
+			"Put back the latest copy, or hold a new election in an empty folder and tell the members that the earlier codes are void", c.path("data"), c.path("keys"), err)
 	}
 	return nil
 }
