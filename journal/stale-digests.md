@@ -27,7 +27,7 @@ while it can still take a new slot file. `join` keeps its own comparison of the 
 
 **A corrected class.** A tester of this fix corrected a late member's class at the first registrar. The draw kept its name, so the second published the old class, and the slot was disputed. Such a change now gives a new name (`TestACorrectedClassGivesTheDrawANewName`, which failed before).
 If a slot is disputed in the poll all the same, `officer amend` now counts it, even where there is nothing to amend (`TestAnAmendmentTellsOfAMemberWhoseClassIsDisputed`). That costs one more reading of the board in an election with classes.
-The registrars' tools still show that member as able to vote, and no command names them: a registrar does not read the others' rows. The registrars find them by comparing their slot files.
+The registrars' tools [name that member](disputed-members-unnamed.md).
 
 **What was dropped.** A digest of the order in place of a random name needs no storage, but anyone with a small club's list could try every order against it, and so learn who has claimed. Demanding a slot file that was written after the first had
 published needs no new field, but takes a second hand-over for every list.

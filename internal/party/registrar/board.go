@@ -48,6 +48,9 @@ type boardView struct {
 	// Claims has a bit for each slot.
 	Claims []byte       `json:"claims"`
 	Struck map[int]bool `json:"struck"`
+	// Disputed holds the slots, among the first Compared, that the registrars have published in different classes.
+	Compared int          `json:"compared,omitempty"`
+	Disputed map[int]bool `json:"disputed,omitempty"`
 	// Removals has, for a slot, a bit for each registrar who has asked to strike it.
 	Removals map[int]int `json:"removals"`
 	// Titles holds the corrections of the election's title.
@@ -146,7 +149,11 @@ func (b *Book) readBoard(ctx context.Context, receipts ...*record.Receipt) error
 		b.current.Store(&v)
 		return fmt.Errorf("reading the board, whose state 'hustings status' shows: %w", err)
 	}
-	same := bytes.Equal(v.Checkpoint, checkpoint.Note)
+	// The other members need their codes all the same, and the next reading tries again.
+	if err := b.findDisputes(ctx, &v); err != nil && ctx.Err() == nil {
+		b.warn(fmt.Errorf("cannot tell whether the registrars agree on each member's class: %w", err))
+	}
+	same := bytes.Equal(v.Checkpoint, checkpoint.Note) && v.Compared == b.view().Compared
 	if same || b.following.Load() && time.Since(b.saved) < followEvery {
 		b.current.Store(&v)
 		return nil
@@ -303,13 +310,15 @@ func (v *boardView) claimed(slot int) bool {
 	return slot/8 < len(v.Claims) && v.Claims[slot/8]&(1<<(slot%8)) != 0
 }
 
+func (v *boardView) isStruck(slot int) bool { return v.Struck[slot] || v.Disputed[slot] }
+
 // state returns where a slot's member stands.
 func (v *boardView) state(slot int, sent sending) State {
 	switch {
+	case v.isStruck(slot):
+		return Struck
 	case slot >= v.Size:
 		return Unpublished
-	case v.Struck[slot]:
-		return Struck
 	case v.claimed(slot):
 		return Claimed
 	case v.Removals[slot]&(1<<v.self) != 0:

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"os"
+	"path/filepath"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -15,7 +17,6 @@ import (
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record/boardapi"
 	"hustings/internal/server/node"
-	"hustings/internal/testkit/bugtest"
 	"hustings/internal/testkit/clustertest"
 	"hustings/internal/testkit/electiontest"
 	"hustings/internal/testkit/votertest"
@@ -27,7 +28,7 @@ func TestAnAmendmentTellsOfAMemberWhoseClassIsDisputed(t *testing.T) {
 }
 
 func TestARegistrarsListNamesAMemberWhoseClassIsDisputed(t *testing.T) {
-	bugtest.Expect(t, "journal/stale-digests.md", "as any other member")
+	t.Parallel()
 	p := disputeLateMember(t, "also,Other Person,a\n")
 	p.Amend()
 	byID := map[string]registrar.Standing{}
@@ -36,6 +37,34 @@ func TestARegistrarsListNamesAMemberWhoseClassIsDisputed(t *testing.T) {
 	}
 	if late, other := byID["late"], byID["also"]; late.State == other.State && late.Reason == other.Reason {
 		t.Errorf("a member who cannot vote is listed as any other member is: %+v", late)
+	} else if late.State != registrar.Struck || other.State != registrar.Waiting {
+		t.Errorf("got %+v and %+v", late, other)
+	}
+	// A new folder reads the board afresh, now that the slot has joined the roll.
+	check(os.Remove(filepath.Join(p.second.dir, "board")))
+	p.second.reopen()
+	if status := must(p.second.Status(t.Context())); status.Disputed != 1 {
+		t.Errorf("got %+v", status)
+	}
+}
+
+// With nobody else to add, the officer has nothing to amend, and the slot never joins the roll.
+func TestAMemberWhoseClassIsDisputedCanBeAddedAgain(t *testing.T) {
+	t.Parallel()
+	p := disputeLateMember(t, "")
+	var slots []byte
+	for _, o := range []*office{p.first, p.second} {
+		wantText(t, must(o.History(t.Context(), "late")).Do, "different classes")
+		must(o.Import(listOf("id,name,class\nlate2,Late Comer,a\n"), registrar.ImportOptions{Slots: slots}))
+		check(o.Publish(t.Context()))
+		slots = p.first.slotFile()
+	}
+	if must(p.first.SlotsDigest()) != must(p.second.SlotsDigest()) {
+		t.Error("the registrars can never agree on a later list in 'hustings join'")
+	}
+	p.Amend()
+	if status := must(p.first.Status(t.Context())); status.Disputed != 1 || status.Members[registrar.Waiting] != 40 {
+		t.Errorf("got %+v", status)
 	}
 }
 

@@ -46,7 +46,7 @@ func (m *merger) matchEarlier(o ImportOptions, owned int) error {
 	}
 	m.carry(o, &problems)
 	// A request for a strike is not enough, since the member can vote until the amendment.
-	earlier := members.Earlier{Rows: m.rows, IsStruck: func(slot int) bool { return slot < owned && m.book.view().Struck[slot] }}
+	earlier := members.Earlier{Rows: m.rows, IsStruck: func(slot int) bool { return slot < owned && m.book.view().isStruck(slot) }}
 	if len(replaced) > 0 || len(m.rows) > 0 && slices.Contains(m.placed, false) {
 		var err error
 		if earlier.Former, err = m.book.formerMembers(m.rows); err != nil {

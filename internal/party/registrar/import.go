@@ -123,7 +123,7 @@ func (b *Book) merge(list *members.List, earlier []members.Row, corrected map[in
 	switch {
 	case err != nil:
 	case o.Slots != nil:
-		err = m.follow(o.Slots, o.TrustSlots)
+		err = m.follow(o.Slots, owned, o.TrustSlots)
 	case b.id.Self.Index > 0 && slices.Contains(m.placed, false):
 		err = fmt.Errorf("%s %w: ask %s to run 'hustings roll slots', and name that file with --slots",
 			b.id.Self, ErrNeedsSlots, b.id.Election.Registrars[0].Name)

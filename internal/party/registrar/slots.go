@@ -15,8 +15,8 @@ import (
 
 // follow gives the new members the slots that a slot file gives them. Only the order is
 // taken on trust: the file must keep every earlier slot, and add exactly the list's new
-// members, once each and in the list's classes.
-func (m *merger) follow(slots []byte, trusted bool) error {
+// members, once each and in the list's classes. The book has published the first owned slots.
+func (m *merger) follow(slots []byte, owned int, trusted bool) error {
 	var differences []string
 	differ := func(format string, args ...any) { differences = append(differences, fmt.Sprintf(format, args...)) }
 	earlier, number, heading, followed := len(m.rows), 1, "", 0
@@ -44,6 +44,10 @@ func (m *merger) follow(slots []byte, trusted bool) error {
 			m.rows, m.placed[i] = append(m.rows, row), true
 		}
 		if own := m.book.slotClass(row); own != class {
+			// Once both have published a slot, its class cannot be mended, and must not stop every later list.
+			if published, _, err := readHeading(heading); err != nil || slot < min(owned, published) {
+				return err
+			}
 			differ("%q is in the class %.40q on the first registrar's list, but in %q on yours", id, class, own)
 		}
 		return nil
@@ -156,12 +160,16 @@ func (b *Book) Contradicts(file []byte) (differs bool, err error) {
 func CountSlots(file []byte) int { return bytes.Count(file, []byte("\n")) - 1 }
 
 // SlotsDigest is the same at two registrars who give every member the same slot and class.
+// It leaves out the classes that the last reading of the board found disputed.
 func (b *Book) SlotsDigest() (election.Hash, error) {
 	rows, err := b.rows()
 	sum := sha256.New()
-	for _, row := range rows {
-		key := members.KeyOf(row.ID())
-		sum.Write(append(key[:], b.slotClass(row)+"\n"...))
+	for slot, row := range rows {
+		key, class := members.KeyOf(row.ID()), b.slotClass(row)
+		if b.view().Disputed[slot] {
+			class = ""
+		}
+		sum.Write(append(key[:], class+"\n"...))
 	}
 	return election.Hash(sum.Sum(nil)), err
 }

@@ -31,7 +31,7 @@ const (
 	// Striking is a member whom this registrar has asked to strike from the approved roll.
 	// Their codes work until the other registrars and the officer agree.
 	Striking State = "striking"
-	// Struck is a member who was struck off the roll.
+	// Struck is a member who was struck off the roll, or whose class is disputed.
 	Struck State = "struck"
 )
 
@@ -148,7 +148,8 @@ type member struct {
 	sent  sending
 	state State
 	// version is that of the member's current code.
-	version int
+	version    int
+	isDisputed bool
 }
 
 func (m member) hasEmail() bool { return m.Member().Mailbox() != "" }
@@ -160,7 +161,7 @@ func (m member) inDoubt() bool { return m.state.canVote() && m.version > int(m.s
 const doubt = "the code was replaced after this folder was copied, or while the board gave no answer, so the addresses in it may be out of date"
 
 func (v *boardView) member(e store.Entry, sent sending) member {
-	return member{e, sent, v.state(e.Slot, sent), v.Versions[e.Slot]}
+	return member{e, sent, v.state(e.Slot, sent), v.Versions[e.Slot], v.Disputed[e.Slot]}
 }
 
 // find returns the member with an id, and their events. It reads no other member's.

@@ -20,6 +20,8 @@ type Status struct {
 	InDoubt int `json:"in_doubt"`
 	// NeedLetters counts the other members who are waiting and have no email address.
 	NeedLetters int `json:"need_letters"`
+	// Disputed counts the members who are struck because the registrars have published them in different classes.
+	Disputed int `json:"disputed"`
 	// Behind lists the registrars who have published fewer slots than the book has.
 	Behind []string `json:"behind"`
 	// NeedsOfficer says that a change to the roll now also takes the officer's amendment.
@@ -40,6 +42,8 @@ func (b *Book) Status(ctx context.Context) (Status, error) {
 			s.InDoubt++
 		} else if m.state == Waiting && !m.hasEmail() {
 			s.NeedLetters++
+		} else if m.isDisputed {
+			s.Disputed++
 		}
 	})
 	if err == nil {
@@ -68,7 +72,7 @@ func (b *Book) behind() []string {
 type Standing struct {
 	members.Member
 	State State
-	// Reason is what the mail server said, if it refused or deferred the code, or why the member must be named.
+	// Reason is what the mail server said, if it refused or deferred the code, or why the member must be named or added again.
 	Reason string
 }
 
@@ -84,6 +88,8 @@ func (b *Book) List(ctx context.Context, keep func(State) bool) (iter.Seq[Standi
 			s := Standing{Member: m.Member(), State: m.state}
 			if m.inDoubt() {
 				s.Reason = doubt
+			} else if m.isDisputed {
+				s.Reason = dispute
 			} else if s.State.Undelivered() {
 				s.Reason = l.reasons[m.Slot]
 			}

@@ -92,6 +92,12 @@ func (r *rolling) lead(ctx context.Context) error {
 	if err := r.importList(ctx, r.Slots); err != nil {
 		return err
 	}
+	// The digest depends on what the board shows of the slots that are published.
+	if r.book.Owned() > 0 {
+		if _, err := r.published(ctx); err != nil {
+			return err
+		}
+	}
 	digest, err := r.book.SlotsDigest()
 	if err != nil {
 		return err
@@ -190,11 +196,11 @@ func (r *rolling) receiveSlots(ctx context.Context) (err error) {
 // awaitFirst shows this registrar's digest, and returns nil once the first registrar has published the same slots.
 // The board shows how many that has published, but not whose they are.
 func (r *rolling) awaitFirst(ctx context.Context) error {
-	digest, err := r.book.SlotsDigest()
-	if err != nil {
+	if published, err := r.published(ctx); err != nil || min(published[0], published[r.id.Self.Index]) >= r.book.Len() {
 		return err
 	}
-	if published, err := r.published(ctx); err != nil || min(published[0], published[r.id.Self.Index]) >= r.book.Len() {
+	digest, err := r.book.SlotsDigest()
+	if err != nil {
 		return err
 	}
 	for told := false; ; told = true {
