@@ -24,11 +24,10 @@ The same tester then lost 3 of 60 to a limit of one mail in 3 s, which the mail 
 A limit that takes one mail and still refuses after that rest passes for the member's.
 
 **Limits on recipients.** A tester of these fixes lost up to 11 of 40 members to a server with slow replies, whose limit let just the good address through. Every refused recipient without a mailbox's code now gets the rest and the second offer, which costs a second for each.
-A limit for one domain gave up all its members. A lasting refusal whose words speak of a rate is now put off instead, but one in other words still counts against them.
+A limit for one domain gave up all its members. A lasting refusal whose words speak of a rate is now put off instead, and one in other words was [mended later](limit-for-one-domain.md).
 `TestALimitOnRecipientsCountsAgainstNoMember` and `TestALimitForOneDomainThatSaysSoCountsAgainstNoMember` failed before.
 
-**Still open, for one domain.** A lasting refusal of one recipient domain, in words that do not speak of a rate, counts against its members, since the good address is at another domain. To try a good address of the same domain would mend one mailing.
-But the next, which a club begins a minute later, knows only the last few addresses that were taken, and would give them up all the same. It takes a good address for each domain from the history, and that was not tried. `TestALimitForOneDomainInOtherWordsCountsAgainstNoMember` is expected to fail.
-
 **Still open.** If such a server is at its limit before it has taken any member's mail, no good outside address is known. Its replies are then, word for word, those of a server whose members all have dead mailboxes, and those must get letters.
+So any rule treats the two alike. To put all of them off would leave a small roll with only dead addresses without letters for ever, and a club writes none while its mailing fails. To give them up costs a letter that was not needed.
+The same holds for a domain that is limited before it has taken any mail, or whose limit bears a mailbox's status code.
 One refusal at the very end of a mailing is also still taken for the member's. The command names them and exits with 1, and `roll send --failed` mails them again. A club writes them letters, and there `roll send --again` mails them. `TestALimitThatIsMetBeforeAnyMembersMailCountsAgainstNoMember` is expected to fail.

@@ -138,7 +138,7 @@ func (b *Book) begin(ctx context.Context, job string, ids []string, o letter.Opt
 	if err != nil {
 		return nil, errors.Join(err, turn.Close())
 	}
-	r := &run{form: form, members: list[:0], wants: func(m member) bool { return wants(m) && !m.inDoubt() }, last: l.last, repeated: l.repeated, taken: l.taken[:], turn: turn}
+	r := &run{form: form, members: list[:0], wants: func(m member) bool { return wants(m) && !m.inDoubt() }, last: l.last, repeated: l.repeated, taken: l.goodAddresses(), turn: turn}
 	var later []member
 	for _, m := range list {
 		switch {

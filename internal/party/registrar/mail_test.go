@@ -178,3 +178,20 @@ func TestAMailingToEveryoneAgainOutlastsAQuotaThatIsMetTwice(t *testing.T) {
 	o.smtp = working
 	wantTally(t, o.send(again), 1, 0)
 }
+
+// So many other mails have gone since the domain's last, that only a history by domain remembers it.
+func TestALimitForOneDomainCountsAgainstNoMemberInALaterMailing(t *testing.T) {
+	o := newPoll(t, "a,Ann,a@big.example\nz,Zoe,z@big.example\n"+numbered(0, 18)).first
+	var limited atomic.Bool
+	o.smtp = smtptest.Start(t, smtptest.Options{Screen: func(m smtptest.Message) error {
+		if strings.HasSuffix(m.To, "@big.example") && limited.Swap(true) {
+			return &smtp.SMTPError{Code: 550, EnhancedCode: smtp.EnhancedCode{5, 7, 1}, Message: "Nicht so schnell"}
+		}
+		return nil
+	}})
+	wantTally(t, o.send(registrar.Selection{Limit: 1}), 1, 0)
+	wantTally(t, o.send(registrar.Selection{Limit: 18}), 18, 0)
+	if got := o.send(everyone); got.Failed != 0 || got.Deferred != 1 {
+		t.Errorf("got %+v", got)
+	}
+}

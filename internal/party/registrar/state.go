@@ -3,9 +3,11 @@ package registrar
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
+	"hustings/internal/party/registrar/mailer"
 	"hustings/internal/party/registrar/store"
 )
 
@@ -205,14 +207,15 @@ type ledger struct {
 	slots []sending
 	// reasons holds what the mail server last said against each code that has not gone out since.
 	reasons map[int]string
-	// taken holds the last few addresses for which the mail server took a code.
-	taken [16]string
+	// taken holds the last few addresses for which the mail server took a code, and takenByDomain those of each domain.
+	taken         [16]string
+	takenByDomain mailer.Taken
 	// last is the number of the last event, and repeated that of the last of its kind.
 	last, repeated int64
 }
 
 func (b *Book) readLedger() (*ledger, error) {
-	l, mails := &ledger{reasons: map[int]string{}}, 0
+	l, mails := &ledger{reasons: map[int]string{}, takenByDomain: mailer.Taken{}}, 0
 	return l, b.db.EventsAfter(0, func(e store.Event) {
 		if l.last = e.N; State(e.Kind) == repeated {
 			l.repeated = e.N
@@ -229,12 +232,21 @@ func (b *Book) readLedger() (*ledger, error) {
 			l.reasons[e.Slot] = e.Detail
 		case Mailed:
 			l.taken[mails%len(l.taken)] = e.Detail
+			l.takenByDomain.Add(e.Detail)
 			mails++
 			delete(l.reasons, e.Slot)
 		case Printed, Exported:
 			delete(l.reasons, e.Slot)
 		}
 	})
+}
+
+// goodAddresses returns some for which the mail server took a code, with the latest last.
+func (l *ledger) goodAddresses() (addresses []string) {
+	for _, domain := range slices.Sorted(maps.Keys(l.takenByDomain)) {
+		addresses = append(addresses, l.takenByDomain[domain]...)
+	}
+	return append(addresses, l.taken[:]...)
 }
 
 func (l *ledger) of(slot int) sending {

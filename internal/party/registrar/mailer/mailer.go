@@ -67,6 +67,8 @@ type Server struct {
 	pause          time.Duration
 	// takenBefore holds a few addresses for which it took mail in earlier mailings.
 	takenBefore []string
+	// takenByDomain holds a few more for each domain.
+	takenByDomain Taken
 }
 
 // New checks a configuration. It makes no connection.

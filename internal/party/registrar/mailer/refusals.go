@@ -41,8 +41,11 @@ const maxControls = 3
 // HavingTaken returns the same server, which has taken mail for some addresses in earlier mailings.
 func (s *Server) HavingTaken(addresses []string) *Server {
 	known := *s
+	known.takenByDomain = Taken{}
 	for _, address := range addresses {
-		known.takenBefore = s.withControl(known.takenBefore, withASCIIDomain(address))
+		address = withASCIIDomain(address)
+		known.takenBefore = s.withControl(known.takenBefore, address)
+		known.takenByDomain.Add(address)
 	}
 	return &known
 }
@@ -56,6 +59,10 @@ func (s *Server) withControl(controls []string, address string) []string {
 	case len(controls) > 0 && s.isInside(controls[0]) && !s.isInside(address):
 		controls = nil
 	}
+	return withLatest(controls, address)
+}
+
+func withLatest(controls []string, address string) []string {
 	controls = slices.DeleteFunc(slices.Clone(controls), func(other string) bool { return other == address })
 	return slices.Insert(controls[:min(len(controls), maxControls-1)], 0, address)
 }
@@ -68,6 +75,10 @@ func (m *mailing[T]) weighRefusal(ctx context.Context, c *connection, j *job[T],
 	m.mu.Unlock()
 	// A status code for a mailbox is believed at once only where a good address can be shown to fare better.
 	coded := aboutMailbox(failure)
+	if _, limited := m.limited.Load(domainOf(j.to)); limited && !coded {
+		outcome.Later = true
+		return m.done(j.tag, outcome)
+	}
 	personal := errors.Is(failure, errNoUTF8) || coded && at == sending && good != ""
 	if at == sending && !personal && good == "" && len(m.takenBefore) > 0 && m.takenBefore[0] != j.to {
 		// That address may have died since, so its refusal shows nothing.
@@ -87,7 +98,7 @@ func (m *mailing[T]) weighRefusal(ctx context.Context, c *connection, j *job[T],
 	}
 	// A limit may have lifted just before the good address was named, and that may have used it up again.
 	if personal && !coded {
-		return m.offerAgain(ctx, c, []doubted[T]{{job: j, Failure: outcome}}, m.pause)
+		return m.offerAgain(ctx, c, []doubted[T]{{job: j, Failure: outcome, at: at}}, m.pause)
 	}
 	if personal && (errors.Is(failure, errNoUTF8) || !m.isFickle(outcome) && c.refuses(ctx, j.to)) {
 		return m.done(j.tag, outcome)
@@ -133,6 +144,7 @@ func (m *mailing[T]) noteTaken(ctx context.Context, c *connection, taken *job[T]
 		rest += min(time.Since(m.tookAt), maxRest)
 	}
 	m.tookAt = taken.began
+	m.byDomain.Add(to)
 	if m.controls = m.withControl(m.controls, to); to != "" && m.controls[0] == to {
 		m.lastTaken = to
 	}
@@ -168,7 +180,7 @@ func (m *mailing[T]) offerAgain(ctx context.Context, c *connection, due []doubte
 		case judge(failure, at) == unanswered:
 			*d.Failure = Failure{Reason: mayHaveArrived + describe(failure)}
 		default:
-			d.Later = judge(failure, at) != refused || m.isFickle(d.Failure)
+			d.Later = judge(failure, at) != refused || m.isFickle(d.Failure) || m.isDomainLimited(ctx, c, d)
 		}
 	}
 	for _, d := range due {
@@ -225,6 +237,11 @@ func (m *mailing[T]) takesMail(ctx context.Context, run []doubted[T]) bool {
 	if len(controls) == 0 {
 		controls = []string{m.from.Address}
 	}
+	return m.takesAny(ctx, c, controls, whole)
+}
+
+// takesAny names some addresses until the server takes one. If whole is set, it must take a mail too.
+func (m *mailing[T]) takesAny(ctx context.Context, c *connection, controls []string, whole bool) bool {
 	return slices.ContainsFunc(controls, func(to string) bool {
 		var text []byte
 		if whole {

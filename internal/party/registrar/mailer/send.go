@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"maps"
 	"net/textproto"
 	"slices"
 	"sync"
@@ -67,11 +68,14 @@ type mailing[T any] struct {
 	resting sync.RWMutex
 	// fickle holds the codes of each refusal whose mail the server then took. Such refusals show nothing.
 	fickle sync.Map
+	// limited holds each domain whose good addresses the server has refused.
+	limited sync.Map
 
 	mu sync.Mutex
 	// controls is takenBefore with this mailing's addresses, and lastTaken the first of those if it is of this mailing.
 	controls  []string
 	lastTaken string
+	byDomain  Taken
 	doubted   []doubted[T]
 	// tookAt is when the offer began of the last mail that was taken.
 	tookAt time.Time
@@ -86,6 +90,8 @@ type mailing[T any] struct {
 // particular to one mail, such as ErrQuota, or when done fails.
 func Send[T any](ctx context.Context, s *Server, mails iter.Seq2[T, Mail], done func(T, *Failure) error) error {
 	m := &mailing[T]{Server: s, done: done, controls: s.takenBefore, offers: make(chan *job[T]), returns: make(chan *job[T])}
+	m.byDomain = Taken{}
+	maps.Copy(m.byDomain, s.takenByDomain)
 	m.connected.Store(int64(s.connections))
 	group, running := errgroup.WithContext(ctx)
 	running, finish := context.WithCancel(running)

@@ -474,7 +474,7 @@ func TestALimitForOneDomainThatSaysSoCountsAgainstNoMember(t *testing.T) {
 }
 
 func TestALimitForOneDomainInOtherWordsCountsAgainstNoMember(t *testing.T) {
-	bugtest.Expect(t, "journal/sender-limit-with-a-mailbox-code.md", "was given up")
+	t.Parallel()
 	s := &script{answer: func(s *script, _ int, line string) string {
 		return when(strings.HasPrefix(line, "RCPT") && strings.Contains(line, "@big.") && s.copies["<a@big.example>"] > 0, "550 5.7.1 Nicht so schnell")
 	}}
@@ -482,6 +482,29 @@ func TestALimitForOneDomainInOtherWordsCountsAgainstNoMember(t *testing.T) {
 	for i, why := range failed {
 		if !strings.HasPrefix(why, putOff) {
 			t.Errorf("member %d was given up", i)
+		}
+	}
+}
+
+// One member's mailbox is dead in each case. The domain took mail only in an earlier mailing.
+func TestOnlyADomainThatStillTakesMailFailsAMember(t *testing.T) {
+	t.Parallel()
+	earlier := []string{"a@big.example", "w@small.example", "x@small.example", "y@small.example"}
+	mails := []Mail{{To: "z@small.example"}, {To: "dead@big.example"}, {To: "last@small.example"}}
+	for _, command := range []string{"RCPT", ". "} {
+		for refused, waits := range map[string]bool{"@big.": true, "dead@": false} {
+			s := &script{answer: func(_ *script, _ int, line string) string {
+				return when(strings.HasPrefix(line, command) && strings.Contains(line, refused), "550 no")
+			}}
+			server := must(New(Config{URL: s.start(t), From: "vote@example.org", Rate: 1e4, Connections: 1, Pause: time.Millisecond}))
+			if err := Send(t.Context(), server.HavingTaken(earlier), slices.All(mails), func(i int, f *Failure) error {
+				if (f != nil) != (i == 1) || f != nil && f.Later != waits {
+					t.Errorf("with %q refused at %s, mail %d: %+v", refused, command, i, f)
+				}
+				return nil
+			}); err != nil {
+				t.Error(err)
+			}
 		}
 	}
 }

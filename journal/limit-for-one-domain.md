@@ -1,0 +1,11 @@
+# A limit on mail to one domain turned its members into letters
+
+**How it showed.** A tester of the member lists built a server that took only so many mails for one domain, and refused the rest with `550 5.7.1` in words that did not speak of a rate. All of that domain's other members were given up.
+
+**Cause.** A refusal counted against a member once the server took a [good address](sender-limit-with-a-mailbox-code.md), and that address was at another domain.
+
+**Fix.** A mailing knows the last three addresses that were taken at each domain, from the history too. Before a refusal with no mailbox's status code counts, the server must take one of those. If it takes none, that domain's refused mails are put off for the rest of the mailing.
+
+**Tests.** `TestALimitForOneDomainInOtherWordsCountsAgainstNoMember` and `TestOnlyADomainThatStillTakesMailFailsAMember` failed before. `TestALimitForOneDomainCountsAgainstNoMemberInALaterMailing` fails without the history by domain.
+
+**Cost.** Each such refusal names one more recipient. If it came after the mail's text, that member gets a short check in English. A domain that blocks the sender for good, after taking some mail, leaves its members waiting instead of failed: a club writes their letters after its last try, and a registrar with `roll letters --member`.
