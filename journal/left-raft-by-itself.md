@@ -20,7 +20,7 @@ question (`TestWitnessWhoseDiskHangsDoesNotAnswerASurvey`).
 That left mixers whose writes fail at once, or that fail between the question and the cosignature. No better question could close that gap, so the four now begin no epoch unless they need one.
 An epoch shuts out what only the absent replica and stale ones held. If none of the four has restarted and all are on one branch, there is nothing of the kind.
 They then go on without asking the witnesses. `TestWitnessedFourGoOnThoughTheWitnessesFailJustAfterAnExchange` failed before.
-The gap is still open if one of the four has just restarted, and `TestWitnessedFourGoOnThoughOneRestartsInAnExchangeAndTheWitnessesThenFail` is expected to fail. I let that one wait for a marker, which [caused a worse halt](seeds-that-halted-for-good.md).
+The gap is still open if one of the four has just restarted, and `TestWitnessedFourGoOnThoughOneRestartsInAnExchangeAndTheWitnessesThenFail` is expected to fail. I let that one wait for a marker, which [caused a worse halt](restarted-replica-sat-out-an-exchange.md).
 If [two have restarted](two-restarts-beside-a-dead-replica.md), the four still need the mixers.
 
 A tester of the core found one more way, with one replica dead and no liar. The leader died within a second of an exchange, and the other three took its tail as their goal. Nobody could serve that, and having a goal
@@ -28,7 +28,7 @@ counted as having forgotten, so they waited for a fourth. The cure for a liar's 
 
 **That cure widened another halt,** which a tester of forks found. Four began an epoch, and one of them was cut off before it had entered it, so it went back to its old term. When two of the others later died, only one of the three
 that were left knew the epoch, and nobody took its term without a second opinion. By reading, the same could happen before if the cut came a moment earlier. A replica that hears just a bare majority and has no leader now takes
-one new epoch on a single word. A liar can use that only while two others are out of a replica's reach, and only once until that replica has followed a leader. The new epoch signs nothing until five witnesses have cosigned it.
+one new epoch on a single word. A liar can use that only while two others are out of a replica's reach, and [only within a limit](two-missed-epochs.md). The new epoch signs nothing until five witnesses have cosigned it.
 `TestWitnessedThreeGoOnThoughOnlyOneOfThemIsInTheLatestEpoch` shows it.
 
 **Tests.** `TestWitnessedThreeGoOnThoughOneHadLostItsLinkToTheLeader`, `TestWitnessedFourOutlastAStallOfTheirDisksWithoutWitnesses` and `TestWitnessedThreeGoOnThoughTwoAreHeardAndCannotHear`.

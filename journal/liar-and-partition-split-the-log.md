@@ -44,4 +44,4 @@ A replica cannot tell reliably which release left a split, since the pair may ha
 **With `receipt_quorum` 4,** a tester of forks left one replica alone on a branch, and the split never ended. The other three went on without it, but a backing then takes four, so it could never leave. The simulation had only ever run a bare majority,
 and I had just refused the flag there. Three now go on past a fourth only if they are enough to sign, and otherwise all retreat. `TestWitnessedASplitOfThreeAgainstOneEndsThoughReceiptsNeedFour` failed before.
 By reading, a split can still last there if both sides have signed their branch as a checkpoint, since neither may then retreat. So the flag is allowed with any quorum above a majority. That case has no test.
-With the simulation's quorum set to four by hand, 300 seeds aimed at splits passed. Of 600 with a liar none forked or split, and seed 433 missed the 30 s: the liar's first turn did not help, and nothing stands there in the other turns. I did not look further. `TestWitnessedVotingResumesInTimeThoughReceiptsNeedFour` replays it, and is expected to fail.
+With the simulation's quorum set to four by hand, 300 seeds aimed at splits passed. Of 600 with a liar none forked or split, and seed 433 met [another bug](retreated-replica-never-signed-again.md).

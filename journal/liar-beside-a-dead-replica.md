@@ -20,6 +20,8 @@ With `-dead`, `TestRandomLiesPauseVotingOnlyAsPromised` failed 21 of 600 seeds w
 
 **What is left.** The liar can have one honest replica apply a batch that the other two then go on without. The board goes on once the dead replica is started, and nothing is lost.
 `TestWitnessedThreeGoOnThoughALiarHadLeftOneOnABranchOfItsOwn` is expected to fail. The liar can also spoil so many turns that 30 s pass before its own comes.
+`TestWitnessedThreeGoOnInTimeThoughALiarKeepsLeadingOneOn` is expected to fail for that. It began as a case of the test of the false goal, and was wrongly given 60 s after it had missed 30.
+A turn lasts 5 s there, since the two who follow the liar give it its chance first. Leaving out a deposed leader first would not help, since a turn needs all three wishes, and the third replica does not know who led.
 
 That replica could safely retreat. But its provisional signature may be part of a backing, with the liar's and the dead replica's, so it may sign the other branch only in a later round. That takes a new epoch, and the retreat is a restart,
 after which only two of the three are known to have forgotten nothing. An epoch that three could begin would need a new argument for safety, and I did not build one.

@@ -21,7 +21,7 @@ The aim was 100,000 new seeds with one liar and one lying witness, on the final 
 | rules | seeds | forks, lost receipts, honest replicas barred, or need of an operator | missed a time limit |
 | --- | --- | --- | --- |
 | e0b0f17, the latest | 2,100 with a liar, from 9,300,001 | 0 | 0 |
-| cd8ce37 | 36,000 with a liar, from 10,000,001 | no fork or lost receipt, but [three lasting halts](seeds-that-halted-for-good.md) | 1: seed 10003356 |
+| cd8ce37 | 36,000 with a liar, from 10,000,001 | no fork or lost receipt, but three lasting halts: seeds [10012880](two-of-four-ended-an-exchange.md), [10017361](true-log-at-a-false-position.md) and [10028427](restarted-replica-sat-out-an-exchange.md) | 1: seed 10003356 |
 | f2dfa79 | 20,000 with a liar, from 7,000,001 | 0 | 1: seed 7003773 |
 | f2dfa79 | 2,000 aimed at splits, and 3,000 in the usual mix | 0 | 0 |
 | two changes earlier (87c4fed) | 35,000 with a liar, from 6,000,001 | 0 | 1: seed 6018360 |

@@ -51,7 +51,7 @@ func (r *replica) openNotary(options Options) (*core.Witnessed, error) {
 	}
 	return &core.Witnessed{
 		Log: r.notary, HeadsNeeded: config.HeadsNeeded(), MayOmit: r.quorum.MayOmit(), Signers: r.quorum.Signers, Alone: r.quorum.Alone,
-		Split: options.Split, Barred: r.liars.Barred, Term: max(r.liars.Term, r.notary.FloorTerm()),
+		Split: options.Split, Barred: r.liars.Barred, Term: r.liars.Term,
 	}, nil
 }
 

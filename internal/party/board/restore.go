@@ -45,7 +45,7 @@ func (a application) Restore(ctx context.Context, snapshot core.Snapshot, from i
 		}
 		return err
 	}
-	if err := a.notary.WillApply(snapshot.Position); err != nil {
+	if err := a.notary.WillRestore(snapshot); err != nil {
 		return a.fail(err)
 	}
 	signed := have

@@ -51,6 +51,10 @@ func (n *Notary) Retreat() {
 	n.retreat = true
 }
 
+func (n *Notary) mayRetreat() bool {
+	return n.pledge.Bound != nil && max(n.pledge.Bound.N, size(n.standing)) < n.tip().N
+}
+
 // mayLeaveFor reports whether a backing is late enough to show that any branch which conflicts with it is dead.
 func (n *Notary) mayLeaveFor(c *record.SignedTree) bool {
 	return c.Round >= n.pledge.Locked && (n.backing == nil || c.Round >= n.backing.Round) && c.N > size(n.standing) && !n.behind()
@@ -91,7 +95,7 @@ func (n *Notary) leaveBranch() {
 	case n.fetched:
 		n.fetched, n.detour = false, nil
 		return
-	case retreat && p.Bound != nil && max(p.Bound.N, size(n.standing)) < n.tip().N:
+	case retreat && n.mayRetreat():
 		if rewind.To, p.Floor = *p.Bound, max(p.Floor, p.Signed+1); n.lastStanding.N > p.Bound.N {
 			rewind.To = n.lastStanding
 		}

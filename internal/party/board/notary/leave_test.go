@@ -106,7 +106,7 @@ func TestAReplicaThatHasRetreatedSignsOnlyInALaterRound(t *testing.T) {
 	}
 	s.start(y, 2, 0)
 	s.Firm(8)
-	if checkpoint, provisional := s.apply(t, y, 5, 0); checkpoint.N > 0 || provisional.N > 0 || s.FloorTerm() != core.FirstTerm(1) {
+	if checkpoint, provisional := s.apply(t, y, 5, 0); checkpoint.N > 0 || provisional.N > 0 || s.State().FloorTerm != core.FirstTerm(1) {
 		t.Errorf("in the same round it signs %d and %d", checkpoint.N, provisional.N)
 	}
 	if checkpoint, _ := s.apply(t, y, 6, 1); checkpoint.N != 6 {

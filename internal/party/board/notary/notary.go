@@ -284,7 +284,7 @@ func (n *Notary) learn(c *record.SignedTree) {
 		n.contradicted(c, false)
 	case n.standing == nil || c.N > n.standing.N:
 		n.standing, n.stalled = c, 0
-		if at := n.stepsUpTo(c.N); at > 0 && n.steps[at-1].Position.Index > 0 {
+		if at := n.stepsUpTo(c.N); at > 0 && n.steps[at-1].Position.Index > 0 && !n.pledge.Doubted {
 			n.lastStanding = n.steps[at-1]
 		}
 	}
@@ -356,6 +356,7 @@ func (n *Notary) State() core.LogState {
 		Tree: n.tip(), Behind: n.behind(), Standing: size(n.best()), Provisional: n.place.Fence != Unfenced && !n.pastFence(),
 		Stalled: n.stalled >= stalledTicks, Stranded: n.stranded(), Unwitnessed: n.unwitnessed(),
 		Settled: n.lastStanding.Position.Index, Certified: max(size(n.best()), n.longestHead),
+		FloorTerm: n.floorTerm(), Doubted: n.pledge.Doubted, Loose: n.mayRetreat(),
 	}
 }
 

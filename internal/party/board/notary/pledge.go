@@ -2,8 +2,10 @@ package notary
 
 import (
 	"cmp"
+	"slices"
 
 	"hustings/internal/party/board/consensus/core"
+	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
 )
 
@@ -22,6 +24,9 @@ type Pledge struct {
 	Bound *Step
 	// Backing is one within its log, or nil.
 	Backing *record.SignedTree
+	// Doubted says that the log rests on a snapshot that a liar may have chosen. Agreement on the replicated log then
+	// shows nothing about this one, so no step counts as firm, and none is a place to go back to.
+	Doubted bool `json:",omitzero"`
 }
 
 // A Place says how far the application has come.
@@ -39,6 +44,7 @@ type pledging struct {
 	place  Place
 	firm   uint64 // see core.SignedLog
 	loose  uint64 // the last index that was applied before it was firm
+	taken  int64  // the size of the log at the start, or after the last doubted snapshot
 }
 
 func stepOf(h record.Head) Step { return Step{h.Tree, core.Position{Index: h.Index, Term: h.Term}} }
@@ -51,7 +57,7 @@ func (n *Notary) loadPledge(p Pledge) {
 	if p.Bound != nil && !n.extends(p.Bound.Tree) {
 		p.Bound = nil
 	}
-	n.pledge, n.backing, n.loose = p, p.Backing, n.cfg.At.Index
+	n.pledge, n.backing, n.loose, n.taken = p, p.Backing, n.cfg.At.Index, n.cfg.Start.N
 }
 
 func (n *Notary) round() uint64 { return n.place.Epoch + 1 }
@@ -70,15 +76,21 @@ func (n *Notary) Firm(index uint64) {
 }
 
 // WillApply must return before the application takes its state on to a position.
-func (n *Notary) WillApply(to core.Position) error {
+func (n *Notary) WillApply(to core.Position) error { return n.WillRestore(core.Snapshot{Position: to}) }
+
+// WillRestore must return before the application takes on the state of a snapshot that it has fetched.
+func (n *Notary) WillRestore(to core.Snapshot) error {
 	n.saving.Lock()
 	defer n.saving.Unlock()
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if len(n.witnesses) == 0 || to.Index <= n.firm && core.Epoch(to.Term) <= n.place.Epoch && n.pastFence() {
+	p := n.pledge
+	if to.Doubted {
+		p.Doubted, n.taken = true, to.Tree.N
+	}
+	if len(n.witnesses) == 0 || to.Index <= n.firm && core.Epoch(to.Term) <= n.place.Epoch && n.pastFence() && !p.Doubted {
 		return nil
 	}
-	p := n.pledge
 	if n.loose = to.Index; p.Bound == nil {
 		p.Bound = new(n.placed(n.steps[len(n.steps)-1]))
 	}
@@ -107,8 +119,9 @@ func (n *Notary) renewPledge(signing bool) error {
 			p.Locked = max(p.Locked, n.round())
 		}
 	}
+	p.Doubted = p.Doubted && !n.growsLikeTheOthers()
 	firm := n.firm
-	if !n.pastFence() {
+	if !n.pastFence() || p.Doubted && n.phase != election.Final { // Nothing follows a finished log, so its position does not matter.
 		firm = 0
 	}
 	if firm >= max(n.loose, 1) {
@@ -133,14 +146,26 @@ func (n *Notary) renewPledge(signing bool) error {
 	return n.save(p)
 }
 
+// growsLikeTheOthers reports whether Alone replicas have reached the same tree at the same position, by a batch that this one applied itself.
+func (n *Notary) growsLikeTheOthers() bool {
+	return slices.ContainsFunc(n.steps[n.stepsUpTo(n.taken):], func(s Step) bool {
+		head := record.Head{Tree: s.Tree, Provisional: true, Round: n.round(), Term: s.Position.Term, Index: s.Position.Index}
+		alike := 0
+		for replica := range n.peers {
+			if replica == n.cfg.Self || n.signatureOn(replica, head) != nil {
+				alike++
+			}
+		}
+		return alike >= n.cfg.Quorum.Alone
+	})
+}
+
 func (n *Notary) belowFloor() bool {
 	return n.round() < n.pledge.Floor && size(n.standing) < n.pledge.Until
 }
 
-// FloorTerm returns the first term of the epoch in which the replica may sign again, or 0.
-func (n *Notary) FloorTerm() uint64 {
-	n.mu.Lock()
-	defer n.mu.Unlock()
+// floorTerm returns the first term of the epoch in which the replica may sign again, or 0.
+func (n *Notary) floorTerm() uint64 {
 	if n.pledge.Floor == 0 || size(n.standing) >= n.pledge.Until {
 		return 0
 	}

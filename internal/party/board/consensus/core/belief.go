@@ -40,10 +40,20 @@ func (c *Core) believes(from int, m *wire.Raft) bool {
 }
 
 // mayHaveMissedEpoch reports whether a replica takes a far term on one peer's word, because the others that could know it
-// are down and it needs that peer for any majority. It does so once: its log must reach the new epoch before it takes another.
+// are down and it needs that peer for any majority. The limit counts from a term that no single peer can raise, or a liar could use up the terms.
 func (c *Core) mayHaveMissedEpoch(p *peer, term uint64) bool {
 	return p.now != nil && c.takesTurns() && c.seeking() && c.cfg.Replicas-len(c.missing()) == c.cfg.majority() &&
-		c.newEpoch(c.term, term) && !c.newEpoch(c.log.last().Term, c.term) && term <= c.term+maxLead/2
+		c.newEpoch(c.term, term) && term <= max(c.log.last().Term, c.commonTerm)+maxLead/2
+}
+
+// noteCommonTerm remembers the highest term that a majority has reached without this replica.
+func (c *Core) noteCommonTerm() {
+	c.commonTerm = max(c.commonTerm, c.reachedBy(c.cfg.majority(), 0, func(p *peer) uint64 {
+		if p.now == nil {
+			return 0
+		}
+		return p.now.Term
+	}))
 }
 
 // seeking reports whether the replica would welcome an election: it is handing over, or

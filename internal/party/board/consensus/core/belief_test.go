@@ -48,6 +48,23 @@ func TestAnAdmissionCountsOnlyFromALeaderThatAnotherFollows(t *testing.T) {
 	}
 }
 
+// It may have taken part in many exchanges, and entered none of their epochs.
+func TestAMissedEpochIsTakenOnlyNearATermThatMostHaveReached(t *testing.T) {
+	const far = 5 * maxLead
+	for reached, want := range map[int]bool{2: false, 3: true} {
+		c := newFirstOfFive(t)
+		c.cfg.Witnessed.MayOmit = true
+		c.startRaft()
+		for peer := 1; peer <= reached; peer++ {
+			c.report(peer, wire.Now{Term: far, Leader: Nobody})
+		}
+		c.peer(3).now, c.peer(3).report = nil, nil
+		if got := c.mayHaveMissedEpoch(c.peer(1), far+FirstTerm(1)); got != want {
+			t.Errorf("after %d peers were in the epoch before, it takes the next: %v", reached, got)
+		}
+	}
+}
+
 // A peer that has applied another batch could be part of a majority for another log.
 func TestAPeerStandsAsideOnlyIfItHasAppliedNothingElse(t *testing.T) {
 	c := newFirstOfFive(t)

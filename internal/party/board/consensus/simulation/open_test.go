@@ -42,6 +42,18 @@ func TestWitnessedThreeGoOnThoughALiarHadLeftOneOnABranchOfItsOwn(t *testing.T) 
 	})
 }
 
+// The three must wait for the liar's turn, which can be the last of a round.
+func TestWitnessedThreeGoOnInTimeThoughALiarKeepsLeadingOneOn(t *testing.T) {
+	bugtest.Expect(t, "journal/liar-beside-a-dead-replica.md", "voting resumed only after")
+	witnessed(t, func(w *world) {
+		w.leadOneOnBesideADeadOne()
+		began := w.now
+		if w.progress(); w.now-began > longestHalt {
+			w.failf("voting resumed only after %v", w.now-began)
+		}
+	})
+}
+
 // The four cannot tell this from TestWitnessedFourWaitForTheOneThatHoldsAReceiptThoughTwoNeverStopped, in which they must wait.
 func TestWitnessedFourGoOnWithoutWitnessesThoughTwoHaveRestarted(t *testing.T) {
 	bugtest.Expect(t, "journal/two-restarts-beside-a-dead-replica.md", "voting did not resume")
@@ -68,52 +80,10 @@ func TestWitnessedAWipedReplicaCatchesUpOverANarrowLink(t *testing.T) {
 	})
 }
 
-// Voting resumes in 2 s, and no promise is broken. But two honest replicas are left out one after the other, so the
-// four miss the simulation's 25 s. The seed replays only on the present rules.
-func TestWitnessedFourServeAgainSoonThoughTheirClocksEndATurnAtDifferentTimes(t *testing.T) {
-	bugtest.Expect(t, "journal/a-turn-ends-at-different-times.md", "no progress")
-	t.Parallel()
-	if err := catch(randomWorld(10003356, true).runRandomFaults); err != nil {
-		t.Fatal(err)
-	}
-}
-
-// The seed replays only on the present rules.
-func TestWitnessedVotingResumesInTimeThoughReceiptsNeedFour(t *testing.T) {
-	bugtest.Expect(t, "journal/liar-and-partition-split-the-log.md", "no progress")
-	w := randomWorld(433, true)
-	w.receiptQuorum = 4
-	if err := catch(w.runRandomFaults); err != nil {
-		t.Fatal(err)
-	}
-}
-
 // The restart makes the four begin an epoch.
 func TestWitnessedFourGoOnThoughOneRestartsInAnExchangeAndTheWitnessesThenFail(t *testing.T) {
 	bugtest.Expect(t, "journal/left-raft-by-itself.md", "voting did not resume")
 	witnessed(t, func(w *world) { w.failWitnessesAfterAnExchange(true) })
-}
-
-// The replica is as a liar leaves one that had to take a snapshot on its word: with the true log, at a position that nobody else
-// has reached. The random seed 10017361 found this.
-func TestWitnessedFourRestartThoughALiarGaveOneTheTrueLogAtAFalsePosition(t *testing.T) {
-	bugtest.Expect(t, "journal/seeds-that-halted-for-good.md", "voting did not resume")
-	witnessed(t, func(w *world) {
-		w.run(time.Second)
-		w.corrupt(w.leader())
-		for _, r := range w.replicas {
-			r.crash()
-		}
-		d := &w.replica(w.others(w.liar)[0]).disk
-		d.records, d.stored = nil, w.next(d.stored, core.Batch{Position: core.Position{Index: 1000, Term: d.stored.batch.Term}})
-		w.oneOrder = false
-		for _, id := range w.others(w.liar) {
-			w.replica(id).start()
-		}
-		if !w.progressWithin(longestHalt) {
-			w.failf("voting did not resume")
-		}
-	})
 }
 
 // When the stale replica returns, it could ask every replica and witness, and none has signed what it has forgotten.

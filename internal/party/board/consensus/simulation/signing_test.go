@@ -111,7 +111,7 @@ func (r *replica) startNotary() *core.Witnessed {
 	}
 	return &core.Witnessed{
 		Log: r.notary, HeadsNeeded: cfg.HeadsNeeded(), MayOmit: cfg.Quorum.MayOmit(), Split: r.split, Signers: cfg.Quorum.Signers, Alone: cfg.Quorum.Alone,
-		Barred: r.disk.barred, Term: max(r.disk.term, r.notary.FloorTerm()),
+		Barred: r.disk.barred, Term: r.disk.term,
 	}
 }
 

@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	pb "go.etcd.io/raft/v3/raftpb"
+
 	"hustings/internal/party/board/consensus/core"
 	"hustings/internal/party/board/consensus/wire"
 )
@@ -55,33 +57,27 @@ func TestWitnessedFourGoOnSoonThoughTheSilentLiarsTurnHasJustFailed(t *testing.T
 
 // The replica has fetched towards a goal that does not exist, in place of entries that it had acknowledged.
 func TestWitnessedThreeGoOnThoughALiarHadGivenOneAFalseGoal(t *testing.T) {
-	// While the liar runs, the three must wait for its turn, and no time is promised for that beside a dead replica.
-	for name, limit := range map[string]time.Duration{"while it runs": time.Minute, "once it is stopped": longestHalt} {
-		t.Run(name, func(t *testing.T) {
-			witnessed(t, func(w *world) {
-				p := w.takeOverLeader()
-				w.replica(p.others[0]).kill()
-				p.starve(p.others[1])
-				p.leadOn(p.others[1], "junk", 400*ms)
-				if w.run(time.Second); limit == longestHalt {
-					w.puppet = nil
-				}
-				if !w.progressWithin(limit) {
-					w.failf("voting did not resume")
-				}
-			})
-		})
-	}
+	witnessed(t, func(w *world) {
+		w.leadOneOnBesideADeadOne()
+		if w.puppet = nil; !w.progressWithin(longestHalt) {
+			w.failf("voting did not resume")
+		}
+	})
+}
+
+func (w *world) leadOneOnBesideADeadOne() *puppet {
+	p := w.takeOverLeader()
+	w.replica(p.others[0]).kill()
+	p.starve(p.others[1])
+	p.leadOn(p.others[1], "junk", 400*ms)
+	w.run(time.Second)
+	return p
 }
 
 // The goal comes just before the liar's own turn, which would be over before the victim gave it up.
 func TestWitnessedAFalseGoalDoesNotSpoilTheLiarsTurn(t *testing.T) {
 	witnessed(t, func(w *world) {
-		p := w.takeOverLeader()
-		w.replica(p.others[0]).kill()
-		p.starve(p.others[1])
-		p.leadOn(p.others[1], "junk", 400*ms)
-		w.run(time.Second)
+		p := w.leadOneOnBesideADeadOne()
 		for _, from := range append(p.others[1:], w.liar.id) { // The dead one stays silent.
 			w.sendWish(w.replica(from), uint64(w.liar.id+1))
 		}
@@ -144,7 +140,7 @@ func (w *world) failWitnessesAfterAnExchange(oneRestarts bool) {
 	w.resumes()
 }
 
-// journal/seeds-that-halted-for-good.md says what each met. A seed replays only on the present rules.
+// The journal says what each met. A seed replays only on the present rules.
 func TestWitnessedSeedsThatHaltedForGood(t *testing.T) {
 	t.Parallel()
 	for _, seed := range []uint64{10012880, 10028427} {
@@ -187,24 +183,84 @@ func TestWitnessedThreeGoOnThoughTheHolderOfTheirGoalHasDied(t *testing.T) {
 
 // Four begin an epoch, which one of them never enters. Then two of those that did die, and the absent one returns.
 func TestWitnessedThreeGoOnThoughOnlyOneOfThemIsInTheLatestEpoch(t *testing.T) {
-	witnessed(t, func(w *world) {
-		ahead := w.leader()
-		rest := w.others(ahead)
-		absent, late, pair := rest[0], w.replica(rest[1]), rest[2:]
-		w.partition(absent)
-		w.runLoaded(2 * time.Second)
-		w.replica(pair[0]).restart()
-		w.replica(pair[1]).restart()
-		w.runUntil(10*time.Second, func() bool { return late.status.Phase == core.Waiting })
-		w.run(1200 * ms)
-		late.pausedUntil = w.now + time.Second // The others end the exchange with its last report.
-		w.partition(absent, late.id)
-		if w.runLoaded(8 * time.Second); core.Epoch(ahead.status.Term) == 0 || core.Epoch(late.status.Term) != 0 {
-			w.failf("the terms are %d and %d", ahead.status.Term, late.status.Term)
+	for name, between := range map[string]bool{"the others are in the first": false, "they have the term of one between": true} {
+		t.Run(name, func(t *testing.T) {
+			witnessed(t, func(w *world) {
+				ahead := w.leader()
+				rest := w.others(ahead)
+				absent, late, pair := w.replica(rest[0]), w.replica(rest[1]), rest[2:]
+				w.partition(absent.id)
+				w.runLoaded(2 * time.Second)
+				w.replica(pair[0]).restart()
+				w.replica(pair[1]).restart()
+				w.runUntil(10*time.Second, func() bool { return late.status.Phase == core.Waiting })
+				w.run(1200 * ms)
+				late.pausedUntil = w.now + time.Second // The others end the exchange with its last report.
+				w.partition(absent.id, late.id)
+				if w.runLoaded(8 * time.Second); core.Epoch(ahead.status.Term) == 0 || core.Epoch(late.status.Term) != 0 {
+					w.failf("the terms are %d and %d", ahead.status.Term, late.status.Term)
+				}
+				w.replica(pair[0]).kill()
+				w.replica(pair[1]).kill()
+				if between {
+					w.raiseTerms(core.FirstTerm(1), ahead, late, absent)
+				}
+				w.partition()
+				w.resumes()
+			})
+		})
+	}
+}
+
+// raiseTerms has some replicas hear that all the others are in a term, in which one is a candidate.
+func (w *world) raiseTerms(term uint64, candidate *replica, to ...*replica) {
+	for _, r := range to {
+		r.handle(r.core, func() {
+			for _, from := range w.others(r) {
+				_ = r.core.Receive(from, wire.Encode(&wire.Report{Witnessed: true, Of: make([]wire.View, len(w.replicas)), Now: wire.Now{Term: term, Leader: core.Nobody}}))
+			}
+			_ = r.core.Receive(candidate.id, wire.Encode(&wire.Raft{Kind: pb.MsgVote, Term: term}))
+		})
+		if r.status.Term != term {
+			w.failf("replica %d is %+v", r.id, r.status)
 		}
-		w.replica(pair[0]).kill()
-		w.replica(pair[1]).kill()
-		w.partition()
-		w.resumes()
+	}
+}
+
+// Three can then write, and one of those has restarted, so no marker commits. The fourth still takes part in an exchange.
+func TestWitnessedThreeGoOnBesideAHungDiskThoughOneOfThemRestarts(t *testing.T) {
+	for name, place := range map[string]int{"a follower's disk hangs": 0, "the leader restarts": 1, "the leader's disk hangs": 2} {
+		t.Run(name, func(t *testing.T) {
+			witnessed(t, func(w *world) {
+				ids := slices.Insert(w.others(w.leader()), place, w.leader().id)
+				restarted, hung := w.replica(ids[1]), w.replica(ids[2])
+				w.replica(ids[3]).kill()
+				hung.syncTime = time.Hour
+				w.runLoaded(3 * time.Second)
+				if restarted.restart(); !w.progressOfAllBut(1, 10*time.Second) {
+					w.failf("voting did not resume")
+				}
+			})
+		})
+	}
+}
+
+// One honest replica is left out, and the leader's clock is the slowest. If the leader went on ignoring that replica
+// after the others had let it back in, it would complain, as the liar does. The random seed 10003356 found this.
+func TestWitnessedFourServeAgainSoonThoughTheirClocksEndATurnAtDifferentTimes(t *testing.T) {
+	witnessed(t, func(w *world) {
+		w.forceTurn(1)
+		w.runLoaded(time.Second)
+		leader := w.leader()
+		for _, r := range w.replicas {
+			r.tick = 8 * ms
+		}
+		leader.tick = 13 * ms
+		w.corrupt(w.replica(slices.DeleteFunc(w.others(leader), func(id int) bool { return id == 0 })[0]))
+		w.liar.lies.falsifiesReports = true
+		term := leader.status.Term
+		if w.runLoaded(15 * time.Second); leader.status.Term != term || !w.replica(0).ready {
+			w.failf("the term is %d after %d, and the replica is %+v", leader.status.Term, term, w.replica(0).status)
+		}
 	})
 }

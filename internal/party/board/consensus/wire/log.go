@@ -75,6 +75,8 @@ type Snapshot struct {
 	// Descriptor is whatever else helps another replica's application to fetch and check
 	// the state. It has at most MaxDescriptor bytes, and may be false.
 	Descriptor []byte
+	// Doubted says that a liar may have chosen Position, or the end of Tree.
+	Doubted bool
 }
 
 // A Change is what a record of the write-ahead log holds. It holds no vote, because a

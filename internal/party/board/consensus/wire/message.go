@@ -95,6 +95,8 @@ type Report struct {
 	Behind   bool      // it knows of a longer standing checkpoint
 	Heads    uint64    // how many witnesses' heads Tree extends, asked since a nonce last changed
 	Outvoted bool      // so many witnesses hold another log that this one cannot win
+	Doubted  bool      // Applied rests on a snapshot that a liar may have chosen
+	Loose    bool      // the sender could retreat from the end of Tree
 
 	// These serve a restart of most replicas.
 	Restarted bool  // the sender has not joined since it started, so it may have lost data
@@ -142,7 +144,7 @@ type Now struct {
 }
 
 func (m *Report) fields(c *codec) {
-	c.flags(&m.Witnessed, &m.Waiting, &m.Behind, &m.Outvoted, &m.Searched, &m.Restarted, &m.Vouched)
+	c.flags(&m.Witnessed, &m.Waiting, &m.Behind, &m.Outvoted, &m.Searched, &m.Restarted, &m.Vouched, &m.Doubted, &m.Loose)
 	c.numbers(&m.Term, &m.KnownCommit, &m.Heads)
 	c.mark(&m.Last)
 	c.mark(&m.Applied)
@@ -224,6 +226,7 @@ func (m *Offer) fields(c *codec) {
 	c.position(&m.Snapshot.Position)
 	c.tree(&m.Snapshot.Tree)
 	c.fixed(m.Hash[:])
+	c.flags(&m.Snapshot.Doubted)
 	c.bytes(&m.Snapshot.Descriptor, MaxDescriptor)
 	c.require(m.Base <= m.Snapshot.Index && (m.Term == 0 || m.Snapshot.Term <= m.Term))
 }
@@ -231,13 +234,14 @@ func (m *Offer) fields(c *codec) {
 // An Opinion asks whether the addressee's signed log was Tree at a position, or confirms that the sender's was.
 type Opinion struct {
 	Confirms bool
+	Doubted  bool // the sender cannot be sure of the position that it gives: Applied, or At if it confirms
 	At       Position
 	Tree     tlog.Tree
 	Applied  uint64 // how far the asker has come
 }
 
 func (m *Opinion) fields(c *codec) {
-	c.flags(&m.Confirms)
+	c.flags(&m.Confirms, &m.Doubted)
 	c.position(&m.At)
 	c.tree(&m.Tree)
 	c.numbers(&m.Applied)

@@ -1,0 +1,11 @@
+# Two of four ended an exchange, and the other two waited for good
+
+**How it showed.** In the random seed 10012880 nothing stood for five minutes, with four honest replicas running. The run of 36,000 seeds with a liar on cd8ce37 found it.
+
+**Cause.** Two of four ended an exchange. The other two found no log that would do, and took it that only the silent liar could help, so they asked for no turn.
+
+**Fix.** They ask for one if any of the four has stopped waiting.
+
+**Test.** `TestWitnessedSeedsThatHaltedForGood` replayed the seed, and failed before.
+
+**Cost.** A board that waits for an absent replica may take one turn in vain.
