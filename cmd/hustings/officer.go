@@ -129,9 +129,6 @@ func newOpenCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if err := officer.CheckTimeLeft(status, time.Now()); err != nil {
-			return err
-		}
 		if unsent := officer.Unsent(p.Election, status); len(unsent) > 0 {
 			fmt.Fprintln(cmd.ErrOrStderr(), strings.Join(unsent, "\n"))
 			if status.Phase == election.Setup {
@@ -139,6 +136,10 @@ func newOpenCommand() *cobra.Command {
 					return err
 				}
 			}
+		}
+		// The answer may have been long in coming.
+		if err := officer.CheckTimeLeft(status, time.Now()); err != nil {
+			return err
 		}
 		ctx, cancel := startWait(cmd)
 		defer cancel()

@@ -41,7 +41,7 @@ func newStopCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "stop",
 		Short: "End the poll now, if the election file set closes_by_hand",
-		Long:  "End the poll now. This cannot be undone. Members who have started to vote get the grace period to finish.",
+		Long:  "End the poll now. This cannot be undone. Members who have claimed their credential get the grace period to finish.",
 	}
 	return onBoard(cmd, election.Officer, time.Minute, func(ctx context.Context, p party) error {
 		if err := officer.Stop(ctx, p.Identity); err != nil {

@@ -68,3 +68,18 @@ func FuzzDesk(f *testing.F) {
 		}
 	})
 }
+
+// FuzzSlotHeading gives the second registrar any end of a slot file's first line, which has the name of the draw.
+func FuzzSlotHeading(f *testing.F) {
+	id := offlineIdentity(electiontest.New(f, electiontest.Config{}), 1)
+	f.Add(uint8(3), " 0 000102030405060708090a0b0c0d0e0f\nm2\nm0\nm1\n")
+	f.Add(uint8(2), "\nm2\nm0\nm1\n")
+	f.Fuzz(func(t *testing.T, version uint8, rest string) {
+		book := must(registrar.Open(t.TempDir(), id))
+		defer book.Close()
+		file := []byte("hustings-slots " + string(rune('0'+version%5)) + " " + id.Election.ID.String() + rest)
+		if _, err := book.Import(list(numbered(0, 3)), registrar.ImportOptions{Slots: file}); (err == nil) != (book.Len() == 3) {
+			t.Fatalf("3 members have %d slots, with the error %v", book.Len(), err)
+		}
+	})
+}
