@@ -4,3 +4,5 @@ The review of the third release found it. With several boxes, the declaration sa
 are blank within their own box. The declaration now says so, and so does the second checker's summary. `verify` and the board page already did.
 
 The federation's test in `cmd/hustings/federation_linux_test.go` reads the new line from a real declaration. The fix costs nothing.
+
+**On the third release.** `TestAFederationsElection` of b7a05b1, with only the new line added to what it expects, fails there on that line.

@@ -18,3 +18,5 @@ the registrar meant to correct a second time. An email address has only one spel
 Three rows of `TestAnOldListThatWasSavedAgainPutsBackNoCorrection` were updates, and are now refusals. That is the cost: a member who moves twice needs the flag or the desk.
 
 **An accented domain.** A review of these fixes found that an old email address returned if the list spelled its domain in the `xn--` form, or the other way round. Addresses are now compared as they are mailed (`TestAnOldEmailAddressDoesNotReturnInAnotherSpelling`).
+
+**On the third release.** `TestAClubsRestartKeepsACorrectedAddress` fails at b7a05b1, where the replacement goes to the old address. In the browser test of a clerk with an old page, the second clerk's save puts the old address back there.

@@ -9,3 +9,9 @@
 **Tests.** The browser tests in `web/test/desk.test.ts`, one of which stops a majority of real replicas.
 
 **Cost.** A clerk has one more click before a mail or a letter, and one more to open the letter. The desk waits 15 seconds for the board, where it waited 90.
+
+**On the third release.** The four tests were run in Chromium against b7a05b1. They skipped the boxes that its page lacks, wrote the slot file in its format, waited longer for its board, and went on after each failed assertion. Each fault showed.
+- After the unanswered mail, Replace said "The old code no longer works", the history had no line for the mail, and that code still voted.
+- With a majority of the replicas down, the desk said "That did not work". When they returned the code was dead, and the history was empty.
+- A bare click on Mail sent the code, and so did one beside an unsaved address, to the old address.
+- After a 450 and after a correction the clerk was told to say "Your code has been sent", and after Print that it had not been.

@@ -9,3 +9,5 @@
 **Tests.** The last three browser tests in `web/test/desk.test.ts`.
 
 **Cost.** Nothing.
+
+**On the third release.** The three tests were run in Chromium against b7a05b1, [adapted like the others](desk-false-statements.md). The refused save emptied the field. The letter replaced the page, and the history had no link to it. After the club's restart the desk dialled the old port. The desk with no mail server said "You can mail the code".

@@ -6,3 +6,5 @@ A folder that holds nothing but the start of this election's manifest now counts
 Writing it through a temporary file was the other way, but a killed run would then leave a stray file, which the next run would refuse.
 
 The test is `TestAnExportGoesOnAfterAFullDiskLeftItsManifestEmpty`. The fix costs nothing.
+
+**On the third release.** `TestAnExportGoesOnAfterAFullDiskLeftItsManifestEmpty` fails at b7a05b1, which calls the folder not empty.

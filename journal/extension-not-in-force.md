@@ -7,3 +7,5 @@ The command now refuses those three cases itself. It still sends an entry for th
 and corrections are numbered, so neither has this fault.
 
 `TestAnEarlierExtensionIsNotSaidToBeTheClosingTime` shows it with a real club. The fix costs nothing.
+
+**On the third release.** `TestAnEarlierExtensionIsNotSaidToBeTheClosingTime` fails at b7a05b1, where the command confirms the earlier time.

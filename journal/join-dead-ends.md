@@ -12,3 +12,7 @@
 
 **After an upgrade.** A tester of the operator's tools found one more. The third release fixed every slot that it took from a file, so after an upgrade in the set-up the second registrar passed over the file of a new draw as an old one, and both waited for ever.
 It now compares that file with its slots, and says to move its folder away. `TestARegistrarWhoCannotTakeANewDrawIsToldWhatToDo` follows that advice.
+
+**On the third release.** `TestARegistrarWhoWasRestoredCanAddMembers`, `TestTheFirstRegistrarCanBeginAgainAlthoughAnotherJoinsMeanwhile`, `TestNoLateMemberIsPublishedUntilAllTheListsAgree` and `TestALateListThatIsDeclinedAddsNobody` all fail at b7a05b1.
+The first also fails there without its first restore, since the slots beside the backup lack the member who was published by hand.
+`TestARegistrarWhoCannotTakeANewDrawIsToldWhatToDo` is of a later fix. With that fix taken out, it waits for the advice in vain.

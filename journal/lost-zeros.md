@@ -38,3 +38,5 @@ To refuse every list that both adds and lacks members would only send the regist
 `TestAMemberWhoseEveryDetailIsNewGetsNoSecondSlot` is expected to fail.
 
 Two smaller holes were [closed later](members-who-move-between-ids.md).
+
+**On the third release.** `TestALaterListThatHasLostItsZerosGivesNobodyASecondSlot` fails at b7a05b1 with five slots for three members. `TestAClubsRestartSaysWhomItAddsAndAsks` fails there at its first restart, which makes seven members of four.

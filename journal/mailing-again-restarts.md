@@ -9,3 +9,5 @@
 **Tests.** `TestAMailingToEveryoneAgainGoesOnWhereItStopped` and `TestAMailingToEveryoneAgainEndsAndCanBeRepeated`.
 
 **Cost.** One event for each such mailing. At first a member whose mail was deferred for ever kept the next one from beginning, which has [its own entry](full-mailbox.md).
+
+**On the third release.** `TestAMailingToEveryoneAgainGoesOnWhereItStopped` fails at b7a05b1, where three days' mail goes to the same two members.

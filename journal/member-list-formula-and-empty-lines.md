@@ -9,3 +9,5 @@
 **Tests.** `TestATextFormulaWithNoSavedValueIsRefused` and `TestManyEmptyLinesAreNoLongRow`.
 
 **Cost.** Nothing.
+
+**On the third release.** `TestATextFormulaWithNoSavedValueIsRefused` and `TestManyEmptyLinesAreNoLongRow` both fail at b7a05b1, the second with each kind of line end.

@@ -9,3 +9,5 @@
 **Tests.** The tests in `internal/party/registrar/restore_test.go`. `TestRollChangesAreOnTheRecordOrRefused` asserted that a repeated reissue does nothing, which was the bug. It now asserts that each posts exactly one entry.
 
 **Cost.** A repeated `roll reissue` uses another of a code's 127 versions. A correction that is later than the copy and came with no replacement leaves no trace on the board, so it cannot be detected: `restore` and the guide say to make such corrections again. I considered a stamp outside the book that detects any old copy, and dropped it, since it could not have named the members either.
+
+**On the third release.** `TestAfterARestoreTheDeskReallyReplacesACode`, `TestAfterARestoreAReplacementDoesNotGoToTheAddressThatWasCorrected` and `TestAnOldCopyBringsBackNoClerk` each fail at b7a05b1 on their own fault. The last needed the old way to reach the clerks.

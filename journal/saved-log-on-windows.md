@@ -4,3 +4,5 @@ The review of the third release found it. With `O_APPEND`, Go asks Windows for n
 It now opens the file plainly, and seeks to the end that it keeps.
 
 No Windows machine was used. `TestTheFileIsOpenedSoThatWindowsCanTruncateIt` tests only how the file is opened. The fix costs nothing.
+
+**On the third release.** `TestTheFileIsOpenedSoThatWindowsCanTruncateIt` fails at b7a05b1, since the file is opened with `O_APPEND`. That shows the flag on Linux, and not the fault on Windows.

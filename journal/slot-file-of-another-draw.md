@@ -12,3 +12,5 @@
 
 **Files of earlier releases.** Those of versions 1 and 2 cannot say, and were at first trusted as before. A tester of the operator's tools mailed 8 of 8 members another's code with one. They now need `--trust-slots` too, except for the file beside a backup,
 which was only ever written after publishing. `TestASlotFileOfAnEarlierReleaseIsNotTakenForThePublishedOne` failed before.
+
+**On the third release.** `TestASlotFileFromAFolderThatDidNotPublishSendsNobodyAnothersCode` fails at b7a05b1, where 16 of 20 members were mailed another's code.

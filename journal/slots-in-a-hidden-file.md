@@ -9,3 +9,5 @@
 **Tests.** `TestTheSlotsAreWrittenToNoHiddenFile`.
 
 **Cost.** A crash leaves a partial file where it left the earlier one. Letters and mail-merge files still use a temporary name, since half a code must not be printed, so the guide says to delete their whole folder.
+
+**On the third release.** `TestTheSlotsAreWrittenToNoHiddenFile` fails at b7a05b1, which writes the slots to a file whose name begins with `.tmp-`.

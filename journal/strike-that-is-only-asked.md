@@ -9,3 +9,5 @@
 **Tests.** `TestAStrikeOnALargeApprovedRollSaysThatTheMemberCanStillVote` and `TestAMemberWhomOnlyOneRegistrarWouldStrikeCanStillGetACode`. `TestChangesDuringThePollTakeEveryRegistrarAndTheOfficer` asserted the refusal. It now asserts that no mailing or reminder includes such a member.
 
 **Cost.** Nothing.
+
+**On the third release.** `TestAStrikeOnALargeApprovedRollSaysThatTheMemberCanStillVote` and `TestAMemberWhomOnlyOneRegistrarWouldStrikeCanStillGetACode` both fail at b7a05b1.

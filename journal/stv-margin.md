@@ -16,3 +16,5 @@ so it would need a proof and a second implementation of its own. That is a featu
 
 `TestAnUnusedCredentialThatCouldChangeTheWinnersIsNotTooFew` shows the three reported cases. `TestNoFewerBallotsThanTheMarginChangeAnyRulesWinners` and `web/checker/margin.test.ts` search for
 a smaller change in random small contests of all three rules. Both found the fault at once in the old code, and neither found one in approval or motions.
+
+**On the third release.** `TestAnUnusedCredentialThatCouldChangeTheWinnersIsNotTooFew` fails at b7a05b1 on each of its three contests, and so do both tests of `web/checker/margin.test.ts`.

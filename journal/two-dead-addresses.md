@@ -11,3 +11,5 @@ That first fix left the bug's own test failing, since its server refuses only af
 **Tests.** `TestTwoDeadAddressesInOneBatchGetLetters` and `TestOnlyAServerThatStillTakesMailFailsTheLastFewMembers`.
 
 **Cost.** One address more for each mail in the database, and now and then a mail to the sender. If the server has never taken a member's mail, or refuses five in a row after the whole text, dead addresses still look like a limit on the sender. `roll letters --member` serves those.
+
+**On the third release.** `TestTwoDeadAddressesInOneBatchGetLetters` fails at b7a05b1, with no letter after three mailings.

@@ -4,3 +4,5 @@ The review of the third release found it. The TOML decoder's strict mode builds 
 different names did not see it. The file is now decoded leniently, and one pass over its syntax finds the names that have no place.
 
 `TestOneUnknownNameManyTimesCostsLittle` shows it. `FuzzUnknownSettings` compares the new pass with the strict mode. The cost is 70 lines of our own in place of a library's option.
+
+**On the third release.** `TestOneUnknownNameManyTimesCostsLittle` fails at b7a05b1, where a file of 24 KB takes 437 MiB.
