@@ -235,6 +235,10 @@ func TestAReplicaTellsItsBrakeWhenTheBoardIsSlowOrStuck(t *testing.T) {
 	await(true)
 	done()
 	await(false)
+	voter := c.newVoters(1)[0]
+	c.decided(0, voter.claim)
+	c.decided(0, voter.ballot)
+	c.eventually("it counts its share of a member", func() bool { return c.at(0).health.Finished() == 1/float64(len(c.at(0).e.Replicas)) })
 	c.partition([]int{0})
 	await(true)
 	c.partition()

@@ -8,12 +8,14 @@ import (
 	"time"
 )
 
+func nobody() float64 { return 0 }
+
 func TestACrowdIsKeptOutOnlyWhileARoleIsBehindAndShortOfTime(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const crowd = 200
 		var behind atomic.Bool
 		var room, admitted atomic.Int64
-		g := &gate{room: func(int) int { return int(room.Load()) }, brake: brake{behind: behind.Load}}
+		g := &gate{room: func(int) int { return int(room.Load()) }, brake: brake{behind: behind.Load, served: nobody}}
 		var devices sync.WaitGroup
 		defer devices.Wait()
 		// come sends the crowd for some seconds, in which sleeps end so late, and returns how many got in during the last.
@@ -58,7 +60,7 @@ func TestABrakeFindsTheRateAtWhichARoleStaysPrompt(t *testing.T) {
 		const limit, stepsPerSecond = 100, int(time.Second / brakeStep)
 		passed := []int{0} // up to each step
 		lastSecond := func() int { return passed[len(passed)-1] - passed[max(len(passed)-1-stepsPerSecond, 0)] }
-		b := &brake{late: 5 * shortOfTime, behind: func() bool { return lastSecond() > limit }}
+		b := &brake{late: 5 * shortOfTime, served: nobody, behind: func() bool { return lastSecond() > limit }}
 		for step := range 60 * stepsPerSecond {
 			now := min(b.room(true), limit)
 			for range now {
@@ -68,6 +70,34 @@ func TestABrakeFindsTheRateAtWhichARoleStaysPrompt(t *testing.T) {
 			if time.Sleep(brakeStep); step > 10*stepsPerSecond && (lastSecond() < limit*2/3 || lastSecond() > limit*4/3) {
 				t.Fatalf("after %d steps it lets in %d a second", step, lastSecond())
 			}
+		}
+	})
+}
+
+// After an outage the role has a queue of 1,500, and can finish 150 a second. It is behind while more than 150 are in the queue.
+func TestARoleIsNotLeftWithoutWorkWhenItsQueueEnds(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const limit, stepsPerSecond = 150, int(time.Second / brakeStep)
+		queue, served := 10*limit, []int{0} // up to each step
+		b := &brake{
+			late:   5 * shortOfTime,
+			behind: func() bool { return queue > limit },
+			served: func() float64 { return float64(served[len(served)-1]) },
+		}
+		for step := range 90 * stepsPerSecond {
+			for range b.room(true) {
+				b.count()
+				queue++
+			}
+			done := min(queue, limit/stepsPerSecond)
+			queue, served = queue-done, append(served, served[step]+done)
+			if from := step + 1 - 5*stepsPerSecond; from >= 0 && served[step+1]-served[from] < 5*limit*8/10 {
+				t.Fatalf("in the 5 s up to step %d it served %d a second", step, (served[step+1]-served[from])/5)
+			}
+			time.Sleep(brakeStep)
+		}
+		if queue > 3*limit {
+			t.Errorf("%d are still in the queue", queue)
 		}
 	})
 }
