@@ -1,6 +1,7 @@
 package mixer_test
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -208,6 +209,47 @@ func TestAMixerKilledInItsProofDoesNotShuffleAgain(t *testing.T) {
 		}
 	}})
 	c.VerifyEveryLink()
+}
+
+// A restart forgets that the first mixer's first shuffle was wrong, and so that shuffle seems to give this mixer's input.
+func TestAMixerThatRestartsAfterACheatKeepsItsAttempt(t *testing.T) {
+	t.Parallel()
+	c := mixtest.New(t, mixtest.Config{Ballots: 11, Options: map[int]mixer.Options{0: cheating(mixer.Proof, 1)}})
+	c.Stop(watched)
+	c.StopPoll()
+	good := c.Await(2, election.KindCompletion)[1].(*election.Completion).Output.Index
+	attempts := make(chan int, 1)
+	proving := mixer.Options{Wrap: func(honest mixer.Prover) mixer.Prover { return provingFor{honest, good, attempts} }}
+	first := 0
+	for range 5 {
+		c.Start(watched, proving)
+		select {
+		case number := <-attempts:
+			if first = cmp.Or(first, number); number != first {
+				t.Errorf("it gave up attempt %d, and made attempt %d", first, number)
+			}
+		case <-c.Ctx.Done():
+			t.Fatal("it never shuffled the good list")
+		}
+		c.Stop(watched)
+	}
+	c.Start(watched, mixer.Options{})
+	c.VerifyEveryLink()
+}
+
+// provingFor never finishes a proof, and gives the number of each attempt on one input that gets so far.
+type provingFor struct {
+	mixer.Prover
+	input    election.Hash
+	attempts chan<- int
+}
+
+func (p provingFor) Prove(ctx context.Context, t shuffling.Task, _ *chunk.Memory, _ lists.Work) (*chunk.Memory, error) {
+	if t.Input == p.input {
+		p.attempts <- t.Number
+	}
+	<-ctx.Done()
+	return nil, ctx.Err()
 }
 
 func TestAMixerRestartedInThePollDoesNotDownloadItAgain(t *testing.T) {
