@@ -11,10 +11,10 @@ The clock stands for no longer than the log and four lists take at that rate.
 **Tests.** `TestAMixerThatDoesNothingLosesItsTurnWithinAFewDeadlines` failed without the fix. `TestOthersAloneCannotKeepAMixersTurn`, `TestAMixerThatOthersSeeMovingDataKeepsItsTurn` and
 `TestAReplicaVouchesForWhatItFetchesFromAMixer` keep the fix from going too far, or from giving the same power to the other nodes.
 
-**Cost.** While it waits, each mixer asks every node for its counts every 2 s.
+**Cost.** While it waits, each mixer asks every node for its counts every 2 to 30 s, by the deadline.
 
-**What remains open.** A mixer that really downloads, or that has one replica or mixer lie for it, still keeps its turn: about 42 hours at 6 million, of which 29 are for the log.
+**What remains open.** A mixer that really downloads, or that has one replica or mixer lie for it, still keeps its turn: about 84 hours at 6 million, of which 58 are for the log. It was half of that until [a real narrow link](narrow-link-overhead.md) proved to need the time.
 Others see the same bytes from it as from an honest mixer that has lost its disk on a narrow link, and that one is promised its turn. `TestAMixerThatOnlyDownloadsLosesItsTurnWithinAFewDeadlines` is
 expected to fail, and is the exact opposite of the test of that promise. The harm is small, since a mixer can hold up the count for longer by not decrypting, and custodians need not wait for either.
 
-**What we did not take.** A cap of three deadlines is simpler, but drops the promise. Counting only a mixer's input and output would leave 7 hours, but a narrow link is hours behind the log at the close.
+**What we did not take.** A cap of three deadlines is simpler, but drops the promise. Counting only a mixer's input and output would leave 14 hours, but a narrow link is hours behind the log at the close.

@@ -1,6 +1,6 @@
-# An honest mixer on a link of 400 kbit/s was moved as silent
+# An honest mixer on a narrow link was moved as silent
 
-This is fixed at 400 kbit/s, and open at 256. A tester of the count held one mixer to 400 kbit/s, with about 7,000 ballots and a deadline of 20 s. Its link was full throughout, and the others still moved it to the end. The result was right, and came later.
+A tester of the count held one mixer to 400 kbit/s, with about 7,000 ballots and a deadline of 20 s. Its link was full throughout, and the others still moved it to the end. The result was right, and came later.
 They saw no move in the first 44 s at 600 kbit/s, and none at 1 Mbit/s. The third release does the same: in one run of each, both moved it within 26 s of the start of the mix.
 
 **Where the bytes go.** The kernel's counters for that mixer's sockets were read every 4 s, in one run.
@@ -15,13 +15,34 @@ They saw no move in the first 44 s at 600 kbit/s, and none at 1 Mbit/s. The thir
 It had 86 to 128 connections, and about five new ones a second. The link's queue dropped a quarter of the packets. The counters cannot split the second row further, so the guess that overdue pieces are fetched twice is neither shown nor ruled out.
 Only the first row counts as progress, and it was under the floor of 32 kB/s.
 
-**Fix.** The floor is now 4 kB/s of new data, and the log's bytes count as they come, not a bundle at a time. The longest that the clock can stand is still worked out at 32 kB/s.
-So [a cheat](a-turn-kept-by-doing-nothing.md) can keep its turn with less traffic, and for no longer than before. At 400 kbit/s, in one run, the mixer made both its shuffles and nobody voted to move it.
+**Fix.** The floor is now 4 kB/s of new data, and the log's bytes count as they come, not a bundle at a time.
+So [a cheat](a-turn-kept-by-doing-nothing.md) can keep its turn with less traffic. At 400 kbit/s, in one run, the mixer made both its shuffles and nobody voted to move it.
 
-**Tests.** `TestAMixerIsSilentOnlyWhileItMovesLessThanTheFloor` has a new case, and `TestATileIsCountedBeforeItIsWhole` is new.
+**Tests.** `TestAMixerIsSilentOnlyWhileItMovesLessThanTheFloor` has a new case, and `TestATileIsCountedBeforeItIsWhole` is new. Each fails when its part of the fix is taken out.
 
-**What is left.** We held the mixer to 256 kbit/s while voting was still going on. It kept its turn for four minutes, which is twelve deadlines, and was then moved. Its link had carried 7 MB, and it had still not read the log as far as the close.
-A reader asks another replica for any bundle that takes over 3 s, and lets the losers run on. So on such a link it can fetch a bundle from all five, and it opened six connections a second. The mixer is moved and the result comes later, but it is right.
-`TestAReaderOnANarrowLinkFetchesABundleOnce` shows the repeats, and is expected to fail.
+## At 256 kbit/s
 
-The next fix to try is a delay that follows the reader's own link, as the relay's does. Simply waiting while bytes come, or raising the 3 s, would let one replica that drips slow down every reader. There was no time to try it.
+We then held the mixer to 256 kbit/s while voting was still going on. It was moved after four minutes, when its link had carried 7 MB and it had still not read the log as far as the close. There were four causes.
+
+| cause | fix | test, which failed without it |
+| --- | --- | --- |
+| A reader asked every replica for each bundle that was slow, and let the losers run on. On a simulated link it fetched the log 4.9 times. | It asks a second time only a server that is sending it nothing else, and ends the losers. It now fetches the log 1.01 times. Servers that drip hold it no longer than before. | `TestAReaderOnANarrowLinkFetchesABundleOnce` |
+| A second replica sent the whole last bundle, where the first sent only the new entries. | Every replica is asked only for what follows the bytes that have been checked. | `TestASecondServerSendsOnlyTheEntriesThatTheFirstHasNot` |
+| The link's queue made every piece of a list late, so the relay asked a second peer, which made the queue longer. | While its own link is full, a node adds three times the pieces' usual lateness to its wait, and at most 6 s. | `TestALinkOf256KbitThatOthersShareCarriesEachPieceOnce` |
+| The longest stand of the clock was worked out as if the whole link carried new data. At best about 60% of it did. | It is worked out for half of the link. With a long deadline, the other mixers also ask up to 15 times less often. | none but the runs below |
+
+Each of these runs had the judge's cluster, 3,100 to 3,750 ballots in two boxes and a deadline of 20 s. The third mixer's link was held to 256 kbit/s each way, from about the thousandth ballot on. The scenario was a temporary one, and each row is one run.
+
+| fixes | outcome |
+| --- | --- |
+| the first | It read the log in 93 s after the close, and was moved after 126 s. |
+| the first and third | It was moved after about 90 s, which is when the longest stand of the clock ran out. |
+| all | It made both shuffles in its place, and the result came 233 s after the close with 14 of 14 links. One of the six other mixers voted to move it, which is too few. |
+
+That one vote came while the link dropped a quarter of its packets. We guess that this mixer's questions went unanswered for the 20 s. The default deadline is 15 minutes.
+
+The first test used to be expected to fail, and had one server that dripped beside one that was quick. No reader can tell that from a liar, so it was replaced by five servers behind one simulated link. `TestServersThatDripHoldUpAReaderOnlyForSeconds` guards the other side.
+
+**Cost.** A mixer that only downloads can keep its turn for 84 hours at 6 million ballots, where it was 42. A node whose link is full waits up to 6 s longer before it turns from a silent peer.
+
+**A wrong guess.** We took the repeated bundles for the whole cause. The first run showed that they were not.

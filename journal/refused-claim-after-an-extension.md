@@ -9,7 +9,7 @@ Those members had been told that the poll was closed. On another device they wer
 The deadline is six bytes after the proof, and is left out until a poll reopens, so every other claim has the bytes that it had. A device signs for a deadline only with the receipt of that extension.
 Both clients sign the same claim again when the issuers answer `out-of-order`, and no longer take an earlier last call as proof that such a claim is late. Issuers treat two signings as one claim.
 
-While writing this we saw that the Go client took the member's own claim under another proof for a rival, if an issuer showed it. The page did not. That is fixed too.
+While writing this we saw that the Go client took the member's own claim under another proof for a rival, if an issuer showed it. The page did not. That is fixed too, and `TestAClaimIsSignedAgainForAPollThatHasReopened` fails when that fix alone is taken out.
 
 **Tests.** `TestAClaimThatWasRefusedAsLateUsesNoSlot` was expected to fail, and now passes. It now posts its own last calls, reopens the poll twice, and has the member vote on another device.
 `TestAClaimIsSignedAgainForAPollThatHasReopened`, `TestASavedLogKeepsTheDeadlineOfAClaim` and `web/client/reopened.test.ts` cover the rest, and the vectors of version 4 hold both checkers to the rule.

@@ -88,6 +88,8 @@ func (l *Log) readSpan(ctx context.Context, tree tlog.Tree, lo, hi int64) ([][]b
 			want = want[:1]
 		}
 		group.Go(func() (err error) {
+			ctx, cancel := context.WithCancel(ctx)
+			defer cancel() // Downloads that lost the race end here.
 			// The bundles are spread over all the servers, so that a long read does not
 			// fill one server's uplink.
 			bundles[i], err = ask(ctx, l, l.pool, (l.first+i)%len(l.copies), l.Patient, func(get getter) ([][]byte, error) {
@@ -122,7 +124,7 @@ func (l *Log) readBundle(ctx context.Context, get getter, t tlog.Tile, want []tl
 	if len(entries) != t.W || len(rest) != 0 || !slices.Equal(hashes, want) {
 		return nil, fmt.Errorf("%s does not match the signed checkpoint", path)
 	}
-	if l.folder {
+	if l.share(t, data); l.folder {
 		t.L = 0
 		if tile, err := get(ctx, TilePath(t), int64(len(leaves))); err != nil {
 			return nil, err

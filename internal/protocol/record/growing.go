@@ -25,7 +25,7 @@ const SkipQuery = "skip"
 type follower struct {
 	e      *election.Election
 	server chunk.Peer
-	// last holds a partialTile for each level. Nothing has checked its bytes.
+	// last holds a partialTile for each level. Its bytes may be unchecked.
 	last sync.Map
 	// downloaded counts the bytes of tiles as they come, since one bundle can outlast a deadline on a narrow link.
 	downloaded atomic.Int64
@@ -62,6 +62,15 @@ func (f *follower) get(ctx context.Context, path string, limit int64) ([]byte, e
 		f.last.Store(tile.L, partialTile{tile, data})
 	}
 	return data, nil
+}
+
+// share gives every follower a tile that has been checked, so that to ask a second server costs only what is new too.
+func (l *Log) share(tile tlog.Tile, data []byte) {
+	for _, f := range l.followers {
+		if tile.W < TileWidth {
+			f.last.Store(tile.L, partialTile{tile, data})
+		}
+	}
 }
 
 // forget reports whether the follower remembered anything.

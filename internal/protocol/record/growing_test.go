@@ -12,7 +12,6 @@ import (
 	"hustings/internal/protocol/chunk"
 	"hustings/internal/protocol/record"
 	"hustings/internal/protocol/record/recordtest"
-	"hustings/internal/testkit/bugtest"
 	"hustings/internal/testkit/electiontest"
 	"hustings/internal/util/wait"
 )
@@ -45,6 +44,36 @@ func TestAFollowerDownloadsEachEntryOnce(t *testing.T) {
 	}
 }
 
+func TestASecondServerSendsOnlyTheEntriesThatTheFirstHasNot(t *testing.T) {
+	t.Parallel()
+	p := electiontest.New(t, electiontest.Config{})
+	var size, sent atomic.Int64
+	var servers []chunk.Peer
+	// Each server has only one of the two logs.
+	for own := range int64(2) {
+		files := recordtest.NewBoard(p, "entry", 200+int(own)).Files()
+		servers = append(servers, recordtest.Serve(t, func(w http.ResponseWriter, r *http.Request) {
+			skip, _ := strconv.Atoi(r.URL.Query().Get(record.SkipQuery))
+			if data := files[r.URL.Path[1:]]; size.Load() != 200+own || data == nil {
+				http.NotFound(w, r)
+			} else {
+				sent.Add(own * int64(len(data)-skip))
+				_, _ = w.Write(data[skip:])
+			}
+		}))
+	}
+	log := record.NewLog(p.Election, servers)
+	for n := 200; n <= 201; n++ {
+		size.Store(int64(n))
+		if err := log.Read(t.Context(), recordtest.NewBoard(p, "entry", n).Checkpoint(), int64(n-1), func(int64, [][]byte) error { return nil }); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if sent.Load() > 100 {
+		t.Errorf("one more entry took %d bytes", sent.Load())
+	}
+}
+
 // A mixer's clock stands only while this count rises. The server sends the rest of a file once its first byte is counted.
 func TestATileIsCountedBeforeItIsWhole(t *testing.T) {
 	t.Parallel()
@@ -66,27 +95,5 @@ func TestATileIsCountedBeforeItIsWhole(t *testing.T) {
 	})}))
 	if err := log.Load().Read(t.Context(), must(log.Load().Latest(t.Context())), 0, func(int64, [][]byte) error { return nil }); err != nil {
 		t.Error(err)
-	}
-}
-
-// Each server is as slow as a narrow link would make it, until a second is asked for the same bundle.
-func TestAReaderOnANarrowLinkFetchesABundleOnce(t *testing.T) {
-	bugtest.Expect(t, "journal/narrow-link-overhead.md", "servers were asked for one bundle")
-	p := electiontest.New(t, electiontest.Config{})
-	files := recordtest.NewBoard(p, "entry", 100).Files()
-	var asked atomic.Int64
-	serve := func(w http.ResponseWriter, r *http.Request) {
-		data := files[r.URL.Path[1:]]
-		if strings.HasPrefix(r.URL.Path, "/tile/entries/") {
-			for asked.Add(1); len(data) > 0 && asked.Load() == 1 && wait.Sleep(r.Context(), 50*time.Millisecond); data = data[1:] {
-				_, _ = w.Write(data[:1])
-				_ = http.NewResponseController(w).Flush()
-			}
-		}
-		_, _ = w.Write(data)
-	}
-	log := record.NewLog(p.Election, []chunk.Peer{recordtest.Serve(t, serve), recordtest.Serve(t, serve)})
-	if err := log.Read(t.Context(), must(log.Latest(t.Context())), 0, func(int64, [][]byte) error { return nil }); err != nil || asked.Load() > 1 {
-		t.Errorf("%d servers were asked for one bundle: %v", asked.Load(), err)
 	}
 }

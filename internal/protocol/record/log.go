@@ -62,6 +62,7 @@ type Log struct {
 	// Requests for a checkpoint have a pool of their own. They may wait for the log to
 	// grow, so their duration says nothing about a server's speed.
 	pool, polls *hedge.Pool
+	workload    workload
 	first       int
 	fetchers    int
 	seen        atomic.Pointer[Checkpoint]
@@ -75,6 +76,7 @@ func newLog(e *election.Election, copies []getter) *Log {
 		copies:   copies,
 		pool:     hedge.NewPool(len(copies), 500*time.Millisecond, 3*time.Second),
 		polls:    hedge.NewPool(len(copies), 200*time.Millisecond, 200*time.Millisecond),
+		workload: workload{tries: make([]int, len(copies))},
 		first:    rand.IntN(len(copies)),
 	}
 }
@@ -144,7 +146,7 @@ func RetryDownload[T any](ctx context.Context, retries int, try func() (T, error
 func ask[T any](ctx context.Context, l *Log, pool *hedge.Pool, first int, patient bool, try func(getter) (T, error)) (T, error) {
 	once := func() (T, error) {
 		var behind atomic.Uint64 // a bit for each copy
-		value, _, err := hedge.Insist(ctx, pool, first, func(i int) (T, error) {
+		value, err := race(ctx, l, pool, first, func(i int) (T, error) {
 			value, err := fromCopy(l, i, try)
 			if errors.Is(err, ErrBehind) {
 				behind.Or(1 << i)
@@ -245,7 +247,7 @@ func (l *Log) compare(ctx context.Context, short, long Checkpoint) (Checkpoint, 
 	}
 	// A server that lags does not have the longer log's tiles, so every server may be
 	// asked.
-	fork, _, err := hedge.Insist(ctx, l.pool, l.first, func(i int) (*Fork, error) {
+	fork, err := race(ctx, l, l.pool, l.first, func(i int) (*Fork, error) {
 		return fromCopy(l, i, func(get getter) (*Fork, error) { return findFork(short, long, l.hashes(ctx, get, long.Tree)) })
 	})
 	return long, fork, err
@@ -253,13 +255,13 @@ func (l *Log) compare(ctx context.Context, short, long Checkpoint) (Checkpoint, 
 
 // hashes reads the hashes of a tree from one copy, and authenticates them.
 func (l *Log) hashes(ctx context.Context, get getter, tree tlog.Tree) tlog.HashReader {
-	return tlog.TileHashReader(tree, tileReader{&l.tiles, func(t tlog.Tile) ([]byte, error) {
+	return tlog.TileHashReader(tree, tileReader{l, func(t tlog.Tile) ([]byte, error) {
 		return get(ctx, TilePath(t), int64(t.W*tlog.HashSize))
 	}})
 }
 
 type tileReader struct {
-	good  *sync.Map
+	log   *Log
 	fetch func(tlog.Tile) ([]byte, error)
 }
 
@@ -269,7 +271,7 @@ func (r tileReader) ReadTiles(tiles []tlog.Tile) (data [][]byte, err error) {
 	data = make([][]byte, len(tiles))
 	var group errgroup.Group
 	for i, t := range tiles {
-		if kept, ok := r.good.Load(t); ok {
+		if kept, ok := r.log.tiles.Load(t); ok {
 			data[i] = kept.([]byte)
 			continue
 		}
@@ -283,8 +285,8 @@ func (r tileReader) ReadTiles(tiles []tlog.Tile) (data [][]byte, err error) {
 
 func (r tileReader) SaveTiles(tiles []tlog.Tile, data [][]byte) {
 	for i, t := range tiles {
-		if t.L > 0 && t.W == TileWidth {
-			r.good.Store(t, data[i])
+		if r.log.share(t, data[i]); t.L > 0 && t.W == TileWidth {
+			r.log.tiles.Store(t, data[i])
 		}
 	}
 }

@@ -26,6 +26,8 @@ const (
 	// For each urgent byte that travels in one direction, relayShare other bytes may travel
 	// in the opposite direction.
 	relayShare = 0.7
+	// maxLateness bounds what slow peers can add to the wait for a silent one.
+	maxLateness = 2 * time.Second
 )
 
 // link divides a node's bandwidth between the priorities.
@@ -43,6 +45,24 @@ type link struct {
 	owed int
 	// reserved is the number of urgent bytes in the reservations that stand.
 	reserved int
+	// lateness is a moving average of how late the pieces came that did come.
+	lateness time.Duration
+}
+
+func (l *link) noteLateness(late time.Duration) {
+	l.lateness += (min(max(late, 0), maxLateness) - l.lateness) / 4
+}
+
+// patienceFor returns how late a piece must be before another peer is asked for it as well.
+//
+// On a link that is too narrow even for the smallest window, every piece is late. To ask a second peer then makes
+// them later still, until the link carries little else than copies. One slow peer cannot shrink the window.
+func (l *link) patienceFor(bytes int) time.Duration {
+	least := max(patience, l.timeFor(2*bytes))
+	if l.size < firstWindow {
+		return least + 3*l.lateness
+	}
+	return least
 }
 
 // direction is one way in which urgent data may be flowing.
