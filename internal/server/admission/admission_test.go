@@ -34,7 +34,8 @@ type countedHandler struct {
 func newHandler(t testing.TB, work func(context.Context) error) *countedHandler {
 	d := &countedHandler{e: electiontest.New(t, electiontest.Config{}).Election}
 	n := node.New(&node.Identity{Election: d.e, Self: election.Party{Role: election.Issuer}}, slog.New(slog.DiscardHandler))
-	d.Handler = admission.New(n, election.KindClaim, len(d.claim(0)), "text/plain", func(ctx context.Context, _ *election.Claim, raw []byte) ([]byte, error) {
+	_, size := d.e.ClaimSizes()
+	d.Handler = admission.New(n, election.KindClaim, size, "text/plain", func(ctx context.Context, _ *election.Claim, raw []byte) ([]byte, error) {
 		d.calls.Add(1)
 		return raw, work(ctx)
 	})
@@ -45,6 +46,11 @@ func succeed(context.Context) error { return nil }
 
 func (d *countedHandler) claim(slot int) []byte {
 	return d.e.Encode(&election.Claim{Slot: slot, Versions: make([]byte, 2)})
+}
+
+// datedClaim is as long as a claim can be.
+func (d *countedHandler) datedClaim() []byte {
+	return d.e.Encode(&election.Claim{Versions: make([]byte, 2), Deadline: d.e.Closes})
 }
 
 func (d *countedHandler) send(ctx context.Context, body io.Reader) *httptest.ResponseRecorder {
@@ -71,7 +77,7 @@ func TestBadBodiesNeverReachTheWork(t *testing.T) {
 		"empty":        {nil, http.StatusBadRequest},
 		"short":        {bytes.NewReader(good[:len(good)-1]), http.StatusBadRequest},
 		"another kind": {bytes.NewReader(append([]byte{byte(election.KindBallot)}, good[1:]...)), http.StatusBadRequest},
-		"long":         {bytes.NewReader(append(d.claim(1), 0)), http.StatusRequestEntityTooLarge},
+		"long":         {bytes.NewReader(append(d.datedClaim(), 0)), http.StatusRequestEntityTooLarge},
 		"endless":      {endless{}, http.StatusRequestEntityTooLarge},
 	} {
 		if w := d.send(t.Context(), c.body); w.Code != c.status || !strings.Contains(w.Body.String(), "claim") {
@@ -238,6 +244,7 @@ func TestAPanicFreesItsPlace(t *testing.T) {
 func FuzzVoterRequest(f *testing.F) {
 	d := newHandler(f, succeed)
 	f.Add(d.claim(7))
+	f.Add(d.datedClaim())
 	f.Fuzz(func(t *testing.T, body []byte) {
 		entry, _ := d.e.Parse(body)
 		_, valid := entry.(*election.Claim)

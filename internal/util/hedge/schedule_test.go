@@ -46,7 +46,7 @@ func TestThePageKeepsTheSameSchedule(t *testing.T) {
 		t.Fatal(err)
 	}
 	text := strings.ReplaceAll(string(source), "_000;", "000;")
-	for name, value := range map[string]time.Duration{"HEDGE_MS": FirstHedge, "SHORTEST_GAP_MS": shortestGap, "LONGEST_GAP_MS": LongestGap} {
+	for name, value := range map[string]time.Duration{"HEDGE_MS": FirstHedge, "SHORTEST_GAP_MS": shortestGap, "LONGEST_GAP_MS": LongestGap, "LAST_CALL_MS": VisitTime} {
 		if want := fmt.Sprintf("const %s = %d;", name, value.Milliseconds()); !strings.Contains(text, want) {
 			t.Errorf("the page lacks %q", want)
 		}
