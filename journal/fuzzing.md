@@ -266,4 +266,20 @@ database, which libraries decode; the query of an issuer's list of changes, whic
 
 Forty of the Go targets in packages that this release changed ran for ten minutes each, on one worker, and none failed. Thirty-eight ran at 4c79a0f, on processor time that other work left idle, and took from 12,000 to 5 million inputs.
 `FuzzSheet` spent its first run on shrinking one input, so it ran again with `-fuzzminimizetime 20x`, and took 82,000. It and the new `FuzzMemory` ran at 1a61668.
-The deadline of a claim, the draw of a roll and version 3 of the address book came after 4c79a0f, so their parsers have had only their seed inputs. The page's parsers had only their seeded tests.
+The page's parsers had only their seeded tests.
+
+The deadline of a claim, the draw and limit of a roll and version 3 of the address book came after 4c79a0f. Their targets ran later in the same way, on the parsers of 8088e40.
+`FuzzEntry` reads an election of version 2, so it had never reached a field of version 4, and `FuzzSlotFile` never changes a file's first line. Two targets are new for those, and four have a seed in the new format.
+
+| package | target | reads | thousands of inputs |
+| --- | --- | --- | --- |
+| `protocol/election` | `FuzzVersion4Entry` | an entry of version 4 | 2,066 |
+| `protocol/election` | `FuzzSignedEntry` | any entry that a party signs, a roll included | 1,353 |
+| `protocol/record` | `FuzzNetwork` | an address book | 2,722 |
+| `protocol/record` | `FuzzMoves` | a move that keeps its address | 3,640 |
+| `party/issuer` | `FuzzParseRequest` | an issuer's request for shares | 2,267 |
+| `party/registrar` | `FuzzSlotHeading` | the name of the draw in a slot file | 60 |
+| `server/admission` | `FuzzVoterRequest` | a voter's request | 4,236 |
+| `server/node/savedlog` | `FuzzSavedLog` | a damaged saved log, whose claims have no deadline | 72 |
+
+`FuzzVoterRequest` failed after a second of its first run. Its own handler had the size limit of a claim without a deadline, and refused one with it. The issuer has the right limit, so we mended the test, and the table gives the second run. Nothing else failed.
