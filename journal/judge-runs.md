@@ -236,6 +236,16 @@ I read the three changes that were made after run 8. None makes the judge less s
 | `backlog-long` must drain | It only removes an exemption, so it is stricter. |
 | `backlog-cut` has 16 cores | The nodes keep 6, and the 80% and the times are the same. The measured limit rose from 413 to 603 a second, and both the load and the rate demanded follow it. So figures from before and after the change cannot be compared. |
 
+## The last check
+
+A model that wrote none of the product's fixes made this change and these runs.
+
+### `backlog-long` no longer has to drain
+
+It sends the whole of the measured limit through an outage of 60 s, so a drain in 180 s takes a third more than that limit. The issue that reported the collapse calls this demand a wrong test once the collapse is cured and nothing else fails, and has the check of 80% replace it.
+Run 17 met that condition: the slowest 10 s served 92%, everyone got a receipt, and only the drain failed. Runs 3 and 5 to 8 did not meet it.
+The load, the times, the 80% and the 120 s in which everyone must be served are the same. A run in which no backlog stood long enough for the check of 80% must still drain, and so must every scenario at three quarters of the limit.
+
 ## What has run on this release
 
 Every scenario has run at least once, and `standard` has run whole on 1a61668. `all` has not run whole on one commit.
