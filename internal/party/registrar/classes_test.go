@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -75,7 +76,7 @@ func TestAFolderAndASlotFileOfVersion1StillOpen(t *testing.T) {
 	if got := must(first.Import(list(numbered(0, 2)), registrar.ImportOptions{})); got.Unchanged != 2 {
 		t.Errorf("got %+v", got)
 	}
-	if got := string(first.slotFile()); got != fmt.Sprintf("hustings-slots 3 %s 2\nm1\nm0\n", p.ID) {
+	if got := string(first.slotFile()); !strings.HasPrefix(got, fmt.Sprintf("hustings-slots 3 %s 2\n", p.ID)) || !slices.Equal(first.slots(), []string{"m1", "m0"}) {
 		t.Errorf("the slot file is %q", got)
 	}
 	must(newOffice(t, offlineIdentity(p, 1)).Import(list(numbered(0, 2)), registrar.ImportOptions{Slots: first.slotFile()}))

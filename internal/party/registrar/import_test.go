@@ -28,7 +28,11 @@ func offlineIdentity(p *electiontest.Poll, i int) *node.Identity {
 
 func (o *office) slots() []string {
 	_, order, _ := strings.Cut(string(o.slotFile()), "\n")
-	return strings.Fields(order)
+	var ids []string
+	for line := range strings.Lines(order) {
+		ids = append(ids, strings.Fields(line)[0])
+	}
+	return ids
 }
 
 func TestSlotsAreRandomAndNeverMove(t *testing.T) {
@@ -405,5 +409,27 @@ func TestTheLastMemberCannotMoveUpInAListWithoutAddresses(t *testing.T) {
 	must(o.Import(list("1,Dee Lee,dee@example.org\n2,Eve Lee,eve@example.org\n"), registrar.ImportOptions{}))
 	if _, err := o.Import(listOf("id,name\n1,Eve Lee\n"), registrar.ImportOptions{Update: true}); err == nil {
 		t.Error("one member's name is on two slots")
+	}
+}
+
+// The second registrar stands for a restored one too: each has an empty book, and only the slot file to go by.
+func TestASlotFileGivesNoMemberTheSlotOfAnotherWhoHadTheirId(t *testing.T) {
+	t.Parallel()
+	first, second := offline(t)
+	const heading = "id,name,email,address\n"
+	must(first.Import(listOf(heading+"1,Ann Lee,ann@example.org,1 Quay St\n2,Bo Lee,,1 Quay St\n3,Cy Diaz,cy@example.org,\n4,Cy Diaz,dad@example.org,\n"), registrar.ImportOptions{}))
+	for rows, refused := range map[string]bool{
+		"1,Bo Lee,,1 Quay St\n2,Ann Lee,,1 Quay St\n3,Cy Diaz,,\n4,Cy Diaz,,\n":                true,
+		"1,Ann Lee,,\n2,Cy Diaz,,\n3,Cy Diaz,,\n4,Fay New,,\n":                                 true,
+		"1,Ann Lee,,\n2,Bo Lee,,\n3,Cy Diaz,dad@example.org,\n4,Cy Diaz,cy@example.org,\n":     true,
+		"1,,CY@example.org,\n2,,,1 Quay St\n3,,ann@example.org,\n4,,dad@example.org,\n":        true,
+		"1,Ms A Lee,a@work.example,\n2,Mr B Lee,,1 Quay St\n3,C Diaz,,\n4,C Diaz,,\n":          false,
+		"1,LEE ANN,,1 Quay St\n2,Bo Lee,ann@example.org,\n3,Cy Diaz,,1 Quay St\n4,Cy Diaz,,\n": false,
+	} {
+		if _, err := second.Import(listOf(heading+rows), registrar.ImportOptions{Slots: first.slotFile(), DryRun: true}); (err != nil) != refused {
+			t.Errorf("%q: %v", rows, err)
+		} else if refused {
+			wantError(t, err, "is likely the member who has the id")
+		}
 	}
 }

@@ -11,21 +11,28 @@ import (
 
 	"hustings/internal/party/registrar/members"
 	"hustings/internal/protocol/election"
+	"hustings/internal/util/parallel"
 )
 
 // follow gives the new members the slots that a slot file gives them. Only the order is
 // taken on trust: the file must keep every earlier slot, and add exactly the list's new
-// members, once each and in the list's classes. The book has published the first owned slots.
+// members, once each, in the list's classes and under the list's ids. The book has published the first owned slots.
 func (m *merger) follow(slots []byte, owned int, trusted bool) error {
 	var differences []string
 	differ := func(format string, args ...any) { differences = append(differences, fmt.Sprintf(format, args...)) }
 	earlier, number, heading, followed := len(m.rows), 1, "", 0
+	theirs := make([]members.Marks, m.list.Len())
 	err := readLines("the slot file", bytes.NewReader(slots), m.book.slotsHeading(), func(first string, line []byte) error {
 		heading = first
 		if number++; len(bytes.TrimSpace(line)) == 0 {
 			return nil
 		}
 		id, class, _ := strings.Cut(string(line), "\t")
+		class, marked, _ := strings.Cut(class, "\t")
+		marks, err := members.ParseMarks(marked)
+		if err != nil {
+			return fmt.Errorf("line %d of the slot file: %w", number, err)
+		}
 		slot := followed
 		followed++
 		var row members.Row
@@ -41,7 +48,7 @@ func (m *merger) follow(slots []byte, owned int, trusted bool) error {
 			return fmt.Errorf("line %d of the slot file: %q is given a second slot", number, id)
 		default:
 			row = m.newRow(i)
-			m.rows, m.placed[i] = append(m.rows, row), true
+			m.rows, m.placed[i], theirs[i] = append(m.rows, row), true, marks
 		}
 		if own := m.book.slotClass(row); own != class {
 			// Once both have published a slot, its class cannot be mended, and must not stop every later list.
@@ -60,6 +67,10 @@ func (m *merger) follow(slots []byte, owned int, trusted bool) error {
 			differ("%q is on line %d of your list, and not on the first registrar's", m.list.Rows[i].ID(), m.list.Line(i))
 		}
 	}
+	m.list.FindMoved(m.book.id.Election.ID[:], theirs, func(i, other int) {
+		differ("%q on line %d of your list is likely the member who has the id %q on the list that the slots were drawn for: give each member the same id, and the same name, on both",
+			m.list.Rows[i].ID(), m.list.Line(i), m.list.Rows[other].ID())
+	})
 	if differences == nil {
 		published, draw, err := readHeading(heading)
 		if draw != (election.Draw{}) && followed == len(m.rows) {
@@ -109,11 +120,12 @@ func AsPublished(file []byte) []byte {
 	return file
 }
 
-// MaxSlotsSize allows a slot file ten million members with ids of 100 bytes.
+// MaxSlotsSize allows a slot file ten million members with ids of 80 bytes.
 const MaxSlotsSize = 1 << 30
 
 // SlotFile returns the slot file for the other registrars: a heading that ends in the number of slots that
-// the book has published and the name of their draw, then each slot's member id on a line, with a tab and their class if the election has classes.
+// the book has published and the name of their draw, then a line for each slot. That has the member's id, their class if the election has classes,
+// and their marks, with tabs between them. Earlier releases wrote no marks.
 // It lets nobody vote, but with the board it shows who has claimed.
 func (b *Book) SlotFile() ([]byte, error) { return b.slotFile(false) }
 
@@ -135,8 +147,14 @@ func (b *Book) slotFile(onlyPublished bool) ([]byte, error) {
 		file = fmt.Appendf(file, " %x", draw)
 	}
 	file = append(file, '\n')
-	for _, row := range rows {
-		file = append(file, strings.TrimSuffix(row.ID()+"\t"+b.slotClass(row), "\t")+"\n"...)
+	marks := make([]members.Marks, len(rows))
+	parallel.Do(len(rows), 1<<10, func(lo, hi int) {
+		for slot := lo; slot < hi; slot++ {
+			marks[slot] = rows[slot].Member().Marks(b.id.Election.ID[:])
+		}
+	})
+	for slot, row := range rows {
+		file = append(file, row.ID()+"\t"+b.slotClass(row)+"\t"+marks[slot].String()+"\n"...)
 	}
 	return file, errors.Join(err, errDraw)
 }

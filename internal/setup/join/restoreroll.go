@@ -81,10 +81,13 @@ func BackUpSlots(book *registrar.Book) error {
 		err = errors.New("this folder knows of none that exists")
 	} else if err == nil {
 		for _, backup := range backups {
+			path := slotsPath(id, backup)
 			if held, errHeld := backedUpSlots(id, backup); errHeld == nil && registrar.CountSlots(held) > registrar.CountSlots(slots) {
-				return fmt.Errorf("%s has more slots than the folder %s, and is kept: restore from that backup, with --members", backup+slotsSuffix, rollFolder)
+				return fmt.Errorf("%s has more slots than the folder %s, and is kept: restore from that backup, with --members", path, rollFolder)
+			} else if errHeld != nil && !errors.Is(errHeld, fs.ErrNotExist) {
+				path = electionsSlotsPath(id, backup)
 			}
-			err = errors.Join(err, durable.WriteFile(backup+slotsSuffix, own.Seal(nil, slots, nil), 0o600))
+			err = errors.Join(err, durable.WriteFile(path, own.Seal(nil, slots, nil), 0o600))
 		}
 	}
 	if err != nil {
@@ -129,15 +132,28 @@ func (j *joining) restoreRoll(ctx context.Context, id *node.Identity) (err error
 	return nil
 }
 
+// electionsSlotsPath is where the slots go if the usual file cannot be read, since it may be another election's.
+func electionsSlotsPath(id *node.Identity, backup string) string {
+	return backup + "." + id.Election.Fingerprint() + slotsSuffix
+}
+
+func slotsPath(id *node.Identity, backup string) string {
+	if _, err := os.Stat(electionsSlotsPath(id, backup)); !errors.Is(err, fs.ErrNotExist) {
+		return electionsSlotsPath(id, backup)
+	}
+	return backup + slotsSuffix
+}
+
 func backedUpSlots(id *node.Identity, backup string) ([]byte, error) {
+	path := slotsPath(id, backup)
 	own, errChannel := id.Channel(id.Self)
-	sealed, err := durable.ReadFile(backup+slotsSuffix, registrar.MaxSlotsSize+node.ChannelOverhead)
+	sealed, err := durable.ReadFile(path, registrar.MaxSlotsSize+node.ChannelOverhead)
 	if err := errors.Join(errChannel, err); err != nil {
 		return nil, err
 	}
 	slots, err := own.Open(sealed, nil)
 	if err != nil {
-		return nil, fmt.Errorf("%s is damaged, or is of another election: %w", backup+slotsSuffix, err)
+		return nil, fmt.Errorf("%s is damaged, or is of another election: %w", path, err)
 	}
 	// Every release has written this file only after it had published.
 	return registrar.AsPublished(slots), nil

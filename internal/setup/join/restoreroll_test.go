@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -37,5 +38,35 @@ func TestALongerFileWithFewerSlotsDoesNotReplaceTheBackups(t *testing.T) {
 	check(err, os.WriteFile("backup", nil, 0o600), os.WriteFile("backup"+slotsSuffix, own.Seal(nil, held, nil), 0o600), progress.noteBackup("backup"))
 	if err := BackUpSlots(book); err == nil || !strings.Contains(err.Error(), "has more slots") {
 		t.Errorf("got %v", err)
+	}
+}
+
+func TestASecondElectionLeavesTheSlotsOfTheFirstBesideTheBackup(t *testing.T) {
+	check := func(errs ...error) {
+		t.Helper()
+		if err := errors.Join(errs...); err != nil {
+			t.Fatal(err)
+		}
+	}
+	backup := filepath.Join(t.TempDir(), "backup")
+	check(os.WriteFile(backup, nil, 0o600))
+	var ids []*node.Identity
+	for i := range 2 {
+		t.Chdir(t.TempDir())
+		p := electiontest.New(t, electiontest.Config{Edit: func(m *election.Manifest) { m.Title = fmt.Sprint("Election ", i) }})
+		id := &node.Identity{Election: p.Election, Key: p.Key(election.Registrar, 0), Self: election.Party{Role: election.Registrar}}
+		book, errBook := registrar.Open(rollFolder, id)
+		list, errList := members.Read(strings.NewReader("id,name\n1,Ann\n"), members.Options{})
+		progress, errProgress := OpenProgress()
+		check(errBook, errList, errProgress)
+		_, err := book.Import(list, registrar.ImportOptions{Slots: fmt.Appendf(nil, "hustings-slots 3 %s 1\n1\n", p.ID)})
+		progress.Role, progress.Election = election.Registrar, p.ID
+		check(err, progress.noteBackup(backup), BackUpSlots(book), BackUpSlots(book), book.Close(), progress.Close())
+		ids = append(ids, id)
+	}
+	for i, id := range ids {
+		if slots, err := backedUpSlots(id, backup); err != nil || registrar.CountSlots(slots) != 1 {
+			t.Errorf("election %d: %v", i, err)
+		}
 	}
 }

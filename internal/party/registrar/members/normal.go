@@ -52,12 +52,18 @@ type detail [2]trait
 
 func detailOf(text string) detail {
 	whole := trait(maphash.Bytes(likenessSeed, appendNormal(nil, text)))
-	words := Words(text)
-	if len(words) == 0 {
+	words := sortedWords(text)
+	if words == "" {
 		return detail{whole, whole}
 	}
+	return detail{whole, trait(maphash.String(likenessSeed, words))}
+}
+
+// sortedWords is also behind the Marks in slot files. If it changes, the marks of an older file may match nobody.
+func sortedWords(text string) string {
+	words := Words(text)
 	slices.Sort(words)
-	return detail{whole, trait(maphash.String(likenessSeed, strings.Join(words, " ")))}
+	return strings.Join(words, " ")
 }
 
 func (d detail) isAmong(others []detail) bool {

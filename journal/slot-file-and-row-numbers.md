@@ -1,0 +1,15 @@
+# A slot file matched members by id alone
+
+**How it showed.** A tester of the operator's tools found it, with lists whose ids were row numbers. A registrar restored its roll from a fresh export, in which one member had left and another had joined. The command said "with the same codes", and three members were then mailed one another's. One voted twice.
+And two registrars whose lists were sorted differently both published, after which no member could vote.
+
+**Cause.** A slot file had only ids and classes, and an empty book has no members to [compare a list with](members-who-move-between-ids.md).
+
+**Fix.** Each line now ends in two 8-byte hashes, of the member's name and of their email or postal address. An import that follows the file refuses a row that has a detail of another id's, by the same rule as for a later list.
+It does not demand that the details match, since each registrar may have its own addresses and its own way to write names.
+
+**Test.** `TestASlotFileGivesNoMemberTheSlotOfAnotherWhoHadTheirId`, whose four wrong lists were all taken before.
+
+**Cost.** A slot file grows by 24 bytes for each member, and takes a hash of each detail to write and to follow. Whoever holds one can test a guess at a member's name or address. Version 3 of the file, which no release has written, gains the field.
+
+**What is left.** Two lists that share no name or address cannot be compared, and a file of an earlier release has no hashes. A row whose details are all new may be a correction, so it is taken too.
