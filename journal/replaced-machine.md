@@ -20,4 +20,9 @@ Each node now notes whether the moves have kept the approved URL (`TestOnlyTheFi
 A tester of that fix found that it missed the guide's usual path. A restore that may not listen on port 443 stops, and the service then starts the node. The move had been signed only in memory, so the old machine ran on.
 A restore now stores a move to the same addresses before it listens. New addresses are still stored only once they work. `TestARestoreThatCannotListenStillTakesTheOldMachinesPlace` failed without that.
 
+A tester of the operations then found two more faults of this fix. Each test failed without its fix, and neither fix has a cost.
+
+- One restore at the same addresses made every list of moves a book of version 3. A lost machine that booted with the third release could not read it, and ran on. Moves are now sent without `kept` (`TestMovesAreSentInTheVersionThatTheThirdReleaseReads`).
+- A restore at new addresses that was refused port 443 said that no step was left, and had stored only the old addresses. A refusal for want of rights now stores the new ones (`TestARestoreThatIsRefusedItsPortKeepsItsNewAddresses`).
+
 A key that is put back by hand, with `hustings keys restore`, signs no move, since its address book may be out of date. The runbook uses that command only before any replica runs.

@@ -96,6 +96,18 @@ func FuzzMoves(f *testing.F) {
 	})
 }
 
+// A lost machine may boot with the third release, and must still be able to read that it has been replaced.
+func TestMovesAreSentInTheVersionThatTheThirdReleaseReads(t *testing.T) {
+	p, issuer, first, _ := moving(t)
+	after := must(first.TakeOver(p.Election, issuer, p.Key(election.Issuer, 1).Signing(), record.Address{}, time.Unix(3000, 0)))
+	if sent := string(after.Moves().Bytes()); strings.Contains(sent, "kept") || !strings.Contains(sent, `"version": 2`) {
+		t.Errorf("other nodes are sent %s", sent)
+	}
+	if stored := string(after.Bytes()); !strings.Contains(stored, `"kept": true`) || !strings.Contains(stored, `"version": 3`) {
+		t.Errorf("the node stores %s", stored)
+	}
+}
+
 func TestOnlyTheFirstURLCountsAsApprovedAfterAMove(t *testing.T) {
 	p, issuer, first, moved := moving(t)
 	for before, unapproved := range map[*record.Network]bool{first: false, moved: true} {

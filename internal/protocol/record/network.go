@@ -101,9 +101,11 @@ func ParseNetwork(data []byte) (*Network, error) {
 // Bytes returns the address book as it is stored.
 func (n *Network) Bytes() []byte {
 	stored := *n
-	for _, a := range n.Moves().Nodes {
-		if stored.Version = max(stored.Version, movedVersion); a.Kept {
+	for _, a := range n.Nodes {
+		if a.Kept {
 			stored.Version = keptVersion
+		} else if a.Moved != 0 {
+			stored.Version = max(stored.Version, movedVersion)
 		}
 	}
 	data, _ := json.MarshalIndent(stored, "", " ") // Every field can be marshalled.

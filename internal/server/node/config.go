@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"log/slog"
 	"net"
 	"os"
@@ -109,12 +110,16 @@ func (c Config) Open(role election.Role) (*Node, error) {
 		if n.lock, err = durable.Lock(c.DataDir); err != nil {
 			return nil, err
 		}
-		if n.PeerListener, err = net.Listen("tcp", cmp.Or(c.PeerListen, ListenAddress(id.Network.Nodes[id.Self].Peer))); err != nil {
-			n.Close()
-			return nil, err
-		}
+		n.PeerListener, err = net.Listen("tcp", cmp.Or(c.PeerListen, ListenAddress(id.Network.Nodes[id.Self].Peer)))
 	}
-	if err := n.OpenFront(c.Front); err != nil {
+	if err == nil {
+		err = n.OpenFront(c.Front)
+	}
+	// A port that only root may have says nothing against the new addresses.
+	if c.Restored && errors.Is(err, fs.ErrPermission) {
+		err = errors.Join(err, id.storeBook())
+	}
+	if err != nil {
 		n.Close()
 		return nil, err
 	}
