@@ -4,6 +4,7 @@
 And in a list of ids and names, the last member could move up to another's id, since the email address that the row kept from the book was taken to show that it was still its old member.
 
 A test that edits lists at random then found more of the kind. A member could move between the ids of two namesakes, or in a list with no names, or while their name changed. A name without its accents was a new name.
+A tester of the operator's tools found some of the same independently, and cast two ballots in a real club. That tester's cases are now refused.
 
 **Cause.** Each comparison had a normal form of its own. And the check for a move began from a changed name, so it saw no move in which the names said nothing.
 
@@ -14,7 +15,7 @@ One rule replaces the check for the last member: a row is refused if it gains a 
 `TestNoHonestEditOfAListIsRefused` holds the other side, with members who join, are renamed, and move in together.
 
 **Cost.** A list with no names, in which a member takes the address of one whom it lacks, is refused until it has names or both rows. So is a member's new housemate, in the very list that takes from that member all that told them apart.
-Any update now reads the history once, and hashes the members whom the list lacks. The time that this adds on a large roll was not measured.
+Any update now reads the history once, and hashes the members whom the list lacks. In one run with 500,000 members on three cores, a one-row update took 3.5 s where it had taken 1.0, and the first import 2.7 where it had taken 2.3.
 
 **What is left.** If all that remains of a moved member's details is one that their new id already had, such as a shared postal address, the two lists also describe an honest change of name. That is the case of a member whose every detail is new.
 

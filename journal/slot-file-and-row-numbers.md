@@ -10,6 +10,6 @@ It does not demand that the details match, since each registrar may have its own
 
 **Test.** `TestASlotFileGivesNoMemberTheSlotOfAnotherWhoHadTheirId`, whose four wrong lists were all taken before.
 
-**Cost.** A slot file grows by 24 bytes for each member, and takes a hash of each detail to write and to follow. Whoever holds one can test a guess at a member's name or address. Version 3 of the file, which no release has written, gains the field.
+**Cost.** A slot file grows by 24 bytes for each member, and is slower: in one run with 500,000 members on three cores, it took 2.0 s to write where it had taken 1.0, and 4.6 s to follow where it had taken 2.8. Whoever holds one can test a guess at a member's name or address. Version 3 of the file, which no release has written, gains the field.
 
 **What is left.** Two lists that share no name or address cannot be compared, and a file of an earlier release has no hashes. A row whose details are all new may be a correction, so it is taken too.
