@@ -15,7 +15,7 @@ A tab that was casting did not read the wallet, and the look came once for each 
 2. With a credential the page still asks a majority, but goes on with fewer when the rest fail, or 10 s after the first answer. That holds for a new Cast too. A further try goes ahead even if no replica answers within 20 s. We judged a lost vote worse than an unseen change.
 3. A casting tab stops, and disarms the send on leaving, as soon as another tab recalls its ballot. Every repeated request is preceded by a look. The page says that *this* page has stopped, and that the ballot may be saved all the same, since a frozen tab hears nothing.
 
-**Tests.** `web/test/recall.test.ts`.
+**Tests.** `web/test/recall.test.ts`, in Chromium, Firefox and WebKit. A host of the test's own (`web/test/line.ts`) carries each tab's requests to the real nodes, and cuts them or loses their replies.
 
 **Cost.** A member who holds a credential and hears only replicas that lag or lie can cast without hearing of a change. Before, they waited. While replicas are silent, each further try starts up to 20 s later.
 The wallet's `recalled` item has a line for each press, and its receipt may follow a line `other`. Wallets from before still open.

@@ -11,7 +11,7 @@ The member casts again and gets the receipt of whichever ballot counts, with a w
 
 **What was rejected.** Looking the ballot up unasked would spare a member whose ballot was saved a second Cast, but it can tie them to their encrypted ballot. They may still ask for it.
 
-**Tests.** The last two in `web/test/staleness.test.ts`.
+**Tests.** The last in `web/test/staleness.test.ts`, and the first in `web/test/recall.test.ts`.
 
 **Cost.** In an outage of the intake nodes each round asks a majority of the replicas one small question, and a page that could not reach them made no further try. That and two other faults of this fix are [mended](recalled-ballot.md). The wallet has a new item, `recalled`.
 

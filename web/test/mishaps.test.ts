@@ -324,12 +324,12 @@ ${proof}`;
     const quoted = (text: string) => text.replace(/.{1,25}/g, "> $&\n");
     const vote = "You voted for Ice Plant";
     const changed = [
+      `${vote}.\n${receipt}`,
       receipt.replace("Federation", "Federation of 2031"),
       receipt.replace(election, other(election)),
       receipt.replace(ballot, other(ballot)),
       receipt.replace(ballot, election).replace(election, ballot),
       quoted(receipt),
-      `${vote}.\n${receipt}`,
       receipt.replace("— ", `${vote}\n— `),
       `${proof}${vote}`,
       `${proof}— witness-9 ${vote.replaceAll(" ", "")}${"A".repeat(83)}==\n`,

@@ -1,17 +1,19 @@
-/** A ballot that stalls, and may be stopped by a change (journal/recalled-ballot.md), in Chromium on real nodes. */
+/** A ballot that stalls, and may be stopped by a change (journal/recalled-ballot.md), in all three engines on real nodes. */
 import assert from "node:assert/strict";
-import { test, type TestContext } from "node:test";
-import type { Page } from "playwright-core";
+import { after, test } from "node:test";
 import { en } from "../locale/en.ts";
-import { answer, device, fact, loseReplies, mark, press, shows, unfold } from "./browser.ts";
+import { startCluster } from "./cluster.ts";
+import { until } from "./engines.ts";
 import { knownBug } from "./known.ts";
-import { startVenue } from "./venue.ts";
+import { startLines, type Fate, type Line } from "./line.ts";
+import { startReaders, STEPS, type Reader } from "./reader.ts";
 
-// A short grace period shortens the wait before each cast. The poll never closes here.
-const { cluster, browser } = await startVenue(["-grace", "15"]);
+const [cluster, readers] = await Promise.all([startCluster(), startReaders()]);
 await cluster.next();
+const { newLine, stop } = await startLines(cluster);
+after(() => Promise.all([readers.quit(), cluster.stop()]).finally(stop));
 
-const ENTRIES = /\/entries\?/;
+const [BALLOT, NEWS] = [/\/ballot$/, /\/entries\?/];
 
 let entries = 1;
 async function correct() {
@@ -19,143 +21,227 @@ async function correct() {
   await cluster.spread(entries);
 }
 
-/** Takes a new member to the review, with the usual marks. */
-async function arrive(t?: TestContext) {
-  const [context, { link }] = [await device(browser), cluster.member()];
-  t?.after(() => context.close());
-  const page = await context.open(link);
-  await mark(page);
-  return { context, page, visit: () => context.open(link) };
+/** A new member in one engine. */
+function memberOf(reader: Reader) {
+  const { link } = cluster.member();
+  const { press, shows } = reader;
+  /** That of the tab which last took the place of all others. */
+  let line: Line;
+  const count = (path: RegExp, fate: Fate) =>
+    line.log.filter((each) => path.test(each.url) && each.fate === fate).length;
+  const awaitRequests = (path: RegExp, fate: Fate, least = 1) =>
+    until(`${path} to be ${fate}`, () => Promise.resolve(count(path, fate) >= least));
+  const setLine = (ballots: Fate, news: Fate = "passed") =>
+    (line.decide = (url) => (BALLOT.test(url) ? ballots : NEWS.test(url) ? news : "passed"));
+  async function visit(open = reader.reopen) {
+    const fresh = newLine(link);
+    if (open === reader.reopen) line = fresh;
+    await open(fresh.link);
+    await reader.setWait("none");
+  }
+  return {
+    ...reader,
+    line: () => line,
+    count,
+    awaitRequests,
+    setLine,
+    visit,
+    /** Casts, and closes the tab once the reply is lost. */
+    async castUnheard() {
+      setLine("unheard");
+      await press(en.cast);
+      await awaitRequests(BALLOT, "unheard");
+      await reader.reopen("about:blank");
+    },
+    /** Casts into a line that lets no ballot and then no news through. */
+    async castCutOff() {
+      setLine("cut");
+      await press(en.cast);
+      await awaitRequests(BALLOT, "cut");
+      setLine("cut", "cut");
+    },
+    async reviewAgain(ferry: string, open?: Reader["open"]) {
+      await visit(open);
+      await press(en.changedRead, en.continue, ferry, en.toReview);
+      await shows("recalled");
+    },
+    /** Tells whether the page ends in a receipt, rather than at the news of a change. */
+    async endsSaved() {
+      const ends = [en.yourReceipt, en.recalledText];
+      const look = (ends: string[]) => ends.find((words) => document.body.innerText.includes(words));
+      return (await reader.waitFor("a receipt or a recall", look, ends)) === en.yourReceipt;
+    },
+  };
 }
 
-/** Casts, and closes the tab once the reply is lost. */
-async function castUnheard(page: Page) {
-  const lost = loseReplies(page, "/ballot");
-  await press(page, "cast");
-  await lost;
-  await page.close();
-}
+type Member = ReturnType<typeof memberOf>;
 
-/** Casts into a network that lets no ballot and then no news through. What it returns lets ballots through again. */
-async function castCutOff(page: Page) {
-  await page.route("**/ballot", (route) => route.abort());
-  await Promise.all([page.waitForRequest("**/ballot"), press(page, "cast")]);
-  await page.route(ENTRIES, (route) => route.abort());
-  return () => page.unroute("**/ballot");
-}
-
-async function reviewAgain(page: Page, ferry = "For") {
-  for (const key of ["changedRead", "continue"] as const) await press(page, key);
-  await page.getByRole("radio", { name: ferry }).check();
-  await press(page, "toReview");
-  await shows(page, "recalled");
-  return page;
-}
-
-async function assertSaved(page: Page, key: "savedText" | "earlierText" | "otherText" | "olderText") {
-  await shows(page, "yourReceipt");
-  assert.ok((await page.locator("main").innerText()).includes(en[key]), `the page should say: ${en[key]}`);
-}
-
-test("every later visit says that a second Cast with other marks does not count", async (t) => {
-  const { page, visit } = await arrive(t);
-  await castUnheard(page);
-  await correct();
-  await castUnheard(await reviewAgain(await visit(), "Against"));
-  await assertSaved(await visit(), "otherText");
-  await assertSaved(await visit(), "otherText");
-});
-
-test("asking the board says that marks which were made after a recall do not count", async (t) => {
-  const { page, visit } = await arrive(t);
-  await castUnheard(page);
-  await correct();
-  const second = await reviewAgain(await visit(), "Against");
-  const third = await visit();
-  await shows(third, "recalledText");
-  await second.close();
-  await press(third, "changedRead");
-  await unfold(third, "elsewhereTitle");
-  await press(third, "elsewhereDo");
-  await assertSaved(third, "otherText");
-});
-
-test("the same marks are not called others after two recalls", async (t) => {
-  const { page, visit } = await arrive(t);
-  await castUnheard(page);
-  await correct();
-  await castUnheard(await reviewAgain(await visit()));
-  await correct();
-  const last = await reviewAgain(await visit());
-  await press(last, "cast");
-  await assertSaved(last, "earlierText");
-});
-
-test("a member who reaches only two replicas gets a stalled ballot sent, hears of a change, and can cast again", async (t) => {
-  const { context, page } = await arrive(t);
-  for (const url of cluster.urls("board").slice(2)) await context.route(`${url}/**`, (route) => route.abort());
-  let tries = 0;
-  await page.route("**/ballot", (route) => (tries++, route.abort()));
-  await Promise.all([page.waitForRequest(() => tries > 3), press(page, "cast")]);
-  await correct();
-  await press(page, "changedRead");
-  await page.unroute("**/ballot");
-  await press(page, "cast");
-  await assertSaved(page, "savedText");
-});
-
-test("a try that is repeated while another intake node is silent also looks for changes", async (t) => {
-  const { page } = await arrive(t);
-  // The page learns nothing of the correction until its ballot has left.
-  let tries = 0;
-  await page.route(ENTRIES, (route) => (tries > 0 ? route.continue() : answer(route, [])));
-  await correct();
-  await page.route("**/ballot", (route) => (++tries > 3 ? route.continue() : tries > 1 ? route.abort() : undefined));
-  await press(page, "cast");
-  await page.getByText(en.recalledText).or(page.getByText(en.yourReceipt)).first().waitFor();
-  assert.ok(tries <= 3, "the old ballot was sent again");
-});
-
-test("a window stops sending once another has recalled its ballot", async (t) => {
-  const { page, visit } = await arrive(t);
-  const reconnect = await castCutOff(page);
-  await correct();
-  const second = await reviewAgain(await visit(), "Against");
-  const fingerprint = await fact(second, "ballotFingerprint");
-  await shows(page, "recalled");
-  await reconnect();
-  await page.goto("about:blank");
-  await press(second, "cast");
-  await assertSaved(second, "savedText");
-  assert.equal(await fact(second, "ballotFingerprint"), fingerprint);
-});
-
-test("a window that missed the recall and saves its ballot says that later choices do not count", async (t) => {
-  const { page, visit } = await arrive(t);
-  await page.evaluate(() => {
-    for (const type of ["storage", "focus"]) addEventListener(type, (event) => event.stopImmediatePropagation(), true);
+/** Takes a new member to the review in each engine, and returns what has them all take some steps. */
+async function arrive() {
+  const members = new Map<Reader, Member>();
+  await readers.each(async (reader) => {
+    const member = memberOf(reader);
+    members.set(reader, member);
+    await member.visit();
+    await member.press(...STEPS);
+    await member.find(en.cast);
   });
-  const reconnect = await castCutOff(page);
+  return (steps: (member: Member) => unknown) =>
+    readers.each(async (reader) => await steps(members.get(reader) ?? assert.fail()));
+}
+
+/** Like `arrive`, for members whose ballot was saved unknown to them, before a correction. */
+async function savedUnheard() {
+  const each = await arrive();
+  await each(({ castUnheard }) => castUnheard());
   await correct();
-  const second = await reviewAgain(await visit(), "Against");
-  await reconnect();
-  await assertSaved(page, "olderText");
-  await assertSaved(second, "otherText");
+  return each;
+}
+
+test("a member whose ballot was saved unknown to them, before a change, is never told that it was not cast", async () => {
+  const each = await arrive();
+  const fingerprints = new Map<unknown, string>();
+  await each(async ({ fact, castUnheard }) => {
+    fingerprints.set(fact, await fact("ballotFingerprint"));
+    await castUnheard();
+  });
+  await correct();
+  await each(async ({ visit, press, shows, fact }) => {
+    await visit();
+    await press(en.changedRead);
+    await shows("recalledText");
+    await press(en.leave, en.leaveAnyway);
+    await shows("leftUnconfirmedTitle");
+    await visit();
+    await press(en.changedRead, en.continue, en.toReview, en.cast);
+    await shows("earlierText");
+    assert.equal(await fact("ballotFingerprint"), fingerprints.get(fact));
+  });
 });
 
-test("a member who can no longer reach any replica still gets their ballot sent", async (t) => {
-  const { page } = await arrive(t);
-  const reconnect = await castCutOff(page);
-  await page.waitForEvent("requestfailed", (request) => ENTRIES.test(request.url()));
-  await reconnect();
-  await assertSaved(page, "savedText");
+test("every later visit says that a second Cast with other marks does not count", async () => {
+  const each = await savedUnheard();
+  await each(async ({ reviewAgain, castUnheard, visit, shows }) => {
+    await reviewAgain("Against");
+    await castUnheard();
+    for (let visits = 0; visits < 2; visits++) {
+      await visit();
+      await shows("otherText");
+    }
+  });
+});
+
+test("asking the board says that marks which were made after a recall do not count", async () => {
+  const each = await savedUnheard();
+  await each(async ({ reviewAgain, visit, open, press, shows }) => {
+    await reviewAgain("Against");
+    await visit(open);
+    await press(en.changedRead, en.elsewhereTitle, en.elsewhereDo);
+    await shows("otherText");
+  });
+});
+
+test("the same marks are not called others after two recalls", async () => {
+  const each = await savedUnheard();
+  await each(({ reviewAgain, castUnheard }) => reviewAgain("For").then(castUnheard));
+  await correct();
+  await each(async ({ reviewAgain, press, shows }) => {
+    await reviewAgain("For");
+    await press(en.cast);
+    await shows("earlierText");
+  });
+});
+
+test("a member who reaches only two replicas gets a stalled ballot sent, hears of a change, and can cast again", async () => {
+  const each = await arrive();
+  const others = cluster.urls("board").slice(2);
+  const isFar = (url: string) => others.some((replica) => url.startsWith(`${replica}/`));
+  await each(async ({ line, press, awaitRequests }) => {
+    line().decide = (url) => (isFar(url) || BALLOT.test(url) ? "cut" : "passed");
+    await press(en.cast);
+    await awaitRequests(BALLOT, "cut", 4);
+  });
+  await correct();
+  await each(async ({ line, press, shows }) => {
+    await shows("recalledText");
+    await press(en.changedRead);
+    line().decide = (url) => (isFar(url) ? "cut" : "passed");
+    await press(en.cast);
+    await shows("savedText");
+  });
+});
+
+test("a try that is repeated while another intake node is silent also looks for changes", async () => {
+  const each = await arrive();
+  await each(({ line }) => {
+    const fates: Fate[] = ["hung", "cut", "cut"];
+    // The page learns nothing of the correction until its ballot has left.
+    line().decide = (url) =>
+      BALLOT.test(url) ? (fates.shift() ?? "passed") : NEWS.test(url) && fates.length === 3 ? "emptied" : "passed";
+  });
+  await correct();
+  await each(async ({ press, endsSaved, count }) => {
+    await press(en.cast);
+    await endsSaved();
+    assert.equal(count(BALLOT, "passed"), 0, "the old ballot was sent again");
+  });
+});
+
+test("a window stops sending once another has recalled its ballot", async () => {
+  const each = await arrive();
+  await each(({ castCutOff }) => castCutOff());
+  await correct();
+  await each(async ({ reviewAgain, open, tab, fact, shows, setLine, follow, press }) => {
+    await reviewAgain("Against", open);
+    const fingerprint = await fact("ballotFingerprint");
+    await tab(0);
+    await shows("recalled");
+    setLine("passed", "cut");
+    await follow("about:blank");
+    await tab(1);
+    await press(en.cast);
+    await shows("savedText");
+    assert.equal(await fact("ballotFingerprint"), fingerprint);
+  });
+});
+
+test("a window that missed the recall and saves its ballot says that later choices do not count", async () => {
+  const each = await arrive();
+  await each(async ({ run, castCutOff }) => {
+    await run(() => {
+      for (const type of ["storage", "focus", "visibilitychange"])
+        addEventListener(type, (event) => event.stopImmediatePropagation(), true);
+    });
+    await castCutOff();
+  });
+  await correct();
+  await each(async ({ reviewAgain, open, tab, setLine, shows }) => {
+    await reviewAgain("Against", open);
+    setLine("passed", "cut");
+    await shows("otherText");
+    await tab(0);
+    await shows("olderText");
+  });
+});
+
+test("a member who can no longer reach any replica still gets their ballot sent", async () => {
+  const each = await arrive();
+  await each(async ({ castCutOff, awaitRequests, setLine, shows }) => {
+    await castCutOff();
+    await awaitRequests(NEWS, "cut");
+    setLine("passed", "cut");
+    await shows("savedText");
+  });
 });
 
 knownBug("a page that cannot hear of a change does not cast", "journal/recalled-ballot.md", /was cast/, async () => {
-  const { page } = await arrive();
-  const reconnect = await castCutOff(page);
+  const each = await arrive();
+  await each(({ castCutOff }) => castCutOff());
   await correct();
-  await reconnect();
-  await page.getByText(en.recalledText).or(page.getByText(en.yourReceipt)).first().waitFor();
-  assert.equal(await page.getByText(en.savedText).count(), 0, "the old ballot was cast");
+  let cast = 0;
+  await each(async ({ setLine, endsSaved }) => {
+    setLine("passed", "cut");
+    if (await endsSaved()) cast++;
+  });
+  assert.equal(cast, 0, "the old ballot was cast");
 });

@@ -2,7 +2,6 @@
 import assert from "node:assert/strict";
 import { after, test } from "node:test";
 import { en } from "../locale/en.ts";
-import { device, fact, launch, loseReplies, mark, press, shows } from "./browser.ts";
 import { startCluster } from "./cluster.ts";
 import { until } from "./engines.ts";
 import { startReaders, STEPS, type Reader } from "./reader.ts";
@@ -134,29 +133,4 @@ test("a ballot that was released into an outage is not sent again after a change
     await reader.reopen(links.get(reader) ?? "");
     await castAfresh(en.continue, en.toReview);
   });
-});
-
-test("a member whose ballot was saved unknown to them, before a change, is never told that it was not cast", async (t) => {
-  const browser = await launch();
-  t.after(() => browser.close());
-  const [context, { link }] = [await device(browser), cluster.member()];
-  const first = await context.open(link);
-  await mark(first);
-  const fingerprint = await fact(first, "ballotFingerprint");
-  const lost = loseReplies(first, "/ballot");
-  await press(first, "cast");
-  await lost;
-  await first.close();
-  await cluster.change("correct", "ferry", "--text", "That the Federation paint its ferry.");
-  await cluster.spread(5);
-
-  const page = await context.open(link);
-  await press(page, "changedRead");
-  await shows(page, "recalledText");
-  for (const key of ["leave", "leaveAnyway"] as const) await press(page, key);
-  await shows(page, "leftUnconfirmedTitle");
-  const last = await context.open(link);
-  for (const key of ["changedRead", "continue", "toReview", "cast"] as const) await press(last, key);
-  await shows(last, "earlierText");
-  assert.equal(await fact(last, "ballotFingerprint"), fingerprint);
 });
