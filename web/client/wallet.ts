@@ -59,15 +59,40 @@ function connect(): Promise<IDBDatabase> {
   });
 }
 
+/** The transactions under way. There is no set while the page is left. */
+let running: Set<IDBTransaction> | undefined = new Set();
+
+// A browser may keep a page that was left, for Back. Its transactions then never end, and would hold up every other tab.
+if (typeof document !== "undefined") {
+  addEventListener("pageshow", () => (running ??= new Set()));
+  addEventListener("pagehide", ({ persisted }) => {
+    if (!persisted) return;
+    for (const transaction of running ?? []) abandon(transaction);
+    running = undefined;
+  });
+}
+
+function abandon(transaction: IDBTransaction): void {
+  try {
+    transaction.abort();
+  } catch (error) {
+    // One that is already being committed needs the page no more.
+    if ((error as DOMException).name !== "InvalidStateError") throw error;
+  }
+}
+
 /** Runs one transaction, and returns what `work` returned once all is on the disk. */
 async function transact<T>(mode: IDBTransactionMode, work: (store: IDBObjectStore) => T): Promise<T> {
   try {
-    const transaction = (await (connection ??= connect())).transaction(STORE, mode, { durability: "strict" });
+    const database = await (connection ??= connect());
+    if (!running) throw new StorageError("the page has been left");
+    const transaction = database.transaction(STORE, mode, { durability: "strict" });
+    running.add(transaction);
     const requests = work(transaction.objectStore(STORE));
     await new Promise((resolve, reject) => {
       transaction.oncomplete = resolve;
       transaction.onabort = () => reject(transaction.error ?? new StorageError());
-    });
+    }).finally(() => running?.delete(transaction));
     if (mode === "readwrite") announceChange();
     return requests;
   } catch (cause) {

@@ -94,6 +94,33 @@ test("a Cast whose page is closed is finished by the member's other tabs, howeve
   await each(({ tab, shows }) => tab(1).then(() => shows("sameText")));
 });
 
+test("a page that is left while it reads its storage does not hold up the member's other tab", () =>
+  each(async ({ reopen, open, tab, press, run, waitFor, follow, shows, setWait }) => {
+    const { link } = cluster.member();
+    await reopen(link);
+    await press(...STEPS);
+    await open(link);
+    await press(en.continue, en.toReview);
+    await tab(0);
+    await run(() => {
+      const get = Reflect.get(IDBObjectStore.prototype, "get");
+      IDBObjectStore.prototype.get = function (key) {
+        const keepReading = () => (get.call(this, key).onsuccess = keepReading);
+        if (!document.body.hasAttribute("data-reading")) keepReading();
+        document.body.toggleAttribute("data-reading", true);
+        return get.call(this, key);
+      };
+      dispatchEvent(new Event("focus"));
+    });
+    await waitFor("the read", () => document.body.hasAttribute("data-reading"));
+    await follow(`${cluster.url("board:1")}/board`);
+    await shows("publicBoard", "h1");
+    await tab(1);
+    await setWait("none");
+    await press(en.cast);
+    await shows("savedText");
+  }));
+
 test("two tabs that both cast, and are reloaded while sending, each say whose marks count", async () => {
   await each((reader) => twoReviews(reader, cluster.member().link));
   await cluster.whileDown(["issuer"], () =>
