@@ -12,7 +12,7 @@ A tab that was casting did not read the wallet, and the look came once for each 
 **The fix.**
 
 1. The wallet keeps every recalled press. When a receipt comes, the page reads the wallet again and compares the saved ballot with the latest press, or else with the stored marks. It keeps the verdict with the receipt, so every later visit repeats it.
-2. With a credential the page still asks a majority, but goes on with fewer when the rest fail, or 10 s after the first answer. That holds for a new Cast too. A further try goes ahead even if no replica answers within 20 s. We judged a lost vote worse than an unseen change.
+2. With a credential the page still asks a majority, but goes on with fewer when the rest fail, or 10 s after the first answer. That holds for a new Cast too. A further try goes ahead even if no replica answers within 20 s, but [not on a dead line](ballot-after-a-tunnel.md). We judged a lost vote worse than an unseen change.
 3. A casting tab stops, and disarms the send on leaving, as soon as another tab recalls its ballot. Every repeated request is preceded by a look. The page says that *this* page has stopped, and that the ballot may be saved all the same, since a frozen tab hears nothing.
 
 **Tests.** `web/test/recall.test.ts`, in Chromium, Firefox and WebKit. A host of the test's own (`web/test/line.ts`) carries each tab's requests to the real nodes, and cuts them or loses their replies.
@@ -20,5 +20,5 @@ A tab that was casting did not read the wallet, and the look came once for each 
 **Cost.** A member who holds a credential and hears only replicas that lag or lie can cast without hearing of a change. Before, they waited. While replicas are silent, each further try starts up to 20 s later.
 The wallet's `recalled` item has a line for each press, and its receipt may follow a line `other`. Wallets from before still open.
 
-**What remains.** A page that hears of no change sends its ballot: one that reaches no replica with the news, or one that is closed or hidden with no time to ask. Holding the ballot back was the attempt that failed, as the second fault shows.
+**What remains.** A page that hears of no change sends its ballot: one that reaches an intake node but no replica with the news, or one that is closed or hidden with no time to ask. Holding the ballot back was the attempt that failed, as the second fault shows.
 The last test in the file shows the first of these, and is expected to fail. A Cast that has not yet been released still waits for one replica.

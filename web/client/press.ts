@@ -13,10 +13,8 @@ export interface Told {
 
 export interface Press extends Told {
   readonly encryption: Encryption;
-  /** The `seal` of the marks. */
+  /** The `seal` of the marks, and then that of the stored marks that they came from, which may hold a withdrawn candidate. */
   readonly marks: string;
-  /** The `seal` of the stored marks that they came from, which may still hold a candidate who has withdrawn. */
-  readonly draft?: string;
 }
 
 export function encodePress(election: Election, press: Press): Uint8Array {
@@ -44,9 +42,14 @@ export function seal(seed: Uint8Array, packedMarks: Uint8Array): string {
   return hex(sha256(join([utf8("hustings/v1/marks"), seed, packedMarks])));
 }
 
+/** Tells whether two runs of seals have one in common. Their marks then differ at most by candidates who have withdrawn. */
+export function isSameChoice(one: string, other = ""): boolean {
+  return !!one.match(/.{64}/g)?.some((each) => other.includes(each));
+}
+
 /** The marks that this tab last showed to a member. They outlast a reload. */
 export class Shown {
-  /** Their `seal`, unless the tab has shown none. */
+  /** Their seals, as in a `Press`, unless the tab has shown none. */
   marks?: string;
   /** Whether this tab's press of Cast came first. */
   pressedFirst: boolean;
@@ -65,6 +68,6 @@ export class Shown {
   /** Tells whether a ballot is `this` tab's, another tab's with the `same` marks, or some `other`. */
   compare(marks?: string): "this" | "same" | "other" | undefined {
     if (!this.marks) return undefined;
-    return this.marks !== marks ? "other" : this.pressedFirst ? "this" : "same";
+    return !isSameChoice(this.marks, marks) ? "other" : this.pressedFirst ? "this" : "same";
   }
 }

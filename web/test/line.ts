@@ -66,7 +66,7 @@ export async function startLines(cluster: Cluster) {
 
   return {
     /** Returns a line that passes everything, with a member's link for it. */
-    newLine(link: string): Line {
+    newLine: (link: string): Line => {
       const onLine = `${link.replace(`${replica}/`, `${host}/?line=${lines.length}`)}&b=${encodeURIComponent(replica)}`;
       const line: Line = { link: onLine, decide: () => "passed", log: [] };
       lines.push(line);

@@ -47,26 +47,26 @@ function memberOf(reader: Reader) {
     setLine,
     visit,
     /** Casts, and closes the tab once the reply is lost. */
-    async castUnheard() {
+    castUnheard: async () => {
       setLine("unheard");
       await press(en.cast);
       await awaitRequests(BALLOT, "unheard");
       await reader.reopen("about:blank");
     },
     /** Casts into a line that lets no ballot and then no news through. */
-    async castCutOff() {
+    castCutOff: async () => {
       setLine("cut");
       await press(en.cast);
       await awaitRequests(BALLOT, "cut");
       setLine("cut", "cut");
     },
-    async reviewAgain(ferry: string, open?: Reader["open"]) {
+    reviewAgain: async (ferry: string, open?: Reader["open"]) => {
       await visit(open);
       await press(en.changedRead, en.continue, ferry, en.toReview);
       await shows("recalled");
     },
     /** Tells whether the page ends in a receipt, rather than at the news of a change. */
-    async endsSaved() {
+    endsSaved: async () => {
       const ends = [en.yourReceipt, en.recalledText];
       const look = (ends: string[]) => ends.find((words) => document.body.innerText.includes(words));
       return (await reader.waitFor("a receipt or a recall", look, ends)) === en.yourReceipt;
@@ -77,13 +77,13 @@ function memberOf(reader: Reader) {
 type Member = ReturnType<typeof memberOf>;
 
 /** Takes a new member to the review in each engine, and returns what has them all take some steps. */
-async function arrive() {
+async function arrive(steps = STEPS) {
   const members = new Map<Reader, Member>();
   await readers.each(async (reader) => {
     const member = memberOf(reader);
     members.set(reader, member);
     await member.visit();
-    await member.press(...STEPS);
+    await member.press(...steps);
     await member.find(en.cast);
   });
   return (steps: (member: Member) => unknown) =>
@@ -231,6 +231,76 @@ test("a member who can no longer reach any replica still gets their ballot sent"
     await awaitRequests(NEWS, "cut");
     setLine("passed", "cut");
     await shows("savedText");
+  });
+});
+
+test("a line that returns just as the page turns to the intake nodes lets no outdated ballot through", async () => {
+  const each = await arrive();
+  await each(async ({ castCutOff, line, awaitRequests }) => {
+    await castCutOff();
+    line().decide = () => "cut";
+    await awaitRequests(NEWS, "cut");
+  });
+  await correct();
+  const intakes = cluster.urls("intake");
+  await each(async ({ line, endsSaved }) => {
+    let back = false;
+    line().decide = (url) => {
+      back ||= intakes.some((node) => url.startsWith(`${node}/`));
+      return back ? "passed" : "cut";
+    };
+    assert.ok(!(await endsSaved()), "the old ballot was cast");
+  });
+});
+
+test("a change that the page has already heard of stops the ballot, though no replica answers now", async () => {
+  const each = await arrive();
+  await each(async ({ setLine, press, awaitRequests }) => {
+    setLine("hung");
+    await press(en.cast);
+    await awaitRequests(BALLOT, "hung", cluster.urls("intake").length);
+  });
+  await correct();
+  await each(async ({ count, setHidden, awaitRequests, setLine, endsSaved }) => {
+    const looks = count(NEWS, "passed");
+    await setHidden(false);
+    await awaitRequests(NEWS, "passed", looks + 1);
+    setLine("passed", "cut");
+    assert.ok(!(await endsSaved()), "the old ballot was cast");
+  });
+});
+
+test("the second member in a tab does not claim on one replica's word", async () => {
+  const each = await arrive();
+  await each(async ({ press, shows, follow, line, find }) => {
+    await press(en.reserveTitle, en.reserveDo);
+    await shows("claimed");
+    await press(en.leave, en.leaveAnyway);
+    await follow(line().link.replace(/#.*(?=&b=)/, new URL(cluster.member().link).hash));
+    await press(...STEPS);
+    await find(en.cast);
+    const replica = (url: string) => cluster.urls("board").findIndex((node) => url.startsWith(`${node}/`));
+    line().decide = (url) => (replica(url) > 0 ? "cut" : replica(url) === 0 && NEWS.test(url) ? "emptied" : "passed");
+  });
+  await correct();
+  await each(async ({ press, waitFor, lacks }) => {
+    await press(en.cast);
+    await waitFor("the change or a receipt", () => !!document.querySelector("[role=alertdialog], .receipt"));
+    await lacks(en.savedTitle);
+  });
+});
+
+test("marks that differ only by a candidate who has withdrawn are not called others", async () => {
+  const each = await arrive([en.start, "Old Harbour Pilots", ...STEPS.slice(1)]);
+  await each(({ castUnheard }) => castUnheard());
+  await cluster.change("withdraw", "board", "2");
+  await cluster.spread(++entries);
+  await each(async ({ visit, press, shows, lacks }) => {
+    await visit();
+    await press(en.changedRead, en.continue, en.toReview, en.cast);
+    await shows("yourReceipt");
+    await lacks(en.otherText);
+    await shows("earlierText");
   });
 });
 
