@@ -24,6 +24,8 @@ interface MixerStatus {
 /** The fields of a replica's `GET /status` that the page shows. Nothing proves them. */
 export interface Status {
   readonly joined: boolean;
+  /** The number of the replica that it follows, or 0. */
+  readonly leader?: number;
   readonly phase: (typeof PHASES)[number];
   readonly size: number;
   readonly members: number;
@@ -62,7 +64,7 @@ export function ranOver(deadline: number, grace: number, { lastCall, closed }: {
   return lateCall || (lastCall > 0 && closed > lastCall + grace + PUNCTUAL);
 }
 
-/** A replica that is cut off from the others reports an outage that may be only its own, so its word comes last. */
+/** A replica that is cut off from the others reports an outage that may be only its own, or an old phase, so its word comes last. */
 export async function readStatus(board: Board, signal: AbortSignal): Promise<Status> {
   let cutOff: Status | undefined;
   function read(body: Uint8Array) {
@@ -74,7 +76,7 @@ export async function readStatus(board: Board, signal: AbortSignal): Promise<Sta
     const sound = numbers.every(Number.isSafeInteger) && texts.every((text) => typeof text === "string");
     if (!status.joined || !sound || !Array.isArray(outage) || !PHASES.includes(status.phase))
       throw new RangeError("no status to show");
-    if (!outage.includes("board")) return status;
+    if (!outage.includes("board") && (status.leader !== 0 || status.phase === "final")) return status;
     cutOff = status;
     throw new NoAnswer("the replica hears too few others");
   }
