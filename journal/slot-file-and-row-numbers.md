@@ -12,4 +12,9 @@ It does not demand that the details match, since each registrar may have its own
 
 **Cost.** A slot file grows by 24 bytes for each member, and is slower: in one run with 500,000 members on three cores, it took 2.0 s to write where it had taken 1.0, and 4.6 s to follow where it had taken 2.8. Whoever holds one can test a guess at a member's name or address. Version 3 of the file, which no release has written, gains the field.
 
-**What is left.** Two lists that share no name or address cannot be compared, and a file of an earlier release has no hashes. A row whose details are all new may be a correction, so it is taken too.
+**The first fix refused honest lists.** The same tester gave two registrars 100,000 members, with different kinds of address and 1% of the names different. Six to eight of those names were another member's by chance, and nothing let the list pass.
+Where ids have shifted, most of the rows that differ are another's. So if more than 20 rows match no hash of their id, and fewer than half of them match another's, a match by name or postal address is only a warning.
+The import also names the first 20 rows that match no hash, since an id may have passed to a new member. `TestANamesakeAmongManyNamesThatDifferIsOnlyNamed` failed before.
+I did not go by chains of moves, which a million members would also give by chance.
+
+**What is left.** A shift that hides among a greater number of honest differences gets only that warning, unless an email address shows it. Two lists that share no name or address cannot be compared, and a file of an earlier release has no hashes. A row whose details are all new may be a correction, so it is taken with its warning.

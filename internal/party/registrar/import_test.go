@@ -433,3 +433,31 @@ func TestASlotFileGivesNoMemberTheSlotOfAnotherWhoHadTheirId(t *testing.T) {
 		}
 	}
 }
+
+// The lists have no kind of address in common, and thirty names differ, of which one is by chance another's former name.
+func TestANamesakeAmongManyNamesThatDifferIsOnlyNamed(t *testing.T) {
+	t.Parallel()
+	first, second := offline(t)
+	must(first.Import(list(numbered(0, 100)), registrar.ImportOptions{}))
+	follow := func(name func(i int) string) (said string, err error) {
+		rows := "id,name,address\n"
+		for i := range 100 {
+			rows += fmt.Sprintf("m%d,%s,%[1]d Quay St\n", i, name(i))
+		}
+		_, err = second.Import(listOf(rows), registrar.ImportOptions{Slots: first.slotFile(), DryRun: true, Say: func(p members.Problem) { said += p.Message + "\n" }})
+		return said, err
+	}
+	said, err := follow(func(i int) string {
+		if i == 29 {
+			return "Member 1"
+		} else if i < 30 {
+			return fmt.Sprint("Wed ", i)
+		}
+		return fmt.Sprint("Member ", i)
+	})
+	if wantText(t, said, `"m29" may be the member who has the id "m1"`, `"m0" has neither`, "30 in all"); err != nil {
+		t.Error(err)
+	}
+	_, err = follow(func(i int) string { return fmt.Sprint("Member ", i+i/70) })
+	wantError(t, err, `"m70" on line 72 of your list is likely the member who has the id "m71"`)
+}

@@ -67,10 +67,8 @@ func (m *merger) follow(slots []byte, owned int, trusted bool) error {
 			differ("%q is on line %d of your list, and not on the first registrar's", m.list.Rows[i].ID(), m.list.Line(i))
 		}
 	}
-	m.list.FindMoved(m.book.id.Election.ID[:], theirs, func(i, other int) {
-		differ("%q on line %d of your list is likely the member who has the id %q on the list that the slots were drawn for: give each member the same id, and the same name, on both",
-			m.list.Rows[i].ID(), m.list.Line(i), m.list.Rows[other].ID())
-	})
+	moved, warnings := m.list.CompareMarks(m.book.id.Election.ID[:], theirs)
+	differences, m.notes = append(differences, moved...), append(m.notes, warnings...)
 	if differences == nil {
 		published, draw, err := readHeading(heading)
 		if draw != (election.Draw{}) && followed == len(m.rows) {

@@ -6,6 +6,7 @@ import (
 	"encoding/base64"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 
@@ -47,12 +48,45 @@ func ParseMarks(text string) (Marks, error) {
 	}
 }
 
-// maxSharers is the most members who are tried for one detail, which thousands may share.
-const maxSharers = 100
+const (
+	// maxSharers is the most members who are tried for one detail, which thousands may share.
+	maxSharers = 100
+	// fewStrangers is how many rows may match no mark of their id, before one of them is likely to match another's by chance.
+	// It is also the most that are named.
+	fewStrangers = 20
+)
 
-// FindMoved is CompareMoved for a list that follows another. theirs holds the other list's marks for each row's id, if it has any.
-// moved is told of each row that is likely to be the member whom the other list has under another row's id.
-func (l *List) FindMoved(salt []byte, theirs []Marks, moved func(i, other int)) {
+// CompareMarks is CompareMoved for a list that follows another. theirs holds the other list's marks for each row's id, if it has any.
+//
+// Two honest lists of a large roll differ in many names, and by chance some of those are another member's. But where ids have shifted,
+// most of the rows that differ are another's. So such a row is only a warning if it is one of few among many, and not known by its email address.
+func (l *List) CompareMarks(salt []byte, theirs []Marks) (differences []string, warnings Problems) {
+	moves, strangers := l.findMoves(salt, theirs)
+	byChance := len(strangers) > fewStrangers && 2*len(moves) < len(strangers)
+	for _, m := range moves {
+		if id, other := l.Rows[m.row].ID(), l.Rows[m.from].ID(); byChance && !m.byEmail {
+			warnings.Add(l.Line(m.row), "warning: %q may be the member who has the id %q on the list that the slots were drawn for", id, other)
+		} else {
+			differences = append(differences, fmt.Sprintf("%q on line %d of your list is likely the member who has the id %q on the list that the slots were drawn for: "+
+				"give each member the same id, and the same name, on both", id, l.Line(m.row), other))
+		}
+	}
+	for _, i := range strangers[:min(len(strangers), fewStrangers)] {
+		warnings.Add(l.Line(i), "warning: %q has neither the name nor the address that this id has on the list that the slots were drawn for, "+
+			"so make sure that it is the same member (such rows: %d in all)", l.Rows[i].ID(), len(strangers))
+	}
+	return differences, warnings
+}
+
+// A move is a row that may be the member whom the other list has under the id of the row from.
+type move struct {
+	row, from int
+	byEmail   bool
+}
+
+// findMoves also returns the rows that keep no mark of their id.
+func (l *List) findMoves(salt []byte, theirs []Marks) (moves []move, strangers []int) {
+	const name, email, postal = 0, 1, 2
 	own := make([][detailKinds]uint64, len(theirs))
 	parallel.Do(len(own), 1<<10, func(lo, hi int) {
 		for i := lo; i < hi; i++ {
@@ -78,14 +112,19 @@ func (l *List) FindMoved(salt []byte, theirs []Marks, moved func(i, other int)) 
 		})
 	}
 	for i := range own {
-		for _, mark := range own[i] {
+		if theirs[i] != (Marks{}) && keepsOnly(i, nil) {
+			strangers = append(strangers, i)
+		}
+		for _, kind := range []int{email, name, postal} {
+			mark := own[i][kind]
 			at := slices.IndexFunc(losers[mark], func(other int32) bool {
 				return !slices.Contains(theirs[i][:], mark) && keepsOnly(i, theirs[other][:]) && keepsOnly(int(other), own[i][:])
 			})
 			if at >= 0 {
-				moved(i, int(losers[mark][at]))
+				moves = append(moves, move{i, int(losers[mark][at]), kind == email})
 				break
 			}
 		}
 	}
+	return moves, strangers
 }
