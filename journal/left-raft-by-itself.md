@@ -17,7 +17,7 @@ A replica that had gone back joined as soon as any dummy batch was agreed, which
 A tester of forks found that the second case returned if the mixers' disks hung. They gave their heads from memory, so the four began an epoch, and then could get no cosignature. A witness whose write has hung for 2 s now refuses that
 question (`TestWitnessWhoseDiskHangsDoesNotAnswerASurvey`).
 
-That left mixers whose writes fail at once, or that fail between the question and the cosignature. No better question could close that gap, so the four now begin no epoch unless they need one.
+That left [mixers whose writes fail at once](mixers-that-cannot-write.md), or that fail between the question and the cosignature. No better question could close the second gap, so the four now begin no epoch unless they need one.
 An epoch shuts out what only the absent replica and stale ones held. If none of the four has restarted and all are on one branch, there is nothing of the kind.
 They then go on without asking the witnesses. `TestWitnessedFourGoOnThoughTheWitnessesFailJustAfterAnExchange` failed before.
 The gap is still open if one of the four has just restarted, and `TestWitnessedFourGoOnThoughOneRestartsInAnExchangeAndTheWitnessesThenFail` is expected to fail. I let that one wait for a marker, which [caused a worse halt](restarted-replica-sat-out-an-exchange.md).

@@ -6,6 +6,8 @@ import (
 	"log/slog"
 	"net/http"
 	"net/http/httptest"
+	"sync/atomic"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -42,4 +44,38 @@ func TestWitnessWhoseDiskHangsDoesNotAnswerASurvey(t *testing.T) {
 			t.Errorf("afterwards it answers %d (%v)", ask(), err)
 		}
 	})
+}
+
+// Nothing has been written since the start, or for a while, so only a write can show the fault.
+func TestWitnessAnswersASurveyOnlyIfItCanWrite(t *testing.T) {
+	t.Parallel()
+	poll := electiontest.New(t, electiontest.Config{})
+	for name, fault := range map[string]func() error{
+		"the disk is full": func() error { return syscall.ENOSPC },
+		"the disk hangs":   func() error { time.Sleep(time.Minute); return nil },
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			w := &witness{node: &node.Node{Identity: &node.Identity{Election: poll.Election}, Log: slog.New(slog.DiscardHandler)}}
+			w.memory.Store(new(boardapi.Memory))
+			var writes atomic.Int32
+			w.write = func(string, []byte, fs.FileMode) error {
+				if writes.Add(1) == 2 {
+					return nil
+				}
+				return fault()
+			}
+			for i, want := range []int{http.StatusServiceUnavailable, http.StatusOK, http.StatusServiceUnavailable} {
+				for range 3 {
+					answer := httptest.NewRecorder()
+					w.serveHead(answer, httptest.NewRequest(http.MethodGet, boardapi.WitnessHeadPath+"?"+boardapi.MemoryQuery, nil))
+					if answer.Code != want {
+						t.Errorf("%s: in round %d it answers %d", name, i, answer.Code)
+					}
+				}
+				if time.Sleep(2 * time.Minute); int(writes.Load()) != i+1 {
+					t.Errorf("%s: %d rounds of questions have caused %d writes", name, i+1, writes.Load())
+				}
+			}
+		})
+	}
 }

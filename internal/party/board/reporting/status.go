@@ -206,7 +206,7 @@ func (r *Reporter) heldFor(s election.Summary, outage []string) boardapi.Hold {
 // owedByWitnesses lists the mixers for whom the board is waiting as witnesses.
 func (r *Reporter) owedByWitnesses() (owed []election.Owed) {
 	for _, i := range r.Notary.BlockingWitnesses() {
-		what := "cosign, but it holds a log that this replica lacks"
+		what := "cosign, but it is slow to answer or holds a log that this replica lacks"
 		if err := r.WitnessError(i); err != nil {
 			what = "cosign: " + err.Error()
 		}
