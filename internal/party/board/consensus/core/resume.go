@@ -40,7 +40,7 @@ func (c *Core) mustResume() bool {
 	return c.left != nil && !c.exchangePossible() && c.leadersTerm() == 0 && len(c.pending) == 0
 }
 
-// resume goes back into Raft. The replica joins once it has applied an entry of a later term, or its probe.
+// resume goes back into Raft. The replica joins once it has applied its probe, or its own first entry as leader.
 func (c *Core) resume() {
 	c.undoFetches()
 	c.own.Waiting, c.own.Outvoted, c.blocked, c.doubt = false, false, 0, NoDoubt
