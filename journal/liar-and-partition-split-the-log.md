@@ -36,12 +36,12 @@ A replica has a new file, `pledge.json`, and a witness's file can hold three not
 A replica that leaves a branch copies its log and restarts, which in a large poll takes longer than the promised 30 s.
 
 **`--resolve-split`** is refused in an election of version 4 on five or seven replicas (`TestResolvingASplitIsRefusedWhereSplitsEndByThemselves`). No earlier release can have run such an election, so every split ends by itself,
-and the flag could only lose receipts: it lets four witnesses stand for five. The runbook's steps that moved folders and deleted a witness's head are gone.
+and the flag could only lose receipts: it lets four witnesses stand for five. That test and `TestOnlySmallBoardsAndOlderElectionsMayResolveASplit` both fail without the refusal. The runbook's steps that moved folders and deleted a witness's head are gone.
 
 Its code stays, for two kinds of election. A board of four or six cannot restart without a replica, and on one of three nothing shows that every split ends. An election of version 2 or 3 may hold a split that an earlier release left, in which both branches were signed as checkpoints.
 A replica cannot tell reliably which release left a split, since the pair may have gone on with the liar after the upgrade. Refusing there could halt such a poll for good, so it takes `--accept-risk` as before, and the status names the flag only in those elections.
 
 **With `receipt_quorum` 4,** a tester of forks left one replica alone on a branch, and the split never ended. The other three went on without it, but a backing then takes four, so it could never leave. The simulation had only ever run a bare majority,
 and I had just refused the flag there. Three now go on past a fourth only if they are enough to sign, and otherwise all retreat. `TestWitnessedASplitOfThreeAgainstOneEndsThoughReceiptsNeedFour` failed before.
-By reading, a split can still last there if both sides have signed their branch as a checkpoint, since neither may then retreat. So the flag is allowed with any quorum above a majority. That case has no test.
+A split could still last there if [both sides had signed their branch as a checkpoint](quorum-of-four-split-for-good.md), so the flag is allowed with any quorum above a majority.
 With the simulation's quorum set to four by hand, 300 seeds aimed at splits passed. Of 600 with a liar none forked or split, and seed 433 met [another bug](retreated-replica-never-signed-again.md).

@@ -6,6 +6,6 @@
 
 **Fix.** Once nothing that it has signed has come to stand for 4.5 s, while the witnesses answer and it is not behind, the stall counts whatever the replica is doing.
 
-**Test.** That random test, whose seeds 85, 201 and 210 failed before.
+**Test.** Seeds 85, 201 and 210 of that test failed before. The case "the same, and they are never idle" of `TestWitnessedFourGoOnThoughALiarHadGivenFalseSnapshots` fails without the fix.
 
 **Cost.** A board that is so overloaded that nothing at all stands for 8 s now begins a turn, which it did not before if its replicas were never idle.

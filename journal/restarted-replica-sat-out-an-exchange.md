@@ -7,6 +7,6 @@ And a tester of forks had one replica dead, one with a hung disk and one restart
 
 **Fix.** e0b0f17 took that change back, so the restarted replica takes part in the exchange.
 
-**Tests.** `TestWitnessedThreeGoOnBesideAHungDiskThoughOneOfThemRestarts` fails at 61abf85, and passes since. The tester's run on real nodes now resumes in 9.5 s. `TestWitnessedSeedsThatHaltedForGood` replayed the seed, and failed before.
+**Tests.** `TestWitnessedThreeGoOnBesideAHungDiskThoughOneOfThemRestarts` fails at 61abf85, and passes since. The tester's run on real nodes now resumes in 9.5 s. A replay of the seed also failed before, and was deleted when a change to the messages gave every seed another course.
 
 **Cost.** Four replicas of which one restarts in a stall begin an epoch, and [halt if the mixers fail just then](left-raft-by-itself.md).

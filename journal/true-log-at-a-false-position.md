@@ -11,7 +11,7 @@ A scripted liar showed that an invented entry at the end of such a snapshot halt
 - A replica in doubt that has no leader confirms a tree alone. Whoever restores on that word is in doubt too.
 - If only replicas in doubt hold the end of the longest log, they retreat, provided that another holds all that stands.
 
-**Tests.** `TestWitnessedFourGoOnThoughALiarHadGivenFalseSnapshots` scripts six lies, each with and without a restart of the four. Five of its first ten cases failed before, as did 7 of the first 100 seeds of `TestRandomFalseSnapshotsHaltNothing`.
+**Tests.** `TestWitnessedFourGoOnThoughALiarHadGivenFalseSnapshots` scripts seven lies, each with and without a restart of the four. Five of its first ten cases failed before, as did 7 of the first 100 seeds of `TestRandomFalseSnapshotsHaltNothing`.
 `TestWitnessedFourRestartThoughALiarGaveOneTheTrueLogAtAFalsePosition` was expected to fail. It plants the state, and now plants the doubt with it.
 
 **Cost.** Reports, offers and opinions between replicas have new flags, and `pledge.json` has a field that appears only during a doubt. A replica in doubt [needs the mixers to sign](two-states-at-one-position.md), and may have to retreat and fetch the log again.

@@ -6,6 +6,6 @@
 
 **Fix.** They ask for one if any of the four has stopped waiting.
 
-**Test.** `TestWitnessedSeedsThatHaltedForGood` replayed the seed, and failed before.
+**Test.** A replay of the seed failed before. A later change to the messages gave every seed another course, so `TestAReplicaAsksForATurnIfAnotherHasEndedAnExchangeThatItCannot` took its place. It fails without the fix.
 
 **Cost.** A board that waits for an absent replica may take one turn in vain.

@@ -37,6 +37,28 @@ func TestLogsThatAreSetAsideDoNotFillTheDisk(t *testing.T) {
 	c.eventually("the data folder holds one whole copy of the log", func() bool { return copies() == 1 })
 }
 
+// The next lie can come before the thinning of a start has had its turn. The copies that are planted here have missed it.
+func TestALogIsSetAsideOnlyAfterTheEarlierOnesAreThinned(t *testing.T) {
+	t.Parallel()
+	c := openPoll(t, electiontest.Config{}, Options{})
+	live := c.audit()
+	for i := range 3 {
+		dir := filepath.Join(c.replicas[0].dir, "planted")
+		c.check(os.Mkdir(dir, 0o700))
+		store := must(logstore.Open(filepath.Join(dir, logFile), c.ID))
+		c.check(store.Commit(logstore.Commit{Tree: store.Append(live[:1])}))
+		c.check(store.Close())
+		c.check(os.Rename(dir, filepath.Join(c.replicas[0].dir, fmt.Sprint(setAsidePrefix, i))))
+	}
+	_ = c.at(0).fail(&core.LosingBranchError{})
+	if err := c.awaitFailure(0); !errors.Is(err, node.ErrRestart) {
+		t.Fatal(err)
+	}
+	if copies := must(filepath.Glob(filepath.Join(c.replicas[0].dir, setAsidePrefix+"*", logFile))); len(copies) != 2 {
+		t.Errorf("the data folder holds the whole copies %v", copies)
+	}
+}
+
 func TestThinningALogThatWasSetAsideLosesNoEntry(t *testing.T) {
 	t.Parallel()
 	c := openPoll(t, electiontest.Config{Replicas: 1}, Options{})

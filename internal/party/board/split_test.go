@@ -149,7 +149,10 @@ func TestSplitIsResolvedForTheBranchThatMostWitnessesHold(t *testing.T) {
 	}
 
 	c.start(honest...)
-	c.eventually("the status says what to do", func() bool { return strings.Contains(c.at(honest[0]).reporter.Status().Waiting, "--resolve-split") })
+	c.eventually("the status says what to do", func() bool {
+		waiting := c.at(honest[0]).reporter.Status().Waiting
+		return strings.HasPrefix(waiting, "The log has split") && strings.Contains(waiting, "--resolve-split")
+	})
 	c.stop(honest...)
 	c.options.Without, c.options.Split = []int{liar}, true
 	c.start(honest...)

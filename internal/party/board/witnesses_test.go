@@ -129,7 +129,8 @@ func TestFourReplicasRestartOnceWitnessesAnswer(t *testing.T) {
 	c.start(0, 1)
 	receipts = append(receipts, c.vote(v[4:5], 0)()...)
 
-	// When all five restart they ask the witnesses whether data was lost, and need no cosignature.
+	// When all five restart they need no cosignature. With no witness to ask they cannot tell that from the loss of three
+	// disks, so they must wait unless their operators accept the risk. The simulation has the case of witnesses that only answer.
 	c.audit()
 	c.stop(c.all()...)
 	c.options.AcceptRisk = true

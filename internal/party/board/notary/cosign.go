@@ -90,7 +90,7 @@ func (n *Notary) cosign(leader int) {
 		n.provisional = nil
 	}
 	var final *record.Head
-	backed := n.backing != nil && n.backing.N > size(n.standing) && n.backing.Round >= n.round()
+	backed := size(n.cosignedBacking()) > size(n.standing)
 	if backed && n.signers(record.Head{Tree: n.backing.Tree}) >= n.cfg.Quorum.Signers {
 		final = &record.Head{Tree: n.backing.Tree}
 	}

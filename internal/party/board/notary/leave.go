@@ -63,7 +63,8 @@ func (n *Notary) mayLeaveFor(c *record.SignedTree) bool {
 // considerDetour takes an offer of a provisional head.
 func (n *Notary) considerDetour(from int, offer Offer) {
 	c, shared := &offer.SignedTree, offer.AtStanding
-	if n.detour != nil || n.now < n.peers[from].detourAt || !n.cfg.Quorum.Backs(c) || !n.mayLeaveFor(c) || !n.elsewhere(offer) || !n.wellSigned(c) {
+	backs := n.cfg.Quorum.Backs(c) || n.selfBacked(c)
+	if n.detour != nil || n.now < n.peers[from].detourAt || !backs || !n.mayLeaveFor(c) || !n.elsewhere(offer) || !n.wellSigned(c) {
 		return
 	}
 	if size(n.standing) == 0 {

@@ -49,14 +49,15 @@ func (b branch) backing(size int64, round uint64) Offer {
 // A signer is a replica with its disk.
 type signer struct {
 	*Notary
-	disk Pledge
+	disk    Pledge
+	signers int // if it is not three
 }
 
 // start begins from a log's first entries, in an epoch that needs no restart entry.
 func (s *signer) start(b branch, size int64, epoch uint64) {
 	at := b.step(size)
 	s.Notary = New(Config{
-		Quorum: record.NewQuorum(5, 3, 7), Keys: cosigningKeys{fakeKeys{new(int)}}, Log: b, Start: at.Tree, At: at.Position,
+		Quorum: record.NewQuorum(5, max(3, s.signers), 7), Keys: cosigningKeys{fakeKeys{new(int)}}, Log: b, Start: at.Tree, At: at.Position,
 		Pledge: s.disk, Save: func(p Pledge) error { s.disk = p; return nil },
 	})
 	s.Applied(Place{Position: at.Position, Epoch: epoch})
@@ -96,6 +97,26 @@ func TestAReplicaRetreatsOnlyFromWhatItHasNotSignedAsACheckpoint(t *testing.T) {
 	}
 }
 
+// The step may stand, and still lie at a false position. From there the replica would part from the others again.
+func TestAReplicaInDoubtRetreatsToBeforeTheSnapshot(t *testing.T) {
+	x, s := newBranch("x"), new(signer)
+	s.start(x, 2, 0)
+	s.Firm(8)
+	if err := s.WillRestore(core.Snapshot{Position: x.step(4).Position, Tree: x.step(4).Tree, Doubted: true}); err != nil {
+		t.Fatal(err)
+	}
+	s.Applied(Place{Position: x.step(4).Position}, x.step(4))
+	standing := x.backing(4, 0)
+	standing.Head = record.Head{Tree: standing.Tree}
+	s.Hear(1, News{Offers: []Offer{standing}})
+	if checkpoint, _ := s.apply(t, x, 6, 0); checkpoint.N > 2 || s.State().Standing != 4 {
+		t.Fatalf("it signs %d entries, and %d stand", checkpoint.N, s.State().Standing)
+	}
+	if s.Retreat(); *s.rewind() != (Rewind{To: x.step(2)}) {
+		t.Errorf("it retreats to %+v", s.rewind())
+	}
+}
+
 // Its provisional signature may be part of a backing that it has not seen.
 func TestAReplicaThatHasRetreatedSignsOnlyInALaterRound(t *testing.T) {
 	x, y, s := newBranch("x"), newBranch("y"), new(signer)
@@ -129,6 +150,31 @@ func TestAReplicaLeavesACheckpointOnlyForABackingOfItsRoundOrALater(t *testing.T
 		if leaves {
 			if s.Fetched(true); *s.rewind() != (Rewind{y.step(5), true}) {
 				t.Errorf("for round %d it goes to %+v", round, s.rewind())
+			}
+		}
+	}
+}
+
+// Such a backing shows that the replica's own branch is dead, and not that the witnesses have shut out earlier epochs.
+func TestWhereReceiptsNeedFourTheReplicasOwnBackingEndsABranchAndPassesNoFence(t *testing.T) {
+	x, y := newBranch("x"), newBranch("y")
+	backing := y.backing(5, 2)
+	backing.Cosignatures = make([][]byte, 7)
+	for signers, leaves := range map[int]bool{3: false, 4: true} {
+		s := &signer{signers: signers}
+		s.start(x, 6, 0)
+		s.Hear(1, News{Offers: []Offer{backing}})
+		if detour := s.Advance(joined(6)).Detour; (detour != nil) != leaves {
+			t.Fatalf("with a quorum of %d it makes the detour %+v", signers, detour)
+		}
+		if leaves {
+			if s.Fetched(true); s.rewind() == nil {
+				t.Fatal("it stays on its branch")
+			}
+			s.start(y, 5, 1)
+			s.Applied(Place{Position: y.step(5).Position, Epoch: 1, Fence: 4})
+			if s.Advance(joined(5)); s.signed[0].N > 0 || s.signed[1].N != 5 {
+				t.Errorf("it signs %+v", s.signed)
 			}
 		}
 	}

@@ -151,7 +151,8 @@ func (n *Notary) elsewhere(o Offer) bool {
 func (n *Notary) takeBacking(c *record.SignedTree) bool {
 	q := n.cfg.Quorum
 	q.Cosigners = n.cfg.HeadsNeeded()
-	if !q.Backs(c) || n.backing != nil && cmp.Or(cmp.Compare(c.Round, n.backing.Round), cmp.Compare(c.N, n.backing.N)) <= 0 || !n.extends(c.Tree) || !n.wellSigned(c) {
+	backs := q.Backs(c) || n.selfBacked(c) && n.maySelfBack()
+	if !backs || n.backing != nil && cmp.Or(cmp.Compare(c.Round, n.backing.Round), cmp.Compare(c.N, n.backing.N)) <= 0 || !n.extends(c.Tree) || !n.wellSigned(c) {
 		return false
 	}
 	fenced := !n.pastFence()

@@ -13,7 +13,7 @@
 //  4. In a new epoch it signs only provisional heads, until witnesses have
 //     cosigned one that holds the epoch's restart entry. From then on they refuse
 //     any older checkpoint that the restart dropped and that is still on its way.
-//  5. It signs as a checkpoint only what enough replicas agree on, or the witnesses have backed (pledge.go).
+//  5. It signs as a checkpoint only what enough replicas agree on, or the witnesses have backed (pledge.go, selfback.go).
 //     It can therefore leave a branch that a liar and a partition have put it on, and stop with a [Rewind] (leave.go).
 //
 // Without witnesses, as in version 1, only the first two apply.
@@ -245,7 +245,9 @@ func (n *Notary) Advance(consensus core.Status, durable int64) Output {
 		n.leaveBranch()
 	}
 	if n.out.Err == nil {
-		n.sign(durable)
+		if n.sign(durable); n.selfBack() {
+			n.sign(durable)
+		}
 		n.gather()
 		n.cosign(consensus.Leader)
 	}
@@ -339,12 +341,7 @@ func (n *Notary) outgrown() bool {
 }
 
 // confirmed is the size up to which this log stands, or was cosigned as provisional.
-func (n *Notary) confirmed() int64 {
-	if n.backing != nil && n.backing.Round >= n.round() {
-		return max(size(n.standing), n.backing.N)
-	}
-	return size(n.standing)
-}
+func (n *Notary) confirmed() int64 { return max(size(n.standing), size(n.cosignedBacking())) }
 
 func (n *Notary) tip() tlog.Tree { return n.steps[len(n.steps)-1].Tree }
 

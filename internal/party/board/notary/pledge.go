@@ -65,6 +65,12 @@ func (n *Notary) round() uint64 { return n.place.Epoch + 1 }
 // pastFence reports whether the replica may sign checkpoints in this epoch.
 func (n *Notary) pastFence() bool { return n.confirmed() >= n.place.Fence }
 
+// mayBeFirm reports whether agreement on a step lets the replica sign it as a checkpoint.
+// A doubt does not matter in a finished log, since nothing follows that.
+func (n *Notary) mayBeFirm(p Pledge) bool {
+	return n.pastFence() && (!p.Doubted || n.phase == election.Final) && !n.backsItself()
+}
+
 // placed returns a step with its position, which the first step of a start lacks.
 func (n *Notary) placed(s Step) Step { return Step{s.Tree, cmp.Or(s.Position, n.cfg.At)} }
 
@@ -88,7 +94,7 @@ func (n *Notary) WillRestore(to core.Snapshot) error {
 	if to.Doubted {
 		p.Doubted, n.taken = true, to.Tree.N
 	}
-	if len(n.witnesses) == 0 || to.Index <= n.firm && core.Epoch(to.Term) <= n.place.Epoch && n.pastFence() && !p.Doubted {
+	if len(n.witnesses) == 0 || to.Index <= n.firm && core.Epoch(to.Term) <= n.place.Epoch && n.mayBeFirm(p) {
 		return nil
 	}
 	if n.loose = to.Index; p.Bound == nil {
@@ -121,7 +127,7 @@ func (n *Notary) renewPledge(signing bool) error {
 	}
 	p.Doubted = p.Doubted && !n.growsLikeTheOthers()
 	firm := n.firm
-	if !n.pastFence() || p.Doubted && n.phase != election.Final { // Nothing follows a finished log, so its position does not matter.
+	if !n.mayBeFirm(p) {
 		firm = 0
 	}
 	if firm >= max(n.loose, 1) {

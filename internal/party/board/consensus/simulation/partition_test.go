@@ -7,21 +7,23 @@ import (
 
 // The network parts the honest replicas again and again while the liar reaches them all, and the witnesses hear mostly the liar.
 func TestRandomLiesInPartitionsLeaveNoSplit(t *testing.T) {
-	eachSeed(t, 10, func(w *world) {
-		w.randomizeMachines()
-		w.corrupt(pick(w, w.replicas...))
-		w.liars.witnesses = pick[uint](w, 1, 3) << w.rand.IntN(len(w.witnesses)-1)
-		w.startAll()
-		w.progress()
-		stop := w.load(150 * ms)
-		for range 1 + w.rand.IntN(5) {
-			w.lieInPartition()
-		}
-		stop()
-		w.partition()
-		w.startAll()
-		w.recover(1)
-	})
+	eachSeed(t, 10, (*world).liesInPartitions)
+}
+
+func (w *world) liesInPartitions() {
+	w.randomizeMachines()
+	w.corrupt(pick(w, w.replicas...))
+	w.liars.witnesses = pick[uint](w, 1, 3) << w.rand.IntN(len(w.witnesses)-1)
+	w.startAll()
+	w.progress()
+	stop := w.load(150 * ms)
+	for range 1 + w.rand.IntN(5) {
+		w.lieInPartition()
+	}
+	stop()
+	w.partition()
+	w.startAll()
+	w.recover(1)
 }
 
 func (w *world) lieInPartition() {
@@ -193,50 +195,5 @@ func TestWitnessedThreeGoOnThoughTheFifthWitnessIsSlow(t *testing.T) {
 				}
 			})
 		})
-	}
-}
-
-// A replica that has retreated signs nothing more in that epoch, and a leader of the same epoch can still admit it.
-// With a quorum of four its signature is needed, since the liar withholds its own. The random seed 433 found this.
-func TestWitnessedVotingResumesInTimeThoughReceiptsNeedFour(t *testing.T) {
-	t.Parallel()
-	for seed := range uint64(5) {
-		w := newWorld(seed, 5, 7)
-		w.receiptQuorum = 4
-		if err := catch(func() {
-			w.startAll()
-			w.progress()
-			retreated := w.follower()
-			w.corrupt(w.replica((retreated.id + 1) % 5))
-			w.liar.lies.withholds, w.liar.isolated, w.issuersDown = true, true, true
-			retreated.crash()
-			retreated.disk.pledge.Floor, retreated.disk.pledge.Until = 2, retreated.applied.tree.N+100
-			if retreated.start(); !w.progressWithin(longestHalt) {
-				w.failf("voting did not resume")
-			}
-		}); err != nil {
-			t.Fatalf("seed %d: %v", seed, err)
-		}
-	}
-}
-
-// Three are then too few for a backing, so they must not go on without the fourth.
-func TestWitnessedASplitOfThreeAgainstOneEndsThoughReceiptsNeedFour(t *testing.T) {
-	t.Parallel()
-	for seed := range uint64(5) {
-		w := newWorld(seed, 5, 7)
-		w.receiptQuorum = 4
-		if err := catch(func() {
-			w.startAll()
-			w.progress()
-			p := w.takeOverLeader()
-			if p.leaveOneApart(); !w.isSplit() {
-				w.failf("the log has not split")
-			}
-			w.puppet = nil
-			w.healsWithoutOperators()
-		}); err != nil {
-			t.Fatalf("seed %d: %v", seed, err)
-		}
 	}
 }

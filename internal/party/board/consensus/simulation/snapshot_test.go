@@ -85,6 +85,12 @@ func (m *misleading) fallSilent(restart bool) {
 		}
 	}
 	w.healsWithoutOperators()
+	defer w.load(100 * ms)()
+	if !w.runUntil(longestHalt, func() bool {
+		return !slices.ContainsFunc(w.honest(), func(r *replica) bool { return r.disk.pledge.Doubted })
+	}) {
+		w.failf("a replica still doubts its log")
+	}
 }
 
 func TestWitnessedFourGoOnThoughALiarHadGivenFalseSnapshots(t *testing.T) {
@@ -111,6 +117,12 @@ func TestWitnessedFourGoOnThoughALiarHadGivenFalseSnapshots(t *testing.T) {
 		// All four then agree on the Raft log, and the two pairs apply its next batch to different states.
 		"an earlier log at the true position": func(m *misleading) bool {
 			defer m.orderForAll()
+			return m.mislead(m.states[0], m.marks[2], m.lagging...)
+		},
+		"the same, and they are never idle": func(m *misleading) bool {
+			for _, r := range m.w.replicas {
+				r.checkTime = 300 * ms
+			}
 			return m.mislead(m.states[0], m.marks[2], m.lagging...)
 		},
 	} {
@@ -157,23 +169,42 @@ func TestRandomFalseSnapshotsHaltNothing(t *testing.T) {
 	})
 }
 
-// The replica is as a liar leaves one that had to take a snapshot on its word: with the true log, at a position that nobody else
-// has reached. The random seed 10017361 found this.
+// Some replicas are as a liar leaves one that had to take a snapshot on its word: with the true log, at a position that nobody else
+// has reached. The random seed 10017361 found this. Each of the four starts from an old disk, a recent one or the last.
 func TestWitnessedFourRestartThoughALiarGaveOneTheTrueLogAtAFalsePosition(t *testing.T) {
-	witnessed(t, func(w *world) {
-		w.run(time.Second)
-		w.corrupt(w.leader())
-		for _, r := range w.replicas {
-			r.crash()
-		}
-		d := &w.replica(w.others(w.liar)[0]).disk
-		d.records, d.stored = nil, w.next(d.stored, core.Batch{Position: core.Position{Index: 1000, Term: d.stored.batch.Term}})
-		d.pledge.Doubted, w.oneOrder = true, false
-		for _, id := range w.others(w.liar) {
-			w.replica(id).start()
-		}
-		if !w.progressWithin(longestHalt) {
-			w.failf("voting did not resume")
-		}
-	})
+	const old, recent, last = 0, 1, 2
+	for name, c := range map[string]struct {
+		index         uint64
+		misled, sound []int
+	}{
+		"far ahead": {1000, []int{last}, []int{last, last, last}},
+		"too early, and it alone can confirm the log for two that lag": {3, []int{last}, []int{last, old, old}},
+		"two are far ahead, with shorter logs than the others":         {1000, []int{old, old}, []int{last, recent}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			witnessed(t, func(w *world) {
+				w.corrupt(w.leader())
+				for _, load := range []time.Duration{0, 2 * time.Second, 30 * ms} {
+					w.runLoaded(load)
+					w.run(time.Second)
+					for _, r := range w.replicas {
+						r.backups = append(r.backups, r.backUp())
+					}
+				}
+				w.liar.crash()
+				w.oneOrder = false
+				for i, r := range w.honest() {
+					r.replaceDisk(r.backups[slices.Concat(c.misled, c.sound)[i]])
+					if d := &r.disk; i < len(c.misled) {
+						d.stored = w.next(d.stored, core.Batch{Position: core.Position{Index: c.index, Term: d.stored.batch.Term}})
+						d.records, d.pledge.Doubted = nil, true
+					}
+					r.start()
+				}
+				if !w.progressWithin(longestHalt) {
+					w.failf("voting did not resume")
+				}
+			})
+		})
+	}
 }

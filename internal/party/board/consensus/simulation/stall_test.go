@@ -140,16 +140,6 @@ func (w *world) failWitnessesAfterAnExchange(oneRestarts bool) {
 	w.resumes()
 }
 
-// The journal says what each met. A seed replays only on the present rules.
-func TestWitnessedSeedsThatHaltedForGood(t *testing.T) {
-	t.Parallel()
-	for _, seed := range []uint64{10012880, 10028427} {
-		if err := catch(randomWorld(seed, true).runRandomFaults); err != nil {
-			t.Errorf("seed %d: %v", seed, err)
-		}
-	}
-}
-
 // One of the four has restarted with a term of a later epoch, so their exchange would need the witnesses.
 func TestWitnessedFourGiveUpAnExchangeThatTheWitnessesDoNotAnswer(t *testing.T) {
 	witnessed(t, func(w *world) {

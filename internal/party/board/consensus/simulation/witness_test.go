@@ -25,6 +25,7 @@ type mixer struct {
 	cosigned int64 // the longest tree that it ever cosigned
 	stale    bool
 	down     bool
+	mute     bool // it gives its head, and cosigns nothing
 	syncTime time.Duration
 }
 
@@ -41,7 +42,7 @@ func (m *mixer) tree() tlog.Tree {
 func (m *mixer) serve(a *boardapi.Addition) notary.Answer {
 	w := m.w
 	switch {
-	case m.down:
+	case m.down, m.mute && a != nil:
 		return notary.Answer{Err: errNoAnswer}
 	case m.lies() && len(w.heads) > 0 && w.chance(0.5):
 		h := pick(w, w.heads[max(0, len(w.heads)-20):]...)

@@ -88,6 +88,26 @@ func TestWitnessedFourRestartButThreeDoNot(t *testing.T) {
 	})
 }
 
+func TestWitnessedFiveRestartWithNoCosignatureOnceARestartIsOnTheRecord(t *testing.T) {
+	witnessed(t, func(w *world) {
+		w.replica(4).kill()
+		for _, r := range w.honest() {
+			r.restart()
+		}
+		w.resumes()
+		w.replica(4).start()
+		if w.resumes(); w.standing.restart.Size == 0 {
+			w.failf("the log has no restart entry")
+		}
+		for _, m := range w.witnesses {
+			m.mute = true
+		}
+		w.runLoaded(time.Second)
+		w.restartAll()
+		w.resumes()
+	})
+}
+
 func TestWitnessedFourWaitForTheOneThatHoldsAReceipt(t *testing.T) {
 	witnessed(t, func(w *world) {
 		w.forgetOnTwo()

@@ -1,0 +1,23 @@
+package core
+
+import (
+	"testing"
+
+	"golang.org/x/mod/sumdb/tlog"
+
+	"hustings/internal/party/board/consensus/wire"
+)
+
+// The second opinion may be the liar's, which misled the source.
+func TestASnapshotIsDoubtedIfItsSourceOrItsConfirmerIsInDoubt(t *testing.T) {
+	for _, doubts := range [][2]bool{{false, false}, {true, false}, {false, true}} {
+		c := newFirstOfFive(t)
+		c.cfg.Witnessed.MayOmit = true
+		s := Snapshot{Position: Position{Index: 9, Term: 1}, Tree: tlog.Tree{N: 5}, Doubted: doubts[0]}
+		c.consider(1, &wire.Offer{Snapshot: s, Hash: wire.Hash{1}})
+		c.hear(2, &wire.Opinion{Confirms: true, At: s.Position, Tree: s.Tree, Doubted: doubts[1]})
+		if task := c.Output().Task; task == nil || task.Snapshot.Doubted != (doubts[0] || doubts[1]) {
+			t.Errorf("with the doubts %v, the task is %+v", doubts, task)
+		}
+	}
+}
