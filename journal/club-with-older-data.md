@@ -5,10 +5,13 @@ Three ballots with receipts were gone, and the issuer was "reading the log" for 
 
 **Cause.** A lone replica learns of a longer log only from its witness, whose memory is in the same folder. The issuer keeps its last checkpoint among the keys, and waited for a log of that length in silence.
 
-**Fix.** Before it starts any node, a club checks that the log holds the issuer's checkpoint. If not, it stops, and says to put back the latest copy. It changes nothing, so that advice still works.
+**Fix.** Before it starts any node, a club gives the replica the issuer's checkpoint as its saved one, if that is later. A lone replica already stops if it cannot reach its saved checkpoint. The club then says to put back the latest copy.
 
 **Test.** `TestAClubDoesNotGoOnFromAnOlderCopyOfItsData`, which failed before.
 
-**Cost.** A restart reads the log once more.
+**Cost.** None that I know of.
+
+**What failed.** My first fix opened the log file itself, and refused unless that held the issuer's checkpoint. The same tester showed that this refused a damaged or deleted log for good, which the replica can rebuild from its consensus folder.
+`TestAClubRebuildsALogThatIsLostOrDamaged` failed with that fix.
 
 **What is left.** An older copy of [the whole folder](club-from-its-backup.md) still cannot be told from the latest. An election with one replica that is not a club, and whose replica and mixers all go back together, still halts without this message.

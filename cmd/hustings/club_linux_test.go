@@ -184,3 +184,13 @@ func TestAClubDoesNotGoOnFromAnOlderCopyOfItsData(t *testing.T) {
 	c.run("", "rm -r club/data && mv latest club/data")
 	c.restart("Leave this running")
 }
+
+func TestAClubRebuildsALogThatIsLostOrDamaged(t *testing.T) {
+	c := startPlainClub(t, 3, true, "Leave this running")
+	for _, harm := range []string{"rm log", "truncate -s -100 log"} {
+		c.stop()
+		c.run("club/data/board", harm)
+		c.restart("Leave this running")
+		c.contains(c.read("said"), "Members  3")
+	}
+}

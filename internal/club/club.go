@@ -29,7 +29,7 @@ import (
 
 	"hustings/audit"
 	"hustings/internal/party/board"
-	"hustings/internal/party/board/logstore"
+	"hustings/internal/party/board/consensus/core"
 	"hustings/internal/party/intake"
 	"hustings/internal/party/issuer"
 	"hustings/internal/party/mixer"
@@ -111,7 +111,7 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	defer lock.Close()
-	if err := c.checkData(); err != nil {
+	if err := c.recallHead(); err != nil {
 		return err
 	}
 	log, err := os.OpenFile(c.path("log.jsonl"), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
@@ -138,7 +138,11 @@ func Run(ctx context.Context, config Config) error {
 		}
 		return nil
 	})
-	return group.Wait()
+	if err = group.Wait(); errors.Is(err, core.ErrLost) {
+		return fmt.Errorf("%w.\nIn a club, that means that %s is damaged, or older than %s. Put back the latest copy. "+
+			"If there is none, hold a new election in an empty folder, and tell the members that the earlier codes are void", err, c.path("data"), c.path("keys"))
+	}
+	return err
 }
 
 func (c *club) path(names ...string) string {
@@ -185,26 +189,20 @@ func (c *club) load() (err error) {
 	return nil
 }
 
-// checkData refuses a log that lacks what the issuer has read of it. A lone replica asks no issuer, and its witness's memory is in the same folder as the log.
-func (c *club) checkData() error {
-	head, _ := issuer.StoredHead(c.keyDir(election.Issuer), c.e) // The issuer itself reports a damaged one.
-	if head.N == 0 {
+// recallHead gives the replica the issuer's last checkpoint, if that is later than its own. The replica stops if it cannot reach that.
+// A lone replica asks no issuer, and its witness's memory is in the same folder as its log.
+func (c *club) recallHead() error {
+	// Each node reports a damaged checkpoint of its own, and goes on without it.
+	head, _ := issuer.StoredHead(c.keyDir(election.Issuer), c.e)
+	path := c.path("data", string(election.Board), record.CheckpointFile)
+	note, _ := durable.ReadFile(path, record.MaxCheckpointSize)
+	if saved, err := record.OpenCheckpoint(c.e, note); head.N == 0 || err == nil && saved.N >= head.N {
 		return nil
 	}
-	log, err := logstore.OpenReadOnly(c.path("data", string(election.Board), logstore.FileName), c.e.ID)
-	if err == nil {
-		defer log.Close()
-		if log.Size() < head.N {
-			err = fmt.Errorf("its log has %d entries, and once had %d", log.Size(), head.N)
-		} else {
-			_, err = log.OpenCheckpoint(c.e, head.Note)
-		}
+	if err := durable.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+		return err
 	}
-	if err != nil {
-		return fmt.Errorf("%s is damaged, or older than %s: %w. To go on could lose ballots that have receipts. "+
-			"Put back the latest copy, or hold a new election in an empty folder and tell the members that the earlier codes are void", c.path("data"), c.path("keys"), err)
-	}
-	return nil
+	return durable.WriteFile(path, head.Note, 0o600)
 }
 
 // create checks all input before it writes, and writes the manifest last.
