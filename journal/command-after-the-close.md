@@ -14,3 +14,6 @@ Without one it asks for its slot's claim, and says that the codes were used with
 
 **The cost.** A replica sees that credential or that slot come from the member's address, as an intake node or an issuer would have. No run names both to the replicas, so a device that has the secret but
 not the signature still needs the issuers.
+
+A tester of the clients later met that device. It was told only to run the command again, and its hint now also names `hustings receipt --recovery-code`, which needs no issuer.
+The hint after a refusal as too late no longer suggests that a poll which has closed may be extended. Only those words changed, and no test reads them.

@@ -68,7 +68,7 @@ func recoverReceipt(cmd *cobra.Command, client *voter.Client, recovery, path str
 	}
 	receipt, err := client.FindReceipt(cmd.Context(), secret.Credential(client.Election()).Key)
 	if err != nil {
-		return cli.WithHint(fmt.Errorf("no replica gave a receipt: %w", err), "vote with this recovery code; a ballot cannot count twice")
+		return cli.WithHint(fmt.Errorf("no replica gave a receipt: %w", err), "if the poll is still open, vote with this recovery code; a ballot cannot count twice")
 	}
 	text, err := voter.ReceiptFile(client.Election(), receipt)
 	if err != nil {
