@@ -8,4 +8,7 @@
 
 **Test.** A replay of the seed failed before. A later change to the messages gave every seed another course, so `TestAReplicaAsksForATurnIfAnotherHasEndedAnExchangeThatItCannot` took its place. It fails without the fix.
 
+**The first fix covered only one reason to wait.** Seed 10225134, in a later run on 19f523c, halted for good in the same way. The two who had ended the exchange made more entries stand, so the other two took it that the log had been longer than any replica's.
+One function now decides whether a turn could help, and it first asks whether any report is out of date. The same test has that case, which failed before.
+
 **Cost.** A board that waits for an absent replica may take one turn in vain.

@@ -23,19 +23,22 @@ func (c *Core) vouchedFor(m participant, participants []participant) bool {
 	return m.Vouched && knowMore == 0 || mends
 }
 
-// noteDoubt says why no participant's log will do, from what this replica has seen for itself.
-// No turn could help with either doubt, so the board does not count as stalled.
-func (c *Core) noteDoubt(participants []participant, omitted int) {
+// awaitHelp says why no participant's log will do, from what this replica has seen for itself. The board does not count
+// as stalled if no turn could help: with either doubt, or if it needs the absent replica or the witnesses.
+func (c *Core) awaitHelp(participants []participant, omitted int) {
 	holds := func(m participant) bool { return m.Tree.N >= c.own.Standing && !m.Outvoted }
 	switch {
-	case omitted != Nobody && c.peer(omitted).now != nil, !onOneBranch(participants):
+	case slices.ContainsFunc(participants, func(m participant) bool { return !m.Waiting }):
+		return // That one has ended the exchange, so its report no longer changes, and only a turn brings a new one.
+	case omitted != Nobody && c.peer(omitted).now != nil:
 		return
+	case !onOneBranch(participants):
 	case !slices.ContainsFunc(participants, holds):
 		c.doubt = Outgrown
 	case c.mostRestarted(participants) && !c.heard.Complete:
 		c.doubt = Unvouched
-	default:
-		return
 	}
-	c.unstall()
+	if c.doubt != NoDoubt || omitted != Nobody {
+		c.unstall()
+	}
 }

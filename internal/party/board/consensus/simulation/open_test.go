@@ -80,6 +80,15 @@ func TestWitnessedAWipedReplicaCatchesUpOverANarrowLink(t *testing.T) {
 	})
 }
 
+// No promise is broken, since the log is finished and two replicas serve it. The liar leads and ignores one of the others, while the
+// second is left out in its turn, so three serve only after 32 s. The seed replays only on the present rules.
+func TestWitnessedThreeServeAFinishedLogSoonThoughALiarIgnoresOne(t *testing.T) {
+	bugtest.Expect(t, "journal/two-kept-out-of-a-finished-board.md", "no progress")
+	if err := catch(randomWorld(10207865, true).runRandomFaults); err != nil {
+		t.Fatal(err)
+	}
+}
+
 // The restart makes the four begin an epoch.
 func TestWitnessedFourGoOnThoughOneRestartsInAnExchangeAndTheWitnessesThenFail(t *testing.T) {
 	bugtest.Expect(t, "journal/left-raft-by-itself.md", "voting did not resume")

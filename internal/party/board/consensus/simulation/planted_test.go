@@ -82,7 +82,7 @@ var bugs = []struct{ name, file, right, wrong string }{
 	{"4: keep to a goal that nobody serves", "catchup.go", " || c.left != nil)", ")"},
 	{"4: begin an epoch though nobody has restarted", "exchange.go", " && !c.forgotNothing(participants, term)", ""},
 	{"4: go on without the witnesses after a restart", "exchange.go", "return m.Restarted || ", "return "},
-	{"9: wait for the absent replica though others have gone on", "exchange.go", "{ return !m.Waiting })", "{ return false })"},
+	{"9: wait for the absent replica though others have gone on", "vouch.go", "{ return !m.Waiting })", "{ return false })"},
 	{"5: give up a log that stands", inNotary + "news.go", "base.N <= size(n.standing) && n.conflicts(base, c) {", "n.conflicts(base, c) {\n		n.stop(&SetAside{c})"},
 	{"4: believe one replica that the logs agree", "exchange.go", "return onOneBranch(within) &&", "return"},
 	{"4: choose a Raft log that drops signed entries", "exchange.go", "return m.Of[l.id].Contains", "return true"},
