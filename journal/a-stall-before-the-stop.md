@@ -9,6 +9,8 @@ The 5 s are long enough for a further stall to show as an outage. A grace period
 
 **Test.** `TestTheOfficersStopWaitsForTheQueueThatAStallLeft` failed without the fix.
 
+That fix counted no stall before the first ballot. A tester of the core then had two members refused who had waited through one, on one overloaded core. The time now counts from the first claim, and `TestAStallBeforeTheFirstBallotCountsAtTheStop` failed without that.
+
 **Cost.** A replica cannot tell a stall from a quiet second. So in a quiet poll the last call comes 5 s after the stop, and in a moderately busy one up to 30 s after it. Members can begin to vote in that time.
 
 **What we did not take.** Counting a stall of a second as an outage would begin the grace period again at each one, so a slow leader could hold the poll open. It would also not have served these members, who stood in a queue of 13 to 17 s.
