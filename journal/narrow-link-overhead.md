@@ -43,6 +43,9 @@ That one vote came while the link dropped a quarter of its packets. We guess tha
 
 The first test used to be expected to fail, and had one server that dripped beside one that was quick. No reader can tell that from a liar, so it was replaced by five servers behind one simulated link. `TestServersThatDripHoldUpAReaderOnlyForSeconds` guards the other side.
 
+**A fault of the first fix.** A tester of the count found that `verify` hung if one download dripped at each of its mirrors, since neither was ever idle. A reader that gets under 4 kB/s in all for 10 s now asks again anyway.
+`TestOneDownloadThatDripsAtEachServerHangsNoReader` failed without that. Such servers hold a reader for up to about 20 s at a time, where it was 3 s, and for longer if they drip just above that rate.
+
 **Cost.** A mixer that only downloads can keep its turn for 84 hours at 6 million ballots, where it was 42. A node whose link is full waits up to 6 s longer before it turns from a silent peer.
 
 **A wrong guess.** We took the repeated bundles for the whole cause. The first run showed that they were not.

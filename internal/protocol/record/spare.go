@@ -3,15 +3,19 @@ package record
 import (
 	"context"
 	"sync"
+	"time"
 
 	"hustings/internal/util/hedge"
 	"hustings/internal/util/wait"
 )
 
+// A reader that gets fewer than fullBytes in a fullTime, from all its servers together, does not take its link for full.
+const fullBytes, fullTime = 40_000, 10 * time.Second
+
 // A reader cannot tell a slow server from its own narrow link. If it asked every server for each file that is
 // slow, a narrow link would carry the log five times. So it asks for a file a second time only of a server that is
 // sending it nothing else. On a full link few servers are idle. On any other, each honest server soon is,
-// however many others drip.
+// however many others drip. If a connection to every server drips, the reader asks again once it sees how little comes.
 type workload struct {
 	mu sync.Mutex
 	// tries counts the tries under way at each copy.
@@ -20,14 +24,21 @@ type workload struct {
 }
 
 // begin waits until a try may begin at a copy. racing counts the tries under way for the same file.
-func (w *workload) begin(ctx context.Context, at int, racing *int) (end func(), err error) {
+func (w *workload) begin(ctx context.Context, at int, racing *int, downloaded func() int64) (end func(), err error) {
+	looks := time.NewTicker(fullTime)
+	defer looks.Stop()
 	w.mu.Lock()
-	for *racing > 0 && w.tries[at] > 0 {
+	for full, had := true, downloaded(); full && *racing > 0 && w.tries[at] > 0; w.mu.Lock() {
 		ended := w.ended.Next()
-		if w.mu.Unlock(); !wait.For(ctx, ended) {
+		w.mu.Unlock()
+		select {
+		case <-ended:
+		case <-looks.C:
+			has := downloaded()
+			full, had = has-had >= fullBytes, has
+		case <-ctx.Done():
 			return nil, context.Cause(ctx)
 		}
-		w.mu.Lock()
 	}
 	defer w.mu.Unlock()
 	*racing, w.tries[at] = *racing+1, w.tries[at]+1
@@ -46,7 +57,7 @@ func race[T any](ctx context.Context, l *Log, pool *hedge.Pool, first int, try f
 	racing := 0
 	value, _, err := hedge.Insist(ctx, pool, first, func(i int) (none T, _ error) {
 		if pool == l.pool {
-			end, err := l.workload.begin(ctx, i, &racing)
+			end, err := l.workload.begin(ctx, i, &racing, l.Downloaded)
 			if err != nil {
 				return none, err
 			}

@@ -84,6 +84,30 @@ func TestAReaderOnANarrowLinkFetchesABundleOnce(t *testing.T) {
 	}
 }
 
+// One connection to each server drips, so neither server is ever idle, though each would answer another request at once.
+func TestOneDownloadThatDripsAtEachServerHangsNoReader(t *testing.T) {
+	t.Parallel()
+	_, took := readPaced(t, func() (paces []func(context.Context) bool) {
+		for range 2 {
+			var packets atomic.Int64
+			var unlucky atomic.Value
+			paces = append(paces, func(ctx context.Context) bool {
+				if packets.Add(1) == 50 { // By then the tiles of hashes are in.
+					unlucky.Store(ctx)
+				}
+				if unlucky.Load() == ctx {
+					return wait.Sleep(ctx, 10*time.Second)
+				}
+				return wait.Sleep(ctx, time.Millisecond)
+			})
+		}
+		return paces
+	})
+	if took > time.Minute {
+		t.Errorf("the log took %v", took)
+	}
+}
+
 func TestServersThatDripHoldUpAReaderOnlyForSeconds(t *testing.T) {
 	t.Parallel()
 	drip := func(ctx context.Context) bool { return wait.Sleep(ctx, 10*time.Second) }
