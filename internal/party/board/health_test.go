@@ -52,6 +52,22 @@ func TestAReplicaIsHealthyOnlyOnceItHoldsEveryBlob(t *testing.T) {
 	must(chunktest.ReadAll(t.Context(), chunk.Folder(c.replicas[4].dir), list))
 }
 
+// The mixer still gives its head from memory, and no voter comes to make it write.
+func TestAMixerThatCannotWriteCountsAsDownWhileReceiptsNeedIt(t *testing.T) {
+	t.Parallel()
+	c := openPoll(t, electiontest.Config{Mixers: 3}, Options{})
+	c.audit()
+	dir := c.witnesses[2].dir
+	c.eventually("the mixer's folder is gone", func() bool { return os.Rename(dir, dir+"-gone") == nil })
+	c.stop(3, 4)
+	c.eventually("the status names that mixer", func() bool {
+		s := c.at(0).reporter.Status()
+		return !s.CanVote && slices.Contains(s.Outage, "mixers") && s.Mixers[0].Up && s.Mixers[1].Up && strings.Contains(s.Mixers[2].Problem, "write")
+	})
+	c.check(os.Rename(dir+"-gone", dir))
+	c.eventually("members can vote", func() bool { return c.at(0).reporter.Status().CanVote })
+}
+
 // No voter comes in this test, so nothing but the replica's own probes can show the outage.
 func TestOneSignalSaysWhetherAMemberCanVote(t *testing.T) {
 	t.Parallel()
