@@ -10,6 +10,8 @@ So a narrow link does not send whole copies to several replicas. A custodian als
 
 **Tests.** `TestOneReplicaThatTakesChunksSlowlyHoldsUpNoUpload` took 32 to 40 simulated minutes without the fix. `TestAnUploadOverANarrowLinkTriesEachOtherReplicaWithOneChunk` bounds the cost. Both use the relay's simulated network.
 
-**Cost.** On a link below 4 Mbit/s, an upload of more than nine chunks sends one chunk to each replica that it does not need.
+At first an upload never turned with eight chunks or fewer left. A tester of the count showed that a roll of 250,000 then took 582 s, which is nearly all that its command waits. It now turns whenever the rest would take over two minutes, and `TestASlowReplicaHoldsUpNoShortUploadEither` failed without that.
 
-**What is left.** A replica can still take 79 s for each of the last eight chunks, and just under 2 s for each of the others.
+**Cost.** On a link below 4 Mbit/s, an upload that takes over two minutes sends one chunk to each replica that it does not need.
+
+**What is left.** A replica can still take just under 2 s for each chunk, and a few minutes for the last ones.

@@ -18,9 +18,9 @@ const (
 	// uploadTarget is how long a chunk's upload may take. It is above queueTarget because a
 	// chunk is uploaded whole.
 	uploadTarget = time.Second
-	// A party tries the other replicas if one takes slowChunk for each chunk, and more than fewChunks are left.
+	// A party tries the other replicas if one takes slowChunk for each chunk, and would need over longWait for the rest.
 	// If its own link is the cause, that costs it one chunk for each replica.
-	slowChunk, fewChunks = 2 * uploadTarget, 8
+	slowChunk, longWait = 2 * uploadTarget, 2 * time.Minute
 	// failedRest is how long a replica that failed is passed over, while another has not. It is far longer than a failure can take.
 	failedRest = 10 * time.Minute
 )
@@ -126,7 +126,7 @@ func (r *receiver) upload(ctx context.Context, src chunk.Source, outdone func() 
 		default:
 			w.overran(time.Now(), w.size)
 			r.pace = took / time.Duration(running)
-			going = going && (r.pace < slowChunk || len(r.unsent) <= fewChunks || !outdone())
+			going = going && (r.pace < slowChunk || r.timeLeft() <= longWait || !outdone())
 		}
 		running--
 	}
