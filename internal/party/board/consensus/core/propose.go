@@ -80,9 +80,12 @@ func (c *Core) Propose(batch []byte) error {
 }
 
 // currentProposals drops those that went to another leader, since the application makes them again.
+// A liar can have been that leader in the very term that this replica then won.
 func (c *Core) currentProposals() *proposals {
 	if c.proposals.term != c.term {
 		c.proposals = proposals{term: c.term}
+	} else if c.leading() {
+		c.proposals.sent = nil
 	}
 	return &c.proposals
 }

@@ -99,6 +99,7 @@ var bugs = []struct{ name, file, right, wrong string }{
 	{"5: accuse on one follower's word", "agree.go", "return p.contradicts }) >= 2", "return p.contradicts }) >= 1"},
 	{"6: never depose a censor", "depose.go", "		c.complain(c.term)\n", ""},
 	{"6: never complain of being ignored", "depose.go", "			c.complain(term)\n", ""},
+	{"6: watch a proposal as leader", "propose.go", "		c.proposals.sent = nil\n", ""},
 	{"6: bear any slowness", "depose.go", "w.slow += 3", "w.slow += 0"},
 	{"6: watch one proposal at a time", "propose.go", "q.find(batch) < 0 &&", "len(q.sent) == 0 &&"},
 	{"6: bear a lone complaint for good", "second.go", "p.lasted >= p.limit() || ", ""},
