@@ -9,6 +9,8 @@
 The test of that last step found a worse fault. The two books differ in that member's class for good, so the second registrar refused every later slot file, and no member could be added again.
 A class that both have published is no longer compared, and `join`'s digest leaves out a disputed one.
 
+A tester of this fix found that the advice stayed after the member had been added again, and said that they could not vote. Nothing links the two ids, so it now speaks of the old id alone.
+
 **Tests.** `TestARegistrarsListNamesAMemberWhoseClassIsDisputed`, which had been expected to fail, and `TestAMemberWhoseClassIsDisputedCanBeAddedAgain`.
 
 **Cost.** In an election with classes and several registrars, each growth of the roll costs a registrar one more request, and a download of 33 bytes for each late member and registrar. The slots that have already joined the roll are downloaded only if the board reports a dispute.

@@ -262,3 +262,15 @@ func TestARegistrarWhoCannotTakeANewDrawIsToldWhatToDo(t *testing.T) {
 	v.run("north/registrar", "mv roll earlier")
 	v.again("north/registrar", "keys for all 2 slots")
 }
+
+// The registrars have handed in their cards, and have yet to compare the fingerprint.
+func TestAnInvitationStillWorksOnceTheOfficerIsRestored(t *testing.T) {
+	v := inviteTwoRegistrars(t)
+	v.kill("officer")
+	invitations := v.read("officer/setup/invitations.txt")
+	v.run("officer", fmt.Sprintf("find . -mindepth 1 -maxdepth 1 ! -name '*.backup*' -exec rm -r {} +; "+
+		"hustings restore %s --passphrase-file %s --backup *.backup", v.boardURL(), v.path("passphrase")))
+	v.again("officer", `board:1 +north`)
+	v.write("officer/setup/invitations.txt", invitations)
+	v.again("east/registrar", "You are registrar:1")
+}

@@ -304,7 +304,7 @@ func adviseOnRoll(out io.Writer, s registrar.Status) {
 		{s.Members[registrar.Striking], "Able to vote until every registrar has run 'hustings roll strike', and then the officer 'hustings officer amend'"},
 		{s.Members[registrar.Waiting] - s.NeedLetters - s.InDoubt, "Waiting for 'hustings roll send'"},
 		{s.InDoubt, "With a code that was replaced after this folder was copied or while the board gave no answer, and waiting for you to confirm their addresses and name them with --member (see 'hustings roll list --undelivered')"},
-		{s.Disputed, "Unable to vote, since the registrars have published them in different classes, until every registrar adds them under another id (see 'hustings roll list --state struck')"},
+		{s.Disputed, "Published in different classes by the registrars, and able to vote only under another id, which every registrar must add unless it has (see 'hustings roll list --state struck')"},
 		{s.NeedLetters, "Without an email address, and waiting for 'hustings roll letters'"},
 		{s.Members[registrar.Failed], "Refused by the mail server (see 'hustings roll list --undelivered')"},
 	} {

@@ -18,7 +18,7 @@ func (b *Book) advise(m member, events []store.Event) (tell, do string) {
 				"If you have a receipt, your ballot is saved. If not, go back to the voting page on the same device, or use your recovery code, while the poll is open.",
 			"A claim cannot be undone, and no new code can help. If the member never used the codes, tell the returning officer."
 	case m.isDisputed && !v.LastCall:
-		return "A mistake in the roll keeps you from voting with any code that you have. You will get new codes once it is mended.", "Tell the registrar that " + dispute + "."
+		return "Because of a mistake in the roll, the codes for this id do not work. You need codes for a new one.", "Look for the member under another id, since " + dispute + "."
 	case m.state == Struck:
 		return "You were struck off the roll, and cannot vote in this election.", "Only the returning officer can hear an appeal."
 	case v.LastCall:

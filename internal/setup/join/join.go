@@ -136,7 +136,12 @@ func (j *joining) invitedTo(ctx context.Context, e *election.Election) bool {
 
 // enter takes the party from its invitation to a manifest whose fingerprint its operator has confirmed.
 func (j *joining) enter(ctx context.Context) error {
-	if err := j.connect(partykey.Generate("")); err != nil {
+	// A restored officer knows a party only by its key. j.Key reports one that cannot be read.
+	key, err := partykey.Load(setup.Files.KeyDir)
+	if err != nil {
+		key = partykey.Generate("")
+	}
+	if err := j.connect(key); err != nil {
 		return err
 	}
 	name, err := j.client.Name(ctx)
