@@ -8,4 +8,9 @@
 
 **Tests.** `TestALimitForOneDomainInOtherWordsCountsAgainstNoMember` and `TestOnlyADomainThatStillTakesMailFailsAMember` failed before. `TestALimitForOneDomainCountsAgainstNoMemberInALaterMailing` fails without the history by domain.
 
-**Cost.** Each such refusal names one more recipient. If it came after the mail's text, that member gets a short check in English. A domain that blocks the sender for good, after taking some mail, leaves its members waiting instead of failed: a club writes their letters after its last try, and a registrar with `roll letters --member`.
+**Cost.** Each such refusal names one more recipient. If it came after the mail's text, that member may get a short check in English. A domain that blocks the sender for good, after taking some mail, leaves its members waiting instead of failed: a club writes their letters after its last try, and a registrar with `roll letters --member`.
+
+**Too many checks.** A tester of this fix had a server that refused dead mailboxes after the text, with no status code. Each of 20 dead addresses sent a living member a check.
+Now a later mail that the domain takes will do instead, and so will a check since its last mail, so a member gets at most one such check in a mailing (`TestDeadMailboxesCostAMemberOneCheckAtMost`, which failed before).
+A list that mixes many domains can still cost one check for each dead address, and `--limit` does not count them. If a check itself uses up a limit, the refusals after it count against their members.
+I first allowed one check for each domain, and put off the refusals that it did not settle. Five of those in a row then stopped every later mailing, and got no letters.

@@ -144,7 +144,9 @@ func (m *mailing[T]) noteTaken(ctx context.Context, c *connection, taken *job[T]
 		rest += min(time.Since(m.tookAt), maxRest)
 	}
 	m.tookAt = taken.began
-	m.byDomain.Add(to)
+	if m.byDomain.Add(to); to != "" {
+		m.lastOffers[domainOf(to)] = offer
+	}
 	if m.controls = m.withControl(m.controls, to); to != "" && m.controls[0] == to {
 		m.lastTaken = to
 	}

@@ -508,3 +508,22 @@ func TestOnlyADomainThatStillTakesMailFailsAMember(t *testing.T) {
 		}
 	}
 }
+
+// The server refuses a dead mailbox only after the text, and with no status code.
+func TestDeadMailboxesCostAMemberOneCheckAtMost(t *testing.T) {
+	t.Parallel()
+	for next, checks := range map[string]int{"@big.example": 0, "@small.example": 1} {
+		mails := []Mail{{To: "first@big.example"}}
+		for _, n := range "012345" {
+			mails = append(mails, Mail{To: "dead" + string(n) + "@big.example"}, Mail{To: "live" + string(n) + next})
+		}
+		s := &script{answer: func(_ *script, _ int, line string) string {
+			return when(strings.HasPrefix(line, ". <dead"), "554 no such user")
+		}}
+		failed, err := send(t, Config{URL: s.start(t), Connections: 1}, mails...)
+		waiting := slices.ContainsFunc(slices.Collect(maps.Values(failed)), func(why string) bool { return strings.HasPrefix(why, putOff) })
+		if members, all := s.received(); err != nil || len(failed) != 6 || waiting || all-members != checks {
+			t.Errorf("with live members at %s, %d checks went, and these failed: %v, %v", next, all-members, failed, err)
+		}
+	}
+}
