@@ -17,6 +17,6 @@ One rule replaces the check for the last member: a row is refused if it gains a 
 **Cost.** A list with no names, in which a member takes the address of one whom it lacks, is refused until it has names or both rows. So is a member's new housemate, in the very list that takes from that member all that told them apart.
 Any update now reads the history once, and hashes the members whom the list lacks. In one run with 500,000 members on three cores, a one-row update took 3.5 s where it had taken 1.0, and the first import 2.7 where it had taken 2.3.
 
-**What is left.** If all that remains of a moved member's details is one that their new id already had, such as a shared postal address, the two lists also describe an honest change of name. That is the case of a member whose every detail is new.
+**What is left.** If all that remains of a moved member's details is one that their new id already had, such as a shared postal address, the two lists also describe an honest change of name. No reading can tell the two apart, as with a member whose every detail is new. The same tester met it in 3 of 460 random lists. `TestAMemberWhoKeepsOnlyASharedAddressGetsNoSecondSlot` is expected to fail.
 
 **A wrong guess.** I first refused a row that gains any detail which another changed row ever had. That stops a family whose child joins as a parent is renamed, so the other row must lose the detail.

@@ -15,6 +15,7 @@ It does not demand that the details match, since each registrar may have its own
 **The first fix refused honest lists.** The same tester gave two registrars 100,000 members, with different kinds of address and 1% of the names different. Six to eight of those names were another member's by chance, and nothing let the list pass.
 Where ids have shifted, most of the rows that differ are another's. So if more than 20 rows match no hash of their id, and fewer than half of them match another's, a match by name or postal address is only a warning.
 The import also names the first 20 rows that match no hash, since an id may have passed to a new member. `TestANamesakeAmongManyNamesThatDifferIsOnlyNamed` failed before.
+A restore from the registrar's own backup refuses such a row unless it is given `--update`, as an import does. The end of `TestARegistrarWhoWasRestoredCanAddMembers` failed before that.
 I did not go by chains of moves, which a million members would also give by chance.
 
-**What is left.** A shift that hides among a greater number of honest differences gets only that warning, unless an email address shows it. Two lists that share no name or address cannot be compared, and a file of an earlier release has no hashes. A row whose details are all new may be a correction, so it is taken with its warning.
+**What is left.** A shift that hides among a greater number of honest differences gets only that warning, unless an email address shows it. Two lists that share no name or address cannot be compared, and a file of an earlier release has no hashes. Against another registrar's file, a row whose details all differ may be honest, so it is taken with its warning.

@@ -78,6 +78,8 @@ func TestARegistrarWhoWasRestoredCanAddMembers(t *testing.T) {
 	// A roll that is published by hand is also saved beside the backup.
 	v.write("east/registrar/members.csv", memberList(5))
 	v.run("east/registrar", "hustings roll import members.csv; hustings roll publish; rm -r join keys roll manifest.json network.json")
+	v.run("east/registrar", "sed '$s/.*/Fay New;00004;fay@example.org/' members.csv >reused.csv")
+	v.refused("east/registrar", restore+" --members reused.csv", "would get that member's code")
 	v.contains(v.run("east/registrar", restore+" --members members.csv"), "The roll of 5 members is restored")
 }
 

@@ -23,6 +23,8 @@ func (b *Book) advise(m member, events []store.Event) (tell, do string) {
 		return "You were struck off the roll, and cannot vote in this election.", "Only the returning officer can hear an appeal."
 	case v.LastCall:
 		return "The poll has closed. Your codes were not used, so nobody voted in your name.", ""
+	case v.Stopped:
+		return "The returning officer has stopped the poll, and it is about to close. Your codes have not been used so far.", ""
 	case m.state == Unpublished:
 		return "You are not on the roll yet. Your code will come once you are.", "Run 'hustings roll status' to see whom the roll waits for."
 	}

@@ -39,6 +39,8 @@ type boardView struct {
 	// LastCall and Result say whether the log holds those entries.
 	LastCall bool `json:"last_call"`
 	Result   bool `json:"result"`
+	// Stopped says that the officer has cut the poll short, so that Deadline no longer holds.
+	Stopped bool `json:"stopped,omitempty"`
 	// Lengths holds the number of slots that each registrar has published.
 	Lengths []int `json:"lengths"`
 	// Draws holds the draw of each of the first registrar's entries, by the number of slots that it had then published.
@@ -299,6 +301,8 @@ func (v *boardView) note(e *election.Election, entry election.Entry) {
 		v.Deadline, v.LastCall = x.Deadline, false
 	case *election.Open:
 		v.Fixed = true
+	case *election.Stop:
+		v.Stopped = true
 	case *election.LastCall:
 		v.LastCall = true
 	case *election.Result:
@@ -309,6 +313,9 @@ func (v *boardView) note(e *election.Election, entry election.Entry) {
 func (v *boardView) claimed(slot int) bool {
 	return slot/8 < len(v.Claims) && v.Claims[slot/8]&(1<<(slot%8)) != 0
 }
+
+// isEnding reports whether a code that went out now would come too late.
+func (v *boardView) isEnding() bool { return v.LastCall || v.Stopped }
 
 func (v *boardView) isStruck(slot int) bool { return v.Struck[slot] || v.Disputed[slot] }
 

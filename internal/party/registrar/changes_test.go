@@ -2,11 +2,14 @@ package registrar_test
 
 import (
 	"slices"
+	"strings"
 	"testing"
+	"time"
 
 	"hustings/internal/party/registrar"
 	"hustings/internal/party/registrar/letter"
 	"hustings/internal/protocol/election"
+	"hustings/internal/testkit/votertest"
 )
 
 func TestChangesDuringThePollTakeEveryRegistrarAndTheOfficer(t *testing.T) {
@@ -119,5 +122,28 @@ func TestMailHasThePresentTitleAndClosingTime(t *testing.T) {
 		if m.To == "m29@example.org" {
 			wantText(t, m.Body, title, letter.FormatTime(p.Election, deadline, "en"))
 		}
+	}
+}
+
+// With its intake nodes down, the poll is held open after the stop.
+func TestNoMailNamesAClosingTimeOnceTheOfficerHasStoppedThePoll(t *testing.T) {
+	t.Parallel()
+	p := &poll{t: t, Poll: votertest.StartWithoutRoll(t, election.TestSmall, func(m *election.Manifest) { m.ClosesByHand = true })}
+	p.first, p.second = newOffice(t, p.Registrar(0)), newOffice(t, p.Registrar(1))
+	p.add(numbered(0, 2))
+	p.first.send(everyone)
+	p.Open()
+	for i := range p.Intakes {
+		p.Stop(election.Intake, i)
+	}
+	for p.Cluster().Officer.Board.CanCast(t.Context()) == nil {
+		time.Sleep(50 * time.Millisecond)
+	}
+	p.Cluster().Submit(p.Cluster().Sign(&election.Stop{}))
+	if tally, err := p.first.Remind(t.Context(), p.first.server(), 1, letter.Options{}); err == nil || tally.Sent > 0 {
+		t.Errorf("got %v, %v", tally, err)
+	}
+	if tell := must(p.first.History(t.Context(), "m0")).Tell; strings.Contains(tell, "Voting closes on") {
+		t.Error(tell)
 	}
 }

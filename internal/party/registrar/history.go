@@ -67,7 +67,7 @@ func (b *Book) History(ctx context.Context, id string) (*History, error) {
 	if err != nil {
 		return nil, err
 	}
-	h := &History{Member: m.Member(), State: m.state, Version: m.version, Events: []Happening{}, CanVote: m.state.canVote() && !b.view().LastCall, Seen: b.view().asked}
+	h := &History{Member: m.Member(), State: m.state, Version: m.version, Events: []Happening{}, CanVote: m.state.canVote() && !b.view().isEnding(), Seen: b.view().asked}
 	events = withoutAnsweredOffers(events)
 	for i, e := range events {
 		later := events[i+1:]
@@ -75,7 +75,7 @@ func (b *Book) History(ctx context.Context, id string) (*History, error) {
 		if e.Time != 0 {
 			happening.Time = time.Unix(e.Time, 0).UTC()
 		}
-		if b.hasLetter(m, e, later) && !b.view().LastCall {
+		if b.hasLetter(m, e, later) && !b.view().isEnding() {
 			happening.Letter = e.N
 		}
 		if len(later) == 0 && e.Clerk == b.clerk && isConfirmed(m, e, nil) {

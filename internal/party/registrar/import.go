@@ -49,6 +49,8 @@ type Imported struct {
 	Absent int
 	// Dropped is the number of unpublished members that the list lacks, and who go.
 	Dropped int
+	// Unmatched counts the members who have neither the name nor the address that the slot file marks for their id. With Update it is 0.
+	Unmatched int
 	// OtherLanguage counts the list's members whose language the election lacks.
 	OtherLanguage int
 }
@@ -123,7 +125,7 @@ func (b *Book) merge(list *members.List, earlier []members.Row, corrected map[in
 	switch {
 	case err != nil:
 	case o.Slots != nil:
-		err = m.follow(o.Slots, owned, o.TrustSlots)
+		err = m.follow(o, owned)
 	case b.id.Self.Index > 0 && slices.Contains(m.placed, false):
 		err = fmt.Errorf("%s %w: ask %s to run 'hustings roll slots', and name that file with --slots",
 			b.id.Self, ErrNeedsSlots, b.id.Election.Registrars[0].Name)

@@ -461,3 +461,13 @@ func TestANamesakeAmongManyNamesThatDifferIsOnlyNamed(t *testing.T) {
 	_, err = follow(func(i int) string { return fmt.Sprint("Member ", i+i/70) })
 	wantError(t, err, `"m70" on line 72 of your list is likely the member who has the id "m71"`)
 }
+
+// Eve takes Dee's id and a new name, and all that is left of her is the address that they share.
+func TestAMemberWhoKeepsOnlyASharedAddressGetsNoSecondSlot(t *testing.T) {
+	bugtest.Expect(t, "journal/members-who-move-between-ids.md", "two slots")
+	o, _ := offline(t)
+	must(o.Import(list("1,Dee Lee,lee@example.org\n2,Eve Lee,lee@example.org\n"), registrar.ImportOptions{}))
+	if _, err := o.Import(list("1,Evie Wed,lee@example.org\n"), registrar.ImportOptions{Update: true}); err == nil {
+		t.Error("one member has two slots")
+	}
+}

@@ -192,7 +192,7 @@ func (b *Book) mail(ctx context.Context, server *mailer.Server, r *run, compose 
 			if v := b.view(); v != seen {
 				seen, r.form = v, r.form.Amended(v.Deadline, v.Titles)
 			}
-			if m, stopped = b.lookAgain(ctx, m); stopped != nil || b.view().LastCall {
+			if m, stopped = b.lookAgain(ctx, m); stopped != nil || b.view().isEnding() {
 				return
 			} else if !r.wants(m) || !m.hasEmail() {
 				continue

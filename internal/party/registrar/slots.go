@@ -17,12 +17,12 @@ import (
 // follow gives the new members the slots that a slot file gives them. Only the order is
 // taken on trust: the file must keep every earlier slot, and add exactly the list's new
 // members, once each, in the list's classes and under the list's ids. The book has published the first owned slots.
-func (m *merger) follow(slots []byte, owned int, trusted bool) error {
+func (m *merger) follow(o ImportOptions, owned int) error {
 	var differences []string
 	differ := func(format string, args ...any) { differences = append(differences, fmt.Sprintf(format, args...)) }
 	earlier, number, heading, followed := len(m.rows), 1, "", 0
 	theirs := make([]members.Marks, m.list.Len())
-	err := readLines("the slot file", bytes.NewReader(slots), m.book.slotsHeading(), func(first string, line []byte) error {
+	err := readLines("the slot file", bytes.NewReader(o.Slots), m.book.slotsHeading(), func(first string, line []byte) error {
 		heading = first
 		if number++; len(bytes.TrimSpace(line)) == 0 {
 			return nil
@@ -67,14 +67,17 @@ func (m *merger) follow(slots []byte, owned int, trusted bool) error {
 			differ("%q is on line %d of your list, and not on the first registrar's", m.list.Rows[i].ID(), m.list.Line(i))
 		}
 	}
-	moved, warnings := m.list.CompareMarks(m.book.id.Election.ID[:], theirs)
+	moved, warnings, unmatched := m.list.CompareMarks(m.book.id.Election.ID[:], theirs)
 	differences, m.notes = append(differences, moved...), append(m.notes, warnings...)
+	if !o.Update {
+		m.Unmatched = unmatched
+	}
 	if differences == nil {
 		published, draw, err := readHeading(heading)
 		if draw != (election.Draw{}) && followed == len(m.rows) {
 			m.noteDraw(draw)
 		}
-		if m.change.Owned = min(followed, published); trusted {
+		if m.change.Owned = min(followed, published); o.TrustSlots {
 			m.change.Owned = followed
 		}
 		return err

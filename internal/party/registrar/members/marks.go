@@ -60,7 +60,8 @@ const (
 //
 // Two honest lists of a large roll differ in many names, and by chance some of those are another member's. But where ids have shifted,
 // most of the rows that differ are another's. So such a row is only a warning if it is one of few among many, and not known by its email address.
-func (l *List) CompareMarks(salt []byte, theirs []Marks) (differences []string, warnings Problems) {
+// unmatched counts the rows that keep no mark of their id.
+func (l *List) CompareMarks(salt []byte, theirs []Marks) (differences []string, warnings Problems, unmatched int) {
 	moves, strangers := l.findMoves(salt, theirs)
 	byChance := len(strangers) > fewStrangers && 2*len(moves) < len(strangers)
 	for _, m := range moves {
@@ -75,7 +76,7 @@ func (l *List) CompareMarks(salt []byte, theirs []Marks) (differences []string, 
 		warnings.Add(l.Line(i), "warning: %q has neither the name nor the address that this id has on the list that the slots were drawn for, "+
 			"so make sure that it is the same member (such rows: %d in all)", l.Rows[i].ID(), len(strangers))
 	}
-	return differences, warnings
+	return differences, warnings, len(strangers)
 }
 
 // A move is a row that may be the member whom the other list has under the id of the row from.
