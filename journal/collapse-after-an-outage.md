@@ -54,6 +54,7 @@ Two profiles of the nodes' cores during a drain showed no great waste. Refusing 
 In `backlog-cut` the dip came 13 to 23 s after the repair, and the nodes were 8% idle as it began. The brake takes about 8 s to climb from its floor to that cluster's rate, and the rush of devices that already have the page probably holds it at the floor first.
 That is not shown. A brake that eases faster while processors are idle is the next thing to try. It would not explain `backlog-down` or `backlog-long`, whose nodes were full in their dips, on a machine whose cores' speed varied by a fifth.
 A later run of `backlog-long`, with no compiler or tester on the machine and the same brake, met the 80% with 92%.
+The dips were later traced to [the brake's resting at its floor](a-brake-held-at-its-floor.md).
 
 ## Ideas that were dropped
 
