@@ -108,6 +108,8 @@ async function transact<T>(mode: IDBTransactionMode, work: (store: IDBObjectStor
 export class Wallet {
   private readonly root: Transcript;
   private readonly held = new Map<Item, Uint8Array>();
+  /** The items whose last change this tab could not store. What the browser holds for them is out of date. */
+  private readonly unsaved = new Set<Item>();
   /** How often this tab has replaced or erased an item. */
   private changes = 0;
 
@@ -130,7 +132,7 @@ export class Wallet {
     );
     // A read that began before this tab's latest change would undo it.
     if (this.changes !== before) return this.load();
-    for (const [item, read] of reads) this.hold(item, read);
+    for (const [item, read] of reads) if (!this.unsaved.has(item)) this.hold(item, read);
     const receipt = this.held.get("receipt");
     if (!receipt) return;
     for (const item of ITEMS) if (item !== "receipt") this.held.delete(item);
@@ -143,15 +145,14 @@ export class Wallet {
   }
 
   /** Holds values at once, and then stores them in one step. */
-  async put(...values: (readonly [Item, Uint8Array])[]): Promise<void> {
-    this.changes++;
-    for (const [item, value] of values) this.held.set(item, value);
-    await transact("readwrite", (store) => values.map(([item, value]) => this.write(store, item, value)));
+  put(...values: (readonly [Item, Uint8Array])[]): Promise<void> {
+    return this.replace(values);
   }
 
   /** Stores a value unless the item has one, even if another tab races this one, and returns the value that it has. */
   async keepFirst(item: Item, fresh: Uint8Array): Promise<Uint8Array> {
     let value = this.held.get(item) ?? fresh;
+    if (this.unsaved.has(item)) return this.put([item, value]).then(() => value);
     const earlier = await transact("readwrite", (store) => {
       const read = store.get(this.name(item));
       read.onsuccess = () => {
@@ -165,10 +166,8 @@ export class Wallet {
     return value;
   }
 
-  async erase(...items: Item[]): Promise<void> {
-    this.changes++;
-    for (const item of items) this.held.delete(item);
-    await transact("readwrite", (store) => items.map((item) => this.write(store, item, ERASED)));
+  erase(...items: Item[]): Promise<void> {
+    return this.replace(items.map((item) => [item, ERASED]));
   }
 
   /** Erases every item, and in the same step stores a receipt if there is one. */
@@ -180,6 +179,21 @@ export class Wallet {
       for (const item of ITEMS) store.delete(this.name(item));
       if (receipt) store.put(this.cipher("receipt").encrypt(receipt), this.name("receipt"));
     });
+  }
+
+  private async replace(values: (readonly [Item, Uint8Array | typeof ERASED])[]): Promise<void> {
+    this.changes++;
+    for (const [item, value] of values) {
+      if (value) this.held.set(item, value);
+      else this.held.delete(item);
+    }
+    try {
+      await transact("readwrite", (store) => values.map(([item, value]) => this.write(store, item, value)));
+    } catch (error) {
+      for (const [item] of values) this.unsaved.add(item);
+      throw error;
+    }
+    for (const [item] of values) this.unsaved.delete(item);
   }
 
   /** A step that ends after the receipt has come leaves nothing beside it. */

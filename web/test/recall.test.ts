@@ -304,6 +304,35 @@ test("marks that differ only by a candidate who has withdrawn are not called oth
   });
 });
 
+test("a member whose storage takes no more writes can still cast again after a recall", async () => {
+  const each = await arrive();
+  await each(async ({ castCutOff, run }) => {
+    await castCutOff();
+    await run(() => {
+      const put = Reflect.get(IDBObjectStore.prototype, "put");
+      IDBObjectStore.prototype.put = function (value, key) {
+        const write = put.call(this, value, key);
+        this.transaction.abort();
+        return write;
+      };
+    });
+  });
+  await correct();
+  await each(async ({ setLine, press, shows, says, fact, run }) => {
+    setLine("cut");
+    await shows("recalledText");
+    setLine("passed");
+    await press(en.changedRead, "Change: Buy a second ferry", "Against");
+    await run(() => dispatchEvent(new Event("focus"))); // The page reads its storage again.
+    await press(en.backToReview);
+    await says("Against", ".choices");
+    const fingerprint = await fact("ballotFingerprint");
+    await press(en.cast);
+    await shows("savedText");
+    assert.equal(await fact("ballotFingerprint"), fingerprint);
+  });
+});
+
 knownBug("a page that cannot hear of a change does not cast", "journal/recalled-ballot.md", /was cast/, async () => {
   const each = await arrive();
   await each(({ castCutOff }) => castCutOff());
