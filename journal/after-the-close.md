@@ -9,3 +9,5 @@ And with the intake nodes shut down, a page whose ballot had never arrived showe
 The page still asks the board only when the member chooses to, because the question shows a replica which ballot is theirs.
 
 **Test.** "after the close, a member learns that their ballot never arrived…" in `web/test/interruptions.test.ts`.
+
+**At the third release (b7a05b1).** The browser test of the fault as first reported was seen to fail there when it was written. That run waited 20 s for each step where the suite waits 90 s, and stopped at its first failed assertion.

@@ -12,3 +12,5 @@
 
 **A gap in the lock.** A tester left a review for another page, chose "Lock and leave" in a second tab, and pressed Back in the first within 10 s. The review was there, since the codes that are kept for a reload knew nothing of locks.
 They are now kept with the last lock's value, and dropped if that has changed. The test is "Lock and leave also locks a tab…" in `web/test/staleness.test.ts`.
+
+**At the third release (b7a05b1).** "a review whose tab was frozen is locked when it is seen again" in `frozen.test.ts` fails there in all three engines, with the review still in view.

@@ -10,3 +10,5 @@ An issuer fails its probe while it cannot read the log.
 **Wrong guesses.** A mixer that is down during the poll, before its shuffle or before its first step of decryption was always named rightly. The first test of the issuers had only two of five replicas down, in which case they still pass their probes.
 
 **Tests.** "the board page waits for the mixer that is down…" in `web/test/statements.test.ts`, and the first test in `web/test/board.test.ts`. The fix has no cost.
+
+**At the third release (b7a05b1).** The first test of `board.test.ts` fails there in all three engines, with running issuers shown as "Not working". So does the mixer's in `statements.test.ts`, with "Waiting for: mixer:1 and mixer:2".

@@ -7,3 +7,5 @@
 **The fix.** In a language that runs right to left, a left-to-right mark stands before each code. Every reader of codes and receipts already drops it. The receipt names the ballot fingerprint.
 
 **Test.** "the files that a member keeps show each code in one piece…" in `web/test/letters.test.ts` lays each line out right to left, and measures where its characters land.
+
+**At the third release (b7a05b1).** The browser test of the fault as first reported was seen to fail there when it was written. That run waited 20 s for each step where the suite waits 90 s, and stopped at its first failed assertion.

@@ -6,4 +6,6 @@
 
 **The fix.** The signature is stored in one transaction with the secret that it is for.
 
-**Test.** "a secret that is evicted while its claim is on the way…" in `web/test/interruptions.test.ts`. The fix has no cost.
+**Test.** "a secret that is evicted while its claim is on the way…" in `web/test/frozen.test.ts`. The fix has no cost.
+
+**At the third release (b7a05b1).** The test has the browser itself evict the storage. It fails there in all three engines, where the next visit shows another recovery code.

@@ -9,3 +9,5 @@
 **The cost.** For as long as a picture fails, its candidate stands without one beside the others.
 
 **Test.** "a photograph that keeps failing holds back no other…" in `web/test/statements.test.ts`.
+
+**At the third release (b7a05b1).** The browser test of the fault as first reported was seen to fail there when it was written. That run waited 20 s for each step where the suite waits 90 s, and stopped at its first failed assertion.

@@ -17,3 +17,5 @@ The page now turns to a link's replicas only from a plain path, and looks for a 
 **What remains.** A link to a look-alike host is outside the page's reach, and so is a code that is typed into a false election on a host that has only the page. The page asks the member to compare the fingerprint with each letter.
 
 **Tests.** "one registrar's letter cannot take the other's code…" and "a busy host lets no false election in…" in `web/test/letters.test.ts`.
+
+**At the third release (b7a05b1).** The browser test of the fault as first reported was seen to fail there when it was written. That run waited 20 s for each step where the suite waits 90 s, and stopped at its first failed assertion.

@@ -14,3 +14,5 @@ A test of two tabs also failed once in WebKit. It had found the first screen's C
 For a time any click that missed its control was then aimed again. A tester pointed out that a button which moves under a member's finger would go unseen.
 Now the reader aims again only if the page put up its own guard against taps between the look and the click, as it does for each new screen. Any other miss fails the test, and names what was hit.
 "the reader of these tests notices a control that moves under its finger" in `web/test/mishaps.test.ts` shows both cases.
+
+**At the third release (b7a05b1).** The frozen review and the [evicted secret](evicted-secret.md) fail there in all three engines. The stalled Cast that is evicted and frozen passes there, and is only coverage.

@@ -19,3 +19,5 @@ The check now takes exactly one member or Brotli stream, with no reserved flag. 
 They are now checked on every answer, early hints included, and an error page must be HTML, plain text or JSON. Those cases are in `TestOnlyKnownHeadersAndEncodingsPass`.
 
 **The cost.** A content network's own harmless header, or its scripted error page, raises the alarm until the operator turns it off. A restart no longer clears a finding.
+
+**At the third release (b7a05b1).** `headers.test.ts` fails there: Firefox showed For as "Against", and the checklist said good. It now runs in all three engines, though only Firefox obeys that header.

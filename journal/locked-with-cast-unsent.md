@@ -11,3 +11,5 @@ The next person can see that somebody's ballot is unconfirmed, as they could fro
 
 **The first fix had a hole.** A tester in Firefox pressed Cast just after a correction, and turned to another tab. The page took the press back, erased its note, locked itself, and said only "This page is locked".
 The note now lasts until there is a receipt, and says whether the press is unconfirmed or was stopped, by a change or by a refusal. The test is "a page that stops a Cast while it is hidden…" in `web/test/mishaps.test.ts`.
+
+**At the third release (b7a05b1).** The browser test of the fault as first reported was seen to fail there when it was written. That run waited 20 s for each step where the suite waits 90 s, and stopped at its first failed assertion.

@@ -15,3 +15,5 @@ Under HTTPS those cannot be aimed by DNS, since the service would need a certifi
 **The cost.** After a move, a group's other nodes must reach the moved one at a global address too.
 
 The review of the third release reported it.
+
+**At the third release (b7a05b1).** `TestAMoveCannotSendNodesToAServiceOnTheirOwnMachine`, as the review wrote it, fails there: the service got three requests.

@@ -7,3 +7,5 @@
 **The cost.** Every member gets a small download, which some browsers ask about. The page cannot know whether the browser kept it. On a shared computer the file shows which encrypted ballot is the member's, as a downloaded receipt does, and never the vote.
 
 **Tests.** "the recovery code is saved as a file before the slot is claimed" in `web/test/letters.test.ts`, and "no slot is spent while no ballot can be saved" in `web/test/interruptions.test.ts`.
+
+**At the third release (b7a05b1).** The browser test of the fault as first reported was seen to fail there when it was written. That run waited 20 s for each step where the suite waits 90 s, and stopped at its first failed assertion.

@@ -10,3 +10,5 @@ A tester of the fixes found a way round that. `verify` took every address in a m
 `TestAMirrorsAddressBookLeadsOnlyToAddressesThatAreSigned` shows the first rule, and the second has no test.
 
 `TestAPeerCannotSendARequestOnToAnotherServer` and `TestAMirrorCannotSendAReaderToPlainHTTPElsewhere` show it. The review of the third release found it. The cost is that a node's public URL must be the final one, which voters' clients already demanded.
+
+**At the third release (b7a05b1).** `TestAPeerCannotSendARequestOnToAnotherServer`, as the review wrote it, fails there.

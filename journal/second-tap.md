@@ -7,3 +7,5 @@
 **The fix.** If Cast lies under the last tap when a screen's guard ends, it ignores the pointer for two seconds more. A longer guard on every screen would have slowed everyone, and no layout keeps the two buttons apart at every size. The box ignores Enter.
 
 **Test.** "neither a late second tap nor Enter…" in `web/test/mishaps.test.ts`.
+
+**At the third release (b7a05b1).** The browser test of the fault as first reported was seen to fail there when it was written. That run waited 20 s for each step where the suite waits 90 s, and stopped at its first failed assertion.

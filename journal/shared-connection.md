@@ -13,3 +13,5 @@ A host's cookie now counts as a change to the page. WebKit has one pool for each
 **The cost.** One more connection where nodes share an origin. Questions about the poll now name the page's origin, also after the claim.
 
 The review of the third release reported it.
+
+**At the third release (b7a05b1).** Both tests of `tags.test.ts` fail there. In Chromium and Firefox one socket carried `/claim` and `/ballot`, and the address book came from the cache. In WebKit only the first fails, since the claim went by the frame. The tests now run in all three, but do not compare sockets in WebKit.

@@ -14,3 +14,5 @@ the one in a `taken` refusal, and the one from a look-up.
 **The cost.** One more pass over each receipt's text.
 
 The review of the third release reported it.
+
+**At the third release (b7a05b1).** The browser test of the fault as first reported was seen to fail there when it was written. That run waited 20 s for each step where the suite waits 90 s, and stopped at its first failed assertion.

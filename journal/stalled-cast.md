@@ -14,3 +14,5 @@ Every Cast in an open poll now waits until a replica says that a ballot can be s
 The tests are the first two in `web/test/staleness.test.ts`.
 
 That left a ballot that is released just as the nodes or the member's line fail, which has [its own fix](released-ballot-sent-again.md).
+
+**At the third release (b7a05b1).** The browser test of the fault as first reported was seen to fail there when it was written. That run waited 20 s for each step where the suite waits 90 s, and stopped at its first failed assertion.

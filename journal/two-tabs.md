@@ -11,3 +11,5 @@ The hash takes the seed of the candidates' order, which is erased with the marks
 **What was rejected.** Keeping the marks beside the receipt would leave the vote on a shared computer. Comparing ciphertexts would tell a tab with the very same marks that they do not count.
 
 **Tests.** The first three in `web/test/tabs.test.ts`, and the one on evicted storage. The first way to freeze a tab there, a capturing listener on the window, did not come first in Chromium. The fix costs two more writes to the wallet.
+
+**At the third release (b7a05b1).** The browser test of the fault as first reported was seen to fail there when it was written. That run waited 20 s for each step where the suite waits 90 s, and stopped at its first failed assertion.

@@ -9,3 +9,5 @@
 **The cost.** A member who typed their codes types them again after a reload, and a typed code no longer waits for the other letter's link. The test of that waiting now uses two links.
 
 **Tests.** The first two in `web/test/letters.test.ts`.
+
+**At the third release (b7a05b1).** Both tests of typed codes in `letters.test.ts` fail there in all three engines, and find the codes in the storage.

@@ -12,3 +12,5 @@ If anything is left, the verdict is a warning that the text has words which are 
 **Test.** "a receipt whose title or fingerprint was changed is not called genuine" in `web/test/mishaps.test.ts`.
 
 **Cost.** A printout, or a mail with a greeting, gets the warning too. The page still lists what the signatures prove, and says whether the board holds the ballot.
+
+**At the third release (b7a05b1).** The test fails there in all three engines: the page says "The receipt is genuine" under "You voted for Ice Plant".

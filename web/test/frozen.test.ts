@@ -1,35 +1,30 @@
 /** A tab whose process is stopped and whose storage the browser evicts, in all three engines on real nodes. */
 import assert from "node:assert/strict";
-import { once } from "node:events";
-import { createServer } from "node:http";
-import type { AddressInfo } from "node:net";
 import { after, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { AWAY_MS } from "../client/memory.ts";
 import { en } from "../locale/en.ts";
 import { startCluster } from "./cluster.ts";
+import { until } from "./engines.ts";
+import { startLines } from "./line.ts";
 import { startReaders, STEPS, type Reader } from "./reader.ts";
 
 const [cluster, { each, quit }] = await Promise.all([startCluster(), startReaders()]);
 await cluster.next();
+const { host, newLine, stop } = await startLines(cluster);
+after(() => Promise.all([quit(), cluster.stop()]).finally(stop));
 
-// The page has a host of its own, whose /evict has the browser drop all that the page has stored.
-const replica = cluster.url("board:1");
-const page = await (await fetch(replica)).text();
-const server = createServer(({ url }, response) => {
-  if (url === "/evict") response.setHeader("Clear-Site-Data", '"storage"');
-  response.writeHead(url === "/" || url === "/evict" || url === "/other" ? 200 : 404, { "Content-Type": "text/html" });
-  response.end(url === "/" ? page : "<p>Another page");
-}).listen(0, "127.0.0.1");
-await once(server, "listening");
-const host = `http://127.0.0.1:${(server.address() as AddressInfo).port}`;
-after(() => Promise.all([quit(), cluster.stop()]));
-after(() => server.close().closeAllConnections());
-
-async function review({ reopen, press, fact }: Reader) {
-  await reopen(`${cluster.member().link.replace(replica, host)}&b=${encodeURIComponent(replica)}`);
+async function review({ reopen, press, fact }: Reader, line = newLine(cluster.member().link)) {
+  await reopen(line.link);
   await press(...STEPS);
   return fact("ballotFingerprint");
+}
+
+/** Has the browser drop all that the page has stored. */
+async function evict({ run, waitFor }: Reader) {
+  await run(() => new Promise((resolve) => (indexedDB.open("canary").onsuccess = () => resolve(true))));
+  await run((host) => fetch(`${host}/evict`).then(({ ok }) => ok), host);
+  await waitFor("the eviction", async () => (await indexedDB.databases()).every(({ name }) => name !== "canary"));
 }
 
 /**
@@ -90,13 +85,11 @@ test("a stalled Cast whose storage is evicted and whose tab is frozen still ends
   await each(async (reader) => fingerprints.set(reader, await review(reader)));
   for (const party of issuers) await cluster.kill(party);
   await each(async (reader) => {
-    const { press, shows, run, waitFor } = reader;
+    const { press, shows } = reader;
     await press(en.cast);
     await shows("castingSlow");
     await hide(reader);
-    await run(() => new Promise((resolve) => (indexedDB.open("canary").onsuccess = () => resolve(true))));
-    await run(() => fetch("/evict").then(({ ok }) => ok));
-    await waitFor("the eviction", async () => (await indexedDB.databases()).every(({ name }) => name !== "canary"));
+    await evict(reader);
   });
   await whileFrozen(async () => {
     for (const party of issuers) await cluster.restart(party);
@@ -106,3 +99,22 @@ test("a stalled Cast whose storage is evicted and whose tab is frozen still ends
     assert.equal(await reader.fact("ballotFingerprint"), fingerprints.get(reader));
   });
 });
+
+test("a secret that is evicted while its claim is on the way is stored again with the credential", () =>
+  each(async (reader) => {
+    const { reopen, press, shows, fact } = reader;
+    const line = newLine(cluster.member().link);
+    await review(reader, line);
+    line.decide = (url) => (url.endsWith("/claim") ? "cut" : "passed");
+    await press(en.reserveTitle, en.reserveDo);
+    await until("the claim", () => Promise.resolve(line.log.some(({ fate }) => fate === "cut")));
+    await evict(reader);
+    line.decide = () => "passed";
+    await press(en.recoveryTitle);
+    const code = await fact("recoveryCode");
+    await reopen(line.link);
+    await press(en.recoveryTitle);
+    assert.equal(await fact("recoveryCode"), code);
+    await press(...STEPS, en.cast);
+    await shows("savedText");
+  }));

@@ -1,4 +1,4 @@
-/** A Cast that meets an outage, an eviction or the close, in all three engines on real nodes. */
+/** A Cast that meets an outage or the close, in all three engines on real nodes. */
 import assert from "node:assert/strict";
 import { after, test } from "node:test";
 import type { Status } from "../board/status.ts";
@@ -12,33 +12,6 @@ after(() => Promise.all([quit(), cluster.stop()]));
 await cluster.next();
 
 const elsewhere = (link: string) => link.replace(cluster.url("board:1"), cluster.url("board:2"));
-
-test("a secret that is evicted while its claim is on the way is stored again with the credential", () =>
-  each(async (reader) => {
-    const { reopen, press, run, shows, fact, waitFor } = reader;
-    const { link } = cluster.member();
-    await reopen(link);
-    await press(...STEPS, en.reserveTitle);
-    await run(() => {
-      const ask = fetch.bind(window);
-      const released = new Promise((resolve) => addEventListener("evicted", resolve));
-      const hold = () => (document.body.toggleAttribute("data-claiming", true), released);
-      Object.assign(window, {
-        fetch: async (url: string, init: object) => (url.endsWith("/claim") && (await hold()), ask(url, init)),
-      });
-    });
-    await press(en.reserveDo);
-    await waitFor("the claim", () => document.body.hasAttribute("data-claiming"));
-    await reader.loseStorage();
-    await run(() => dispatchEvent(new Event("evicted")));
-    await press(en.recoveryTitle);
-    const code = await fact("recoveryCode");
-    await reopen(link);
-    await press(en.recoveryTitle);
-    assert.equal(await fact("recoveryCode"), code);
-    await press(...STEPS, en.cast);
-    await shows("savedText");
-  }));
 
 test("no slot is spent while no ballot can be saved", async () => {
   await each(async ({ reopen, press }) => {

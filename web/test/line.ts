@@ -1,7 +1,8 @@
 /**
  * Lets a test decide what becomes of each request of one tab, in any engine. The ballot leaves by a sandboxed frame, which
  * no driver but Chromium's can reach. So a host of the test's own serves the voting page with a script added to the page
- * and the frame, which sends their requests by way of that host.
+ * and the frame, which sends their requests by way of that host. Its /evict has the browser drop all that the page has
+ * stored, and its /other is another page.
  */
 import { once } from "node:events";
 import { createServer, type IncomingMessage, type ServerResponse } from "node:http";
@@ -57,6 +58,10 @@ export async function startLines(cluster: Cluster) {
       response.end(page.replace(/<body>|<iframe hidden .*?srcdoc='/g, (before) => before + script(host, tab)));
     } else if (line && cluster.urls().some((node) => url.startsWith(`${node}/`))) {
       carry(line, url, request, response).catch(() => response.writeHead(BROKEN).end());
+    } else if (request.url === "/evict") {
+      response.writeHead(200, { "Clear-Site-Data": '"storage"' }).end();
+    } else if (request.url === "/other") {
+      response.writeHead(200, { "Content-Type": "text/html" }).end("<p>Another page");
     } else {
       response.writeHead(404).end();
     }
@@ -65,6 +70,7 @@ export async function startLines(cluster: Cluster) {
   const host = `http://127.0.0.1:${(server.address() as AddressInfo).port}`;
 
   return {
+    host,
     /** Returns a line that passes everything, with a member's link for it. */
     newLine: (link: string): Line => {
       const onLine = `${link.replace(`${replica}/`, `${host}/?line=${lines.length}`)}&b=${encodeURIComponent(replica)}`;
