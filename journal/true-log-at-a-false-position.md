@@ -14,7 +14,7 @@ A scripted liar showed that an invented entry at the end of such a snapshot halt
 **Tests.** `TestWitnessedFourGoOnThoughALiarHadGivenFalseSnapshots` scripts seven lies, each with and without a restart of the four. Five of its first ten cases failed before, as did 7 of the first 100 seeds of `TestRandomFalseSnapshotsHaltNothing`.
 `TestWitnessedFourRestartThoughALiarGaveOneTheTrueLogAtAFalsePosition` was expected to fail. It plants the state, and now plants the doubt with it.
 
-**Cost.** Reports, offers and opinions between replicas have new flags, and `pledge.json` has a field that appears only during a doubt. A replica in doubt [needs the mixers to sign](two-states-at-one-position.md), and may have to retreat and fetch the log again.
+**Cost.** Reports, offers and opinions between replicas have new flags, and `pledge.json` has a field that appears only during a doubt. A replica in doubt [needs the mixers or three peers to sign](two-states-at-one-position.md), and may have to retreat and fetch the log again.
 
 **Wrong guesses.** The position was first taken for 850 real entries. Refusing every snapshot on one word would halt three honest replicas of which two lag. Letting any replica confirm a tree alone would let a liar give false positions on a sound network.
 The first fix had only a sole holder retreat, so two victims confirmed an invented entry to each other. It also let a false position hide that entries could not help the asker. The random test found both.

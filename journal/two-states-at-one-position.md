@@ -9,4 +9,7 @@ Once the network is mended it orders one more batch, and falls silent. The poll 
 
 **Test.** The case "an earlier log at the true position" of `TestWitnessedFourGoOnThoughALiarHadGivenFalseSnapshots` failed before, with and without a restart.
 
-**Cost.** With one replica and three mixers down, a replica in doubt signs no checkpoint until a new entry has been applied, and it has heard the other three sign the same log.
+**The fix caused a halt,** which a tester of forks found. With three mixers down, two replicas restarted in doubt, and the last entry did not stand until another came. A replica in doubt now also signs a firm log that three peers have signed at one position,
+and binds itself at their position. `TestWitnessedTheLastEntryStandsWithoutWitnessesThoughTwoRestartInDoubt` failed before.
+
+**Cost.** With three mixers down, a replica in doubt signs a checkpoint only once it has heard three others sign the same log.

@@ -1,9 +1,11 @@
 package board
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"errors"
+	"fmt"
 	"time"
 
 	"hustings/internal/party/board/consensus/core"
@@ -54,12 +56,14 @@ func (r *replica) askIssuer(ctx context.Context, index int) (answer notary.Answe
 
 func (r *replica) askWitness(ctx context.Context, request notary.Request) (answer notary.Answer) {
 	witness := r.node.Peer(election.Party{Role: election.Mixer, Index: request.Witness})
-	if request.Addition == nil {
-		answer.Memory, answer.Err = boardapi.AskMemory(ctx, r.e, witness)
-	} else {
+	var problem error
+	if request.Addition != nil {
 		answer.Cosignature, answer.Err = boardapi.AddCheckpoint(ctx, r.e, request.Witness, witness, request.Addition)
+	} else if answer.Memory, problem = boardapi.AskWritableMemory(ctx, r.e, witness); problem != nil {
+		answer.Memory, answer.Err = boardapi.AskMemory(ctx, r.e, witness)
+		answer.Unwritable, problem = true, fmt.Errorf("it may be unable to write to its disk: %w", problem)
 	}
-	r.witnessErrors[request.Witness].Set(answer.Err)
+	r.witnessErrors[request.Witness].Set(cmp.Or(answer.Err, problem))
 	return answer
 }
 

@@ -68,6 +68,22 @@ func TestAMixerThatCannotWriteCountsAsDownWhileReceiptsNeedIt(t *testing.T) {
 	c.eventually("members can vote", func() bool { return c.at(0).reporter.Status().CanVote })
 }
 
+// Five need only the mixers' heads to restart.
+func TestFiveReplicasRestartThoughAMixerCannotWrite(t *testing.T) {
+	t.Parallel()
+	c := openPoll(t, electiontest.Config{Mixers: 4}, Options{})
+	v := c.newVoters(2)
+	receipts := c.vote(v[:1], 0)()
+	c.audit()
+	c.stop(c.all()...)
+	for _, w := range c.witnesses[2:] {
+		c.eventually("the mixer's folder is gone", func() bool { return os.Rename(w.dir, w.dir+"-gone") == nil })
+	}
+	time.Sleep(brief + time.Second) // Their last writes no longer vouch for their disks.
+	c.start(c.all()...)
+	c.audit(append(receipts, c.vote(v[1:], 0)()...)...)
+}
+
 // No voter comes in this test, so nothing but the replica's own probes can show the outage.
 func TestOneSignalSaysWhetherAMemberCanVote(t *testing.T) {
 	t.Parallel()

@@ -30,7 +30,7 @@ func TestWitnessWhoseDiskHangsDoesNotAnswerASurvey(t *testing.T) {
 	}
 	ask := func() int {
 		answer := httptest.NewRecorder()
-		w.serveHead(answer, httptest.NewRequest(http.MethodGet, boardapi.WitnessHeadPath+"?"+boardapi.MemoryQuery, nil))
+		w.serveHead(answer, httptest.NewRequest(http.MethodGet, boardapi.WitnessHeadPath+"?"+boardapi.MemoryQuery+"&"+boardapi.WritableQuery, nil))
 		return answer.Code
 	}
 	synctest.Test(t, func(t *testing.T) {
@@ -67,10 +67,14 @@ func TestWitnessAnswersASurveyOnlyIfItCanWrite(t *testing.T) {
 			for i, want := range []int{http.StatusServiceUnavailable, http.StatusOK, http.StatusServiceUnavailable} {
 				for range 3 {
 					answer := httptest.NewRecorder()
-					w.serveHead(answer, httptest.NewRequest(http.MethodGet, boardapi.WitnessHeadPath+"?"+boardapi.MemoryQuery, nil))
+					w.serveHead(answer, httptest.NewRequest(http.MethodGet, boardapi.WitnessHeadPath+"?"+boardapi.MemoryQuery+"&"+boardapi.WritableQuery, nil))
 					if answer.Code != want {
 						t.Errorf("%s: in round %d it answers %d", name, i, answer.Code)
 					}
+				}
+				plain := httptest.NewRecorder()
+				if w.serveHead(plain, httptest.NewRequest(http.MethodGet, boardapi.WitnessHeadPath+"?"+boardapi.MemoryQuery, nil)); plain.Code != http.StatusOK {
+					t.Errorf("%s: asked only for its memory, it answers %d", name, plain.Code)
 				}
 				if time.Sleep(2 * time.Minute); int(writes.Load()) != i+1 {
 					t.Errorf("%s: %d rounds of questions have caused %d writes", name, i+1, writes.Load())

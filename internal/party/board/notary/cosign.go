@@ -38,7 +38,8 @@ type Request struct {
 // An Answer is how a Request ended.
 type Answer struct {
 	Cosignature     []byte
-	boardapi.Memory // An issuer has only a Head.
+	boardapi.Memory      // An issuer has only a Head.
+	Unwritable      bool // the witness gave its memory, but could not store a new head
 	Err             error
 }
 
@@ -65,7 +66,7 @@ type cosigning struct {
 type witness struct {
 	size   int64 // of its head
 	known  bool  // its head has been seen, and has not moved beyond this log since
-	silent bool  // it did not answer the last question for its head
+	silent bool  // it did not answer the last question for its head, or could not write then
 	informant
 	// In the current call:
 	tries  int
@@ -234,7 +235,7 @@ func (n *Notary) confirm(c *record.SignedTree) {
 
 func (n *Notary) takeHead(w *witness, r Request, a Answer) {
 	head, final := a.Head, a.Final
-	w.silent = a.Err != nil
+	w.silent = a.Err != nil || a.Unwritable
 	if r.survey == n.survey {
 		w.asked, w.askAt = true, n.now+askTicks
 	}
@@ -248,7 +249,7 @@ func (n *Notary) takeHead(w *witness, r Request, a Answer) {
 	n.takeBacking(a.Backing)
 	// A backing of a later round shows that the witness's checkpoint is either dead or within this log.
 	overruled := a.Backing != nil && n.backing != nil && n.backing.Round > a.Backing.Round
-	w.answered = r.survey == n.survey
+	w.answered, w.unwritable = r.survey == n.survey, a.Unwritable
 	w.extended = w.answered && (final == nil || overruled || n.extends(final.Tree))
 }
 
@@ -276,7 +277,7 @@ func (n *Notary) BlockingWitnesses() (witnesses []int) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	for i, w := range n.witnesses {
-		if !n.joined && !w.extended || n.joined && (w.failed || w.busy || !w.known) {
+		if !n.joined && (!w.extended || w.unwritable) || n.joined && (w.failed || w.busy || !w.known) {
 			witnesses = append(witnesses, i)
 		}
 	}

@@ -25,7 +25,7 @@ type Pledge struct {
 	// Backing is one within its log, or nil.
 	Backing *record.SignedTree
 	// Doubted says that the log rests on a snapshot that a liar may have chosen. Agreement on the replicated log then
-	// shows nothing about this one, so no step counts as firm, and none is a place to go back to.
+	// shows nothing about this one, so a step counts as firm only if peers have signed the same, and none is a place to go back to.
 	Doubted bool `json:",omitzero"`
 }
 
@@ -141,6 +141,9 @@ func (n *Notary) renewPledge(signing bool) error {
 	if n.backing != nil {
 		bind(stepOf(n.backing.Head))
 	}
+	if p.Doubted && n.mayBeFirm(Pledge{}) {
+		bind(n.sharedTip())
+	}
 	for i := len(n.steps) - 1; i >= 0 && firm > 0 && p.Bound != nil && n.steps[i].N > max(p.Bound.N, size(n.standing)); i-- {
 		if s := n.placed(n.steps[i]); s.Position.Index <= firm {
 			bind(s)
@@ -152,17 +155,35 @@ func (n *Notary) renewPledge(signing bool) error {
 	return n.save(p)
 }
 
+// sharedTip returns the last step if it is firm, and so many peers have signed it at one position that they make Alone with this replica.
+// It has their position, which is in no doubt. Otherwise it returns the zero Step.
+func (n *Notary) sharedTip() Step {
+	tip := n.placed(n.steps[len(n.steps)-1])
+	for _, p := range n.peers {
+		at, ok := p.find(record.Head{Tree: tip.Tree, Provisional: true})
+		if !ok || tip.Position.Index > n.firm {
+			continue
+		}
+		if head := p.signatures[1][at].Head; head.Tree == tip.Tree && n.sharedByAlone(head) {
+			return stepOf(head)
+		}
+	}
+	return Step{}
+}
+
+// sharedByAlone reports whether the peers that have signed a head make Alone with this replica.
+func (n *Notary) sharedByAlone(head record.Head) bool {
+	count := n.signers(head)
+	if n.signatureOn(n.cfg.Self, head) == nil {
+		count++
+	}
+	return count >= n.cfg.Quorum.Alone
+}
+
 // growsLikeTheOthers reports whether Alone replicas have reached the same tree at the same position, by a batch that this one applied itself.
 func (n *Notary) growsLikeTheOthers() bool {
 	return slices.ContainsFunc(n.steps[n.stepsUpTo(n.taken):], func(s Step) bool {
-		head := record.Head{Tree: s.Tree, Provisional: true, Round: n.round(), Term: s.Position.Term, Index: s.Position.Index}
-		alike := 0
-		for replica := range n.peers {
-			if replica == n.cfg.Self || n.signatureOn(replica, head) != nil {
-				alike++
-			}
-		}
-		return alike >= n.cfg.Quorum.Alone
+		return n.sharedByAlone(record.Head{Tree: s.Tree, Provisional: true, Round: n.round(), Term: s.Position.Term, Index: s.Position.Index})
 	})
 }
 

@@ -25,6 +25,8 @@ type informant struct {
 	asked    bool // a question has ended, in whatever way
 	answered bool // it gave its head
 	extended bool // and this log extends that
+	// unwritable says that it could not have cosigned a restart entry. Its head still shows what was not lost.
+	unwritable bool
 }
 
 // SetPhase says how far the election has come in this replica's log.
@@ -50,18 +52,17 @@ func (n *Notary) Survey(number uint64) (s core.Survey) {
 	}
 	n.survey, n.surveyAt = number, n.now
 	allAsked := !n.polling() || !slices.ContainsFunc(n.issuers, func(i informant) bool { return !i.asked })
+	var able core.Survey // counts only those that can write
 	for _, w := range n.witnesses {
-		if w.extended {
-			s.Extended++
-		}
-		if w.answered {
-			s.Answered++
+		if w.note(&s); !w.unwritable {
+			w.note(&able)
 		}
 		allAsked = allAsked && w.asked
 	}
 	// A finished log that stands extends every checkpoint that stands, whatever an absent replica holds. The mixers may be gone by then.
 	if n.phase == election.Final && size(n.standing) == n.tip().N {
 		s.Extended, s.Answered = len(n.witnesses), len(n.witnesses)
+		able = s
 	}
 	possible := len(n.witnesses) - (s.Answered - s.Extended)
 	s.Outvoted = possible < n.cfg.HeadsNeeded()
@@ -79,7 +80,18 @@ func (n *Notary) Survey(number uint64) (s core.Survey) {
 		backers = s.Extended
 	}
 	s.Vouches = ready && backers >= need && !n.behind()
+	s.Answered, s.Extended = able.Answered, able.Extended
 	return s
+}
+
+// note counts a witness's answer.
+func (i informant) note(s *core.Survey) {
+	if i.extended {
+		s.Extended++
+	}
+	if i.answered {
+		s.Answered++
+	}
 }
 
 // polling reports whether the poll may be open, for all that this log shows, so that the issuers must be running.

@@ -13,6 +13,8 @@ import (
 const (
 	// MemoryQuery asks for the witness's whole Memory at WitnessHeadPath.
 	MemoryQuery = "memory"
+	// WritableQuery, beside that, asks the witness to refuse unless it could store a new head.
+	WritableQuery = "writable"
 	// MaxMemorySize is above the size of any Memory's text.
 	MaxMemorySize = 3*record.MaxCheckpointSize + 2
 )
@@ -54,7 +56,16 @@ func ParseMemory(e *election.Election, text []byte) (m Memory, err error) {
 
 // AskMemory returns a witness's Memory. It verifies no signature.
 func AskMemory(ctx context.Context, e *election.Election, server chunk.Peer) (Memory, error) {
-	text, err := record.Call(ctx, server.Client, server.URL+WitnessHeadPath+"?"+MemoryQuery, nil, MaxMemorySize, record.ReadTimeout)
+	return askMemory(ctx, e, server, MemoryQuery)
+}
+
+// AskWritableMemory is like AskMemory, and also fails if the witness cannot write to its disk.
+func AskWritableMemory(ctx context.Context, e *election.Election, server chunk.Peer) (Memory, error) {
+	return askMemory(ctx, e, server, MemoryQuery+"&"+WritableQuery)
+}
+
+func askMemory(ctx context.Context, e *election.Election, server chunk.Peer, query string) (Memory, error) {
+	text, err := record.Call(ctx, server.Client, server.URL+WitnessHeadPath+"?"+query, nil, MaxMemorySize, record.ReadTimeout)
 	if err != nil {
 		return Memory{}, err
 	}

@@ -142,6 +142,30 @@ func TestWitnessedFourGoOnThoughALiarHadGivenFalseSnapshots(t *testing.T) {
 	}
 }
 
+// Nobody lies, and no other entry comes that could end the doubt.
+func TestWitnessedTheLastEntryStandsWithoutWitnessesThoughTwoRestartInDoubt(t *testing.T) {
+	witnessed(t, func(w *world) {
+		w.run(time.Second)
+		w.keepWitnesses(0)
+		leader := w.leader()
+		rest := w.others(leader)
+		w.partition(rest[2:]...)
+		w.run(2 * time.Second)
+		w.propose(leader)
+		w.run(time.Second)
+		for _, id := range rest[:2] {
+			r := w.replica(id)
+			r.crash()
+			r.disk.pledge.Doubted = true
+			r.start()
+		}
+		w.partition()
+		if !w.runUntil(10*time.Second, func() bool { return leader.serves != nil && leader.serves.tree == leader.applied.tree }) {
+			w.failf("%v does not stand", leader.applied)
+		}
+	})
+}
+
 func TestRandomFalseSnapshotsHaltNothing(t *testing.T) {
 	eachSeed(t, 10, func(w *world) {
 		w.randomizeMachines()

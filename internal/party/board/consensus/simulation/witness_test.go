@@ -26,6 +26,7 @@ type mixer struct {
 	stale    bool
 	down     bool
 	mute     bool // it gives its head, and cosigns nothing
+	full     bool // and says that it cannot write
 	syncTime time.Duration
 }
 
@@ -42,7 +43,7 @@ func (m *mixer) tree() tlog.Tree {
 func (m *mixer) serve(a *boardapi.Addition) notary.Answer {
 	w := m.w
 	switch {
-	case m.down, m.mute && a != nil:
+	case m.down, (m.mute || m.full) && a != nil:
 		return notary.Answer{Err: errNoAnswer}
 	case m.lies() && len(w.heads) > 0 && w.chance(0.5):
 		h := pick(w, w.heads[max(0, len(w.heads)-20):]...)
@@ -51,7 +52,7 @@ func (m *mixer) serve(a *boardapi.Addition) notary.Answer {
 	case m.lies():
 		return notary.Answer{Cosignature: mark}
 	case a == nil:
-		return notary.Answer{Memory: m.Memory}
+		return notary.Answer{Memory: m.Memory, Unwritable: m.full}
 	}
 	var err error
 	if m.Memory, err = witness.Add(w.quorum(), w, m.Memory, a); err != nil {

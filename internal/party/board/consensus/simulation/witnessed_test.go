@@ -108,6 +108,29 @@ func TestWitnessedFiveRestartWithNoCosignatureOnceARestartIsOnTheRecord(t *testi
 	})
 }
 
+// Their heads show five replicas that nothing was lost, and must not let four begin an epoch.
+func TestWitnessedWitnessesThatCannotWriteVouchForARestartAndBackNoEpoch(t *testing.T) {
+	for name, script := range map[string]func(w *world){
+		"five restart": (*world).restartAll,
+		"two restart while one is paused": func(w *world) {
+			w.replica(4).pausedUntil = w.now + 6*time.Second
+			w.replica(0).restart()
+			w.replica(1).restart()
+			w.run(6 * time.Second)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			witnessed(t, func(w *world) {
+				for _, m := range w.witnesses[:3] {
+					m.full = true
+				}
+				script(w)
+				w.resumes()
+			})
+		})
+	}
+}
+
 func TestWitnessedFourWaitForTheOneThatHoldsAReceipt(t *testing.T) {
 	witnessed(t, func(w *world) {
 		w.forgetOnTwo()
