@@ -11,7 +11,10 @@ This is the second phase of Tendermint and HotStuff. The witnesses still have to
 **Tests.** `TestWitnessedASplitOfTwoFirmBranchesEndsThoughReceiptsNeedFour` fails without the fix. `TestRandomLiesHaltNothingThoughReceiptsNeedFour` brings that quorum into the random runs, which had only ever used a bare majority. With the fix, 3,000 of its seeds passed, and so did 6,000 of the usual seeds with a liar and that quorum.
 
 **Cost.** With such a quorum, each receipt takes one more sync at each replica and one more exchange of signatures. I did not measure that. Boards with a bare majority are unchanged.
-By reading, a last entry that does not stand yet can wait for the next one, if restarts have left no three replicas with the same position for it.
+
+**The fix caused a halt.** A provisional signature names a position, and a replica that has started knows only a later one for its last entry. I saw that two against two would then wait for the next entry, and wrongly took that to be too rare to mend.
+A tester of forks brought it about in three of three tries, with one replica dead. A replica that has waited a second now signs its last entry at its present position, which all come to share.
+`TestWhereReceiptsNeedFourAStalledReplicaSignsItsLastEntryWhereItIsNow` failed before. The tester's case now ends within 2 s on real nodes.
 
 **What would not work.** The lone replica cannot leave on the word of the other three. Two of them may be liars, and its branch may then stand, which is the very case that this quorum is chosen for.
 Asking the witnesses for every backing would halt such a poll whenever three mixers are down. `--resolve-split` stays allowed there, since refusing it once left a halt with no way out.

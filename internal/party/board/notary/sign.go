@@ -38,6 +38,9 @@ func (n *Notary) headOf(s Step, provisional bool) record.Head {
 		return record.Head{Tree: s.Tree}
 	case n.phase == election.Final && s.N == n.tip().N:
 		s.Position = core.Position{} // Nothing follows it, so its position does not matter.
+	case n.backsItself() && n.stalled >= stalledTicks && s.N == n.tip().N:
+		// Every honest signature is needed, and starts may have left no position that most share. All come to the present one.
+		s.Position = n.place.Position
 	case s.Tree == n.seconded.Tree:
 		s = n.seconded
 	}

@@ -13,7 +13,7 @@ import (
 const (
 	// MemoryQuery asks for the witness's whole Memory at WitnessHeadPath.
 	MemoryQuery = "memory"
-	// WritableQuery, beside that, asks the witness to refuse unless it could store a new head.
+	// WritableQuery also asks the witness to refuse unless it could store a new head.
 	WritableQuery = "writable"
 	// MaxMemorySize is above the size of any Memory's text.
 	MaxMemorySize = 3*record.MaxCheckpointSize + 2

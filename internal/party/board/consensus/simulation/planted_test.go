@@ -175,6 +175,7 @@ var bugs = []struct{ name, file, right, wrong string }{
 	{"11: leave a branch only for the witnesses' backing", inNotary + "leave.go", " || n.selfBacked(c)", ""},
 	{"11: pass a fence on the replicas' own backing", inNotary + "selfback.go", " || n.selfBacked(n.backing)", ""},
 	{"11: back a step before the witnesses have cosigned its round", inNotary + "selfback.go", " && size(n.standing) >= n.place.Fence", ""},
+	{"11: keep to a position of one's own though receipts need four", inNotary + "sign.go", "case n.backsItself() &&", "case false &&"},
 	{"11: never retreat", "exchange.go", "			c.cfg.Witnessed.Log.Retreat()\n", ""},
 	{"11: never sign what is backed", inNotary + "pledge.go", "	if n.backing != nil {\n		bind(", "	if n.backing != nil && false {\n		bind("},
 	{"11: never make a detour", inNotary + "news.go", "		n.considerDetour(from, offer)\n", ""},
