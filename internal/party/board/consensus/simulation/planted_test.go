@@ -150,6 +150,7 @@ var bugs = []struct{ name, file, right, wrong string }{
 	{"memory: store no position beyond blank entries", "application.go", " || at.Index%blankGap == 0", ""},
 	{"memory: take any number of appended entries", "raft.go", " || c.exceeds(c.maxUnagreed(), c.agreed, m.At, m.Entries, m.Term)", ""},
 	{"memory: take any number of fetched entries", "catchup.go", "c.exceeds(c.maxUnagreed(), c.agreed, at, r.Entries, g.Term)", "false"},
+	{"9: fetch again at once after an empty reply", "catchup.go", "== 0 && !g.metBy(at)", "== 0 && at.Index < g.Index"},
 	{"9: keep to a goal under a later leader", "catchup.go", "if outdated ||", "if outdated && false ||"},
 	{"9: take turns alone", "turns.go", " || len(c.peers) == 0 {", " {"},
 	{"9: leave one out though nothing stands", "turns.go", " && c.watch.barren >= resendTicks {", " && false {"},
