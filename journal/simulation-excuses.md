@@ -17,10 +17,17 @@ The stricter runs at once found that a leader could [keep one follower out for g
 ## The runs
 
 The aim was 100,000 new seeds with one liar and one lying witness, on the final rules. That was not reached, since the rules changed until late and the machine was busy. Each seed ran once.
+The rules last changed in 662dbae, and the run on those begins at seed 10,700,000.
 
 | rules | seeds | forks, lost receipts, honest replicas barred, or need of an operator | missed a time limit |
 | --- | --- | --- | --- |
-| e0b0f17, the latest | 2,100 with a liar, from 9,300,001 | 0 | 0 |
+| 662dbae, the latest | 36,000 with a liar, from 10,700,000 | 0 | 0 |
+| 320873b | 19,750 with a liar, from 10,600,000 | 0, but [a storm of messages](empty-fetches-without-pause.md) | 0 |
+| fbe89e7 | 9,750 with a liar, from 10,500,000 | 0 | 0 |
+| 63695c4 | 20,000 with a liar, from 10,400,000 | 0, but [a leader sent itself a message](leader-sent-itself-a-proposal.md) | 0 |
+| 19f523c | 47,500 with a liar, from 10,200,000 and 10,300,000 | no fork or lost receipt, but [one lasting halt](two-of-four-ended-an-exchange.md) | 1: [seed 10207865](two-kept-out-of-a-finished-board.md) |
+| 098059e | 71,250 with a liar, from 10,100,000 | 0, but [a replica joined too early](joined-too-early-after-going-back.md) | 0 |
+| e0b0f17 | 2,100 with a liar, from 9,300,001 | 0 | 0 |
 | cd8ce37 | 36,000 with a liar, from 10,000,001 | no fork or lost receipt, but three lasting halts: seeds [10012880](two-of-four-ended-an-exchange.md), [10017361](true-log-at-a-false-position.md) and [10028427](restarted-replica-sat-out-an-exchange.md) | 1: seed 10003356 |
 | f2dfa79 | 20,000 with a liar, from 7,000,001 | 0 | 1: seed 7003773 |
 | f2dfa79 | 2,000 aimed at splits, and 3,000 in the usual mix | 0 | 0 |
