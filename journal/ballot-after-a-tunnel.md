@@ -14,3 +14,5 @@ Every check also looks at the changes that the page already holds.
 **Tests.** "a line that returns just as the page turns to the intake nodes…" and "a change that the page has already heard of…" in `web/test/recall.test.ts`. Both were seen to fail in all three engines.
 
 **Cost.** A member who reaches only intake nodes waits up to 20 s more for each try. A line that works just long enough for `/healthz`, fails for the whole question and returns for the ballot can still let one through.
+
+**Open lead, with no test.** A tester of the pages saw a further try take 40 to 80 s while the replicas were silent, which could miss a short grace period.

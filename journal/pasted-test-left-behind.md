@@ -10,3 +10,5 @@ That screen never locked in the background, and "Erase and finish" left the text
 **Test.** "a test encryption that was pasted leaves the clipboard, and does not stay in a background tab" in `web/test/letters.test.ts`, in three engines. Each half was seen to fail without its part of the fix.
 
 **Cost.** A member who pastes the wrong text, and takes over 10 s to fetch the right one, must open the check again.
+
+**Open lead, with no test.** A tester of the pages saw that the text stays on the clipboard when the page locks itself. The page empties it only at a tap, since browsers may refuse a hidden page.

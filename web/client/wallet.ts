@@ -59,10 +59,11 @@ function connect(): Promise<IDBDatabase> {
   });
 }
 
-/** The transactions under way. There is no set while the page is left. */
+/** The reads under way. There is no set while the page is left. */
 let running: Set<IDBTransaction> | undefined = new Set();
 
 // A browser may keep a page that was left, for Back. Its transactions then never end, and would hold up every other tab.
+// A write is left alone all the same, since it may hold a press of Cast.
 if (typeof document !== "undefined") {
   addEventListener("pageshow", () => (running ??= new Set()));
   addEventListener("pagehide", ({ persisted }) => {
@@ -85,9 +86,9 @@ function abandon(transaction: IDBTransaction): void {
 async function transact<T>(mode: IDBTransactionMode, work: (store: IDBObjectStore) => T): Promise<T> {
   try {
     const database = await (connection ??= connect());
-    if (!running) throw new StorageError("the page has been left");
+    if (!running && mode === "readonly") throw new StorageError("the page has been left");
     const transaction = database.transaction(STORE, mode, { durability: "strict" });
-    running.add(transaction);
+    if (mode === "readonly") running?.add(transaction);
     const requests = work(transaction.objectStore(STORE));
     await new Promise((resolve, reject) => {
       transaction.oncomplete = resolve;
