@@ -17,3 +17,5 @@ A tester of this fix found that the advice stayed after the member had been adde
 The saved view of the board has two new optional fields, and `roll status --json` has `disputed`.
 
 **What was dropped.** The board's count alone would have needed no download, but it names no slot. It also leaves out a lone late member, for whom the officer has nothing to amend.
+
+**A false warning.** A tester noted that the import of such a member warned that "each gets a vote", as it did for any struck one. Struck members now draw no such warning (`TestAListWithNewIdsGivesASecondSlotOnlyToAStruckMember`, whose new check failed before).

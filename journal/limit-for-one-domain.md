@@ -14,3 +14,7 @@
 Now a later mail that the domain takes will do instead, and so will a check since its last mail, so a member gets at most one such check in a mailing (`TestDeadMailboxesCostAMemberOneCheckAtMost`, which failed before).
 A list that mixes many domains can still cost one check for each dead address, and `--limit` does not count them. If a check itself uses up a limit, the refusals after it count against their members.
 I first allowed one check for each domain, and put off the refusals that it did not settle. Five of those in a row then stopped every later mailing, and got no letters.
+
+**What the fix left.** The same tester noted that if a domain's only good addresses have since died, its other dead ones are put off in every mailing, unless the refusal has a mailbox's status code. Before this fix they got letters.
+The replies are word for word those of a limit, so any rule treats the two alike. I chose to put them off, since the command names them and exits with 1, and a letter can still be written.
+`TestADeadMailboxIsGivenUpThoughItsDomainsOnlyGoodAddressHasDied` is expected to fail.

@@ -161,7 +161,11 @@ func TestAListWithNewIdsGivesASecondSlotOnlyToAStruckMember(t *testing.T) {
 		t.Fatalf("2 members have %d slots", o.Len())
 	}
 	must(o.Strike(t.Context(), []string{"M-1"}))
-	if got := must(o.Import(list("1001,Ann Lee,ann@example.org\n"), registrar.ImportOptions{})); got.Added != 1 {
+	if got := must(o.Import(list("1001,Ann Lee,ann@example.org\n"), registrar.ImportOptions{Say: func(p members.Problem) {
+		if strings.Contains(p.Message, "each gets a vote") {
+			t.Errorf("a struck member gets none: %s", p)
+		}
+	}})); got.Added != 1 {
 		t.Errorf("a struck member cannot be added again: %+v", got)
 	}
 }

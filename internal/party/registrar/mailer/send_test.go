@@ -527,3 +527,18 @@ func TestDeadMailboxesCostAMemberOneCheckAtMost(t *testing.T) {
 		}
 	}
 }
+
+func TestADeadMailboxIsGivenUpThoughItsDomainsOnlyGoodAddressHasDied(t *testing.T) {
+	bugtest.Expect(t, "journal/limit-for-one-domain.md", "still waits")
+	s := &script{answer: func(_ *script, _ int, line string) string {
+		return when(strings.HasPrefix(line, "RCPT") && strings.Contains(line, "@big."), "550 no such user")
+	}}
+	server := must(New(Config{URL: s.start(t), From: "vote@example.org", Rate: 1e4, Connections: 1, Pause: time.Millisecond}))
+	mails := []Mail{{To: "live@small.example"}, {To: "dead@big.example"}}
+	_ = Send(t.Context(), server.HavingTaken([]string{"gone@big.example"}), slices.All(mails), func(_ int, f *Failure) error { // It may stop.
+		if f != nil && f.Later {
+			t.Error("the member still waits")
+		}
+		return nil
+	})
+}

@@ -45,7 +45,7 @@ func (l *List) CompareNew(isNew func(i int) bool, earlier Earlier) (problems, wa
 		}
 	}
 	for slot := 0; slot < len(earlier.Rows) && len(added) > 0; slot++ {
-		c.note(earlier.Rows[slot], earlier.Former[slot], l.lacks(earlier, slot))
+		c.note(earlier.Rows[slot], earlier.Former[slot], l.lacks(earlier, slot), earlier.IsStruck(slot))
 	}
 	advice := "keep the earlier id. " + l.listBoth()
 	for _, i := range added {
@@ -93,7 +93,7 @@ func (c *comparison) want(m Member) {
 	}
 }
 
-func (c *comparison) note(row Row, former []Member, isLacking bool) {
+func (c *comparison) note(row Row, former []Member, isLacking, isStruck bool) {
 	now := row.Member()
 	versions, key := append([]Member{now}, former...), KeyOf(unpadded(now.ID))
 	if found, wanted := c.twins[key]; wanted {
@@ -102,7 +102,9 @@ func (c *comparison) note(row Row, former []Member, isLacking bool) {
 		}
 	}
 	for _, m := range versions {
-		raise(c.alike, m.likenesses(), row)
+		if !isStruck {
+			raise(c.alike, m.likenesses(), row)
+		}
 		if isLacking {
 			raise(c.sharers, m.traits(), row)
 		}
