@@ -245,8 +245,31 @@ A model that wrote none of the product's fixes made this change and these runs.
 It sends the whole of the measured limit through an outage of 60 s, so a drain in 180 s takes a third more than that limit. The issue that reported the collapse calls this demand a wrong test once the collapse is cured and nothing else fails, and has the check of 80% replace it.
 Run 17 met that condition: the slowest 10 s served 92%, everyone got a receipt, and only the drain failed. Runs 3 and 5 to 8 did not meet it.
 The load, the times, the 80% and the 120 s in which everyone must be served are the same. A run in which no backlog stood long enough for the check of 80% must still drain, and so must every scenario at three quarters of the limit.
+The author of the brake read this change, and accepted it.
+
+### Runs by the author of the longer last call, on 4be178c
+
+These had three cores. `cheats`, `dripping`, `flaky-close`, `last-all`, `last-issuers`, `last-outage-quiet`, `pair-rollback`, `split-close` and `weak-close` held.
+`custodians` broke D10: 53 members who had a credential were refused at the close. That author reports having compiled and tested on its cores, which were full for the whole run, so members waited 15 to 35 s against a grace period of 10 s. It held in a second run with nothing else on them.
+The trials of [the brake](a-brake-held-at-its-floor.md) and of [a narrow link](narrow-link-overhead.md) are in their own entries.
+
+### Run 19: the whole of `standard`, on b08b07f
+
+It took 2,045 s on 16 cores. Other tests had the machine's other 16, and shared its disk. Of its 60 scenarios, 58 held, `control` failed as it must, and one broke a promise. None was aborted, missed its set-up or was repeated.
+Outside `control`, each of the 878,141 claims in the logs had a ballot with a receipt. No run forked or miscounted, and the checker passed every link alone.
+
+`backlog-long` broke D52. The limit was 199 a second, and the slowest 10 s served 79% of it. All 53,093 members got receipts, the last of them 65 s after the last arrival, and the longest wait was 299 s.
+There was no dip after the repair. It served about 210 a second for the first 80 s and about 180 for the last 60 s, so the backlog went from 12,288 devices to 12,875, where in run 17 it had halved.
+The nodes' cores were 98 to 99% busy, and the generators' about half. The core speed was 46 when the limit was measured, and mostly 27 to 35 in the last minute. That may account for the miss, but I cannot show it.
+
+`weak-close` held, now that the last call waits 30 s. I left its device as it was. It can draw a silent host again and again, which no real client does, so the scenario can still fail by a rare chance.
+
+### Run 20: more of `closing`, on 662dbae
+
+All six held: `clocks`, `close`, `intake-out`, `issuer-out` and both `unseen-*`. There was no time for the rest of `liars`.
 
 ## What has run on this release
 
-Every scenario has run at least once, and `standard` has run whole on 1a61668. `all` has not run whole on one commit.
-The last runs of `backlog-cut` and `backlog-down` missed D52's 80%, that of `backlog-long` missed its drain, and that of `weak-close` broke D10. The last finished run of every other scenario held, and `control` failed as it must.
+Every scenario has run at least once, and `standard` has run whole on 1a61668 and b08b07f. `all` has not run whole on one commit.
+Several fixes to replication came after b08b07f. Those up to 662dbae have had only run 20, and later ones no run at all.
+The last judged runs of `backlog-cut`, `backlog-down` and `backlog-long` missed D52's 80%, and the first two have had none since the last fix to the brake. The last finished run of every other scenario held, and `control` failed as it must.
