@@ -15,3 +15,4 @@ Three ballots with receipts were gone, and the issuer was "reading the log" for 
 `TestAClubRebuildsALogThatIsLostOrDamaged` failed with that fix.
 
 **What is left.** An older copy of [the whole folder](club-from-its-backup.md) still cannot be told from the latest. An election with one replica that is not a club, and whose replica and mixers all go back together, still halts without this message.
+Its replica would have to ask the issuers, as five that restart do. That was not tried, and `TestAnIssuerSaysThatTheLogWasOnceLonger` is expected to fail.

@@ -19,3 +19,4 @@ A restore from the registrar's own backup refuses such a row unless it is given 
 I did not go by chains of moves, which a million members would also give by chance.
 
 **What is left.** A shift that hides among a greater number of honest differences gets only that warning, unless an email address shows it. Two lists that share no name or address cannot be compared, and a file of an earlier release has no hashes. Against another registrar's file, a row whose details all differ may be honest, so it is taken with its warning.
+No comparison can mend lists with nothing in common, since the same files describe two honest lists. `TestTwoListsWithNoDetailInCommonCannotSwapTheirMembers` is expected to fail.

@@ -16,6 +16,7 @@ import (
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
 	"hustings/internal/server/node"
+	"hustings/internal/testkit/bugtest"
 	"hustings/internal/testkit/electiontest"
 	"hustings/internal/util/hedge"
 )
@@ -215,5 +216,22 @@ func TestAnIssuerSaysWhomItWaitsForAndItsOperatorCanEndTheWait(t *testing.T) {
 	b.restart(false, func() {}, 2)
 	if made, _ := b.credential(r, b.claim(1, r)); !made {
 		t.Error("three issuers are running, and the member got no credential")
+	}
+}
+
+// A lone replica that goes back together with its mixers cannot tell, and asks no issuer.
+func TestAnIssuerSaysThatTheLogWasOnceLonger(t *testing.T) {
+	bugtest.Expect(t, "journal/club-with-older-data.md", "says only")
+	b := newLyingBoard(t, electiontest.Config{})
+	b.follow(b.after(b.claim(1, b.request())), everyone...)
+	b.StopNode(party(0))
+	b.show(b.after(), 0)
+	b.start(0)
+	health := ""
+	for try, began := 0, time.Now(); !strings.Contains(health, "once longer"); try++ {
+		if health = fmt.Sprint(b.Officer.AskHealth(b.Ctx, party(0))); time.Since(began) > 5*time.Second {
+			t.Fatalf("the issuer has read more than the board now has, and says only: %s", health)
+		}
+		b.Check(hedge.Pause(b.Ctx, try))
 	}
 }

@@ -475,3 +475,13 @@ func TestAMemberWhoKeepsOnlyASharedAddressGetsNoSecondSlot(t *testing.T) {
 		t.Error("one member has two slots")
 	}
 }
+
+// The two lists have nothing in common but their ids, which are row numbers, and the second is sorted the other way.
+func TestTwoListsWithNoDetailInCommonCannotSwapTheirMembers(t *testing.T) {
+	bugtest.Expect(t, "journal/slot-file-and-row-numbers.md", "one another's codes")
+	first, second := offline(t)
+	must(first.Import(listOf("id,email\n1,ann@example.org\n2,bo@example.org\n"), registrar.ImportOptions{}))
+	if _, err := second.Import(listOf("id,name,address\n1,Bo Chan,2 Low Rd\n2,Ann Lee,1 Quay St\n"), registrar.ImportOptions{Slots: first.slotFile()}); err == nil {
+		t.Error("two members get one another's codes from the second registrar")
+	}
+}
