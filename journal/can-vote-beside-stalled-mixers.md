@@ -1,12 +1,16 @@
-# `/can-vote` said `ok` while the mixers that receipts needed could not write
+# `/can-vote` says `ok` while the mixers that receipts need cannot write
+
+This bug is open.
 
 **How it showed.** A tester of the core saw by reading that, with two replicas down and three mixers' disks stalled, a quiet poll would report no outage until a member tried to vote. A test confirmed it.
 
-**Cause.** A replica probed a mixer by asking for its head, which comes from memory.
+**Cause.** A replica probes a mixer by asking for its head, which comes from memory.
 
-**Fix.** While receipts need the mixers, the probe asks the question that a witness [answers only if it can write](mixers-that-cannot-write.md).
+**A fix that was undone.** While receipts needed the mixers, the probe asked the question that a witness [answers only if it can write](mixers-that-cannot-write.md). A tester of forks found that the poll then never closed, even after the officer's stop,
+if two replicas were down and the mixers' disks were merely slow, at 0.75 s for each sync. The probe's own write outlasted the 1.2 s for which a good answer counts, so each probe was an outage and began the grace period again. Members still got receipts.
 
-**Test.** `TestAMixerThatCannotWriteCountsAsDownWhileReceiptsNeedIt` failed before.
+**Why it is open.** A false `ok` does less harm than a poll that cannot close, and there was no time to test a second fix. That would test the disk in the background, and count only a write that fails or outlasts the time allowed for a cosignature.
 
-**Cost.** With two replicas down, each mixer writes a small file every second even in a quiet poll, and one whose write takes more than about a second counts as down meanwhile.
-While four replicas run, such a mixer still shows as up.
+**Test.** `TestAMixerThatCannotWriteCountsAsDownWhileReceiptsNeedIt` is expected to fail. No test in the repository has slow disks at the close.
+
+**Cost.** Undoing the fix brought the false `ok` back, and saved each mixer a write every second while two replicas are down.

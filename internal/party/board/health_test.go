@@ -20,6 +20,7 @@ import (
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
 	"hustings/internal/protocol/record/boardapi"
+	"hustings/internal/testkit/bugtest"
 	"hustings/internal/testkit/electiontest"
 )
 
@@ -54,13 +55,17 @@ func TestAReplicaIsHealthyOnlyOnceItHoldsEveryBlob(t *testing.T) {
 
 // The mixer still gives its head from memory, and no voter comes to make it write.
 func TestAMixerThatCannotWriteCountsAsDownWhileReceiptsNeedIt(t *testing.T) {
-	t.Parallel()
+	bugtest.Expect(t, "journal/can-vote-beside-stalled-mixers.md", "the status does not name the mixer")
 	c := openPoll(t, electiontest.Config{Mixers: 3}, Options{})
 	c.audit()
 	dir := c.witnesses[2].dir
 	c.eventually("the mixer's folder is gone", func() bool { return os.Rename(dir, dir+"-gone") == nil })
 	c.stop(3, 4)
+	stopped := time.Now()
 	c.eventually("the status names that mixer", func() bool {
+		if time.Since(stopped) > 10*time.Second {
+			t.Fatal("the status does not name the mixer")
+		}
 		s := c.at(0).reporter.Status()
 		return !s.CanVote && slices.Contains(s.Outage, "mixers") && s.Mixers[0].Up && s.Mixers[1].Up && strings.Contains(s.Mixers[2].Problem, "write")
 	})

@@ -307,7 +307,7 @@ func (r *replica) run(ctx context.Context) error {
 			})
 		}
 	}
-	start(func(ctx context.Context) error { return r.services.Run(ctx, r.health.NeedsMixers) }, r.reporter.Probe, r.reporter.WatchHosts, r.fetchPage)
+	start(r.services.Run, r.reporter.Probe, r.reporter.WatchHosts, r.fetchPage)
 	start(r.blobs.Swarm.Run, r.blobs.Store.SyncBehind, func(ctx context.Context) error {
 		// The replay needs the swarm if a chunk of the roll is damaged.
 		began := time.Now()
