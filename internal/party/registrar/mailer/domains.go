@@ -21,28 +21,17 @@ func (t Taken) Add(address string) {
 
 func domainOf(address string) string { return strings.ToLower(domain(&mail.Address{Address: address})) }
 
-// isDomainLimited reports whether the server may be refusing every address in a refused mail's domain.
+// isDomainLimited reports whether the server now refuses every good address that is known in a refused mail's domain.
 // A refusal with the status code of one mailbox is believed, or the members at a domain that has closed would wait for ever.
 func (m *mailing[T]) isDomainLimited(ctx context.Context, c *connection, d doubted[T]) bool {
 	name := domainOf(d.to)
 	m.mu.Lock()
 	controls := slices.DeleteFunc(slices.Clone(m.byDomain[name]), func(to string) bool { return to == d.to })
-	lastOffer := m.lastOffers[name]
 	m.mu.Unlock()
 	if d.coded || len(controls) == 0 {
 		return false
-	} else if _, known := m.limited.Load(name); known {
-		return true
 	}
-	// A check with a text reaches a member. A later mail that the domain took will do instead, and so will a check since its last mail.
-	if d.at > sending {
-		if lastOffer > d.begun {
-			return false
-		} else if then, checked := m.checked.Swap(name, lastOffer); checked && then == lastOffer {
-			return false
-		}
-	}
-	if m.takesAny(ctx, c, controls, d.at > sending) {
+	if _, known := m.limited.Load(name); !known && m.takesAny(ctx, c, controls, d.at > sending) {
 		return false
 	}
 	m.limited.Store(name, true)

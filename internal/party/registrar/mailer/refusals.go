@@ -144,9 +144,7 @@ func (m *mailing[T]) noteTaken(ctx context.Context, c *connection, taken *job[T]
 		rest += min(time.Since(m.tookAt), maxRest)
 	}
 	m.tookAt = taken.began
-	if m.byDomain.Add(to); to != "" {
-		m.lastOffers[domainOf(to)] = offer
-	}
+	m.byDomain.Add(to)
 	if m.controls = m.withControl(m.controls, to); to != "" && m.controls[0] == to {
 		m.lastTaken = to
 	}

@@ -70,17 +70,13 @@ type mailing[T any] struct {
 	fickle sync.Map
 	// limited holds each domain whose good addresses the server has refused.
 	limited sync.Map
-	// checked holds each domain that has been sent a check, with its entry in lastOffers at that time.
-	checked sync.Map
 
 	mu sync.Mutex
 	// controls is takenBefore with this mailing's addresses, and lastTaken the first of those if it is of this mailing.
 	controls  []string
 	lastTaken string
 	byDomain  Taken
-	// lastOffers holds, for each domain, the number of the last offer that was taken.
-	lastOffers map[string]int64
-	doubted    []doubted[T]
+	doubted   []doubted[T]
 	// tookAt is when the offer began of the last mail that was taken.
 	tookAt time.Time
 }
@@ -94,7 +90,7 @@ type mailing[T any] struct {
 // particular to one mail, such as ErrQuota, or when done fails.
 func Send[T any](ctx context.Context, s *Server, mails iter.Seq2[T, Mail], done func(T, *Failure) error) error {
 	m := &mailing[T]{Server: s, done: done, controls: s.takenBefore, offers: make(chan *job[T]), returns: make(chan *job[T])}
-	m.byDomain, m.lastOffers = Taken{}, map[string]int64{}
+	m.byDomain = Taken{}
 	maps.Copy(m.byDomain, s.takenByDomain)
 	m.connected.Store(int64(s.connections))
 	group, running := errgroup.WithContext(ctx)

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -509,9 +510,32 @@ func TestOnlyADomainThatStillTakesMailFailsAMember(t *testing.T) {
 	}
 }
 
+// The domain takes two mails, and refuses the rest after the text. It also refuses its second member, who is dead or meets a brief limit.
+func TestAMailThatUsesUpADomainsLimitVouchesForNoLaterRefusal(t *testing.T) {
+	t.Parallel()
+	for second, mails := range map[string][]Mail{
+		"dead@big.example":  {{To: "a@big.example"}, {To: "dead@big.example"}, {To: "x@small.example"}, {To: "b@big.example"}, {To: "y@small.example"}},
+		"early@big.example": {{To: "a@big.example"}, {To: "early@big.example"}, {To: "b@big.example"}, {To: "x@small.example"}},
+	} {
+		var taken atomic.Int64
+		s := &script{answer: func(_ *script, _ int, line string) string {
+			return when(strings.HasPrefix(line, ". ") && strings.Contains(line, "@big.") && (strings.Contains(line, second) || taken.Add(1) > 2), "550 5.7.1 no")
+		}}
+		failed, err := send(t, Config{URL: s.start(t), Connections: 1}, mails...)
+		if err != nil || failed[1] == "" {
+			t.Errorf("%v failed: %v", failed, err)
+		}
+		for i, why := range failed {
+			if strings.HasPrefix(why, putOff) == (mails[i].To == "dead@big.example") {
+				t.Errorf("beside %s, %s: %s", second, mails[i].To, why)
+			}
+		}
+	}
+}
+
 // The server refuses a dead mailbox only after the text, and with no status code.
 func TestDeadMailboxesCostAMemberOneCheckAtMost(t *testing.T) {
-	t.Parallel()
+	bugtest.Expect(t, "journal/limit-for-one-domain.md", "6 checks went")
 	for next, checks := range map[string]int{"@big.example": 0, "@small.example": 1} {
 		mails := []Mail{{To: "first@big.example"}}
 		for _, n := range "012345" {
