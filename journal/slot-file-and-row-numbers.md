@@ -16,6 +16,7 @@ It does not demand that the details match, since each registrar may have its own
 Where ids have shifted, most of the rows that differ are another's. So if more than 20 rows match no hash of their id, and fewer than half of them match another's, a match by name or postal address is only a warning.
 The import also names the first 20 rows that match no hash, since an id may have passed to a new member. `TestANamesakeAmongManyNamesThatDifferIsOnlyNamed` failed before.
 A restore from the registrar's own backup refuses such a row unless it is given `--update`, as an import does. The end of `TestARegistrarWhoWasRestoredCanAddMembers` failed before that.
+A tester of the last fixes found that `--undo-corrections` did not pass there, though its help says "like --update". Both places now ask one function, at no cost, and the same test failed without it.
 I did not go by chains of moves, which a million members would also give by chance.
 
 **What is left.** A shift that hides among a greater number of honest differences gets only that warning, unless an email address shows it. Two lists that share no name or address cannot be compared, and a file of an earlier release has no hashes. Against another registrar's file, a row whose details all differ may be honest, so it is taken with its warning.

@@ -80,6 +80,10 @@ func TestARegistrarWhoWasRestoredCanAddMembers(t *testing.T) {
 	v.run("east/registrar", "hustings roll import members.csv; hustings roll publish; rm -r join keys roll manifest.json network.json")
 	v.run("east/registrar", "sed '$s/.*/Fay New;00004;fay@example.org/' members.csv >reused.csv")
 	v.refused("east/registrar", restore+" --members reused.csv", "would get that member's code")
+	for _, flag := range []string{"--update", "--undo-corrections"} {
+		v.run("east/registrar", fmt.Sprintf("mkdir ../with%[1]s; cp *.backup *.slots reused.csv ../with%[1]s", flag))
+		v.contains(v.run("east/with"+flag, restore+" --members reused.csv "+flag), "The roll of 5 members is restored")
+	}
 	v.contains(v.run("east/registrar", restore+" --members members.csv"), "The roll of 5 members is restored")
 }
 

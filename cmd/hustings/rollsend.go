@@ -151,7 +151,7 @@ func withMailing(cmd *cobra.Command, confirm func(string) error, hint string, se
 		switch {
 		case errors.Is(err, mailer.ErrQuota):
 			return cli.WithHint(err, "run the command again when the server allows, which is usually in an hour or tomorrow, or with another --smtp; it goes on where it stopped")
-		case err != nil && tally.Total > 0:
+		case err != nil && tally.Total > 0 && !errors.Is(err, registrar.ErrTooLate):
 			return cli.WithHint(err, "run the command again, and it goes on where it stopped")
 		case err != nil:
 			return err

@@ -314,8 +314,20 @@ func (v *boardView) claimed(slot int) bool {
 	return slot/8 < len(v.Claims) && v.Claims[slot/8]&(1<<(slot%8)) != 0
 }
 
-// isEnding reports whether a code that went out now would come too late.
-func (v *boardView) isEnding() bool { return v.LastCall || v.Stopped }
+// ErrTooLate is the error of sending or replacing a code once the poll is closed or stopped.
+var ErrTooLate = errors.New("a code would come too late")
+
+// tooLate says why no code can go out now, or returns nil.
+func (v *boardView) tooLate() error {
+	if v.LastCall {
+		return fmt.Errorf("the poll has closed, so %w", ErrTooLate)
+	} else if v.Stopped {
+		return fmt.Errorf("the officer has stopped the poll, so %w", ErrTooLate)
+	}
+	return nil
+}
+
+func (v *boardView) isEnding() bool { return v.tooLate() != nil }
 
 func (v *boardView) isStruck(slot int) bool { return v.Struck[slot] || v.Disputed[slot] }
 

@@ -99,6 +99,8 @@ func (b *Book) Reissue(ctx context.Context, ids []string) (int, error) {
 	return b.change(ctx, ids, func(m member) (election.Entry, error) {
 		if !m.state.canVote() {
 			return nil, m.unfit()
+		} else if err := b.view().tooLate(); err != nil {
+			return nil, fmt.Errorf("no code was replaced: %w", err)
 		}
 		key := b.id.Election.CodeKeys([]election.Code{b.code(m.Slot, m.Row, m.version+1)})[0]
 		return &election.Reissue{Registrar: b.id.Self.Index, Slot: m.Slot, Version: m.version + 1, Key: key}, nil

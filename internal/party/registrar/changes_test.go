@@ -125,6 +125,26 @@ func TestMailHasThePresentTitleAndClosingTime(t *testing.T) {
 	}
 }
 
+func TestAMailingThatTheStopEndsSaysSo(t *testing.T) {
+	t.Parallel()
+	p := &poll{t: t, Poll: votertest.StartWithoutRoll(t, election.TestSmall, func(m *election.Manifest) { m.ClosesByHand = true })}
+	p.first, p.second = newOffice(t, p.Registrar(0)), newOffice(t, p.Registrar(1))
+	p.add(numbered(10, 30))
+	p.Open()
+	o, officer := p.first, p.Cluster().Identity(election.Party{Role: election.Officer})
+	o.Progress = func(tally registrar.Tally) {
+		if tally.Sent == 1 {
+			receipt := must(officer.Board.Post(t.Context(), officer.Sign(&election.Stop{})))
+			for must(o.Status(t.Context())); !o.HasRead(receipt.Index); {
+				must(o.Status(t.Context()))
+			}
+		}
+	}
+	if tally, err := o.Send(t.Context(), o.server(), everyone, letter.Options{}); err == nil || tally.Sent == 0 || tally.Sent == tally.Total {
+		t.Errorf("got %v, %v", tally, err)
+	}
+}
+
 // With its intake nodes down, the poll is held open after the stop.
 func TestNoMailNamesAClosingTimeOnceTheOfficerHasStoppedThePoll(t *testing.T) {
 	t.Parallel()
@@ -145,5 +165,8 @@ func TestNoMailNamesAClosingTimeOnceTheOfficerHasStoppedThePoll(t *testing.T) {
 	}
 	if tell := must(p.first.History(t.Context(), "m0")).Tell; strings.Contains(tell, "Voting closes on") {
 		t.Error(tell)
+	}
+	if replaced, err := p.first.Reissue(t.Context(), []string{"m0"}); err == nil || replaced > 0 {
+		t.Errorf("%d codes were replaced by ones that cannot be sent: %v", replaced, err)
 	}
 }

@@ -58,10 +58,8 @@ func (b *Book) prepare(ctx context.Context, o letter.Options) (*letter.Form, err
 		return nil, err
 	}
 	e, v := b.id.Election, b.view()
-	if v.LastCall {
-		return nil, errors.New("the poll has closed, so a code is of no use")
-	} else if v.Stopped {
-		return nil, errors.New("the officer has stopped the poll, so a code would come too late")
+	if err := v.tooLate(); err != nil {
+		return nil, err
 	}
 	if v.Size == 0 {
 		return nil, fmt.Errorf("nobody is on the roll yet: %s must first run 'hustings roll publish'", strings.Join(b.behind(), " and "))

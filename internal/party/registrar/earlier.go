@@ -62,7 +62,7 @@ func (m *merger) matchEarlier(o ImportOptions, owned int) error {
 
 // mayUpdate reports whether a member takes the list's details, and says so or says why not.
 func (m *merger) mayUpdate(i int, row, listed members.Row, o ImportOptions, problems *members.Problems) bool {
-	if !o.Update && !o.UndoCorrections {
+	if !o.updates() {
 		problems.Add(m.list.Line(i), "member %q was imported before with another name or address (%s): if the list is the newer, give --update", row.ID(), details(row))
 		return false
 	}

@@ -40,6 +40,8 @@ type ImportOptions struct {
 	Approve func(done Imported, slots int) error
 }
 
+func (o ImportOptions) updates() bool { return o.Update || o.UndoCorrections }
+
 // Imported says what an import did with a list's members.
 type Imported struct {
 	Added, Updated, Unchanged int

@@ -192,10 +192,12 @@ func (b *Book) mail(ctx context.Context, server *mailer.Server, r *run, compose 
 			if v := b.view(); v != seen {
 				seen, r.form = v, r.form.Amended(v.Deadline, v.Titles)
 			}
-			if m, stopped = b.lookAgain(ctx, m); stopped != nil || b.view().isEnding() {
+			if m, stopped = b.lookAgain(ctx, m); stopped != nil {
 				return
 			} else if !r.wants(m) || !m.hasEmail() {
 				continue
+			} else if stopped = b.view().tooLate(); stopped != nil {
+				return
 			}
 			if r.turn == nil {
 				stopped = b.record(offered, m.Slot, m.version, m.Member().Email)

@@ -69,7 +69,7 @@ func (m *merger) follow(o ImportOptions, owned int) error {
 	}
 	moved, warnings, unmatched := m.list.CompareMarks(m.book.id.Election.ID[:], theirs)
 	differences, m.notes = append(differences, moved...), append(m.notes, warnings...)
-	if !o.Update {
+	if !o.updates() {
 		m.Unmatched = unmatched
 	}
 	if differences == nil {
