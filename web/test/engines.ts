@@ -83,17 +83,29 @@ const COMMANDS = {
 
 type Send = (command: keyof typeof COMMANDS, parameters?: object) => Promise<unknown>;
 
-async function byWebDriver(send: Send, programs: Programs): Promise<Engine> {
+/** `arrives` tells whether a window's first load has left it with a page. If not, one more window is tried. */
+async function byWebDriver(
+  send: Send,
+  programs: Programs,
+  arrives = (load: Promise<unknown>) => load.then(() => true),
+): Promise<Engine> {
   const blank = await send("GetWindowHandle"); // This window keeps the session alive while the other is closed.
   const handles: string[] = [];
   const turnTo = (handle: unknown) => send("SwitchToWindow", { handle });
-  async function open(url: string, inFront = false) {
+  async function load(url: string, inFront: boolean) {
     if (!inFront) await turnTo(blank);
     const { handle } = (await send("NewWindow", { type: inFront ? "tab" : "window" })) as { handle: string };
     handles.push(handle);
     await turnTo(handle);
     await send("SetWindowRect", PHONE);
-    await send("Navigate", { url });
+    return arrives(send("Navigate", { url }));
+  }
+  async function open(url: string, inFront = false) {
+    if (await load(url, inFront)) return;
+    console.warn(`a new window got no page, and is replaced:\n${programs.describe()}`);
+    handles.pop();
+    await send("CloseWindow");
+    assert.ok(await load(url, false), "a second window got no page either");
   }
   return {
     open,
@@ -236,10 +248,12 @@ async function startWebKit(programs: Programs): Promise<Engine> {
   const capabilities = { alwaysMatch: { acceptInsecureCerts: true, proxy: { proxyType: "direct" } } };
   const { sessionId } = (await call("POST", "/session", { capabilities })) as { sessionId: string };
   const session = `/session/${sessionId}`;
-  return byWebDriver(
-    (command, parameters) => call(COMMANDS[command][0], session + COMMANDS[command][1], parameters),
-    programs,
-  );
+  const send: Send = (command, parameters) => call(COMMANDS[command][0], session + COMMANDS[command][1], parameters);
+  return byWebDriver(send, programs, async (load) => {
+    // The page's opener policy gives it a new process. If WebKit loses that on the way, the window never answers.
+    const answer = load.then(() => send("ExecuteScript", { script: "return true", args: [] }));
+    return (await Promise.race([answer, sleep(PATIENCE_MS / 3, false, { ref: false })])) === true;
+  });
 }
 
 /** A browser that does not answer fails the test with what its processes are doing, where it would otherwise hang the run. */
