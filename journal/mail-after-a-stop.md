@@ -16,3 +16,4 @@ The cost is that a stolen code can no longer be replaced between the stop and th
 
 A running mailing sent 55 codes after the stop, against the changelog, and then exited with 0 and no reason. It now ends with an error that names the stop or the close (`TestAMailingThatTheStopEndsSaysSo`, which failed before).
 It still reads the board only once a minute, so mail can go out for that long, or longer while the board is out of reach. Those codes are valid and replace none, so I corrected the documents and left the interval.
+`TestARunningMailingHearsOfTheStopByItself` is expected to fail.

@@ -9,6 +9,7 @@ import (
 	"hustings/internal/party/registrar"
 	"hustings/internal/party/registrar/letter"
 	"hustings/internal/protocol/election"
+	"hustings/internal/testkit/bugtest"
 	"hustings/internal/testkit/votertest"
 )
 
@@ -125,8 +126,8 @@ func TestMailHasThePresentTitleAndClosingTime(t *testing.T) {
 	}
 }
 
-func TestAMailingThatTheStopEndsSaysSo(t *testing.T) {
-	t.Parallel()
+// mailAcrossAStop has the officer stop the poll after a mailing's first mail, and then calls stopped with the stop's index.
+func mailAcrossAStop(t *testing.T, stopped func(o *office, index int64)) (registrar.Tally, error) {
 	p := &poll{t: t, Poll: votertest.StartWithoutRoll(t, election.TestSmall, func(m *election.Manifest) { m.ClosesByHand = true })}
 	p.first, p.second = newOffice(t, p.Registrar(0)), newOffice(t, p.Registrar(1))
 	p.add(numbered(10, 30))
@@ -134,14 +135,28 @@ func TestAMailingThatTheStopEndsSaysSo(t *testing.T) {
 	o, officer := p.first, p.Cluster().Identity(election.Party{Role: election.Officer})
 	o.Progress = func(tally registrar.Tally) {
 		if tally.Sent == 1 {
-			receipt := must(officer.Board.Post(t.Context(), officer.Sign(&election.Stop{})))
-			for must(o.Status(t.Context())); !o.HasRead(receipt.Index); {
-				must(o.Status(t.Context()))
-			}
+			stopped(o, must(officer.Board.Post(t.Context(), officer.Sign(&election.Stop{}))).Index)
 		}
 	}
-	if tally, err := o.Send(t.Context(), o.server(), everyone, letter.Options{}); err == nil || tally.Sent == 0 || tally.Sent == tally.Total {
+	return o.Send(t.Context(), o.server(), everyone, letter.Options{})
+}
+
+func TestAMailingThatTheStopEndsSaysSo(t *testing.T) {
+	t.Parallel()
+	tally, err := mailAcrossAStop(t, func(o *office, index int64) {
+		for must(o.Status(t.Context())); !o.HasRead(index); {
+			must(o.Status(t.Context()))
+		}
+	})
+	if err == nil || tally.Sent == 0 || tally.Sent == tally.Total {
 		t.Errorf("got %v, %v", tally, err)
+	}
+}
+
+func TestARunningMailingHearsOfTheStopByItself(t *testing.T) {
+	bugtest.Expect(t, "journal/mail-after-a-stop.md", "went out after the stop")
+	if tally, _ := mailAcrossAStop(t, func(*office, int64) {}); tally.Sent > 2 {
+		t.Errorf("%d mails went out after the stop", tally.Sent-1)
 	}
 }
 
