@@ -16,12 +16,13 @@ The stricter runs at once found that a leader could [keep one follower out for g
 
 ## The runs
 
-The aim was 100,000 new seeds with one liar and one lying witness, on the final rules. That was not reached, since the rules changed until late and the machine was busy. Each seed ran once.
-The rules last changed in 662dbae, and the run on those begins at seed 10,700,000.
+The aim was 100,000 new seeds with one liar and one lying witness, on the final rules. That many ran on 662dbae, and one failed. Its fix changed one rule, and fewer ran after that. Each seed ran once.
+Only the first row's runs counted [a replica that is restarting](restart-counted-as-progress.md) as lagging, so some of the others ended too early.
 
 | rules | seeds | forks, lost receipts, honest replicas barred, or need of an operator | missed a time limit |
 | --- | --- | --- | --- |
-| 662dbae, the latest | 36,000 with a liar, from 10,700,000 | 0 | 0 |
+| the latest, with that fix | 23,500 with a liar, from 10,800,000 | 0 | 0 |
+| 662dbae | 100,000 with a liar, from 10,700,000 | 0 | 1: [seed 10796995](gave-up-on-witnesses-too-soon.md), whose split ended by itself after 37 s |
 | 320873b | 19,750 with a liar, from 10,600,000 | 0, but [a storm of messages](empty-fetches-without-pause.md) | 0 |
 | fbe89e7 | 9,750 with a liar, from 10,500,000 | 0 | 0 |
 | 63695c4 | 20,000 with a liar, from 10,400,000 | 0, but [a leader sent itself a message](leader-sent-itself-a-proposal.md) | 0 |

@@ -36,3 +36,43 @@ func TestAReplicaAsksForATurnIfAnotherHasEndedAnExchangeThatItCannot(t *testing.
 		}
 	}
 }
+
+// slowSurvey is an empty log whose witnesses answer each survey a few ticks after it has begun.
+type slowSurvey struct {
+	emptyLog
+	witnesses int
+	number    uint64
+	asked     int
+}
+
+func (s *slowSurvey) Survey(number uint64) Survey {
+	if number != s.number {
+		s.number, s.asked = number, 0
+	}
+	if s.asked++; s.asked < 10 {
+		return Survey{}
+	}
+	return Survey{Answered: s.witnesses}
+}
+
+// A peer that falls silent begins a new survey, and a replica that gave up then would sit out that peer's turn. The random seed 10796995 found this.
+func TestAReplicaGivesTheWitnessesTimeToAnswerAfterAPeerFallsSilent(t *testing.T) {
+	t.Parallel()
+	for _, witnesses := range []int{7, 4} {
+		c := newFirstOfFive(t)
+		c.cfg.Witnessed.Log, c.cfg.Witnessed.MayOmit, c.cfg.Witnessed.HeadsNeeded = &slowSurvey{witnesses: witnesses}, true, 5
+		for tick := range 2*omitTicks + 2*silentTicks {
+			for peer := 1; peer < 4 || peer == 4 && tick < 2*omitTicks; peer++ {
+				views := make([]wire.View, 5)
+				views[peer].Nonce = wire.Nonce{byte(peer)}
+				c.hear(peer, &wire.Report{Witnessed: true, Of: views, Now: wire.Now{Leader: Nobody}})
+			}
+			if c.Tick(); witnesses == 7 && c.gaveUpIn(anyTurn) {
+				t.Fatalf("at tick %d it has given up on the witnesses, though all of them answer", tick)
+			}
+		}
+		if witnesses == 4 && !c.gaveUpIn(anyTurn) {
+			t.Error("it still waits for witnesses that do not answer")
+		}
+	}
+}

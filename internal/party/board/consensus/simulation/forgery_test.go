@@ -139,8 +139,11 @@ func TestWitnessedReplicasGoOnAfterAnUpgrade(t *testing.T) {
 			}
 		}
 		w.oneOrder = false // Batches that nobody had stored are dropped.
-		w.startAll()
-		w.resumes()
+		if w.startAll(); w.witnesses == nil {
+			w.resumes()
+		} else {
+			w.resumesThoughOneIsLeftOut()
+		}
 	})
 }
 

@@ -70,6 +70,7 @@ var bugs = []struct{ name, file, right, wrong string }{
 	{"4: take any head from an issuer", inNotary + "survey.go", "n.cfg.Quorum.Stands(a.Head) && n.wellSigned(a.Head)", "true"},
 	{"4: give up on a log that the write-ahead logs could mend", "vouch.go", "knowMore == 0 || mends", "knowMore == 0 || mends && false"},
 	{"4: never go back into Raft", "rejoin.go", "	c.depart()\n", ""},
+	{"4: give the witnesses no time to answer a new survey", "exchange.go", "c.now-c.surveyedAt >= resendTicks", "c.now-c.began >= resendTicks"},
 	{"4: wait for silent witnesses for good", "exchange.go", " && !c.gaveUpIn(anyTurn)", ""},
 	{"4: wait for a replica that stays in Raft", "exchange.go", "c.participants(c.omission()) == nil {", "false {"},
 	{"4: stay in Raft on a log that is too short", "turns.go", " || c.signedLog().Stranded", ""},

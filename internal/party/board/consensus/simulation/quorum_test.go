@@ -73,7 +73,13 @@ func TestWitnessedASplitOfTwoFirmBranchesEndsThoughReceiptsNeedFour(t *testing.T
 			w.failf("the log has not split")
 		}
 		w.puppet = nil
-		w.healsWithoutOperators()
+		deadline := w.now + longestHalt
+		defer w.load(100 * ms)()
+		w.runUntil(longestHalt, func() bool { return w.retreats > 0 })
+		// A retreat is a restart, and four that restart wait for the issuers.
+		if w.issuersDown = false; w.retreats == 0 || !w.progressWithin(deadline-w.now) {
+			w.failf("voting did not resume")
+		}
 	})
 }
 

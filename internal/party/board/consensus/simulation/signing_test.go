@@ -4,7 +4,6 @@ import (
 	"errors"
 	"math/bits"
 	"slices"
-	"time"
 
 	"golang.org/x/mod/sumdb/tlog"
 
@@ -219,7 +218,7 @@ func (r *replica) stop(err error) {
 		if w.retreats++; rewind.Detour {
 			w.detours++
 		}
-		w.after(w.upTo(300*time.Millisecond), r.start)
+		r.startAgainSoon()
 		return
 	}
 	if !contradicted && !lost {
@@ -242,7 +241,7 @@ func (r *replica) stop(err error) {
 		r.disk.term = losing.Term
 	}
 	w.setAsides++
-	w.after(w.upTo(300*time.Millisecond), r.start)
+	r.startAgainSoon()
 }
 
 // honest returns the running replicas that do not lie.

@@ -27,6 +27,13 @@ func (w *world) resumes() {
 	}
 }
 
+// resumesThoughOneIsLeftOut demands the same of all but one replica, which may first sit out its turn.
+func (w *world) resumesThoughOneIsLeftOut() {
+	if !w.progressOfAllBut(1, 10*time.Second) || !w.progressWithin(20*time.Second) {
+		w.failf("voting did not resume")
+	}
+}
+
 // nothingStands demands that no new checkpoint stands for a while.
 func (w *world) nothingStands() {
 	w.run(time.Second)
@@ -353,7 +360,7 @@ func TestWitnessedWitnessesLeaveABranchThatHasLost(t *testing.T) {
 		w.plant(w.latestHead(w.replica(others[2])), w.witnesses[2:]...)
 		w.liar.disk = w.replica(others[2]).backUp()
 		w.startAll()
-		w.resumes()
+		w.resumesThoughOneIsLeftOut()
 		w.runLoaded(3 * time.Second)
 		w.keepWitnesses(5)
 		w.liar.kill()
