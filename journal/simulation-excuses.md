@@ -21,7 +21,7 @@ Only the first row's runs counted [a replica that is restarting](restart-counted
 
 | rules | seeds | forks, lost receipts, honest replicas barred, or need of an operator | missed a time limit |
 | --- | --- | --- | --- |
-| the latest, with that fix | 23,500 with a liar, from 10,800,000 | 0 | 0 |
+| 16b664a, the latest | 26,500 with a liar, from 10,800,000 | 0 | 0 |
 | 662dbae | 100,000 with a liar, from 10,700,000 | 0 | 1: [seed 10796995](gave-up-on-witnesses-too-soon.md), whose split ended by itself after 37 s |
 | 320873b | 19,750 with a liar, from 10,600,000 | 0, but [a storm of messages](empty-fetches-without-pause.md) | 0 |
 | fbe89e7 | 9,750 with a liar, from 10,500,000 | 0 | 0 |
