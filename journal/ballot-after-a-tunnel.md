@@ -15,4 +15,4 @@ Every check also looks at the changes that the page already holds.
 
 **Cost.** A member who reaches only intake nodes waits up to 20 s more for each try. A line that works just long enough for `/healthz`, fails for the whole question and returns for the ballot can still let one through.
 
-**Open lead, with no test.** A tester of the pages saw a further try take 40 to 80 s while the replicas were silent, which could miss a short grace period.
+The longer wait could miss a short grace period, and [has been shortened](retry-among-silent-replicas.md).

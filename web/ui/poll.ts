@@ -32,15 +32,15 @@ export interface LivePoll {
   /** Whether the replicas now hold another election. */
   readonly replaced: boolean;
   /** Asks at once, and shows the answer on the page. See `PollReader.read`. */
-  readonly ask: (signal: AbortSignal, source?: Source) => Promise<Poll>;
+  readonly ask: PollReader["read"];
 }
 
 export function usePoll(board?: Board): LivePoll {
   const reader = useMemo(() => board && new PollReader(board), [board]);
   const [heard, setHeard] = useState<{ reader: PollReader; poll: Poll }>();
-  async function ask(signal: AbortSignal, source?: Source) {
+  async function ask(signal: AbortSignal, source?: Source, silenceMs?: number) {
     if (!reader) throw new RangeError("there is no board to ask");
-    const poll = await reader.read(signal, source);
+    const poll = await reader.read(signal, source, silenceMs);
     setHeard({ reader, poll });
     return poll;
   }
