@@ -5,15 +5,21 @@
 **The cause.** WebKit and Firefox keep a page that was left, for Back, and do not end its IndexedDB transactions. If one was under way, every other tab's writes waited behind it. After a read, other reads still went through.
 That fits the failure, in which the tab had read the wallet and stopped at the write before its claim. A small page showed it in WebKit for an ordinary transaction, and in Firefox for one that chains its requests. That this caused the one failure is an inference.
 
-**The fix.** A page that the browser is about to keep aborts its reads, and begins none until it is shown again.
+**The fix.** No transaction that needs the page outlasts it. A plain write is committed as soon as it is made. A page that the browser is about to keep aborts every transaction that reads, and begins none until it is shown again.
+"The first press wins" reads before it writes, so a committed `add` goes ahead of it. That stores the press if there is none, with no further help from the page.
 
-**What failed.** The first fix aborted writes too. A tester of the pages then lost one press of Cast in six, in Chromium, by leaving straight after the click. The abort is the likely cause, so writes are left alone, as they were before. No test shows that loss.
+**What failed.** The first fix aborted writes too. A tester of the pages then lost one press of Cast in six, in Chromium, by leaving straight after the click. The second left writes alone, and in WebKit a write then still held up the other tabs.
 
 **Wrong guesses.** Starvation alone, and the growing gaps between tries. The issuers were back before the second tab began, so it had waited through no gap.
 
-**Test.** "a page that is left while it reads its storage does not hold up the member's other tab" in `web/test/tabs.test.ts`, seen to fail in Firefox and WebKit.
+**Tests.** They are in `web/test/tabs.test.ts`.
 
-**Cost.** None is known.
+| test | seen to fail |
+| --- | --- |
+| "a page that is left while it reads its storage…" | before the first fix, in Firefox and WebKit |
+| "a press of Cast outlasts a page that is left at once" | with the first fix; Chromium's failure was read |
+| "a page that is left while it writes to its storage…" | with the second fix, in WebKit |
 
-**Open leads, with no test.** In WebKit a page that is left in the middle of a write can still hold up the other tabs, as the small page showed. An explicit `commit()` cured that there, and is the fix to try.
-The same tester left within 40 ms of Cast, and Back then said only "This page is locked", though the press was stored.
+The tester's own case kept nine presses in nine. A real navigation in the same moment as the press kept two in two in each engine.
+
+**Cost.** A first value takes two transactions. A press can still be dropped if the member leaves before it is written, as when they close the tab: if it follows a press that was taken back, which makes the `add` fail, or in Chromium and WebKit if another tab is keeping the storage busy. The page has then called nothing saved, and [Back warns of it](back-at-once-after-cast.md).

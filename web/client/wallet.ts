@@ -59,11 +59,10 @@ function connect(): Promise<IDBDatabase> {
   });
 }
 
-/** The reads under way. There is no set while the page is left. */
+/** The transactions under way that need the page in order to end. There is no set while the page is left. */
 let running: Set<IDBTransaction> | undefined = new Set();
 
-// A browser may keep a page that was left, for Back. Its transactions then never end, and would hold up every other tab.
-// A write is left alone all the same, since it may hold a press of Cast.
+// A browser may keep a page that was left, for Back. Those transactions then never end, and would hold up every other tab.
 if (typeof document !== "undefined") {
   addEventListener("pageshow", () => (running ??= new Set()));
   addEventListener("pagehide", ({ persisted }) => {
@@ -82,19 +81,25 @@ function abandon(transaction: IDBTransaction): void {
   }
 }
 
-/** Runs one transaction, and returns what `work` returned once all is on the disk. */
-async function transact<T>(mode: IDBTransactionMode, work: (store: IDBObjectStore) => T): Promise<T> {
+/**
+ * Runs one transaction, and returns what `work` returned once all is on the disk. A `write` is committed at once, so it
+ * ends even if the page is left. An `update` reads before it writes, and like a `read` is aborted if the page is left.
+ */
+async function transact<T>(kind: "read" | "write" | "update", work: (store: IDBObjectStore) => T): Promise<T> {
   try {
     const database = await (connection ??= connect());
-    if (!running && mode === "readonly") throw new StorageError("the page has been left");
-    const transaction = database.transaction(STORE, mode, { durability: "strict" });
-    if (mode === "readonly") running?.add(transaction);
+    if (!running && kind !== "write") throw new StorageError("the page has been left");
+    const transaction = database.transaction(STORE, kind === "read" ? "readonly" : "readwrite", {
+      durability: "strict",
+    });
     const requests = work(transaction.objectStore(STORE));
+    if (kind === "write") transaction.commit();
+    else running?.add(transaction);
     await new Promise((resolve, reject) => {
       transaction.oncomplete = resolve;
       transaction.onabort = () => reject(transaction.error ?? new StorageError());
     }).finally(() => running?.delete(transaction));
-    if (mode === "readwrite") announceChange();
+    if (kind !== "read") announceChange();
     return requests;
   } catch (cause) {
     connection = undefined;
@@ -128,9 +133,7 @@ export class Wallet {
   /** Reads what other tabs and earlier visits have stored. */
   async load(): Promise<void> {
     const before = this.changes;
-    const reads = await transact("readonly", (store) =>
-      ITEMS.map((item) => [item, store.get(this.name(item))] as const),
-    );
+    const reads = await transact("read", (store) => ITEMS.map((item) => [item, store.get(this.name(item))] as const));
     // A read that began before this tab's latest change would undo it.
     if (this.changes !== before) return this.load();
     for (const [item, read] of reads) if (!this.unsaved.has(item)) this.hold(item, read);
@@ -154,7 +157,11 @@ export class Wallet {
   async keepFirst(item: Item, fresh: Uint8Array): Promise<Uint8Array> {
     let value = this.held.get(item) ?? fresh;
     if (this.unsaved.has(item)) return this.put([item, value]).then(() => value);
-    const earlier = await transact("readwrite", (store) => {
+    // The update would be lost if the member left at once, so a write goes ahead of it. That fails if the item is there
+    // or erased. The update then finds out which, and meets any other fault for itself.
+    if (!this.held.has(item))
+      transact("write", (store) => this.write(store, item, value, "add")).catch(() => undefined);
+    const earlier = await transact("update", (store) => {
       const read = store.get(this.name(item));
       read.onsuccess = () => {
         if (read.result === ERASED) value = fresh;
@@ -176,7 +183,7 @@ export class Wallet {
     this.changes++;
     this.held.clear();
     if (receipt) this.held.set("receipt", receipt);
-    await transact("readwrite", (store) => {
+    await transact("write", (store) => {
       for (const item of ITEMS) store.delete(this.name(item));
       if (receipt) store.put(this.cipher("receipt").encrypt(receipt), this.name("receipt"));
     });
@@ -189,7 +196,7 @@ export class Wallet {
       else this.held.delete(item);
     }
     try {
-      await transact("readwrite", (store) => values.map(([item, value]) => this.write(store, item, value)));
+      await transact("write", (store) => values.map(([item, value]) => this.write(store, item, value)));
     } catch (error) {
       for (const [item] of values) this.unsaved.add(item);
       throw error;
@@ -198,9 +205,14 @@ export class Wallet {
   }
 
   /** A step that ends after the receipt has come leaves nothing beside it. */
-  private write(store: IDBObjectStore, item: Item, value: Uint8Array | typeof ERASED): void {
+  private write(
+    store: IDBObjectStore,
+    item: Item,
+    value: Uint8Array | typeof ERASED,
+    how: "put" | "add" = "put",
+  ): void {
     if (item !== "receipt" && this.held.has("receipt")) return;
-    store.put(value && this.cipher(item).encrypt(value), this.name(item));
+    store[how](value && this.cipher(item).encrypt(value), this.name(item));
   }
 
   /** Decrypts and holds what a finished read has found, if anything. */

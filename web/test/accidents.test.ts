@@ -116,6 +116,7 @@ test("a receipt that is slow to reach the disk leaves no secret beside it", asyn
     const remove = Reflect.get(IDBObjectStore.prototype, "delete");
     IDBObjectStore.prototype.delete = function (key) {
       IDBObjectStore.prototype.delete = remove;
+      this.transaction.commit = () => undefined; // It would otherwise take no further request.
       let ticks = 0;
       setInterval(() => ticks++, 100);
       const hold = () => ticks < 3 && (this.count().onsuccess = hold);

@@ -121,6 +121,78 @@ test("a page that is left while it reads its storage does not hold up the member
     await shows("savedText");
   }));
 
+test("a page that is left while it writes to its storage does not hold up the member's other tab", () =>
+  each(async ({ reopen, open, tab, press, find, run, waitFor, follow, shows, setWait }) => {
+    const { link } = cluster.member();
+    await reopen(link);
+    await press(...STEPS, "Change: Buy a second ferry");
+    await find("Against");
+    await open(link);
+    await press(en.continue, en.toReview);
+    // This keeps the storage busy, so the other tab's write is still under way when its page is left.
+    await run(() => {
+      const opening = indexedDB.open("hustings/v1");
+      opening.onsuccess = () => {
+        const store = opening.result.transaction("wallets", "readwrite").objectStore("wallets");
+        const keepBusy = (): unknown =>
+          (store.get("").onsuccess = () => document.body.hasAttribute("data-busy") && keepBusy());
+        store.get("").onsuccess = () => document.body.toggleAttribute("data-busy", true) && keepBusy();
+      };
+    });
+    await waitFor("the storage to be busy", () => document.body.hasAttribute("data-busy"));
+    await tab(0);
+    await press("Against");
+    await follow(`${cluster.url("board:1")}/board`);
+    await shows("publicBoard", "h1");
+    await tab(1);
+    await run(() => document.body.toggleAttribute("data-busy", false));
+    await open(link);
+    await press(en.continue, en.toReview);
+    await setWait("none");
+    await press(en.cast);
+    await shows("yourReceipt");
+  }));
+
+/** Presses Cast. As the page begins to store that, it is told that the member has left it, and that it is kept for Back. */
+async function castAndLeave({ reopen, press, find, fact, run, waitFor, putClockBack }: Reader, link: string) {
+  await reopen(link);
+  await press(...STEPS);
+  await find(en.cast);
+  const fingerprint = await fact("ballotFingerprint");
+  await putClockBack();
+  await run(() => {
+    const begin = Reflect.get(IDBDatabase.prototype, "transaction");
+    IDBDatabase.prototype.transaction = function (...args) {
+      const transaction = begin.apply(this, args);
+      if (transaction.mode !== "readwrite") return transaction;
+      IDBDatabase.prototype.transaction = begin;
+      queueMicrotask(() => dispatchEvent(new PageTransitionEvent("pagehide", { persisted: true })));
+      for (const end of ["complete", "abort"])
+        transaction.addEventListener(end, () => document.body.toggleAttribute("data-written", true));
+      return transaction;
+    };
+  });
+  await press(en.cast);
+  await waitFor("the write to end", () => document.body.hasAttribute("data-written"));
+  return fingerprint;
+}
+
+test("a press of Cast outlasts a page that is left at once", () =>
+  each(async (reader) => {
+    const { link } = cluster.member();
+    const fingerprint = await castAndLeave(reader, link);
+    await reader.reopen(link);
+    await reader.shows("yourReceipt");
+    assert.equal(await reader.fact("ballotFingerprint"), fingerprint);
+  }));
+
+test("a page that is left at once after Cast says on Back that the ballot may not be saved", () =>
+  each(async (reader) => {
+    await castAndLeave(reader, cluster.member().link);
+    await reader.run(() => dispatchEvent(new PageTransitionEvent("pageshow", { persisted: true })));
+    await reader.shows("leftUnconfirmedTitle");
+  }));
+
 test("two tabs that both cast, and are reloaded while sending, each say whose marks count", async () => {
   await each((reader) => twoReviews(reader, cluster.member().link));
   await cluster.whileDown(["issuer"], () =>
