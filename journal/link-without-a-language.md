@@ -6,7 +6,7 @@
 
 **Fix.** Every link now carries the language of its letter.
 
-**Tests.** `TestEveryLinkWorksByAClickAndCarriesTheLanguage`, which asserted the omission, and now asserts the language.
+**Tests.** `TestEveryLinkWorksByAClickAndCarriesTheLanguage`, which asserted the omission, and now asserts the language. At b7a05b1 it fails with "no link …&l=en", for a member with no language and for one whose language is not on offer.
 
 **Cost.** The browser's own language no longer decides for a member who has none on the list. They can choose another on the page.
 
