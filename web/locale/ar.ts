@@ -208,6 +208,7 @@ export const ar: Messages = {
   challengedPaste: "يمكنك أيضًا فتح صفحة التصويت هناك واختيار «التحقّق من تشفير تجريبي» وإدخال هذا النص.",
   copy: "نسخ",
   copied: "تم النسخ.",
+  copyLeft: "قد تحتوي الحافظة على تشفير تجريبي.",
   copyYourself: "النص محدَّد. انسخه بمتصفحك.",
   challengedCommand: "التحقّق منه في سطر الأوامر",
   download: "تنزيل",

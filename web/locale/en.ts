@@ -227,6 +227,7 @@ export const en = {
   challengedPaste: "You can also open the voting page there, choose “Check a test encryption”, and give it this text.",
   copy: "Copy",
   copied: "Copied.",
+  copyLeft: "The clipboard may still hold a test encryption.",
   copyYourself: "The text is selected. Copy it with your browser.",
   challengedCommand: "Check it on the command line",
   download: "Download",

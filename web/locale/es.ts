@@ -224,6 +224,7 @@ export const es: Messages = {
     "También puede abrir allí la página de votación, elegir «Comprobar un cifrado de prueba» y darle este texto.",
   copy: "Copiar",
   copied: "Copiado.",
+  copyLeft: "El portapapeles aún puede contener un cifrado de prueba.",
   copyYourself: "El texto está seleccionado. Cópielo con su navegador.",
   challengedCommand: "Comprobarlo en la línea de comandos",
   download: "Descargar",

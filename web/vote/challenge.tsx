@@ -34,7 +34,20 @@ const noteCopy = () => copiedTest.write(["yes"]);
 export function forgetCopy(): void {
   if (copiedTest.read().length === 0) return;
   const empty = async () => navigator.clipboard.writeText("");
-  empty().then(() => copiedTest.write([]), console.warn);
+  copiedTest.write([]);
+  empty().catch((error: unknown) => (noteCopy(), console.warn(error)));
+}
+
+/** A page that locks by itself cannot empty the clipboard, since a browser allows that only in a tap. */
+export function CopyLeft({ onForget }: { onForget: () => void }) {
+  const { t } = useText();
+  if (copiedTest.read().length === 0) return null;
+  return (
+    <Notice tone="warn">
+      <p>{t("copyLeft")}</p>
+      <Action label="forget" onClick={onForget} />
+    </Notice>
+  );
 }
 
 export function Challenged({ voter, opened, onBack }: { voter: Voter; opened: Encryption; onBack: () => void }) {
