@@ -48,9 +48,11 @@ async function check(tries: boolean[], answerMs?: number) {
       changed = await lookout.hasChanged(({ changes }) => changes.withdrawals.length > 0, failed, signal);
     return { changed, seconds: (Date.now() - began) / 1000 };
   }
-  for (const running = run(); ; mock.timers.tick(100)) {
+  const running = run();
+  for (;;) {
     const result = await Promise.race([running, setImmediate()]);
     if (result) return result;
+    mock.timers.tick(100);
   }
 }
 

@@ -35,7 +35,10 @@ export function forgetCopy(): void {
   if (copiedTest.read().length === 0) return;
   const empty = async () => navigator.clipboard.writeText("");
   copiedTest.write([]);
-  empty().catch((error: unknown) => (noteCopy(), console.warn(error)));
+  empty().catch((error: unknown) => {
+    noteCopy();
+    console.warn(error);
+  });
 }
 
 /** A page that locks by itself cannot empty the clipboard, since a browser allows that only in a tap. */
