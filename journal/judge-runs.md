@@ -268,8 +268,47 @@ The nodes' cores were 98 to 99% busy, and the generators' about half. The core s
 
 All six held: `clocks`, `close`, `intake-out`, `issuer-out` and both `unseen-*`. There was no time for the rest of `liars`.
 
+## The check of the final code
+
+A model that wrote none of the product's fixes made these runs. The judge was the same as in run 19.
+
+### Run 21: two backlogs, on 39b5b7d
+
+They had 11 cores, while other tests ran on the rest of the machine. These were their first judged runs since [the last fix to the brake](a-brake-held-at-its-floor.md). Every member got a receipt in the end.
+
+| scenario | verdict | limit | slowest 10 s | drained |
+| --- | --- | --- | --- | --- |
+| `backlog-down` | broke D52 | 233 | 151, or 65% | no: 3,643 of 6,953 devices were left after 180 s |
+| `backlog-cut-small` | held | 148 | 196, or 132% | in 30 s |
+
+`backlog-down` served over 250 a second from 10 s to 25 s after the repair. But from 50 s to 140 s it served 178 a second while 175 came, and about 4,900 devices waited. Everyone was served 15 s after the last arrival.
+The nodes' cores were 99% busy, and the generators' about half. The core speed averaged 34 in that stretch, as it did when the limit was measured, so the machine does not explain it. The transcript shows no cause.
+
+`backlog-cut-small` measured a low limit, where earlier runs had 182 to 261. Its load and the rate demanded follow the limit, so this was an easy run of it.
+
+### Run 22: the whole of `standard`, on ff58184
+
+It took 1,043 s on all 32 cores. A linter ran beside it for its first 20 s. Of its 60 scenarios, 58 held, `control` failed as it must, and one broke a promise. None was aborted, missed its set-up or was repeated.
+Outside `control`, each of the 889,133 claims in the logs had a ballot with a receipt. No run forked or miscounted, and the checker passed every link alone.
+
+`backlog-long` broke D52. The limit was 239 a second, and the slowest 10 s served 156, or 65%. All 63,814 members got receipts, the last of them 89 s after the last arrival.
+It served 228 a second from 10 s to 90 s after the repair, and 179 for the next 90 s, so the backlog grew from 15,135 devices to 22,390. Soon after the arrivals stopped, it served over 300 a second.
+The nodes' cores were 95 to 99% busy, and the generators' about 60%. The core speed was 33 when the limit was measured and averaged 36 in the slow stretch, so the machine does not explain it.
+That fits nodes which spend their time on newcomers whom they cannot yet serve, but I have not shown that.
+
+### A check of the changes to tests and promises, from 702d791 to ff58184
+
+I read these changes, and ran none of the tests. The other changes only add tests or assertions, or keep a test's fault working.
+
+| change | finding |
+| --- | --- |
+| `TestAMixerThatCannotWriteCountsAsDownWhileReceiptsNeedIt` and `TestDeadMailboxesCostAMemberOneCheckAtMost` are expected to fail | Both are less strict, because their fixes were undone. Their assertions stand, and the README lists both bugs. |
+| [A WebKit window that gets no page is replaced](webkit-window-with-no-page.md) | It is slightly less strict, and I accept it. A page that hangs WebKit in one load for 30 s now gives a warning. A second hang, an error, or a hang in a later step still fails, and no assertion changed. |
+| [A replica that is restarting counts as lagging](restart-counted-as-progress.md) | It makes the simulation's demand for progress stricter. Three scenarios were eased to fit it: two give one replica 20 s more, and one brings the issuers back after the first retreat. I accept them, since they had passed only through the gap, and voting must resume in the same time. |
+| [A replica in doubt counts as stale](retreat-from-entries-that-stand.md) | This narrows the promise that the board is sound. Such a replica answers and shows as healthy, where D49 has it catch up first. The README lists the bug. |
+
 ## What has run on this release
 
-Every scenario has run at least once, and `standard` has run whole on 1a61668 and b08b07f. `all` has not run whole on one commit.
-Several fixes to replication came after b08b07f. Those up to 662dbae have had only run 20, and later ones no run at all.
-The last judged runs of `backlog-cut`, `backlog-down` and `backlog-long` missed D52's 80%, and the first two have had none since the last fix to the brake. The last finished run of every other scenario held, and `control` failed as it must.
+Every scenario has run at least once, and `standard` has run whole on 1a61668, b08b07f and ff58184. `all` has not run whole on one commit, and no scenario outside `standard` has run on ff58184.
+D52 is still broken. In their last judged runs the slowest 10 s served 65% of the limit in `backlog-down` and `backlog-long`, and 57% in `backlog-cut`, which has had no run since the last fix to the brake. `backlog-down` did not drain either.
+The last finished run of every other scenario held, and `control` failed as it must.
