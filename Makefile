@@ -13,6 +13,7 @@ WEB_PACKAGES := web/node_modules/.package-lock.json
 build: pages
 	$(TUNED) go build -trimpath -ldflags='$(STAMP)' -o bin/ $(PROGRAMS)
 
+# OPEN=1 is the switch --open, which cmd/hustings-lab/demo.go explains.
 demo: build
 	bin/hustings demo $(if $(OPEN),--open)
 

@@ -16,6 +16,10 @@ const loopback = "127.0.0.1"
 type Machine struct {
 	Host  string           `json:"host"`
 	Nodes []election.Party `json:"nodes,omitempty"`
+
+	// The next three keep the rehearsal's own work off the nodes' machines. Each is off so that a machine plays only the parts that it is given.
+	// Turn each on for a machine that runs no node. The gain was not measured by itself. See journal/rehearsal.md.
+
 	// Voters gives it a share of the voters. The first such machine also coordinates.
 	Voters bool `json:"voters,omitempty"`
 	// Checker gives it the checker, and the readers of the history.
