@@ -1,6 +1,6 @@
 # A secret that was evicted during its claim left a useless signature
 
-**How it showed.** The browser's storage was cleared while a claim was on its way. The next visit showed another recovery code, and its ballot was refused as forged, with no way to type the right code. The page's engineer found it by reading.
+**How it showed.** The browser's storage was cleared while a claim was on its way. The next visit showed another recovery code, and its ballot was refused as forged, with no way to type the right code. It was found by reading the page's code.
 
 **The cause.** The signature was stored alone. The next visit drew a new secret, and took the signature for that one's.
 

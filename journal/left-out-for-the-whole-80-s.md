@@ -1,6 +1,6 @@
 # A replica could be out of service for more than the promised 80 s
 
-**How it showed.** A reviewer of the tests doubted that the simulation held the 80 s against any lie that lasted longer. It did for one scenario only. I wrote a second, in which the same honest replica is left out four times,
+**How it showed.** A review of the tests doubted that the simulation held the 80 s against any lie that lasted longer. It did for one scenario only. I wrote a second, in which the same honest replica is left out four times,
 as it is if a liar behaves only while that one is out. It failed at once.
 
 **Cause.** A choice that works was kept for up to 80 s. The stall before it, and the replica's rejoin after it, came on top of that.

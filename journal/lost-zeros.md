@@ -6,10 +6,10 @@
 
 **Fix.** `List.CompareNew` now compares each new row with the book. An id that differs only in its zeros is refused if the two members are alike, or if the earlier one is missing from the list and shares a name or an address. The second rule exists because the book's address may have been corrected since. Other likenesses get a warning. A club's restart names whom it adds or changes, and asks at a terminal. It waits five minutes for the answer, since the codes and the result wait behind it.
 
-The first fix left a gap, which a reviewer of it found. A list whose ids had changed in any other way, as after a move to a new membership system, drew only warnings. A club with no terminal then gave everyone a second vote.
+The first fix left a gap, which a review of it found. A list whose ids had changed in any other way, as after a move to a new membership system, drew only warnings. A club with no terminal then gave everyone a second vote.
 Now a new row is refused if it has the name and address of an earlier member whom the list lacks, and who was not struck. Two people of one name and address must be listed together.
 A tester of the operator's tools found the same gap, with ids that a program had respelled as `1001.0` or `1,001`.
-A second reviewer found that this still missed a list of ids and names alone, as a club has that hands out its letters. If either member has no address, the name is now enough.
+A second review found that this still missed a list of ids and names alone, as a club has that hands out its letters. If either member has no address, the name is now enough.
 
 **Tests.** `TestAListOfNamesAloneWithNewIdsGivesNobodyASecondSlot`, `TestAListWithNewIdsGivesASecondSlotOnlyToAStruckMember`, `TestALaterListThatHasLostItsZerosGivesNobodyASecondSlot`, `TestANewRowIsComparedWithTheEarlierMembers` and `TestAClubsRestartSaysWhomItAddsAndAsks`.
 

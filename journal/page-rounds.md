@@ -1,6 +1,6 @@
 # The page asked more often than its schedule allows
 
-**How it showed.** The page's engineer found these by reading the page against the specification.
+**How it showed.** These were found by reading the page against the specification.
 
 - Beside one silent node, the page asked a busy one every few seconds, however long it had waited. That is the state of an overloaded cluster.
 - Its watch of the poll tried again every 15 s at most, and asked every 3 to 7 s for as long as an outage held the close up.

@@ -14,4 +14,4 @@ The nonce that seals a seed hashes the seed too, since a restored generator woul
 
 **Cost.** The hops no longer overlap, and each waits for one more entry to be logged.
 
-**What remains.** Only the log ties a number to one input. A snapshot together with a forked board [still gives two outputs](a-snapshot-and-a-fork.md).
+**What remains.** Only the log ties a number to one input. A snapshot together with a forked board [still gave two outputs, which was fixed later](a-snapshot-and-a-fork.md).

@@ -9,5 +9,5 @@ The review's prototype deleted folders by age, which could have lost entries tha
 
 **Cost.** The tails are never deleted, so a liar can still use disk at the rate at which it can make valid entries lose. Thinning runs in each start once the replica has a checkpoint, and again before it sets another log aside.
 
-**The first fix left a gap.** A reviewer of the tests found that the bound of three copies had been dropped. Thinning ran only in the background, and a replica that stopped first skipped it, so nothing bounded the copies while the lies went on.
+**The first fix left a gap.** A review of the tests found that the bound of three copies had been dropped. Thinning ran only in the background, and a replica that stopped first skipped it, so nothing bounded the copies while the lies went on.
 The bound in the first test does not fail without that fix, since the thinning of each start has time to run there. `TestALogIsSetAsideOnlyAfterTheEarlierOnesAreThinned` plants copies that have missed it, and fails without the fix.

@@ -9,4 +9,4 @@ The tests passed, since the new program closed those polls itself, and the custo
 
 **Test.** `TestReleasedPollsCustodiansStandIn` now fails on a poll that has not closed.
 
-The engineer who wrote that test found it.
+It was found while that test was being written.
