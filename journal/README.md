@@ -4,7 +4,7 @@ Each file records one design decision or one bug: how it showed, its cause, the 
 so it can name a test or a figure that has since been replaced. The [documents](../README.md#documentation) give the present state, and the README lists the [bugs that are open](../README.md#known-issues).
 
 Language models wrote the code and the journal. Every "tester", "review" and "second reader" here is a model too, and "I" is whichever model wrote the file.
-"The brief" is the request to which Hustings was built. It is not in the repository, but the judge's [list of promises](../judge/PROMISES.md) gives what it demands.
+"The brief" is the request to which Hustings was built. It is not in the repository, but the judge's list of promises, `judge/PROMISES.md`, gives what it demands.
 
 ## Findings against the third release
 
