@@ -1,6 +1,6 @@
 # The board page blamed an outage for every last call
 
-**How it showed.** The developer who lengthened the board's wait before the last call found it by reading. After any poll that closed by the clock, the board page said that the poll had stayed open "to make up for time in which members could not vote".
+**How it showed.** It was found by reading, when the board's wait before the last call was lengthened. After any poll that closed by the clock, the board page said that the poll had stayed open "to make up for time in which members could not vote".
 
 **The cause.** The page took a last call more than 10 s after the closing time for the sign of an outage. The board always waits longer than that, for members who are still on their way. The browser tests end their polls by hand, and so never met it.
 
