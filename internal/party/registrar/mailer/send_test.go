@@ -566,3 +566,25 @@ func TestADeadMailboxIsGivenUpThoughItsDomainsOnlyGoodAddressHasDied(t *testing.
 		return nil
 	})
 }
+
+func TestALimitOnADomainThatLiftsBetweenTwoChecksCountsAgainstNoMember(t *testing.T) {
+	bugtest.Expect(t, "journal/limit-that-lifts-in-a-check.md", "counts as refused")
+	refusals := 3 // The member's mail meets the limit twice, and the first check once.
+	s := &script{answer: func(_ *script, _ int, line string) string {
+		limited := strings.HasPrefix(line, ". <") && strings.Contains(line, "@big.") && refusals > 0
+		if limited {
+			refusals--
+		}
+		return when(limited, "550 5.7.1 not now")
+	}}
+	server := must(New(Config{URL: s.start(t), From: "vote@example.org", Rate: 1e4, Connections: 1, Pause: time.Millisecond}))
+	mails := []Mail{{To: "live@big.example"}, {To: "live@small.example"}}
+	if err := Send(t.Context(), server.HavingTaken([]string{"a@big.example", "b@big.example"}), slices.All(mails), func(_ int, f *Failure) error {
+		if f != nil && !f.Later {
+			t.Error("a living member counts as refused")
+		}
+		return nil
+	}); err != nil {
+		t.Fatal(err)
+	}
+}
