@@ -49,6 +49,8 @@ func TestARefusedHeaderNamesItsCause(t *testing.T) {
 		"id,name,Votes\n1,Ann,1\n2,Quay Society,250\n":                  `line 3: "Votes" is "250"`,
 		"id,name,Do Not Email\n1,Ann,perhaps\n":                         `line 2: "Do Not Email" is "perhaps"`,
 		"id,name,email\n0042,Ann,a@example.org\n42,ann,A@example.org\n": `line 3: "42" is likely a duplicate of "0042" on line 2`,
+		"id,name,email\n07,Ann Lee,a@x.org\n7,Lee Ann,a@x.org\n":        `line 3: "7" is likely a duplicate of "07" on line 2`,
+		"id,name,address\n07,Ann,Elm 02134\n7,Ann,Elm 2134\n":           `line 3: "7" is likely a duplicate of "07" on line 2`,
 		"id,name,address\n42,Ann,1 Quay St\n042,Ann,1 Quay St\n":        `line 3: "042" is likely a duplicate of "42" on line 2`,
 	} {
 		if l := readWith(t, text, Options{}); len(l.Problems) != 1 || !strings.HasPrefix(l.Problems[0].String(), want) {

@@ -4,7 +4,6 @@ import (
 	"hash/maphash"
 	"strings"
 
-	"hustings/internal/party/registrar/mailer"
 	"hustings/internal/util/parallel"
 )
 
@@ -14,20 +13,26 @@ type likeness uint64
 
 var likenessSeed = maphash.MakeSeed()
 
+// maxLikenesses is one for each address and each way of comparing a detail.
+const maxLikenesses = 2 * len(detail{})
+
 func (m Member) likenesses() []likeness {
-	hashes := make([]likeness, 0, 2)
-	contacts := []string{mailer.NormalAddress(m.Email), m.Address}
-	name := appendNormal(make([]byte, 0, 256), m.Name)
+	texts := m.texts()
+	name, id := detailOf(texts[0]), Key{}
 	// An id stands in for what a row lacks. Its punctuation counts: 1-12 and 11-2 are two members.
 	if m.Name == "" || !m.hasAddress() {
-		name = appendFolded(append(name, 0), unpadded(m.ID))
+		id = KeyOf(unpadded(m.ID))
 	}
-	if !m.hasAddress() {
-		return append(hashes, likeness(maphash.Bytes(likenessSeed, name)))
-	}
-	for _, contact := range contacts {
-		if contact != "" {
-			hashes = append(hashes, likeness(maphash.Bytes(likenessSeed, appendNormal(append(name, 0), contact))))
+	hashes := make([]likeness, 0, maxLikenesses)
+	for _, text := range texts[1:] {
+		if text == "" && m.hasAddress() {
+			continue
+		}
+		for i, contact := range detailOf(text) {
+			hashes = append(hashes, likeness(maphash.Comparable(likenessSeed, struct {
+				name, contact trait
+				id            Key
+			}{name[i], contact, id})))
 		}
 	}
 	return hashes

@@ -182,7 +182,7 @@ type parsedRow struct {
 	likenesses []likeness
 	// number is the row's among earlierRows. sameID and alike are those of rows that it is like, or 0.
 	number, sameID int32
-	alike          [2]int32
+	alike          [maxLikenesses]int32
 	// strayEmail is the unread column that holds the row's only email address, or -1.
 	strayEmail int
 }
