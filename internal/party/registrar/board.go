@@ -89,17 +89,20 @@ func (b *Book) view() *boardView {
 // maxBoardViewSize allows for tens of millions of struck slots and reissued codes.
 const maxBoardViewSize = 1 << 30
 
-// loadBoard returns the saved view, or an empty one if that is missing or damaged.
+// loadBoard returns the saved view, or an empty one if that is missing, damaged or of an earlier release.
 func (b *Book) loadBoard() *boardView {
 	e := b.id.Election
 	log := record.NewLog(e, b.id.Peers(election.Board))
 	data, _ := durable.ReadFile(b.path(boardFile), maxBoardViewSize)
 	if end := bytes.LastIndexByte(data, '\n'); end >= 0 && bytes.Equal(data, seal(slices.Clone(data[:end]))) {
-		saved := &boardView{Draws: map[int]election.Draw{}, self: b.id.Self.Index, log: log}
+		saved := &boardView{self: b.id.Self.Index, log: log}
 		if body, ok := bytes.CutPrefix(data[:end], []byte(b.heading(boardFile))); ok && json.Unmarshal(body, saved) == nil {
 			if checkpoint, err := record.OpenCheckpoint(e, saved.Checkpoint); err == nil {
 				log.Recall(checkpoint)
-				return saved
+				// A view with no draws is an earlier release's, which also passed over corrections and the officer's stop.
+				if saved.Draws != nil {
+					return saved
+				}
 			}
 		}
 	}

@@ -2,6 +2,7 @@ package registrar_test
 
 import (
 	"crypto/sha256"
+	"encoding/json"
 	"fmt"
 	"hash/crc32"
 	"os"
@@ -12,6 +13,7 @@ import (
 
 	"hustings/internal/party/registrar"
 	"hustings/internal/party/registrar/letter"
+	"hustings/internal/protocol/election"
 	"hustings/internal/server/node"
 )
 
@@ -71,4 +73,27 @@ func TestAReleasedBookKeepsItsCodesAndItsHistory(t *testing.T) {
 			t.Errorf("the file %s is left", name)
 		}
 	}
+}
+
+func TestMailHasATitleThatWasCorrectedBeforeAnUpgrade(t *testing.T) {
+	p := newPoll(t, "post,P,\n")
+	o, officer := p.first, p.Cluster().Identity(election.Party{Role: election.Officer})
+	const title = "The right title"
+	receipt := must(officer.Board.Post(t.Context(), officer.Sign(&election.Correct{Number: 1, Place: election.Place{Contest: election.WholeElection}, Text: title})))
+	for must(o.Status(t.Context())); !o.HasRead(receipt.Index); {
+		must(o.Status(t.Context()))
+	}
+	// The third release read that entry and kept nothing of it.
+	path := filepath.Join(o.dir, "board")
+	lines, view := strings.Split(read(path), "\n"), map[string]any{}
+	check(json.Unmarshal([]byte(lines[1]), &view))
+	delete(view, "titles")
+	delete(view, "draws")
+	old := fmt.Appendf(nil, "%s\n%s", lines[0], must(json.Marshal(view)))
+	check(os.WriteFile(path, fmt.Appendf(old, "\n%x", sha256.Sum256(old)), 0o600))
+
+	o.reopen()
+	files, _, err := o.Letters(t.Context(), t.TempDir(), everyone, letter.Options{})
+	check(err)
+	wantText(t, read(files[0]), title)
 }
