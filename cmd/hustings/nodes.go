@@ -32,9 +32,9 @@ func newBoardCommand() *cobra.Command {
 		"issuers have shown that no entry is lost. If those cannot be started, add --accept-risk.\n" +
 		"If two replicas are gone for good, or one in an election of version 1, start\n" +
 		"each of the others with --without and their numbers. A split log ends by itself, except\n" +
-		"on a board of three, four or six, with a raised receipt_quorum, or if an earlier release\n" +
-		"left it. Only then can you start each of the others with --resolve-split and the number of\n" +
-		"the one that lied."
+		"on a board of three, four or six, or if an earlier release left it. Only then, or with a\n" +
+		"raised receipt_quorum, can you start each of the others with --resolve-split and the number\n" +
+		"of the one that lied."
 	cmd.PreRunE = func(*cobra.Command, []string) error {
 		if readMiB < 1 || readMiB > 1<<10 {
 			return cli.Usagef("--read-rate must be from 1 to 1024")

@@ -30,7 +30,7 @@ func newStatusCommand() *cobra.Command {
 		Long: "Ask the replicas at the given URLs, or all those in the address book, how far the election has\n" +
 			"come and whom it is waiting for. This is a replica's word; only 'hustings verify' proves anything.\n" +
 			"With --watch, tell when members cannot vote, a party is down, this machine's disk will fill, a certificate is\n" +
-			"bad or about to expire, or the count has stopped, and again when that ends.",
+			"bad or about to expire, a host has changed the voting page, or the count has stopped, and again when that ends.",
 		RunE: func(cmd *cobra.Command, urls []string) error {
 			if watching {
 				return watch.run(cmd, func() (boardView, error) { return replicas(urls) })
