@@ -194,3 +194,15 @@ func TestAClubRebuildsALogThatIsLostOrDamaged(t *testing.T) {
 		c.contains(c.read("said"), "Members  3")
 	}
 }
+
+func TestAClubsRestartWarnsOfWhatAnImportWould(t *testing.T) {
+	c := startPlainClub(t, 3, false, "Leave this running")
+	c.run("club", "hustings roll strike 00003 --keys keys/registrar")
+	c.write("members.csv", strings.Replace(c.read("members.csv"), "member00001@", "right@", 1)+"4,Ann Lee,ann@members.example\n5,Ann Lee,ann@members.example\n")
+	c.restart("Leave this running")
+	c.contains(c.read("said"), `"5" may be a duplicate of "4"`, "hustings roll reissue", "gains 2 members and loses 1")
+
+	c.run("club", "hustings roll status --keys keys/registrar")
+	c.restart("Leave this running")
+	c.contains(c.read("said"), "are struck, and have no vote under that id: 1")
+}

@@ -29,7 +29,8 @@ func newRollCommand() *cobra.Command {
 		Use:   "roll",
 		Short: "Import members, send their codes and keep the roll, as a registrar",
 		Long: "A registrar checks and imports a member list, publishes the roll, and then sends the codes\n" +
-			"by mail or letter. Every command can be repeated, and goes on where it stopped.",
+			"by mail or letter. Every command can be repeated, and goes on where it stopped. Only reissue\n" +
+			"acts afresh each time.",
 		// Nearly all of the heap is the members, so there is no need to let it double.
 		PersistentPreRun: func(*cobra.Command, []string) { debug.SetGCPercent(25) },
 	}
@@ -149,8 +150,8 @@ func (im *importer) into(cmd *cobra.Command, book *registrar.Book) (int, error) 
 	if done.OtherLanguage > 0 {
 		fmt.Fprintf(out, "Members whose language the election lacks, and who get its main one: %d.\n", done.OtherLanguage)
 	}
-	if done.Updated > 0 {
-		fmt.Fprintln(out, "If a code went to a wrong address, replace it with 'hustings roll reissue'.")
+	for _, sentence := range done.Advice() {
+		fmt.Fprintln(out, sentence)
 	}
 	return done.Added, nil
 }

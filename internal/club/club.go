@@ -22,6 +22,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -98,6 +99,7 @@ type club struct {
 	// front is the node whose public listener members reach.
 	front        *node.Node
 	expectsVisit atomic.Bool
+	described    sync.Once
 }
 
 // Run holds the election, and then serves its result until ctx ends.
@@ -218,7 +220,7 @@ func (c *club) create(manifest string) error {
 	if err := registrar.FitClasses(list, &draft.Manifest, true); err != nil {
 		return fmt.Errorf("%s: %w", c.MembersFile, err)
 	}
-	c.Say("%s", list.Describe(len(list.Warnings)))
+	c.describe(list)
 	var cards []officer.Card
 	for _, role := range roles {
 		// A start that stopped halfway may have left some keys.
@@ -259,6 +261,11 @@ func (c *club) readMembers() (*members.List, error) {
 		return nil, fmt.Errorf("%s: %w", c.MembersFile, err)
 	}
 	return list, nil
+}
+
+// describe says, once in each start, how the member list was read and what is doubtful in it.
+func (c *club) describe(list *members.List) {
+	c.described.Do(func() { c.Say("%s", list.Describe(len(list.Warnings))) })
 }
 
 // openNodes opens the nodes' listeners, and writes the address book. The

@@ -159,12 +159,17 @@ func (c *club) enrol(ctx context.Context, phase election.Phase) error {
 		return err
 	}
 	return c.withBook(func(book *registrar.Book) error {
+		c.describe(list)
 		o := registrar.ImportOptions{Update: true}
 		if book.Len() > 0 {
 			o.Say, o.Approve = func(note members.Problem) { c.Say("%s, %s", c.MembersFile, note) }, c.confirmChanges
 		}
-		if _, err := book.Import(list, o); err != nil {
+		done, err := book.Import(list, o)
+		if err != nil {
 			return err
+		}
+		for _, sentence := range done.Advice() {
+			c.Say("%s", sentence)
 		}
 		return c.publish(ctx, book, phase)
 	})
@@ -194,6 +199,9 @@ func (c *club) publish(ctx context.Context, book *registrar.Book, phase election
 	change, err := officer.Amendment(ctx, self)
 	if err != nil {
 		return err
+	}
+	if change.Entry != nil {
+		c.Say("%s", change.Effect)
 	}
 	return change.Make(ctx, self)
 }

@@ -16,10 +16,17 @@ const namedAdditions = 20
 func (m *merger) matchEarlier(o ImportOptions, owned int) error {
 	var problems members.Problems
 	var replaced []members.Replaced
+	// A request for a strike is not enough, since the member can vote until the amendment.
+	earlier := members.Earlier{Rows: m.rows, IsStruck: func(slot int) bool { return slot < owned && m.book.view().isStruck(slot) }}
 	for slot, row := range m.rows {
 		i, ok := m.list.Find(row.ID())
-		if !ok {
+		switch struck := earlier.IsStruck(slot); {
+		case ok && struck:
+			m.Struck++
+		case !ok && !struck:
 			m.Absent++
+		}
+		if !ok {
 			continue
 		}
 		m.placed[i] = true
@@ -45,8 +52,9 @@ func (m *merger) matchEarlier(o ImportOptions, owned int) error {
 		}
 	}
 	m.carry(o, &problems)
-	// A request for a strike is not enough, since the member can vote until the amendment.
-	earlier := members.Earlier{Rows: m.rows, IsStruck: func(slot int) bool { return slot < owned && m.book.view().isStruck(slot) }}
+	for _, r := range replaced {
+		m.warnOfReuse(r, earlier.IsStruck(r.Slot))
+	}
 	if len(replaced) > 0 || len(m.rows) > 0 && slices.Contains(m.placed, false) {
 		var err error
 		if earlier.Former, err = m.book.formerMembers(m.rows); err != nil {
@@ -69,6 +77,17 @@ func (m *merger) mayUpdate(i int, row, listed members.Row, o ImportOptions, prob
 	m.notes.Add(m.list.Line(i), "member %q changes from (%s) to (%s)", row.ID(), details(row), details(listed))
 	m.Updated++
 	return true
+}
+
+// warnOfReuse warns if an update may have given a leaver's id to a newcomer, who would get no code.
+func (m *merger) warnOfReuse(r members.Replaced, isStruck bool) {
+	switch line := m.list.Line(r.Index); {
+	case isStruck:
+		m.notes.Add(line, "warning: %q is struck, and has no vote under that id: if this is a new member, give them an id that nobody has had", r.Was.ID())
+	case m.rows[r.Slot].Member().MayBeAnother(r.Was.Member()):
+		m.notes.Add(line, "warning: %q keeps no name or address, and the earlier member's code still votes: "+
+			"if this is a new member, strike that id, and give them one that nobody has had", r.Was.ID())
+	}
 }
 
 func (m *merger) nameAdditions() {

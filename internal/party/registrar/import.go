@@ -47,14 +47,27 @@ type Imported struct {
 	Added, Updated, Unchanged int
 	// Kept counts the members of whom the list gives a detail that has since been corrected.
 	Kept int
-	// Absent is the number of earlier members that the list lacks. They stay.
+	// Absent is the number of earlier members that the list lacks, and who keep their vote.
 	Absent int
+	// Struck is the number of the list's members who have no vote under their id.
+	Struck int
 	// Dropped is the number of unpublished members that the list lacks, and who go.
 	Dropped int
 	// Unmatched counts the members who have neither the name nor the address that the slot file marks for their id. With Update it is 0.
 	Unmatched int
 	// OtherLanguage counts the list's members whose language the election lacks.
 	OtherLanguage int
+}
+
+// Advice returns a sentence for each step that may be left for the registrar.
+func (done Imported) Advice() (sentences []string) {
+	if done.Struck > 0 {
+		sentences = append(sentences, fmt.Sprintf("Members on this list who are struck, and have no vote under that id: %d. 'hustings roll list --state struck' names them.", done.Struck))
+	}
+	if done.Updated > 0 {
+		sentences = append(sentences, "A new address gets no code if one has gone to the old. If that one was wrong, replace the code with 'hustings roll reissue'.")
+	}
+	return sentences
 }
 
 // Import gives a slot to each member of a list who has none. It does all of

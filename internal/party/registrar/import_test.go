@@ -11,6 +11,7 @@ import (
 	"hustings/internal/party/registrar/letter"
 	"hustings/internal/party/registrar/members"
 	"hustings/internal/protocol/election"
+	"hustings/internal/protocol/record"
 	"hustings/internal/server/node"
 	"hustings/internal/testkit/bugtest"
 	"hustings/internal/testkit/electiontest"
@@ -23,7 +24,7 @@ func offline(t *testing.T) (first, second *office) {
 }
 
 func offlineIdentity(p *electiontest.Poll, i int) *node.Identity {
-	return &node.Identity{Election: p.Election, Key: p.Key(election.Registrar, i), Self: election.Party{Role: election.Registrar, Index: i}}
+	return &node.Identity{Election: p.Election, Network: new(record.Network), Key: p.Key(election.Registrar, i), Self: election.Party{Role: election.Registrar, Index: i}}
 }
 
 func (o *office) slots() []string {
@@ -483,5 +484,22 @@ func TestTwoListsWithNoDetailInCommonCannotSwapTheirMembers(t *testing.T) {
 	must(first.Import(listOf("id,email\n1,ann@example.org\n2,bo@example.org\n"), registrar.ImportOptions{}))
 	if _, err := second.Import(listOf("id,name,address\n1,Bo Chan,2 Low Rd\n2,Ann Lee,1 Quay St\n"), registrar.ImportOptions{Slots: first.slotFile()}); err == nil {
 		t.Error("two members get one another's codes from the second registrar")
+	}
+}
+
+func TestAnImportSaysWhoHasNoVoteUnderAnOldId(t *testing.T) {
+	o := newPoll(t, numbered(0, 4)).first
+	must(o.Strike(t.Context(), []string{"m0", "m1"}))
+	var said []string
+	got := must(o.Import(list("m1,Zoe Hart,zoe@example.org\nm2,Yan Wu,yan@example.org\nm3,Member 3,new@example.org\n"), registrar.ImportOptions{Update: true, Say: func(p members.Problem) {
+		if strings.HasPrefix(p.Message, "warning") {
+			said = append(said, p.Message)
+		}
+	}}))
+	if got != (registrar.Imported{Updated: 3, Struck: 1}) {
+		t.Errorf("got %+v", got)
+	}
+	if len(said) != 2 || !strings.Contains(said[0], `"m1" is struck`) || !strings.Contains(said[1], `"m2" keeps no name or address`) {
+		t.Errorf("the warnings were %q", said)
 	}
 }

@@ -96,6 +96,11 @@ func (m Member) details() (details []detail) {
 	return details
 }
 
+// MayBeAnother reports whether a member's new details name someone, and keep none of the old ones.
+func (m Member) MayBeAnother(was Member) bool {
+	return m.Name != "" && was.Name != "" && !overlap(m.traits(), was.traits())
+}
+
 func (m Member) traits() (traits []trait) {
 	for _, d := range m.details() {
 		traits = append(traits, d[:]...)
