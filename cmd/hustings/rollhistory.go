@@ -11,6 +11,7 @@ import (
 
 	"hustings/cmd/cli"
 	"hustings/internal/party/registrar"
+	"hustings/internal/party/registrar/members"
 	"hustings/internal/protocol/election"
 	"hustings/internal/util/sheet"
 )
@@ -41,7 +42,7 @@ func newRollListCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		rows := sheet.NewWriter(cmd.OutOrStdout(), "id", "name", "email", "address", "state", "reason")
+		rows := sheet.NewWriter(cmd.OutOrStdout(), members.ListingHeadings...)
 		for s := range list {
 			rows.InertRow(s.ID, s.Name, s.Email, s.Address, string(s.State), s.Reason)
 		}

@@ -71,6 +71,9 @@ var headings = map[Field][]string{
 	Votes:    {"votes", "weight voteweight votingweight numberofvotes votingpower"},
 }
 
+// ListingHeadings are those of a listing of the roll, which a registrar may correct and import. Its state is the code's, and no part of an address.
+var ListingHeadings = []string{"id", "name", "email", "address", "state", "reason"}
+
 // simplify keeps a heading's letters and digits, in lower case. "Member #" becomes "membernumber".
 func simplify(heading string) string {
 	if heading == "" {
@@ -120,6 +123,9 @@ func (h *header) assignColumns(o *Options) (err error) {
 		if !assign(told.Field, []string{simplify(told.Heading)}, true) {
 			err = cmp.Or(err, fmt.Errorf("no column is headed %.40q, or it was named twice: the headings are %s", told.Heading, h.listHeadings()))
 		}
+	}
+	if slices.Equal(simple, ListingHeadings) {
+		assign("", []string{"state"}, true)
 	}
 	for _, field := range Fields {
 		if h.has(field) {

@@ -96,3 +96,36 @@ func TestSkippingProblemsNeverGuessesWhoMayVote(t *testing.T) {
 		}
 	}
 }
+
+func TestStrayQuotesInAnyColumnHideNoRow(t *testing.T) {
+	for text, refused := range map[string]bool{
+		"id\tname\taddress\n1\tAnn\t\"\n2\tBo\t2 Elm St\n3\tCy\t\"\n":                          true,
+		"id,notes,name\n1,\",Ann\n2,\",Bo\n":                                                   true,
+		"id,name,email,notes\n1,Ann,a@x.org,\"new\n2,Bo,b@x.org,\n3,Cy,c@x.org,left in 09\"\n": true,
+		"id,name,address\n1,Ann,\"Flat 2\n1 Elm St, Leith, EH6\"\n":                            false,
+		"id,name,email,notes\n1,Ann,a@x.org,\"paid, late\nsee, also, b@x.org or phone, ok\"\n": false,
+	} {
+		l := readWith(t, text, Options{})
+		if got := len(l.Problems) == 1 && strings.Contains(l.Problems[0].Message, "stray quotation mark"); got != refused || !refused && l.Len() != 1 {
+			t.Errorf("%q gave %d members: %v", text, l.Len(), l.Problems)
+		}
+	}
+}
+
+func TestARowOfTotalMembersIsNoMember(t *testing.T) {
+	l := readWith(t, "id,name,email\n1,Ann,a@x.org\nTotal members,1,\n", Options{})
+	if len(l.Problems) != 1 || !strings.Contains(l.Problems[0].Message, "looks like a total") {
+		t.Errorf("got %d members: %v", l.Len(), l.Problems)
+	}
+}
+
+func TestTheStateInARollsListingIsNoAddress(t *testing.T) {
+	for text, want := range map[string]string{
+		"id,name,email,address,state,reason\n1,Bo,b@x.org,2 Oak St,failed,550\n": "2 Oak St",
+		"id,name,email,address,state\n1,Bo,b@x.org,2 Oak St,Ohio\n":              "2 Oak St\nOhio",
+	} {
+		if got := readWith(t, text, Options{}).Rows[0].Member().Address; got != want {
+			t.Errorf("%q gave the address %q", text, got)
+		}
+	}
+}

@@ -52,13 +52,22 @@ func splitLines(s string) []string {
 
 func oneLine(s string) string { return strings.Join(splitLines(s), " ") }
 
-// swallowsRows reports whether an id, name or email address runs over several
-// lines with the separators of a whole row, as when two stray quotation marks pair up.
+// swallowsRows reports whether a cell runs over several lines with the separators of a whole row, as when two stray quotation marks pair up.
+// An address or a note may do that by right, so it must also have lain between two ditto marks, or hold an email address where a row would.
 func (h *header) swallowsRows(cells []string) bool {
-	return slices.ContainsFunc([]Field{ID, Name, FirstName, LastName, Email}, func(f Field) bool {
-		text := h.cell(cells, f)
-		return strings.Contains(text, "\n") && strings.Count(text, string(h.separator)) >= len(h.columns)-1
-	})
+	separator := string(h.separator)
+	for i, text := range cells[:min(len(cells), len(h.columns))] {
+		if !strings.Contains(text, "\n") || strings.Count(text, separator) < len(h.columns)-1 {
+			continue
+		}
+		isEdge := func(b byte) bool { return b == '\n' || rune(b) == h.separator }
+		isRow := func(line string) bool { return IsEmail(h.cell(strings.Split(line, separator), Email)) }
+		if slices.Contains([]Field{ID, Name, FirstName, LastName, Email}, h.columns[i].Field) ||
+			isEdge(text[0]) && isEdge(text[len(text)-1]) || slices.ContainsFunc(strings.Split(text, "\n")[1:], isRow) {
+			return true
+		}
+	}
+	return false
 }
 
 // member reads a row that is not empty. flaw tells of a cell that it had to do without,
@@ -133,7 +142,7 @@ func (m Member) check() error {
 		return fmt.Errorf("the id %q is a number that a spreadsheet has rounded: format the column as text and export it again", m.ID)
 	case slices.Contains(formulaErrors, m.ID):
 		return fmt.Errorf("the id %q is a spreadsheet's error", m.ID)
-	case m.Email == "" && slices.Contains(totals, simplify(m.ID)):
+	case m.Email == "" && (slices.Contains(totals, simplify(m.ID)) || strings.HasPrefix(strings.ToLower(m.ID), "total ")):
 		return fmt.Errorf("the row %q looks like a total and not a member: delete it", m.ID)
 	case m.Name == "" && m.Email == "" && m.Address == "":
 		return fmt.Errorf("the row %.40q has no name or address, so no code could reach it", m.ID)
