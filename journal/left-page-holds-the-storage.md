@@ -23,3 +23,12 @@ That fits the failure, in which the tab had read the wallet and stopped at the w
 The tester's own case kept nine presses in nine. A real navigation in the same moment as the press kept two in two in each engine.
 
 **Cost.** A first value takes two transactions. A press can still be dropped if the member leaves before it is written, as when they close the tab: if it follows a press that was taken back, which makes the `add` fail, or in Chromium and WebKit if another tab is keeping the storage busy. The page has then called nothing saved, and [Back warns of it](back-at-once-after-cast.md).
+
+**Still open.** "a second press of Cast outlasts a page that is left at once" in `web/test/recall.test.ts` shows the first of those cases, and is expected to fail. The press was forgotten in all three engines. The second case has no test.
+These fixes were thought through, and none was built.
+
+| fix | why not |
+| --- | --- |
+| Use `put` in place of `add` after a press was taken back | It could overwrite another tab's press whose ballot is already on its way. The page could then say the wrong thing about which choices count. |
+| Delete a press that is taken back, so that `add` works | Other tabs would take it for one that the browser had lost, and send it from memory. |
+| Also keep the press in local storage, which is written at once | It would cover both cases. But it is a new stored format, and a second store in which "the first press wins" must hold with no transaction. |

@@ -102,7 +102,7 @@ test("a stalled Cast whose storage is evicted and whose tab is frozen still ends
 
 test("a secret that is evicted while its claim is on the way is stored again with the credential", () =>
   each(async (reader) => {
-    const { reopen, press, shows, fact } = reader;
+    const { reopen, press, shows, fact, waitFor } = reader;
     const line = newLine(cluster.member().link);
     await review(reader, line);
     line.decide = (url) => (url.endsWith("/claim") ? "cut" : "passed");
@@ -110,6 +110,8 @@ test("a secret that is evicted while its claim is on the way is stored again wit
     await until("the claim", () => Promise.resolve(line.log.some(({ fate }) => fate === "cut")));
     await evict(reader);
     line.decide = () => "passed";
+    // The page shows the credential while it is still making its storage afresh. Each finished write leaves this note.
+    await waitFor("the write", () => localStorage.getItem("hustings/v1/change"));
     await press(en.recoveryTitle);
     const code = await fact("recoveryCode");
     await reopen(line.link);

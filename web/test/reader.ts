@@ -104,6 +104,15 @@ export function readerOf(engine: Engine) {
       return !missed;
     });
 
+  /** The page keeps the codes for 10 s, in case it is being reloaded. After this, any absence takes a minute. */
+  const putClockBack = () =>
+    run(() => {
+      const { Date } = window;
+      const now = Date.now.bind(Date);
+      Date.now = () => now() - 60_000;
+      addEventListener("pageshow", () => (Date.now = now), { capture: true });
+    });
+
   return {
     ...engine,
     run,
@@ -215,14 +224,25 @@ export function readerOf(engine: Engine) {
             Object.assign(indexedDB.deleteDatabase("hustings/v1"), { onsuccess: () => resolve(true), onerror: reject });
           }),
       ),
-    /** The page keeps the codes for 10 s, in case it is being reloaded. After this, any absence takes a minute. */
-    putClockBack: () =>
-      run(() => {
-        const { Date } = window;
-        const now = Date.now.bind(Date);
-        Date.now = () => now() - 60_000;
-        addEventListener("pageshow", () => (Date.now = now), { capture: true });
-      }),
+    putClockBack,
+    /** Presses Cast. As the page begins to store that, it is told that the member has left it, and that it is kept for Back. */
+    castAndLeave: async () => {
+      await putClockBack();
+      await run(() => {
+        const begin = Reflect.get(IDBDatabase.prototype, "transaction");
+        IDBDatabase.prototype.transaction = function (...args) {
+          const transaction = begin.apply(this, args);
+          if (transaction.mode !== "readwrite") return transaction;
+          IDBDatabase.prototype.transaction = begin;
+          queueMicrotask(() => dispatchEvent(new PageTransitionEvent("pagehide", { persisted: true })));
+          for (const end of ["complete", "abort"])
+            transaction.addEventListener(end, () => document.body.toggleAttribute("data-written", true));
+          return transaction;
+        };
+      });
+      await pressOne(en.cast);
+      await waitFor("the write to end", () => document.body.hasAttribute("data-written"));
+    },
     /** Runs some taps while no guard against double taps ends, so that a busy machine does not make them slow ones. */
     quickly: async (taps: () => Promise<void>) => {
       await waitFor("the guards to end", () => !document.querySelector("[data-guarded]"));

@@ -65,9 +65,9 @@ function memberOf(reader: Reader) {
       await press(en.changedRead, en.continue, ferry, en.toReview);
       await shows("recalled");
     },
-    /** Tells whether the page ends in a receipt, rather than at the news of a change. */
-    endsSaved: async () => {
-      const ends = [en.yourReceipt, en.recalledText];
+    /** Tells whether the page ends in a receipt, rather than at the `news` of a change. */
+    endsSaved: async (news = en.recalledText) => {
+      const ends = [en.yourReceipt, news];
       const look = (ends: string[]) => ends.find((words) => document.body.innerText.includes(words));
       return (await reader.waitFor("a receipt or a recall", look, ends)) === en.yourReceipt;
     },
@@ -261,21 +261,29 @@ test("a change that the page has already heard of stops the ballot, though no re
     await awaitRequests(BALLOT, "hung", cluster.urls("intake").length);
   });
   await correct();
-  await each(async ({ count, setHidden, awaitRequests, setLine, endsSaved }) => {
+  await each(async ({ count, setHidden, awaitRequests, line, endsSaved }) => {
     const looks = count(NEWS, "passed");
     await setHidden(false);
     await awaitRequests(NEWS, "passed", looks + 1);
-    setLine("passed", "cut");
+    // A try takes 3 s to reach every intake node, and one that began before the change is no part of this test.
+    let asked = false;
+    line().decide = (url) => {
+      asked ||= NEWS.test(url);
+      return NEWS.test(url) ? "cut" : BALLOT.test(url) && !asked ? "hung" : "passed";
+    };
     assert.ok(!(await endsSaved()), "the old ballot was cast");
   });
 });
 
 test("the second member in a tab does not claim on one replica's word", async () => {
   const each = await arrive();
-  await each(async ({ press, shows, follow, line, find }) => {
+  await each(async ({ press, shows, run, waitFor, follow, line, find }) => {
     await press(en.reserveTitle, en.reserveDo);
     await shows("claimed");
+    // A page that locks goes back through its history, and would drop a link that opened meanwhile.
+    await run(() => addEventListener("popstate", () => document.body.toggleAttribute("data-rewound", true)));
     await press(en.leave, en.leaveAnyway);
+    await waitFor("the history to be undone", () => document.body.hasAttribute("data-rewound"));
     await follow(line().link.replace(/#.*(?=&b=)/, new URL(cluster.member().link).hash));
     await press(...STEPS);
     await find(en.cast);
@@ -344,3 +352,26 @@ knownBug("a page that cannot hear of a change does not cast", "journal/recalled-
   });
   assert.equal(cast, 0, "the old ballot was cast");
 });
+
+knownBug(
+  "a second press of Cast outlasts a page that is left at once",
+  "journal/left-page-holds-the-storage.md",
+  /was forgotten/,
+  async () => {
+    const each = await arrive();
+    await each(({ line }) => {
+      // The page learns nothing of the correction until the first press, which it then takes back.
+      let pressed = false;
+      line().decide = (url) => ((pressed ||= url.includes("/can-cast")) || !NEWS.test(url) ? "passed" : "emptied");
+    });
+    await correct();
+    let forgotten = 0;
+    await each(async ({ press, castAndLeave, visit, endsSaved }) => {
+      await press(en.cast, en.changedRead);
+      await castAndLeave();
+      await visit();
+      if (!(await endsSaved(en.changedText))) forgotten++;
+    });
+    assert.equal(forgotten, 0, "the press was forgotten");
+  },
+);

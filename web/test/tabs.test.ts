@@ -153,34 +153,20 @@ test("a page that is left while it writes to its storage does not hold up the me
     await shows("yourReceipt");
   }));
 
-/** Presses Cast. As the page begins to store that, it is told that the member has left it, and that it is kept for Back. */
-async function castAndLeave({ reopen, press, find, fact, run, waitFor, putClockBack }: Reader, link: string) {
+/** Has a member vote and leave at once, and returns their ballot's fingerprint. */
+async function voteAndLeave({ reopen, press, find, fact, castAndLeave }: Reader, link: string) {
   await reopen(link);
   await press(...STEPS);
   await find(en.cast);
   const fingerprint = await fact("ballotFingerprint");
-  await putClockBack();
-  await run(() => {
-    const begin = Reflect.get(IDBDatabase.prototype, "transaction");
-    IDBDatabase.prototype.transaction = function (...args) {
-      const transaction = begin.apply(this, args);
-      if (transaction.mode !== "readwrite") return transaction;
-      IDBDatabase.prototype.transaction = begin;
-      queueMicrotask(() => dispatchEvent(new PageTransitionEvent("pagehide", { persisted: true })));
-      for (const end of ["complete", "abort"])
-        transaction.addEventListener(end, () => document.body.toggleAttribute("data-written", true));
-      return transaction;
-    };
-  });
-  await press(en.cast);
-  await waitFor("the write to end", () => document.body.hasAttribute("data-written"));
+  await castAndLeave();
   return fingerprint;
 }
 
 test("a press of Cast outlasts a page that is left at once", () =>
   each(async (reader) => {
     const { link } = cluster.member();
-    const fingerprint = await castAndLeave(reader, link);
+    const fingerprint = await voteAndLeave(reader, link);
     await reader.reopen(link);
     await reader.shows("yourReceipt");
     assert.equal(await reader.fact("ballotFingerprint"), fingerprint);
@@ -188,7 +174,7 @@ test("a press of Cast outlasts a page that is left at once", () =>
 
 test("a page that is left at once after Cast says on Back that the ballot may not be saved", () =>
   each(async (reader) => {
-    await castAndLeave(reader, cluster.member().link);
+    await voteAndLeave(reader, cluster.member().link);
     await reader.run(() => dispatchEvent(new PageTransitionEvent("pageshow", { persisted: true })));
     await reader.shows("leftUnconfirmedTitle");
   }));
