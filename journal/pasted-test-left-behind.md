@@ -12,4 +12,4 @@ That screen never locked in the background, and "Erase and finish" left the text
 **Cost.** A member who pastes the wrong text, and takes over 10 s to fetch the right one, must open the check again.
 
 **A second find.** A tester of the pages saw that the text stayed on the clipboard when the page locked itself, and that the next screen had no "Erase and finish". A browser lets a page write to the clipboard only in a tap, and a member may also have left in order to paste the text.
-So the first screen and the locked one now say that the clipboard may hold a test, and offer that button. The same test covers it, and was seen to fail without it. Until someone taps, the text stays.
+So the first screen and the locked one now say that the clipboard may hold a test, and offer [a button to empty it](erase-that-erased-only-the-clipboard.md). The same test covers it, and was seen to fail without it. Until someone taps, the text stays.

@@ -209,6 +209,7 @@ export const ar: Messages = {
   copy: "نسخ",
   copied: "تم النسخ.",
   copyLeft: "قد تحتوي الحافظة على تشفير تجريبي.",
+  copyEmpty: "إفراغ الحافظة",
   copyYourself: "النص محدَّد. انسخه بمتصفحك.",
   challengedCommand: "التحقّق منه في سطر الأوامر",
   download: "تنزيل",

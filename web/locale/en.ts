@@ -228,6 +228,7 @@ export const en = {
   copy: "Copy",
   copied: "Copied.",
   copyLeft: "The clipboard may still hold a test encryption.",
+  copyEmpty: "Empty the clipboard",
   copyYourself: "The text is selected. Copy it with your browser.",
   challengedCommand: "Check it on the command line",
   download: "Download",

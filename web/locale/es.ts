@@ -225,6 +225,7 @@ export const es: Messages = {
   copy: "Copiar",
   copied: "Copiado.",
   copyLeft: "El portapapeles aún puede contener un cifrado de prueba.",
+  copyEmpty: "Vaciar el portapapeles",
   copyYourself: "El texto está seleccionado. Cópielo con su navegador.",
   challengedCommand: "Comprobarlo en la línea de comandos",
   download: "Descargar",

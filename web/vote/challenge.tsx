@@ -48,7 +48,7 @@ export function CopyLeft({ onForget }: { onForget: () => void }) {
   return (
     <Notice tone="warn">
       <p>{t("copyLeft")}</p>
-      <Action label="forget" onClick={onForget} />
+      <Action label="copyEmpty" onClick={onForget} />
     </Notice>
   );
 }
