@@ -21,4 +21,8 @@ A tab that was casting did not read the wallet, and the look came once for each 
 The wallet's `recalled` item has a line for each press, and its receipt may follow a line `other`. Wallets from before still open.
 
 **What remains.** A page that hears of no change sends its ballot: one that reaches an intake node but no replica with the news, or one that is closed or hidden with no time to ask. Holding the ballot back was the attempt that failed, as the second fault shows.
-The last test in the file shows the first of these, and is expected to fail. A Cast that has not yet been released still waits for one replica.
+"a page that cannot hear of a change does not cast" shows the first of these, and is expected to fail. A Cast that has not yet been released still waits for one replica.
+
+A tester of the clients later met that case with every server healthy. The member's line failed twice and came back with a new address, so the page's old connections to all five replicas were silent, while a new one to an intake node worked.
+The page takes an intake node's answer to show that its line to the replicas works too, so it cast a reworded motion untold. With one member for each case, that happened in Firefox and WebKit when the line returned 5 s after the change, in WebKit at 30 s, and in neither at 150 s.
+Chromium told the member at 5 and 30 s. Nothing was changed for it.

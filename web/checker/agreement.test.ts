@@ -240,3 +240,12 @@ test("a missing record, a wrong identity and a wrong option each exit 1", async 
   const runs = [secondCheck(join(folder, "none")), secondCheck(folder, "--election 00"), secondCheck(folder, "--none")];
   for (const { status, stdout } of await Promise.all(runs)) assert.equal(status, 1, stdout);
 });
+
+test("a path that is no folder is blamed on nobody", async (t) => {
+  const folder = writeFolder(t, good);
+  for (const name of ["none", "manifest"]) {
+    const { status, stdout, stderr } = await secondCheck(join(folder, name));
+    assert.deepEqual([status, stdout], [1, ""]);
+    assert.match(stderr, /^error: (ENOENT|ENOTDIR)/m);
+  }
+});

@@ -1,3 +1,4 @@
+import { readdir } from "node:fs/promises";
 import { parseArgs } from "node:util";
 import { fromUtf8 } from "../protocol/bytes.ts";
 import { checkRecord, type Progress } from "./check.ts";
@@ -50,6 +51,7 @@ async function main(): Promise<boolean> {
   const remote = positionals.every((each) => /^https?:\/\//.test(each));
   if (!place || (!remote && positionals.length > 1))
     throw new Error(`name one folder, or any number of URLs\n${USAGE}`);
+  if (!remote) await readdir(place); // A mistyped path is no fault of the publisher's.
   const options = {
     election: values.election,
     allowInsecure: values["allow-insecure"],
