@@ -21,6 +21,7 @@ import (
 	"hustings/internal/protocol/count"
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
+	"hustings/internal/protocol/record/recordtest"
 	"hustings/internal/testkit/electiontest"
 )
 
@@ -304,4 +305,30 @@ func TestWhatIsNoRecord(t *testing.T) {
 	if _, err := audit.Verify(t.Context(), filepath.Join(dir, "absent"), audit.Options{}); !errors.Is(err, os.ErrNotExist) {
 		t.Errorf("got %v", err)
 	}
+}
+
+func TestNoReceiptInASeenFileIsPassedOver(t *testing.T) {
+	t.Parallel()
+	p := openPoll(t, electiontest.Config{Mixers: 1}, 2)
+	other := p.Branch(t)
+	other.Vote(markings[0])
+	p.Vote(markings[1])
+	lost, kept := lastReceipt(other), lastReceipt(p)
+	p.Close()
+	p.Finish()
+	dir := save(t, p.Files())
+
+	// A mail may quote one receipt twice.
+	wantResult(t, verifyAt(t, dir, audit.Options{Seen: [][]byte{slices.Concat(kept, kept)}}), p)
+	if r := verifyAt(t, dir, audit.Options{Seen: [][]byte{slices.Concat(lost, kept)}}); !strings.Contains(r.Error, "several receipts") {
+		t.Errorf("a lost ballot's receipt gave %q", r.Error)
+	}
+}
+
+func lastReceipt(p *electiontest.Poll) []byte {
+	board := recordtest.NewBoard(p, "", 0)
+	for _, entry := range p.Entries {
+		board.Add(entry)
+	}
+	return board.Receipt(len(p.Entries) - 1).Text()
 }

@@ -9,4 +9,4 @@ Two stray marks beside other text still pass, if no row between them has an emai
 
 **Test.** `TestStrayQuotesInAnyColumnHideNoRow` failed without the fix.
 
-**Cost.** A note of several lines that happens to look like that is refused, and must be edited.
+**Cost.** A note of several lines that happens to look like that is refused, and must be edited, even in a column that is ignored. The tester showed two such cells, and the message now says to take the line breaks out.

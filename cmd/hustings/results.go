@@ -59,7 +59,7 @@ func newResultsCommand() *cobra.Command {
 	flags := cmd.Flags()
 	flags.StringVar(&out, "out", "results", "the `folder` to write to")
 	flags.StringVar(&copyTo, "export", "", "then save the record that was verified in this new `folder`")
-	flags.StringVar(&options.Election, "election", "", "the `identity` or fingerprint that the election must have")
+	electionFlag(cmd, &options)
 	flags.StringVar(&files.Manifest, "manifest", "manifest.json", "the election's manifest `file`, in place of --election")
 	// --follow writes the results as soon as there are any, and is off since it waits without end. Turn it on before the close. The gain was not
 	// measured by itself. See journal/close-to-verified.md.

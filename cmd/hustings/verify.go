@@ -61,7 +61,7 @@ func newVerifyCommand() *cobra.Command {
 	// close. The gain was not measured by itself. See journal/close-to-verified.md.
 	flags.BoolVar(&options.Follow, "follow", false, "stay with a live election at a URL until it has a result")
 	flags.Bool("every-link", true, "changes nothing: each mixer's proof is always checked alone, against its own two lists")
-	flags.StringVar(&options.Election, "election", "", "the `identity` or fingerprint that the election must have")
+	electionFlag(cmd, &options)
 	flags.Func("seen", "a receipt or checkpoint `file` that the record must agree with; may be repeated", func(path string) error {
 		seen, err := record.ReadFile(path, record.MaxReceiptSize)
 		options.Seen = append(options.Seen, seen)
@@ -82,6 +82,16 @@ func newVerifyCommand() *cobra.Command {
 }
 
 // runChecker is audit.Verify of every link, in little memory, with progress on standard error.
+// electionFlag refuses an empty value, which a script gives if its variable is not set, and which would pass any election.
+func electionFlag(cmd *cobra.Command, options *audit.Options) {
+	cmd.Flags().Func("election", "the `identity` or fingerprint that the election must have", func(typed string) error {
+		if options.Election = typed; typed == "" {
+			return errors.New("it is empty")
+		}
+		return nil
+	})
+}
+
 func runChecker(cmd *cobra.Command, location string, options audit.Options) (*audit.Report, error) {
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(checkerGCPercent)

@@ -6,6 +6,8 @@ import (
 	"regexp"
 	"slices"
 	"unicode"
+
+	"hustings/internal/protocol/election"
 )
 
 // These match a receipt without its white space. Every hash and signature has a
@@ -20,12 +22,7 @@ var (
 // is needed because a printout or a mail can break lines anywhere, and a saved receipt
 // has an explanation above it. If the text holds no receipt, it is returned unchanged.
 func FindReceipt(text []byte) []byte {
-	squeezed := bytes.Map(func(r rune) rune {
-		if r == '>' || unicode.In(r, unicode.White_Space, unicode.Cf) {
-			return -1
-		}
-		return r
-	}, text)
+	squeezed := squeeze(text)
 	// The words above it hold the election's title, which could be made to look like a receipt.
 	squeezed = squeezed[max(0, bytes.LastIndex(squeezed, []byte("c2sp.org/tlog-proof"))):]
 	found := squeezedReceipt.FindSubmatch(squeezed)
@@ -42,4 +39,24 @@ func FindReceipt(text []byte) []byte {
 		receipt = fmt.Appendf(receipt, "— %s %s\n", line[1], line[2])
 	}
 	return receipt
+}
+
+// CountReceipts returns the number of different entries of an election for which a text holds a receipt, true or not.
+func CountReceipts(e *election.Election, text []byte) int {
+	entries := map[[2]string]bool{}
+	for _, found := range squeezedReceipt.FindAllSubmatch(squeeze(text), -1) {
+		if string(found[4]) == Origin(e) {
+			entries[[2]string{string(found[1]), string(found[2])}] = true
+		}
+	}
+	return len(entries)
+}
+
+func squeeze(text []byte) []byte {
+	return bytes.Map(func(r rune) rune {
+		if r == '>' || unicode.In(r, unicode.White_Space, unicode.Cf) {
+			return -1
+		}
+		return r
+	}, text)
 }

@@ -271,7 +271,7 @@ func (h *header) parse(r *parsedRow) {
 	case h.repeats(r.cells):
 		r.problem, r.hidesRows = errors.New("the header is repeated here: delete this row"), false
 	case h.swallowsRows(r.cells):
-		r.problem, r.hidesRows = errors.New("a cell runs over several lines that look like other rows: look for a stray quotation mark"), true
+		r.problem, r.hidesRows = errors.New("a cell runs over several lines that look like other rows: look for a stray quotation mark, or take the line breaks out of that cell"), true
 	case r.problem == nil:
 		r.packed, r.key, r.likenesses = r.member.Row(), KeyOf(r.member.ID), r.member.likenesses()
 	}

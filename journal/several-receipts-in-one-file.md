@@ -1,0 +1,9 @@
+# `verify --seen` passed over all but the last receipt in a file
+
+**How it showed.** A tester of the clients joined a false receipt and a true one in one file, and `verify` said "Verified". An observer who joined members' receipts in that way would have missed a lost ballot.
+
+**Cause.** The reader takes the last receipt in a text, since the election's title above it could be made to look like one.
+
+**Fix.** The checker refuses a file with receipts for several entries of this election. One receipt that a mail quotes twice is still taken. `hustings receipt` still reads only the last, and prints which one that is.
+
+**Test.** `TestNoReceiptInASeenFileIsPassedOver` failed without the fix. **Cost.** Each receipt needs a `--seen` of its own.
