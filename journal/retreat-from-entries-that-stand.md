@@ -1,24 +1,34 @@
-# A replica in doubt can retreat from entries that stand
+# A replica in doubt retreated from entries that stand
 
-This bug is open. It came with [the doubt about a snapshot](two-states-at-one-position.md), in 098059e.
+This bug came with [the doubt about a snapshot](two-states-at-one-position.md), in 098059e. It was in no release.
 
 **How it showed.** A tester of forks found it on real nodes, in 2 of 2 tries, with no liar. Four healthy replicas held a ballot in doubt. Three of them applied one more entry, which nothing could back, and then everything restarted.
 The three retreated to before the ballot, one to an empty log. The other two then lost their disks, within the few seconds before the three had caught up again. The board stopped with "the log was once longer", and the ballot was only in three copies in `set-aside-*`. Nothing forked.
 
-**Cause.** To drop an end that may be invented, a replica goes back to the last step whose position it is sure of, which lies before its snapshot. It fetches the rest again only afterwards.
-So it is stale until its doubt ends, though `/healthz` and the status show it as up. In a quiet poll that can last without limit.
+**Cause.** A replica retreated to the last step whose position it was sure of, and fetched the rest again only afterwards. In doubt, that step lies before its snapshot.
+A replica that is not in doubt did the same after a restart, as the tester saw by reading. Its pledge does not move for steps that it learns to stand before it signs them, and it forgot their positions.
 
-**A replica that is not in doubt** may do the same, as the tester saw by reading. I agree by reading, and have no test. Its pledge does not move for steps that it learns to stand before it signs them, and it forgets their positions at a restart.
-It retreats only if the logs really conflict, though. The replicas whose signatures first made those steps stand are bound to them, and keep them unless they lose their data.
+**Fix.** A retreat now keeps the longest checkpoint that the replica knows to stand. If it is sure of no position for that, it gives it one that no Raft entry has, and is in doubt. The log is then [adrift](../docs/replication.md#a-log-that-is-adrift).
+That is nearly the state in which a liar's false snapshot leaves a replica, and the rules for signing are as before. A replica also logs when its doubt begins and ends, and the runbook says how to go on from `set-aside-*`. I tried that step once on real nodes, after a loss under the old rules, and voting resumed in 7 s.
 
-**Why it is open.** I considered three changes, by reading, and tried none.
+**Tests.** `TestWitnessedAReplicaInDoubtGivesUpNothingThatStands` was expected to fail. `TestWitnessedVotingResumesThoughTwoLoseTheirDisksAsThreeRetreat` adds the lost disks, and `TestAReplicaKeepsWhatStandsThoughItHasForgottenThePosition` has the replica that is not in doubt.
+On real nodes, the tester's script kept the ballot in 2 of 2 runs. Voting resumed 6 s after the disks were lost in the first, and the second went on to a verified record with all six receipts.
 
-| Change | What is wrong with it |
-| --- | --- |
-| Keep the part that stands, still in doubt. | That is the right fix, and not a small one. A replica needs a position for the end of its log, and after a restart it knows none between its last sure step and its tip. |
-| Do not retreat if no other log conflicts. | An invented end conflicts with no log either, so one liar could halt the board again. |
-| Do not retreat if three hold the end. | Two in doubt would still give up entries that stand, and three can hold an invented end. |
+**What failed.** The first version changed only the retreat, and halted the board in 10 of 250 seeds of a draft of `TestRandomRetreatsInDoubtHaltNothing`. The old rules passed those seeds. Each halt now has a scripted test, whose name begins with `TestWitnessedThreeThatHaveRetreated`.
 
-**Test.** `TestWitnessedAReplicaInDoubtGivesUpNothingThatStands` is expected to fail. It plants the doubt, and shows the retreat but not the lost disks.
+| Halt | Cause | Rule that ends it |
+| --- | --- | --- |
+| 7 seeds, with one replica dead | Only one replica held the longest log, so those adrift found no second opinion on its snapshot. | They take it on one word while a peer is silent or left out. |
+| 3 seeds, with all five running | Three were adrift and two held the same log at its true position. Each side heard the witnesses vouch for its own log first, and went on from that. | An exchange passes over a log that is adrift if another has a position for it. |
 
-**Cost.** The rules did not change. The promises now say that a replica in doubt is stale.
+The first of those rules then halted seed 11001404 of `TestRandomFalseSnapshotsHaltNothing`, which the old rules passed. A replica took the branch that it had just left from a liar's other victim, again and again. The source must now be in no doubt.
+
+By reading, I also found that a real replica would take the index of a log that was adrift, which can lie far beyond the Raft log's end, for a sign of lost entries at its next start. It now passes over an index that has no term.
+
+**Wrong guesses.** I first meant to give every such log the same position. Two replicas that knew of different checkpoints would then have applied one batch to different logs.
+Retreating to another replica's log and position would let a liar choose both, and have its victims restart once for each invented entry. Not retreating unless logs conflict, or if three hold the end, would let one liar halt the board with an invented entry again.
+
+**Limits.** A replica can keep only what it knows to stand. One that has lost its data learns that from its peers or the witnesses, and saves it with the first checkpoint that it serves. A board that cannot leave a replica out, such as one of four or six, retreats as before. It has no doubts, so that takes a split.
+
+**Cost.** No format changed. A replica whose log is adrift needs a snapshot, though often one with no new entries, and may take that on a liar's word while a peer is silent or left out. It is in doubt then, as it was before.
+A retreat in doubt still sets a copy of the log aside though nobody lied, which the judge counts against D24.

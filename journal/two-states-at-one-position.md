@@ -12,10 +12,6 @@ Once the network is mended it orders one more batch, and falls silent. The poll 
 **The fix caused a halt,** which a tester of forks found. With three mixers down, two replicas restarted in doubt, and the last entry did not stand until another came. A replica in doubt now also signs a firm log that three peers have signed at one position,
 and binds itself at their position. `TestWitnessedTheLastEntryStandsWithoutWitnessesThoughTwoRestartInDoubt` failed before.
 
-**Can such a retreat give up entries that stand?** A tester of forks asked that by reading, since a replica in doubt goes back to before its snapshot, which may be an empty log. It can, and [that bug is open](retreat-from-entries-that-stand.md).
-It never goes back past what it has signed as a checkpoint with its present data. So every signer of a standing checkpoint that has not lost its data still holds it, and the replica is no worse than one that lags.
-The exception is a replica that signed, was wiped, and then caught up in doubt. A retreat undoes that catching up, so it is as good as stale until its doubt ends, which is usually at the next entry.
-With no liar, it retreats only if another replica in the exchange has a log as long as all that it knows to stand. With a liar, a split could make it retreat in any case.
-If every honest holder went back so, the witnesses' heads would stop the board, and the entries would be in the copies in `set-aside-*`.
+**The fix also let a retreat give up entries that stand,** as a tester of forks first asked by reading and then showed. [That is fixed](retreat-from-entries-that-stand.md).
 
 **Cost.** With three mixers down, a replica in doubt signs a checkpoint only once it has heard three others sign the same log.

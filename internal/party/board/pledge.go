@@ -34,7 +34,18 @@ func (r *replica) savePledge(p notary.Pledge) error {
 	if err != nil {
 		return fmt.Errorf("store the pledge: %w", err)
 	}
+	r.noteDoubt(p.Doubted)
 	return nil
+}
+
+// noteDoubt tells the operator when a doubt begins or ends.
+func (r *replica) noteDoubt(doubted bool) {
+	switch was := r.doubted.Swap(doubted); {
+	case doubted && !was:
+		r.log.Warn("this replica is in doubt, since no other has confirmed its place in the log; that needs no action, and usually ends at the next entry")
+	case was && !doubted:
+		r.log.Info("this replica is no longer in doubt")
+	}
 }
 
 func encodePledge(p notary.Pledge) ([]byte, error) {
@@ -65,5 +76,6 @@ func (r *replica) loadPledge() (none notary.Pledge, err error) {
 		r.log.Warn("the pledge is damaged, so the replica starts without it", "file", r.path(pledgeFile), "error", err)
 		return none, nil
 	}
+	r.noteDoubt(stored.Pledge.Doubted)
 	return stored.Pledge, nil
 }

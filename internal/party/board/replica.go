@@ -153,6 +153,7 @@ type replica struct {
 	liars             liars  // only runNotary changes it
 	knownCommit       uint64 // see core.Config
 	replayed          atomic.Bool
+	doubted           atomic.Bool  // as the stored pledge says
 	submitting        atomic.Int64 // bytes of the submissions in progress
 	distrustFollowers bool         // only Restore uses it
 

@@ -47,7 +47,9 @@ func HighestIndex(path string, election [sha256.Size]byte) (index uint64) {
 		return 0
 	}
 	for _, s := range slots {
-		index = max(index, s.Mark.Index)
+		if s.Mark.Term > 0 { // Otherwise it names no batch.
+			index = max(index, s.Mark.Index)
+		}
 	}
 	return index
 }

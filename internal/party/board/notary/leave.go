@@ -5,12 +5,13 @@ import (
 
 	"golang.org/x/mod/sumdb/tlog"
 
+	"hustings/internal/party/board/consensus/core"
 	"hustings/internal/protocol/record"
 )
 
 // A replica can leave a branch before any other stands, in two ways.
 //
-//   - It retreats to its pledge's Bound, if the replicas' logs conflict. It has signed the rest only as provisional.
+//   - It retreats to its pledge's Bound, or to what stands if that is more, if the replicas' logs conflict. It has signed the rest only as provisional.
 //   - It makes a detour to a backing on another branch, of a round no earlier than that of its last checkpoint. A backing
 //     conflicts with nothing of its own or an earlier round that stands, or ever will, so the part that it gives up is dead.
 //     It fetches the other branch first, since the part that both share may stand, and have no other honest holder.
@@ -55,6 +56,19 @@ func (n *Notary) mayRetreat() bool {
 	return n.pledge.Bound != nil && max(n.pledge.Bound.N, size(n.standing)) < n.tip().N
 }
 
+// refuge returns the step to retreat to. That holds all that is known to stand, even if the replica is sure of no position for it.
+// Only a board that can leave a replica out has the rules for such a log.
+func (n *Notary) refuge() Step {
+	sure := *n.pledge.Bound
+	if n.lastStanding.N > sure.N {
+		sure = n.lastStanding
+	}
+	if size(n.standing) > sure.N && n.cfg.Quorum.MayOmit() {
+		return Step{n.standing.Tree, core.Adrift(n.standing.Tree)}
+	}
+	return sure
+}
+
 // mayLeaveFor reports whether a backing is late enough to show that any branch which conflicts with it is dead.
 func (n *Notary) mayLeaveFor(c *record.SignedTree) bool {
 	return c.Round >= n.pledge.Locked && (n.backing == nil || c.Round >= n.backing.Round) && c.N > size(n.standing) && !n.behind()
@@ -97,8 +111,8 @@ func (n *Notary) leaveBranch() {
 		n.fetched, n.detour = false, nil
 		return
 	case retreat && n.mayRetreat():
-		if rewind.To, p.Floor = *p.Bound, max(p.Floor, p.Signed+1); n.lastStanding.N > p.Bound.N {
-			rewind.To = n.lastStanding
+		if rewind.To, p.Floor = n.refuge(), max(p.Floor, p.Signed+1); core.IsAdrift(rewind.To.Position) {
+			p.Bound, p.Doubted = new(rewind.To), true
 		}
 	default:
 		return

@@ -46,6 +46,17 @@ func (b branch) backing(size int64, round uint64) Offer {
 	return Offer{SignedTree: c}
 }
 
+func (b branch) standing(size int64) Offer {
+	o := b.backing(size, 0)
+	o.Head = record.Head{Tree: o.Tree}
+	return o
+}
+
+func (b branch) adrift(size int64) Step {
+	tree := b.step(size).Tree
+	return Step{tree, core.Adrift(tree)}
+}
+
 // A signer is a replica with its disk.
 type signer struct {
 	*Notary
@@ -98,7 +109,7 @@ func TestAReplicaRetreatsOnlyFromWhatItHasNotSignedAsACheckpoint(t *testing.T) {
 }
 
 // The step may stand, and still lie at a false position. From there the replica would part from the others again.
-func TestAReplicaInDoubtRetreatsToBeforeTheSnapshot(t *testing.T) {
+func TestAReplicaInDoubtKeepsWhatStandsAndGivesUpItsPosition(t *testing.T) {
 	x, s := newBranch("x"), new(signer)
 	s.start(x, 2, 0)
 	s.Firm(8)
@@ -106,14 +117,30 @@ func TestAReplicaInDoubtRetreatsToBeforeTheSnapshot(t *testing.T) {
 		t.Fatal(err)
 	}
 	s.Applied(Place{Position: x.step(4).Position}, x.step(4))
-	standing := x.backing(4, 0)
-	standing.Head = record.Head{Tree: standing.Tree}
-	s.Hear(1, News{Offers: []Offer{standing}})
+	s.Hear(1, News{Offers: []Offer{x.standing(4)}})
 	if checkpoint, _ := s.apply(t, x, 6, 0); checkpoint.N > 2 || s.State().Standing != 4 {
 		t.Fatalf("it signs %d entries, and %d stand", checkpoint.N, s.State().Standing)
 	}
-	if s.Retreat(); *s.rewind() != (Rewind{To: x.step(2)}) {
+	if s.Retreat(); *s.rewind() != (Rewind{To: x.adrift(4)}) {
 		t.Errorf("it retreats to %+v", s.rewind())
+	}
+	// It may not have saved the checkpoint.
+	if s.start(x, 4, 0); s.State().Loose {
+		t.Error("after a restart it would retreat further")
+	}
+}
+
+// It learned that the step stands before it could sign it, so its pledge did not move.
+func TestAReplicaKeepsWhatStandsThoughItHasForgottenThePosition(t *testing.T) {
+	x, s := newBranch("x"), new(signer)
+	s.start(x, 2, 0)
+	s.Hear(1, News{Offers: []Offer{x.standing(4)}})
+	s.apply(t, x, 4, 0)
+	s.apply(t, x, 6, 0)
+	s.start(x, 6, 0)
+	s.Hear(1, News{Offers: []Offer{x.standing(4)}})
+	if s.Retreat(); *s.rewind() != (Rewind{To: x.adrift(4)}) || !s.disk.Doubted {
+		t.Errorf("it retreats to %+v, with the pledge %+v", s.rewind(), s.disk)
 	}
 }
 

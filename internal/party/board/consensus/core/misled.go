@@ -1,6 +1,10 @@
 package core
 
-import "slices"
+import (
+	"slices"
+
+	"golang.org/x/mod/sumdb/tlog"
+)
 
 // A replica that took a snapshot on one word may hold a true log at a false position, or entries that no leader ordered.
 // Nobody can confirm either for the others, so an exchange that chose its log could never be followed.
@@ -29,4 +33,20 @@ func (c *Core) dropInvented(longest participant, participants []participant) boo
 		c.cfg.Witnessed.Log.Retreat()
 	}
 	return true
+}
+
+// Adrift returns the position for a standing log whose true one is not known. No entry has the term 0, so no true position equals it,
+// and its holder must take a snapshot to follow another's log. Standing logs of one size are equal, so those who share it hold the same.
+func Adrift(standing tlog.Tree) Position { return Position{Index: uint64(standing.N)} }
+
+// IsAdrift reports whether [Adrift] gives such a position.
+func IsAdrift(p Position) bool { return p.Index > 0 && p.Term == 0 }
+
+// withoutAdrift drops the participants whose log is adrift, if another holds that log and has a position for it.
+// Each side would otherwise go on from its own log, since the witnesses vouch for that first.
+func withoutAdrift(participants []participant) []participant {
+	return those(participants, func(m participant) bool {
+		return !IsAdrift(m.Applied.Position) ||
+			!slices.ContainsFunc(participants, func(other participant) bool { return !IsAdrift(other.Applied.Position) && other.Of[m.id].Extends })
+	})
 }

@@ -227,7 +227,7 @@ func (w *world) isSplit() bool {
 	return slices.ContainsFunc(logs, func(a *state) bool { return slices.ContainsFunc(logs, a.conflicts) })
 }
 
-// resolveSplit restarts the replicas as the runbook says: without the liar or, if
+// resolveSplit restarts the replicas as docs/replication.md says: without the liar or, if
 // there is none, without one whose log conflicts with the most witnesses' heads.
 func (w *world) resolveSplit() {
 	out := w.liar
@@ -244,7 +244,7 @@ func (w *world) resolveSplit() {
 	}
 }
 
-// freeWitnesses follows the runbook for witnesses that are split three ways or more.
+// freeWitnesses follows docs/replication.md for witnesses that are split three ways or more.
 // Until some replica's log has half of them, one that holds another log deletes its head.
 func (w *world) freeWitnesses() {
 	best := slices.MinFunc(w.replicas, func(a, b *replica) int {

@@ -16,7 +16,8 @@ const (
 	longestExclusion = 80 * time.Second
 )
 
-// About one seed in 100 fails with this, so it only measures that bug; see journal/liar-beside-a-dead-replica.md.
+// -dead shows how often a liar beside a dead replica holds voting up, which is in about one seed in 100. It is off since those seeds fail.
+// Turn it on to measure an attempt at that bug. See journal/liar-beside-a-dead-replica.md.
 var besideADeadOne = flag.Bool("dead", false, "in TestRandomLiesPauseVotingOnlyAsPromised, kill one honest replica too")
 
 // eachSeed runs a script for one in so many of the seeds that the flags name.

@@ -8,7 +8,6 @@ import (
 
 	"hustings/internal/party/board/consensus/core"
 	"hustings/internal/party/board/consensus/wire"
-	"hustings/internal/party/board/notary"
 	"hustings/internal/testkit/bugtest"
 )
 
@@ -94,41 +93,6 @@ func TestWitnessedThreeServeAFinishedLogSoonThoughALiarIgnoresOne(t *testing.T) 
 func TestWitnessedFourGoOnThoughOneRestartsInAnExchangeAndTheWitnessesThenFail(t *testing.T) {
 	bugtest.Expect(t, "journal/left-raft-by-itself.md", "voting did not resume")
 	witnessed(t, func(w *world) { w.failWitnessesAfterAnExchange(true) })
-}
-
-// Nobody lies. Three replicas are as they would be after snapshots in doubt, and alone hold one last entry, which nothing backs.
-func TestWitnessedAReplicaInDoubtGivesUpNothingThatStands(t *testing.T) {
-	bugtest.Expect(t, "journal/retreat-from-entries-that-stand.md", "has given up entries that stand")
-	witnessed(t, func(w *world) {
-		w.run(time.Second)
-		leader := w.leader()
-		early, rest := notary.Step{Tree: leader.applied.tree, Position: leader.applied.batch.Position}, w.others(leader)
-		w.runLoaded(time.Second)
-		w.run(2 * time.Second)
-		stands, three := w.standing.tree, []*replica{leader, w.replica(rest[0]), w.replica(rest[1])}
-		w.keepWitnesses(0)
-		w.partition(rest[2:]...)
-		w.run(2 * time.Second)
-		w.propose(leader)
-		w.run(time.Second)
-		for _, r := range w.replicas {
-			r.crash()
-		}
-		for _, r := range three {
-			r.disk.pledge.Doubted, r.disk.pledge.Bound = true, &early
-		}
-		w.keepWitnesses(7)
-		w.partition()
-		w.startAll()
-		w.runUntil(longestHalt, func() bool {
-			for _, r := range three {
-				if !r.disk.stored.extends(stands) {
-					w.failf("replica %d has given up entries that stand", r.id)
-				}
-			}
-			return false
-		})
-	})
 }
 
 // When the stale replica returns, it could ask every replica and witness, and none has signed what it has forgotten.

@@ -19,10 +19,11 @@ import (
 )
 
 var (
-	// This builds the package once for each bug, which is too slow for every test run.
-	// Run it after a change to any rule; journal/simulation-excuses.md has the last result.
+	// -planted shows that the tests catch each of the bugs below. It is off since it builds the package once for each, which is too slow for every run.
+	// Turn it on after a change to any rule. The gain was not measured. See journal/simulation-excuses.md, which has the last result.
 	planted = flag.Bool("planted", false, "plant bugs in the real rules, and check that the simulation finds each")
-	// This rewrites a tracked file, so it is only for whoever has added a bug or changed the seeds' meaning.
+	// -update saves later runs the search for each catch, and is off since it rewrites a tracked file. Turn it on after adding a bug
+	// or changing the seeds' meaning. The gain was not measured. See journal/simulation-excuses.md.
 	update = flag.Bool("update", false, "with -planted, write down what has caught each bug")
 )
 
@@ -128,7 +129,7 @@ var bugs = []struct{ name, file, right, wrong string }{
 	{"7: restore on one replica's word", "snapshot.go", "w == nil || w.Split ||", "true || w.Split ||"},
 	{"7: take a second opinion from the first", "snapshot.go", " && from != s.from", ""},
 	{"7: restore on one word after an upgrade", "snapshot.go", " && !c.takesTurns() && (", " && ("},
-	{"7: never restore without a second opinion", "snapshot.go", "if alone || stranded {", "if alone && stranded {"},
+	{"7: never restore without a second opinion", "snapshot.go", "if alone || stranded ||", "if alone && stranded ||"},
 	{"7: take any position that nobody has confirmed", "snapshot.go", "if unconfirmed && (", "if false && ("},
 	{"7: trust a snapshot that had no second opinion", "snapshot.go", "c.restore(s.Offer, s.from, true)", "c.restore(s.Offer, s.from, false)"},
 	{"7: trust a snapshot that its source doubts", "snapshot.go", "(snapshot.Doubted || unconfirmed)", "unconfirmed"},
@@ -143,6 +144,11 @@ var bugs = []struct{ name, file, right, wrong string }{
 	{"4: take no head from a witness that cannot write", inNotary + "cosign.go", "r.survey == n.survey, a.Unwritable", "r.survey == n.survey && !a.Unwritable, false"},
 	{"7: doubt a log for good", inNotary + "pledge.go", "p.Doubted && !n.growsLikeTheOthers()", "p.Doubted || false"},
 	{"7: go back to a doubted step", inNotary + "notary.go", " && !n.pledge.Doubted {", " {"},
+	{"7: retreat from entries that stand", inNotary + "leave.go", "size(n.standing) > sure.N &&", "false &&"},
+	{"7: trust a log that is adrift", inNotary + "leave.go", "new(rewind.To), true", "new(rewind.To), p.Doubted"},
+	{"7: go on from a log that is adrift", "exchange.go", "withoutAdrift(participants)", "participants"},
+	{"7: wait adrift for a second opinion", "snapshot.go", "stranded || adrift", "stranded || adrift && false"},
+	{"7: take a doubted word while adrift", "snapshot.go", " && !s.Snapshot.Doubted", ""},
 	{"8: apply whatever Raft commits", "agree.go", "	if c.cfg.Witnessed != nil {\n		c.compareHoldings()", "	if false {\n		c.compareHoldings()"},
 	{"8: apply what three of five agree on", "agree.go", "if p.now == nil || p.aside && settled ||", "if settled || true ||"},
 	{"8: keep entries that a later leader lacks", "raft.go", "|| c.log.last().Term == term:", "|| true:"},

@@ -16,10 +16,11 @@ var (
 	firstSeed   = flag.Uint64("first", 1, "the first seed to simulate")
 	seeds       = flag.Uint64("seeds", 300, "how many seeds to simulate")
 	maxFailures = flag.Uint64("failures", 1, "stop once this many seeds have failed")
-	// A liar is in about two seeds of five without this, which leaves the others for lost disks and other sizes.
-	// Set it after a change to the rules against liars; see journal/simulation-excuses.md.
+	// -liar puts a liar in every seed, and not in about two of five. It is off since the others try lost disks and other sizes.
+	// Turn it on after a change to the rules against liars. See journal/simulation-excuses.md.
 	liar = flag.Bool("liar", false, "give every seed five replicas and seven witnesses, and one liar of each kind")
-	// A trace is thousands of lines for each seed, so it is for replaying one that has failed.
+	// -trace shows what led to a failure, and is off since it prints hundreds or thousands of lines for each seed. Turn it on
+	// to replay one that has failed. The gain was not measured. See journal/simulation-excuses.md.
 	trace = flag.Bool("trace", false, "print each fault and change of status")
 )
 

@@ -85,6 +85,10 @@ func (m *misleading) fallSilent(restart bool) {
 		}
 	}
 	w.healsWithoutOperators()
+	w.endsEveryDoubt()
+}
+
+func (w *world) endsEveryDoubt() {
 	defer w.load(100 * ms)()
 	if !w.runUntil(longestHalt, func() bool {
 		return !slices.ContainsFunc(w.honest(), func(r *replica) bool { return r.disk.pledge.Doubted })
