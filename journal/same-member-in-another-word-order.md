@@ -9,4 +9,4 @@ Two rows are still not matched if the name needs one form and the address the ot
 
 **Test.** Two cases in `TestARefusedHeaderNamesItsCause` failed without the fix.
 
-**Cost.** `roll check` of 500,000 rows with names, email and postal addresses took 8.2 s of processor time and 231 MiB, where it took 5.1 s and 192 MiB. That is one run of each, on a busy machine.
+**Cost.** A list that was published with such a pair is now refused by `restore` too, until one row's addresses are blanked. A tester of the fix found that, and the changelog has the step. `roll check` of 500,000 rows with names, email and postal addresses took 8.2 s of processor time and 231 MiB, where it took 5.1 s and 192 MiB. That is one run of each, on a busy machine.

@@ -4,6 +4,6 @@
 
 **Cause.** "State" is also a usual heading for part of an address.
 
-**Fix.** A file with exactly the listing's headings has that column ignored. If a column has been removed or added, the import still reads it, and says so.
+**Fix.** A file whose headings begin with the listing's has that column ignored. If one of those has been removed, the import still reads it, and says so.
 
-**Test.** `TestTheStateInARollsListingIsNoAddress` failed without the fix. **Cost.** None is known.
+**Test.** `TestAListingOfTheRollIsReadAsItWasWritten` failed without the fix. **Cost.** None is known.

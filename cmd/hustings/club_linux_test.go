@@ -202,7 +202,7 @@ func TestAClubsRestartWarnsOfWhatAnImportWould(t *testing.T) {
 	c.restart("Leave this running")
 	c.contains(c.read("said"), `"5" may be a duplicate of "4"`, "hustings roll reissue", "gains 2 members and loses 1")
 
-	c.run("club", "hustings roll status --keys keys/registrar")
+	c.run("club", "hustings roll strike 00002 --keys keys/registrar; hustings officer amend --keys keys/officer")
 	c.restart("Leave this running")
-	c.contains(c.read("said"), "are struck, and have no vote under that id: 1")
+	c.contains(c.read("said"), "are struck, and have no vote under that id: 2")
 }

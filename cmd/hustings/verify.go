@@ -81,7 +81,6 @@ func newVerifyCommand() *cobra.Command {
 	return cmd
 }
 
-// runChecker is audit.Verify of every link, in little memory, with progress on standard error.
 // electionFlag refuses an empty value, which a script gives if its variable is not set, and which would pass any election.
 func electionFlag(cmd *cobra.Command, options *audit.Options) {
 	cmd.Flags().Func("election", "the `identity` or fingerprint that the election must have", func(typed string) error {
@@ -92,6 +91,7 @@ func electionFlag(cmd *cobra.Command, options *audit.Options) {
 	})
 }
 
+// runChecker is audit.Verify of every link, in little memory, with progress on standard error.
 func runChecker(cmd *cobra.Command, location string, options audit.Options) (*audit.Report, error) {
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(checkerGCPercent)

@@ -162,6 +162,10 @@ func (c *club) enrol(ctx context.Context, phase election.Phase) error {
 		c.describe(list)
 		o := registrar.ImportOptions{Update: true}
 		if book.Len() > 0 {
+			// An import goes by the strikes that the book has last seen on the board.
+			if _, err := book.Status(ctx); err != nil {
+				return err
+			}
 			o.Say, o.Approve = func(note members.Problem) { c.Say("%s, %s", c.MembersFile, note) }, c.confirmChanges
 		}
 		done, err := book.Import(list, o)

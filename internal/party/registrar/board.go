@@ -93,6 +93,8 @@ const maxBoardViewSize = 1 << 30
 func (b *Book) loadBoard() *boardView {
 	e := b.id.Election
 	log := record.NewLog(e, b.id.Peers(election.Board))
+	fresh := &boardView{Deadline: e.Closes, Lengths: make([]int, len(e.Registrars)), Struck: map[int]bool{}, Removals: map[int]int{}, Versions: map[int]int{},
+		Draws: map[int]election.Draw{}, self: b.id.Self.Index, log: log}
 	data, _ := durable.ReadFile(b.path(boardFile), maxBoardViewSize)
 	if end := bytes.LastIndexByte(data, '\n'); end >= 0 && bytes.Equal(data, seal(slices.Clone(data[:end]))) {
 		saved := &boardView{self: b.id.Self.Index, log: log}
@@ -103,11 +105,11 @@ func (b *Book) loadBoard() *boardView {
 				if saved.Draws != nil {
 					return saved
 				}
+				maps.Copy(fresh.Struck, saved.Struck) // An import needs these, and does not read the board.
 			}
 		}
 	}
-	return &boardView{Deadline: e.Closes, Lengths: make([]int, len(e.Registrars)), Struck: map[int]bool{}, Removals: map[int]int{}, Versions: map[int]int{},
-		Draws: map[int]election.Draw{}, self: b.id.Self.Index, log: log}
+	return fresh
 }
 
 // seal appends a checksum.

@@ -85,7 +85,7 @@ func (m *merger) warnOfReuse(r members.Replaced, isStruck bool) {
 	case isStruck:
 		m.notes.Add(line, "warning: %q is struck, and has no vote under that id: if this is a new member, give them an id that nobody has had", r.Was.ID())
 	case m.rows[r.Slot].Member().MayBeAnother(r.Was.Member()):
-		m.notes.Add(line, "warning: %q keeps no name or address, and the earlier member's code still votes: "+
+		m.notes.Add(line, "warning: %q keeps no name or address, and the earlier member's code votes until it is struck: "+
 			"if this is a new member, strike that id, and give them one that nobody has had", r.Was.ID())
 	}
 }

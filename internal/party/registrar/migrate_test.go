@@ -75,8 +75,9 @@ func TestAReleasedBookKeepsItsCodesAndItsHistory(t *testing.T) {
 	}
 }
 
-func TestMailHasATitleThatWasCorrectedBeforeAnUpgrade(t *testing.T) {
-	p := newPoll(t, "post,P,\n")
+func TestAnUpgradeForgetsNoCorrectedTitleAndNoStrike(t *testing.T) {
+	p := newPoll(t, "post,P,\nleft,L,\n")
+	must(p.first.Strike(t.Context(), []string{"left"}))
 	o, officer := p.first, p.Cluster().Identity(election.Party{Role: election.Officer})
 	const title = "The right title"
 	receipt := must(officer.Board.Post(t.Context(), officer.Sign(&election.Correct{Number: 1, Place: election.Place{Contest: election.WholeElection}, Text: title})))
@@ -93,6 +94,9 @@ func TestMailHasATitleThatWasCorrectedBeforeAnUpgrade(t *testing.T) {
 	check(os.WriteFile(path, fmt.Appendf(old, "\n%x", sha256.Sum256(old)), 0o600))
 
 	o.reopen()
+	if _, err := o.Import(list("back,L,\n"), registrar.ImportOptions{DryRun: true}); err != nil {
+		t.Errorf("a struck member cannot be added again: %v", err)
+	}
 	files, _, err := o.Letters(t.Context(), t.TempDir(), everyone, letter.Options{})
 	check(err)
 	wantText(t, read(files[0]), title)

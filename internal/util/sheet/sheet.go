@@ -54,9 +54,19 @@ func Text(cell string) string {
 func (w *Writer) InertRow(cells ...string) {
 	cells = slices.Clone(cells)
 	for i, cell := range cells {
-		if strings.IndexAny(strings.TrimSpace(cell), "=+-@") == 0 {
+		if isFormula(cell) {
 			cells[i] = "'" + cell
 		}
 	}
 	w.Row(cells...)
 }
+
+// FromInert returns a cell as it was given to InertRow.
+func FromInert(cell string) string {
+	if rest, ok := strings.CutPrefix(cell, "'"); ok && isFormula(rest) {
+		return rest
+	}
+	return cell
+}
+
+func isFormula(cell string) bool { return strings.IndexAny(strings.TrimSpace(cell), "=+-@") == 0 }

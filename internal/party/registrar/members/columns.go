@@ -124,7 +124,7 @@ func (h *header) assignColumns(o *Options) (err error) {
 			err = cmp.Or(err, fmt.Errorf("no column is headed %.40q, or it was named twice: the headings are %s", told.Heading, h.listHeadings()))
 		}
 	}
-	if slices.Equal(simple, ListingHeadings) {
+	if h.isListing = slices.Equal(simple[:min(len(simple), len(ListingHeadings))], ListingHeadings); h.isListing {
 		assign("", []string{"state"}, true)
 	}
 	for _, field := range Fields {

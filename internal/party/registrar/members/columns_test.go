@@ -5,6 +5,8 @@ import (
 	"strings"
 	"testing"
 
+	sheetfile "hustings/internal/util/sheet"
+
 	"golang.org/x/text/encoding/charmap"
 )
 
@@ -98,34 +100,55 @@ func TestSkippingProblemsNeverGuessesWhoMayVote(t *testing.T) {
 }
 
 func TestStrayQuotesInAnyColumnHideNoRow(t *testing.T) {
-	for text, refused := range map[string]bool{
-		"id\tname\taddress\n1\tAnn\t\"\n2\tBo\t2 Elm St\n3\tCy\t\"\n":                          true,
-		"id,notes,name\n1,\",Ann\n2,\",Bo\n":                                                   true,
-		"id,name,email,notes\n1,Ann,a@x.org,\"new\n2,Bo,b@x.org,\n3,Cy,c@x.org,left in 09\"\n": true,
-		"id,name,address\n1,Ann,\"Flat 2\n1 Elm St, Leith, EH6\"\n":                            false,
-		"id,name,email,notes\n1,Ann,a@x.org,\"paid, late\nsee, also, b@x.org or phone, ok\"\n": false,
+	const refused, warned, clean = "refused", "warned", ""
+	for text, want := range map[string]string{
+		"id\tname\taddress\n1\tAnn\t\"\n2\tBo\t2 Elm St\n3\tCy\t\"\n":                          refused,
+		"id\tname\taddress\tnotes\n1\tAnn\t\"\n2\tBo\t\"\n":                                    refused,
+		"id,notes,name\n1,\",Ann\n2,\",Bo\n":                                                   refused,
+		"id,notes,name\nann,\",Ann\nbo,\",Bo\n":                                                warned,
+		"notes,id,name\n\",1,Ann\n\",2,Bo\n":                                                   refused,
+		"id, name, address, email\n1, Ann, \", a@x.org\n2, Bo, \", b@x.org\n":                  refused,
+		"id,name,email,notes\n1,Ann,a@x.org,\"new\n2,Bo,b@x.org,\n3,Cy,c@x.org,left in 09\"\n": warned,
+		"id,name,email,notes\n1,Ann,a@x.org,\"Next of kin:\nTom, son, t@x.org, 555 0101\"\n":   warned,
+		"id,name,address\n1,Ann,\"Flat 2\n1 Elm St, Leith, EH6\"\n":                            clean,
+		"id,name,address\n1,Ann,\"\nFlat 2, 1 Elm St\nLeith, EH6\n\"\n":                        clean,
+		"id,name,email,notes\n1,Ann,a@x.org,\"paid, late\nsee, also, b@x.org or phone, ok\"\n": clean,
 	} {
-		l := readWith(t, text, Options{})
-		if got := len(l.Problems) == 1 && strings.Contains(l.Problems[0].Message, "stray quotation mark"); got != refused || !refused && l.Len() != 1 {
-			t.Errorf("%q gave %d members: %v", text, l.Len(), l.Problems)
+		l, got := readWith(t, text, Options{}), clean
+		for outcome, notes := range map[string]Problems{refused: l.Problems, warned: l.Warnings} {
+			if len(notes) == 1 && strings.Contains(notes[0].Message, "stray quotation mark") {
+				got = outcome
+			}
+		}
+		if got != want || want != refused && l.Len() != 1 {
+			t.Errorf("%q gave %d members: %v %v", text, l.Len(), l.Problems, l.Warnings)
 		}
 	}
 }
 
 func TestARowOfTotalMembersIsNoMember(t *testing.T) {
-	l := readWith(t, "id,name,email\n1,Ann,a@x.org\nTotal members,1,\n", Options{})
-	if len(l.Problems) != 1 || !strings.Contains(l.Problems[0].Message, "looks like a total") {
+	l := readWith(t, "id,name,email\nTotal Fitness Ltd,Ann,\nTotal members,1,\n", Options{})
+	if l.Len() != 1 || len(l.Problems) != 1 || !strings.Contains(l.Problems[0].Message, `"Total members" looks like a total`) {
 		t.Errorf("got %d members: %v", l.Len(), l.Problems)
 	}
 }
 
-func TestTheStateInARollsListingIsNoAddress(t *testing.T) {
-	for text, want := range map[string]string{
-		"id,name,email,address,state,reason\n1,Bo,b@x.org,2 Oak St,failed,550\n": "2 Oak St",
-		"id,name,email,address,state\n1,Bo,b@x.org,2 Oak St,Ohio\n":              "2 Oak St\nOhio",
+func TestAListingOfTheRollIsReadAsItWasWritten(t *testing.T) {
+	for _, want := range []Member{
+		{ID: "1", Name: "Bo", Email: "b@x.org", Address: "2 Oak St"},
+		{ID: "+447700900002", Name: "'t Hart", Email: "+b@x.org", Address: "-"},
 	} {
-		if got := readWith(t, text, Options{}).Rows[0].Member().Address; got != want {
-			t.Errorf("%q gave the address %q", text, got)
+		var text strings.Builder
+		rows := sheetfile.NewWriter(&text, ListingHeadings...)
+		rows.InertRow(want.ID, want.Name, want.Email, want.Address, "failed", "550")
+		if err := rows.Flush(); err != nil {
+			t.Fatal(err)
 		}
+		if got := readWith(t, text.String(), Options{}).Rows[0].Member(); got != want {
+			t.Errorf("got %+v, want %+v", got, want)
+		}
+	}
+	if got := readWith(t, "id,name,email,address,state\n1,Bo,,2 Oak St,Ohio\n", Options{}).Rows[0].Member().Address; got != "2 Oak St\nOhio" {
+		t.Errorf("another list gave the address %q", got)
 	}
 }

@@ -20,6 +20,8 @@ type header struct {
 	fields map[Field][]int
 	// doubt says why the columns cannot be used as they are.
 	doubt error
+	// isListing says that the file is a listing of the roll.
+	isListing bool
 
 	options *Options
 	// stored holds a workbook's numbers and unsaved formulas, by line.

@@ -173,6 +173,8 @@ type parsedRow struct {
 	// problem says why the row is refused, and hidesRows that other rows may be lost in it.
 	problem   error
 	hidesRows bool
+	// maySwallow says that a cell of a row that is not refused may hold other rows.
+	maySwallow bool
 	// flaw says which cell a loaded row has lost.
 	flaw error
 
@@ -253,6 +255,8 @@ func (l *List) readRows(source *rowSource, h *header) error {
 	}
 }
 
+const swallowed = "a cell runs over several lines that look like other rows: look for a stray quotation mark"
+
 // parse fills in the rest of a row that has cells.
 func (h *header) parse(r *parsedRow) {
 	if r.strayEmail = -1; r.cells == nil {
@@ -267,11 +271,12 @@ func (h *header) parse(r *parsedRow) {
 		r.problem = fmt.Errorf("%w: correct it, or give --skip-problems to keep the member without that cell", r.flaw)
 	}
 	_, r.hidesRows = errors.AsType[unclear](r.problem)
-	switch {
+	var swallows bool
+	switch swallows, r.maySwallow = h.swallowsRows(r.cells); {
 	case h.repeats(r.cells):
 		r.problem, r.hidesRows = errors.New("the header is repeated here: delete this row"), false
-	case h.swallowsRows(r.cells):
-		r.problem, r.hidesRows = errors.New("a cell runs over several lines that look like other rows: look for a stray quotation mark, or take the line breaks out of that cell"), true
+	case swallows:
+		r.problem, r.hidesRows = errors.New(swallowed+", or take the line breaks out of that cell"), true
 	case r.problem == nil:
 		r.packed, r.key, r.likenesses = r.member.Row(), KeyOf(r.member.ID), r.member.likenesses()
 	}
@@ -294,6 +299,9 @@ func (l *List) addRow(r *parsedRow) {
 		if l.noteRights(r.line, r.member, r.cells); r.flaw != nil {
 			l.Warnings.Add(r.line, "%v: member %q stays without that cell, and gets a letter if they have no email address left", r.flaw, r.member.ID)
 		}
+	}
+	if r.maySwallow && !r.hidesRows {
+		l.Warnings.Add(r.line, "%s, since members on those lines get no vote", swallowed)
 	}
 	if r.member.Email != "" {
 		l.strays.anyRead = true

@@ -9,6 +9,8 @@ import (
 	"slices"
 	"strings"
 	"unicode"
+
+	sheetfile "hustings/internal/util/sheet"
 )
 
 // Limits on a member's fields, in bytes.
@@ -52,28 +54,33 @@ func splitLines(s string) []string {
 
 func oneLine(s string) string { return strings.Join(splitLines(s), " ") }
 
-// swallowsRows reports whether a cell runs over several lines with the separators of a whole row, as when two stray quotation marks pair up.
-// An address or a note may do that by right, so it must also have lain between two ditto marks, or hold an email address where a row would.
-func (h *header) swallowsRows(cells []string) bool {
+// swallowsRows reports whether a cell holds what look like other rows, as when two stray quotation marks pair up.
+// An address or a note may have several lines and separators by right, so that is sure only if it lay between two ditto marks
+// and could hold a member's number or email address.
+func (h *header) swallowsRows(cells []string) (surely, perhaps bool) {
 	separator := string(h.separator)
+	isRow := func(line string) bool { return IsEmail(h.cell(strings.Split(line, separator), Email)) }
 	for i, text := range cells[:min(len(cells), len(h.columns))] {
-		if !strings.Contains(text, "\n") || strings.Count(text, separator) < len(h.columns)-1 {
+		if !strings.Contains(text, "\n") || !strings.Contains(text, separator) {
 			continue
 		}
-		isEdge := func(b byte) bool { return b == '\n' || rune(b) == h.separator }
-		isRow := func(line string) bool { return IsEmail(h.cell(strings.Split(line, separator), Email)) }
-		if slices.Contains([]Field{ID, Name, FirstName, LastName, Email}, h.columns[i].Field) ||
-			isEdge(text[0]) && isEdge(text[len(text)-1]) || slices.ContainsFunc(strings.Split(text, "\n")[1:], isRow) {
-			return true
-		}
+		text = strings.Trim(text, " ")
+		opens := strings.HasPrefix(text, separator) || strings.HasPrefix(text, "\n")
+		closes := strings.HasSuffix(text, separator) || i == 0 && strings.HasSuffix(text, "\n")
+		isOneLine := slices.Contains([]Field{ID, Name, FirstName, LastName, Email}, h.columns[i].Field)
+		surely = surely || opens && closes && strings.ContainsAny(text, "@0123456789") || isOneLine && strings.Count(text, separator) >= len(h.columns)-1
+		perhaps = perhaps || opens && closes || slices.ContainsFunc(strings.Split(text, "\n")[1:], isRow)
 	}
-	return false
+	return surely, perhaps
 }
 
 // member reads a row that is not empty. flaw tells of a cell that it had to do without,
 // which bears on how to reach the member and not on their right to vote.
 func (h *header) member(cells []string) (m Member, flaw, err error) {
 	for i, text := range cells[:min(len(cells), len(h.columns))] {
+		if h.isListing {
+			cells[i] = sheetfile.FromInert(text)
+		}
 		if strings.HasPrefix(text, "#") && slices.Contains(formulaErrors, text) && slices.Contains([]Field{Name, FirstName, LastName, Address, Language}, h.columns[i].Field) {
 			cells[i], flaw = "", fmt.Errorf("%.40q is %s, which is a spreadsheet's error", h.columns[i].Heading, text)
 		}
@@ -142,7 +149,7 @@ func (m Member) check() error {
 		return fmt.Errorf("the id %q is a number that a spreadsheet has rounded: format the column as text and export it again", m.ID)
 	case slices.Contains(formulaErrors, m.ID):
 		return fmt.Errorf("the id %q is a spreadsheet's error", m.ID)
-	case m.Email == "" && (slices.Contains(totals, simplify(m.ID)) || strings.HasPrefix(strings.ToLower(m.ID), "total ")):
+	case m.Email == "" && (slices.Contains(totals, simplify(m.ID)) || strings.HasPrefix(strings.ToLower(m.ID), "total ") && !strings.ContainsFunc(m.Name+m.Address, unicode.IsLetter)):
 		return fmt.Errorf("the row %q looks like a total and not a member: delete it", m.ID)
 	case m.Name == "" && m.Email == "" && m.Address == "":
 		return fmt.Errorf("the row %.40q has no name or address, so no code could reach it", m.ID)
