@@ -37,7 +37,7 @@ are on the design, or on bugs that testers found later, many of them in the fixe
 
 | finding | state |
 | --- | --- |
-| [The service collapsed after a long outage.](collapse-after-an-outage.md) | Fixed, but service [can still sag](a-brake-held-at-its-floor.md). |
+| [The service collapsed after a long outage.](collapse-after-an-outage.md) | Fixed, but service [can still sag](slow-service-under-a-standing-crowd.md). |
 | [Members who came in time were refused as late,](members-refused-as-late.md) also [after an extension.](late-after-an-extension.md) | Fixed. [No deadline waits for everyone.](no-deadline-waits-for-all.md) |
 | [A machine that slept across the closing time gave no grace period.](sleep-across-the-close.md) | Fixed. No real machine was put to sleep. |
 | [A club closed its poll while its issuer signed nothing.](club-health.md) | Fixed. |

@@ -25,7 +25,7 @@ The last one missed the 80% for half a minute, with 20,000 devices waiting, and 
 
 **The fix is partial.** In [the judge's runs](judge-runs.md) since, `backlog-cut-small` held with 132%, `backlog-long` served 79% and 65%, and `backlog-down` served 65% and did not drain. None had the dip just after the repair.
 In the last, the cluster served about as many as came for 100 s, while over 3,000 waited. Run 14 had such a stretch too, before this fix. Its cause is not known.
-One guess is that those devices had the page and were asleep between rounds of up to a minute, and that each then lost to newcomers at an issuer. Counting where the waiting devices are is the next thing to try.
+One guess is that those devices had the page and were asleep between rounds of up to a minute, and that each then lost to newcomers at an issuer. [A later count of the waiting devices](slow-service-under-a-standing-crowd.md) did not bear that out in `backlog-long`.
 Before this fix `backlog-long` had once served 92%, of a lower limit, so nothing shows that the fix helps that scenario.
 
 **Test.** `TestARoleIsNotLeftWithoutWorkWhenItsQueueEnds` failed without the second change. Only the judge's `backlog` set shows the first.

@@ -18,15 +18,6 @@ import (
 // and a sync whatever its size, and sets off a round of requests at every issuer.
 const applyPace = 25 * time.Millisecond
 
-// pace returns the time between two batches, which is longer while the replica keeps voters waiting.
-// At 3,000 voters a second, a batch three times as large costs less than half as much for each entry.
-func (r *replica) pace(usual time.Duration) time.Duration {
-	if r.node.Strained() {
-		return 3 * usual
-	}
-	return usual
-}
-
 // applied is how far the state machine has come: the log after a consensus batch.
 type applied struct {
 	tlog.Tree
@@ -58,7 +49,7 @@ func (a application) Apply(ctx context.Context, batches []core.Batch) error {
 		a.reach(now, steps...)
 		batches = batches[taken:]
 	}
-	wait.Sleep(ctx, a.pace(applyPace)-time.Since(started)) // Meanwhile the next batches gather.
+	wait.Sleep(ctx, a.node.BatchTime(applyPace)-time.Since(started)) // Meanwhile the next batches gather.
 	return nil
 }
 

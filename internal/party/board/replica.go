@@ -268,7 +268,7 @@ func (r *replica) openRest(options Options) error {
 		return err
 	}
 	r.pending = pending.New(pending.Config{
-		Election: r.e, State: r.state, Consensus: r.consensus, Now: r.now, Pace: r.pace,
+		Election: r.e, State: r.state, Consensus: r.consensus, Now: r.now, Pace: r.node.BatchTime,
 		Check: func(raws [][]byte) []election.Checked { return r.checkIn(r.state, raws) },
 		Certify: func(ctx context.Context, raw []byte, entry election.Entry) ([]byte, error) {
 			r.counter.Verifier.Preview(raw)

@@ -101,3 +101,41 @@ func TestARoleIsNotLeftWithoutWorkWhenItsQueueEnds(t *testing.T) {
 		}
 	})
 }
+
+// What a crowd's refusals cost is won back by larger batches. A burst that is only kept waiting does not get them.
+func TestBatchesAreLargestOnlyWhileABrakeTurnsVotersAway(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		g := &gate{room: func(int) int { return 0 }}
+		expect := func(when string, want time.Duration) {
+			t.Helper()
+			if got := g.batchTime(time.Millisecond); got != want*time.Millisecond {
+				t.Errorf("%s, batches are %v apart, want %d ms", when, got, want)
+			}
+		}
+		setRate := func(rate float64) {
+			g.mu.Lock()
+			defer g.mu.Unlock()
+			g.brake.rate = rate
+		}
+		expect("with nobody waiting", 1)
+		var devices sync.WaitGroup
+		come := func(each time.Duration, n int) {
+			for range n {
+				devices.Go(func() { g.admitNewcomer(t.Context()) })
+				time.Sleep(each)
+			}
+		}
+		setRate(leastRate)
+		come(5*time.Millisecond, 200)
+		expect("while a brake only keeps voters waiting", 3)
+		come(5*time.Millisecond, 600)
+		expect("while it turns them away", 6)
+		setRate(0)
+		expect("while they are turned away without a brake", 3)
+		setRate(leastRate)
+		devices.Wait()
+		time.Sleep(strainTime)
+		expect("once the crowd has gone", 1)
+	})
+}
