@@ -62,7 +62,7 @@ are on the design, or on bugs that testers found later, many of them in the fixe
 | [Reissues, proofs and a roll could fill every node.](unbounded-entries.md) | Fixed, but for a roll of up to 20 million slots before the approval. |
 | [An honest mixer was moved, and a cheat was not named.](blame-in-the-chain.md) | Fixed. |
 | [A mixer that did nothing kept its turn.](a-turn-kept-by-doing-nothing.md) | Fixed. One that really downloads still keeps it. |
-| [A mixer's memory after a cheat had not been measured.](a-mixers-memory-after-a-cheat.md) | The file has the figures so far. |
+| [A mixer's memory after a cheat had not been measured.](a-mixers-memory-after-a-cheat.md) | Measured, with two mixers. |
 | [A restored mixer can decrypt a second list,](restored-mixer-decrypts-twice.md) and [a fork can hold one ballot.](a-fork-of-one-ballot.md) | Open, with an argument. |
 | [The last mixer can withhold the result,](the-last-mixer-can-withhold.md) and [custodians weaken secrecy.](custodians-and-secrecy.md) | Open, with an argument. |
 
