@@ -23,9 +23,5 @@ The wallet's `recalled` item has a line for each press, and its receipt may foll
 **What remains.** A page that hears of no change sends its ballot: one that reaches an intake node but no replica with the news, or one that is closed or hidden with no time to ask. Holding the ballot back was the attempt that failed, as the second fault shows.
 "a page that cannot hear of a change does not cast" shows the first of these, and is expected to fail. A Cast that has not yet been released still waits for one replica.
 
-A tester of the clients later met that case with every server healthy. The member's line failed twice and came back with a new address, so the page's old connections to all five replicas were silent, while a new one to an intake node worked.
-The page takes an intake node's answer to show that its line to the replicas works too, so it cast a reworded motion untold. With one member for each case, that happened in Firefox and WebKit when the line returned 5 s after the change, in WebKit at 30 s, and in neither at 150 s.
-Chromium told the member at 5 and 30 s. Nothing was changed for it.
-
 **A line that returns with a new address.** A tester of the clients later showed another way into this. The page takes an intake node's answer to show that its line works, but Firefox and WebKit went on using dead connections to all five replicas.
 A stalled ballot was then saved with no word of a reworded motion, though a new connection would have reached any replica. The page did the same before 807442d. Nothing was changed for it.

@@ -4,6 +4,6 @@
 
 **Cause.** The reader takes the last receipt in a text, since the election's title above it could be made to look like one.
 
-**Fix.** The checker refuses a file with receipts for several entries of this election. One receipt that a mail quotes twice is still taken. `hustings receipt` still reads only the last, and prints which one that is.
+**Fix.** Each checker refuses a file with receipts for several entries of this election. One receipt that a mail quotes twice is still taken. `hustings receipt` still reads only the last, and prints which one that is.
 
-**Test.** `TestNoReceiptInASeenFileIsPassedOver` failed without the fix. **Cost.** Each receipt needs a `--seen` of its own.
+**Test.** `TestNoReceiptInASeenFileIsPassedOver` and "the second checker passes over no receipt…" in `web/checker/agreement.test.ts` failed without the fix. **Cost.** Each receipt needs a `--seen` of its own.

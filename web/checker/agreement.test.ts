@@ -113,6 +113,16 @@ test("both checkers take a receipt as a member saves or mails it", async (t) => 
   }
 });
 
+test("the second checker passes over no receipt in a file that is given with --seen", async (t) => {
+  const folder = writeFolder(t, new Map());
+  await run("tar", "-xzf", "cmd/hustings/testdata/released/version2.tar.gz", "-C", folder);
+  const saved = readFileSync(join(folder, "voting/receipt.txt"), "utf8");
+  const check = (text: string) => checkRecord([folderSource(join(folder, "records/plain"))], { seen: [text] });
+  assert.equal((await check(saved + saved)).verdict, "verified");
+  const { failure } = await check(saved.replace("\nindex ", "\nindex 1") + saved);
+  assert.deepEqual([failure?.check, failure?.party], ["A17", "user"]);
+});
+
 test("both count random STV contests, full of ties, alike", async (t) => {
   const below = seeded("stv");
   for (let round = 0; round < 25; round++) {

@@ -1,10 +1,10 @@
 /** Catches replicas that signed two different logs (R4, R6 and A17). */
-import { equalBytes } from "../protocol/bytes.ts";
+import { equalBytes, hex } from "../protocol/bytes.ts";
 import { readHash, verifyCheckpoint, verifyReceipt, type Checkpoint } from "../protocol/checkpoint.ts";
 import { demand, Failure } from "../protocol/failure.ts";
 import { partyName, type Election, type Role } from "../protocol/manifest.ts";
 import { isConsistent, treeRoot } from "../protocol/merkle.ts";
-import { findReceipt } from "../protocol/receipt.ts";
+import { countReceipts, findReceipt } from "../protocol/receipt.ts";
 import { Fault, within } from "./fault.ts";
 
 function signedBoth(a: Checkpoint, b: Checkpoint): string {
@@ -48,6 +48,8 @@ export function reportFork(election: Election, text: string): never {
 
 /** Opens a receipt or checkpoint that the user gave. */
 export function readSeen(election: Election, given: string): Checkpoint {
+  if (countReceipts(`hustings/${hex(election.id)}`, given) > 1)
+    throw new Fault("A17", "user", "a file holds several receipts: give each in a file of its own");
   const text = findReceipt(given);
   const verify = text.startsWith("c2sp.org/") ? verifyReceipt : verifyCheckpoint;
   return within("A17", () => verify(election, text), "user");
