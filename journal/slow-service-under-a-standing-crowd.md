@@ -47,12 +47,13 @@ So nearly all waited where they should, and few pages were served in vain. The f
 | scenario | limit | slowest 10 s | backlog |
 | --- | --- | --- | --- |
 | `backlog-long` | 195 | 171, or 88% | It fell from 12,558 to 5,869 while members came at the whole limit, and all were served 49 s after the last arrival. I stopped the run before the count, to free the cores. |
-| `backlog-down` | 205 | 240, or 117% | It drained in 50 s. |
+| `backlog-down` | 205 | 240, or 117% | It drained in 50 s. Every promise held, and all 17,317 members got receipts. |
+| `backlog-cut-small` | 208 | 181, or 87% | It drained in 60 s, and I stopped the run there. |
 
 An earlier start of `backlog-long`, which also had the shorter line, was stopped in its set-up. The third trial above, with mixed settings, served 87%, and the first two 70% and 72%.
 
-**The bug stays open.** Two runs do not show a cure. The runs that served 65% had limits of 233 and 239, and a lower limit makes a run easier. Without the fix, `backlog-long` served 92% of a limit of 176 and 79% of one of 199, and `backlog-down` served 97% of one of 159.
-`backlog-cut`, which last served 57%, needs 16 cores and was not part of these runs. Nor were `backlog-cut-small`, `backlog-drain` and `backlog-series`.
+**The bug stays open.** Three runs do not show a cure. The runs that served 65% had limits of 233 and 239, and a lower limit makes a run easier. Without the fix, `backlog-long` served 92% of a limit of 176 and 79% of one of 199, and `backlog-down` served 97% of one of 159.
+`backlog-cut`, which last served 57%, needs 16 cores and was not part of these runs. Nor were `backlog-drain` and `backlog-series`.
 
 **Test.** `TestBatchesAreLargestOnlyWhileABrakeTurnsVotersAway` fails without the larger batches. Only the judge's `backlog` set shows the bound of 450 ms, or the service as a whole, since both depend on the speed of real processors.
 
