@@ -28,6 +28,8 @@ are on the design, or on bugs that testers found later, many of them in the fixe
 | [Forged ballots kept the replicas busy.](forged-ballots-keep-replicas-busy.md) | Fixed. |
 | [One replica held the poll open,](leader-holds-the-poll-open.md) or [closed it early.](hoarded-endorsements.md) | Fixed. |
 | [A replica signed a log that a liar had invented.](snapshot-on-one-word.md) | Fixed. A later fix to snapshots [caused another bug](retreat-from-entries-that-stand.md), which is fixed too. |
+| [False snapshots for two replicas halt the board.](two-victims-of-false-snapshots.md) | Partly fixed, and open. |
+| [With a quorum of four, a split can take more than 30 s to end.](slow-split-with-a-quorum-of-four.md) | Open. |
 | [Logs that were set aside filled the disk.](set-aside-logs-fill-the-disk.md) | Fixed. |
 | [A lone replica panicked after a slow sync.](lone-replica-panics.md) | Fixed. |
 | [A witness cosigned a head that was not on disk,](witness-head-not-on-disk.md) and [other files were trusted too soon.](unsynced-names.md) | Fixed. |

@@ -12,13 +12,13 @@ A replica that is not in doubt did the same after a restart, as the tester saw b
 That is nearly the state in which a liar's false snapshot leaves a replica, and the rules for signing are as before. A replica also logs when its doubt begins and ends, and the runbook says how to go on from `set-aside-*`. I tried that step once on real nodes, after a loss under the old rules, and voting resumed in 7 s.
 
 **Tests.** `TestWitnessedAReplicaInDoubtGivesUpNothingThatStands` was expected to fail. `TestWitnessedVotingResumesThoughTwoLoseTheirDisksAsThreeRetreat` adds the lost disks, and `TestAReplicaKeepsWhatStandsThoughItHasForgottenThePosition` has the replica that is not in doubt.
-On real nodes, the tester's script kept the ballot in 2 of 2 runs. Voting resumed 6 s after the disks were lost in the first, and the second went on to a verified record with all six receipts.
+On real nodes, the tester's script kept the ballot in 3 of 3 runs. Voting resumed 6 s after the disks were lost in two, and the other went on to a verified record with all six receipts.
 
 **What failed.** The first version changed only the retreat, and halted the board in 10 of 250 seeds of a draft of `TestRandomRetreatsInDoubtHaltNothing`. The old rules passed those seeds. Each halt now has a scripted test, whose name begins with `TestWitnessedThreeThatHaveRetreated`.
 
 | Halt | Cause | Rule that ends it |
 | --- | --- | --- |
-| 7 seeds, with one replica dead | Only one replica held the longest log, so those adrift found no second opinion on its snapshot. | They take it on one word while a peer is silent or left out. |
+| 7 seeds, with one replica dead | Only one replica held the longest log, so those adrift found no second opinion on its snapshot. | They take it on one word while a peer is silent or left out. That [now holds for any doubt](two-victims-of-false-snapshots.md). |
 | 3 seeds, with all five running | Three were adrift and two held the same log at its true position. Each side heard the witnesses vouch for its own log first, and went on from that. | An exchange passes over a log that is adrift if another has a position for it. |
 
 The first of those rules then halted seed 11001404 of `TestRandomFalseSnapshotsHaltNothing`, which the old rules passed. A replica took the branch that it had just left from a liar's other victim, again and again. The source must now be in no doubt.

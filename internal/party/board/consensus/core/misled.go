@@ -10,10 +10,12 @@ import (
 // Nobody can confirm either for the others, so an exchange that chose its log could never be followed.
 
 // withoutFalsePositions drops the candidates whose position is doubted and in no other participant's log, unless that leaves none.
-// The rest lead to the same signed log.
+// The rest lead to the same signed log. Two in doubt that hold different logs at one position do not bear each other out.
 func withoutFalsePositions(candidates, participants []participant) []participant {
 	sound := those(candidates, func(m participant) bool {
-		return !m.Doubted || slices.ContainsFunc(participants, func(other participant) bool { return other.id != m.id && other.Of[m.id].Contains })
+		return !m.Doubted || slices.ContainsFunc(participants, func(other participant) bool {
+			return other.id != m.id && other.Of[m.id].Contains && (!other.Doubted || other.Applied.Position != m.Applied.Position || other.Tree == m.Tree)
+		})
 	})
 	if len(sound) == 0 {
 		return candidates

@@ -21,3 +21,21 @@ func TestASnapshotIsDoubtedIfItsSourceOrItsConfirmerIsInDoubt(t *testing.T) {
 		}
 	}
 }
+
+type doubtedLog struct{ emptyLog }
+
+func (doubtedLog) State() LogState { return LogState{Doubted: true} }
+
+func TestATreeAloneIsConfirmedOnlyByOrForAReplicaInDoubt(t *testing.T) {
+	t.Parallel()
+	for _, doubts := range [][2]bool{{false, false}, {true, false}, {false, true}} {
+		c := newFirstOfFive(t)
+		if c.adopt(Snapshot{Position: Position{Index: 9, Term: 1}}, wire.Hash{}); doubts[0] {
+			c.cfg.Witnessed.Log = doubtedLog{}
+		}
+		asked := &wire.Opinion{At: Position{Index: 5, Term: 1}, Tree: emptyLog{}.Prefix(0), Applied: 1000, Doubted: doubts[1]}
+		if confirms := c.confirmsTree(asked); confirms != (doubts[0] || doubts[1]) {
+			t.Errorf("with the doubts %v, it confirms the tree: %v", doubts, confirms)
+		}
+	}
+}

@@ -89,6 +89,22 @@ func TestWitnessedThreeServeAFinishedLogSoonThoughALiarIgnoresOne(t *testing.T) 
 	}
 }
 
+// A liar gave two replicas false snapshots and fell silent, and all four restarted. The seed replays only on the present rules.
+func TestWitnessedFourGoOnThoughTheWitnessesFirstVouchForAFalsePosition(t *testing.T) {
+	bugtest.Expect(t, "journal/two-victims-of-false-snapshots.md", "voting did not resume")
+	if err := catch(newWorld(31168, 5, 7).falseSnapshots); err != nil {
+		t.Fatal(err)
+	}
+}
+
+// Voting resumes 38 s after the network is mended. The seed replays only on the present rules.
+func TestWitnessedASplitEndsInTimeThoughReceiptsNeedFour(t *testing.T) {
+	bugtest.Expect(t, "journal/slow-split-with-a-quorum-of-four.md", "no progress")
+	if err := catch(newWorld(11000255, 5, 7).liesThoughReceiptsNeedFour); err != nil {
+		t.Fatal(err)
+	}
+}
+
 // The restart makes the four begin an epoch.
 func TestWitnessedFourGoOnThoughOneRestartsInAnExchangeAndTheWitnessesThenFail(t *testing.T) {
 	bugtest.Expect(t, "journal/left-raft-by-itself.md", "voting did not resume")

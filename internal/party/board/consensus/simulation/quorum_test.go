@@ -110,8 +110,10 @@ func TestWitnessedTheWitnessesKeepUpThoughReceiptsNeedFour(t *testing.T) {
 }
 
 func TestRandomLiesHaltNothingThoughReceiptsNeedFour(t *testing.T) {
-	eachSeed(t, 10, func(w *world) {
-		w.receiptQuorum = 4
-		pick(w, w.liesInPartitions, w.liesInPartitions, func() { w.lieAtRandom(15*time.Second, longestHalt) })()
-	})
+	eachSeed(t, 10, (*world).liesThoughReceiptsNeedFour)
+}
+
+func (w *world) liesThoughReceiptsNeedFour() {
+	w.receiptQuorum = 4
+	pick(w, w.liesInPartitions, w.liesInPartitions, func() { w.lieAtRandom(15*time.Second, longestHalt) })()
 }

@@ -170,31 +170,45 @@ func TestWitnessedTheLastEntryStandsWithoutWitnessesThoughTwoRestartInDoubt(t *t
 	})
 }
 
-func TestRandomFalseSnapshotsHaltNothing(t *testing.T) {
-	eachSeed(t, 10, func(w *world) {
-		w.randomizeMachines()
-		w.startAll()
-		w.progress()
-		if w.run(2 * time.Second); w.leader() == nil {
-			return
-		}
-		m := w.leaveAPairBehind()
-		for range 1 + w.rand.IntN(3) {
-			at := pick(w, pick(w, m.marks...), m.falseMark(m.marks[0].Index-1+w.rand.Uint64N(5)), m.falseMark(1000+w.rand.Uint64N(2)))
-			m.mislead(pick(w, append(m.states, m.invent())...), at, pick(w, m.lagging, m.lagging[:1], m.lagging[1:])...)
-			if w.chance(0.3) {
-				m.order(m.batch(pick(w, "first", "other", "\x00")), m.lagging...)
-				w.run(w.upTo(2 * time.Second))
+func TestRandomFalseSnapshotsHaltNothing(t *testing.T) { eachSeed(t, 10, (*world).falseSnapshots) }
+
+func TestWitnessedTwoVictimsOfFalseSnapshotsDoNotHaltTheOtherTwo(t *testing.T) {
+	for name, seed := range map[string]uint64{
+		"only one of those has applied the last entry": 20021,
+		"the victims hold two logs at one position":    21332,
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			if err := catch(newWorld(seed, 5, 7).falseSnapshots); err != nil {
+				t.Error(err)
 			}
+		})
+	}
+}
+
+func (w *world) falseSnapshots() {
+	w.randomizeMachines()
+	w.startAll()
+	w.progress()
+	if w.run(2 * time.Second); w.leader() == nil {
+		return
+	}
+	m := w.leaveAPairBehind()
+	for range 1 + w.rand.IntN(3) {
+		at := pick(w, pick(w, m.marks...), m.falseMark(m.marks[0].Index-1+w.rand.Uint64N(5)), m.falseMark(1000+w.rand.Uint64N(2)))
+		m.mislead(pick(w, append(m.states, m.invent())...), at, pick(w, m.lagging, m.lagging[:1], m.lagging[1:])...)
+		if w.chance(0.3) {
+			m.order(m.batch(pick(w, "first", "other", "\x00")), m.lagging...)
+			w.run(w.upTo(2 * time.Second))
 		}
-		if w.chance(0.5) {
-			w.keepWitnesses(7)
-		}
-		if w.chance(0.5) {
-			m.orderForAll()
-		}
-		m.fallSilent(w.chance(0.5))
-	})
+	}
+	if w.chance(0.5) {
+		w.keepWitnesses(7)
+	}
+	if w.chance(0.5) {
+		m.orderForAll()
+	}
+	m.fallSilent(w.chance(0.5))
 }
 
 // Some replicas are as a liar leaves one that had to take a snapshot on its word: with the true log, at a position that nobody else
