@@ -6,4 +6,6 @@
 
 **Fix.** In a file with the listing's headings, the import takes it off. A file from which one of those columns was removed is read like any other list, and its import names the row as new.
 
-**Test.** `TestAListingOfTheRollIsReadAsItWasWritten` failed without the fix. **Cost.** An id that really begins with an apostrophe and a plus sign cannot be corrected through a listing.
+**The first fix gave another member two votes,** as a tester of it found. An id that was on the roll with such an apostrophe, as some exports write it, lost its own. Such a cell now gets a second one in the listing.
+
+**Test.** `TestAListingOfTheRollIsReadAsItWasWritten` failed without the fix, and with the first one. **Cost.** The file for a mail merge has that second apostrophe too.

@@ -69,4 +69,7 @@ func FromInert(cell string) string {
 	return cell
 }
 
-func isFormula(cell string) bool { return strings.IndexAny(strings.TrimSpace(cell), "=+-@") == 0 }
+// isFormula looks past apostrophes, so that a cell which came with one gets another, and is read back with its own.
+func isFormula(cell string) bool {
+	return strings.IndexAny(strings.TrimSpace(strings.TrimLeft(cell, "'")), "=+-@") == 0
+}

@@ -136,6 +136,7 @@ func TestARowOfTotalMembersIsNoMember(t *testing.T) {
 func TestAListingOfTheRollIsReadAsItWasWritten(t *testing.T) {
 	for _, want := range []Member{
 		{ID: "1", Name: "Bo", Email: "b@x.org", Address: "2 Oak St"},
+		{ID: "'+447700900003", Email: "c@x.org"},
 		{ID: "+447700900002", Name: "'t Hart", Email: "+b@x.org", Address: "-"},
 	} {
 		var text strings.Builder
