@@ -16,12 +16,17 @@ The stricter runs at once found that a leader could [keep one follower out for g
 
 ## The runs
 
-The aim was 100,000 new seeds with one liar and one lying witness, on the final rules. That many ran on 662dbae, and one failed. Its fix changed one rule, and fewer ran after that. Each seed ran once.
-Only the first row's runs counted [a replica that is restarting](restart-counted-as-progress.md) as lagging, so some of the others ended too early.
+The aim was 100,000 new seeds with one liar and one lying witness, on the final rules. That many ran on 662dbae, and one failed. The rules changed three more times, and fewer ran after each. Each seed ran once on each set of rules.
+Only the runs from 16b664a on counted [a replica that is restarting](restart-counted-as-progress.md) as lagging, so some of the others ended too early.
 
 | rules | seeds | forks, lost receipts, honest replicas barred, or need of an operator | missed a time limit |
 | --- | --- | --- | --- |
-| 16b664a, the latest | 26,500 with a liar, from 10,800,000 | 0 | 0 |
+| 4b02355, the latest | 21,000 with a liar, from 11,200,000 | 0 | 1: seed 11215276 |
+| 4b02355 | 6,500 aimed at false snapshots, and 2,000 at retreats in doubt | no fork or lost receipt, but [one lasting halt](two-victims-of-false-snapshots.md) | 0 |
+| 4ac9a62 | 12,250 with a liar, from 11,100,000 | 0 | 0 |
+| a draft of 4ac9a62 | 15,500 with a liar, from 11,000,000 | 0 | 0 |
+| drafts of 4ac9a62 | some thousands aimed at false snapshots, splits and a quorum of four | no fork or lost receipt, but [three lasting halts](two-victims-of-false-snapshots.md) that were older, and two failures that [the draft had caused](retreat-from-entries-that-stand.md) | 3, of which [one is open](slow-split-with-a-quorum-of-four.md) |
+| 16b664a | 59,500 with a liar, from 10,800,000 | 0 | 1: seed 10861081 |
 | 662dbae | 100,000 with a liar, from 10,700,000 | 0 | 1: [seed 10796995](gave-up-on-witnesses-too-soon.md), whose split ended by itself after 37 s |
 | 320873b | 19,750 with a liar, from 10,600,000 | 0, but [a storm of messages](empty-fetches-without-pause.md) | 0 |
 | fbe89e7 | 9,750 with a liar, from 10,500,000 | 0 | 0 |
@@ -35,3 +40,6 @@ Only the first row's runs counted [a replica that is restarting](restart-counted
 | two changes earlier (87c4fed) | 35,000 with a liar, from 6,000,001 | 0 | 1: seed 6018360 |
 
 The misses of seeds 7003773 and 6018360 had [one cause](silent-replica-waits-for-its-turn.md), which has since been fixed, so those are no longer the final rules.
+
+Seeds 10861081 and 11215276 fail both before and after the last changes, and break no promise. In each, three replicas were serving while the fourth sat out its turn, and all four served 28 s and 27 s after the healing.
+The promise gives that replica 80 s, but the test allows only 25 s where the liar neither forges nor ignores anyone. We left that limit as it is.

@@ -18,7 +18,7 @@ The first rule also rescues two scenarios that used to catch planted bugs in con
 
 ## What is still open
 
-Of 2,500 new seeds, 31168 still halts, for more than 230 s. It did before too. One victim holds the longest log at a false position, and the other has a branch of its own, at a position just beyond that.
+Of 6,500 seeds on the final rules, only 31168 still halts, for more than 230 s. It did before too. One victim holds the longest log at a false position, and the other has a branch of its own, at a position just beyond that.
 The witnesses' answers reach the first victim soonest, so its log is the only longest one that has been vouched for. I take it that each exchange therefore chooses among the victims' Raft logs, but I did not trace the seed further.
 `TestWitnessedFourGoOnThoughTheWitnessesFirstVouchForAFalsePosition` is expected to fail. No remedy for the operators has been tried.
 
