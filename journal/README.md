@@ -58,6 +58,7 @@ are on the design, or on bugs that testers found later, many of them in the fixe
 | [Pairs lost the list between two partners,](lost-middle-lists.md) [kept proofs off the record,](paired-proofs-in-the-record.md) and [the verdict hid that.](verdict-overstates-pairs.md) | Fixed, at [a cost in time](the-fourth-release-timed.md). |
 | [One restored snapshot gave a shuffle away,](seed-with-two-inputs.md) also [with a fork.](a-snapshot-and-a-fork.md) | Fixed. |
 | [Honest custodians decrypted a fork.](custodians-decrypted-a-fork.md) | Fixed. |
+| [A damaged chunk was fetched again only after up to 30 s.](damaged-chunk-woke-nobody.md) | Fixed. |
 | [One peer or mirror could hang any download, or overfill a blob.](hung-downloads.md) | Fixed. |
 | [One mixer could stall every checker.](one-mixer-stalls-the-checker.md) | Fixed. |
 | [A mixer or custodian could fill the replicas' disks.](lists-without-end.md) | Fixed. |

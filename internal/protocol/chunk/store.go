@@ -16,6 +16,7 @@ import (
 
 	"hustings/internal/protocol/election"
 	"hustings/internal/util/durable"
+	"hustings/internal/util/wait"
 )
 
 const (
@@ -41,6 +42,7 @@ type Store struct {
 	held    map[election.Hash]*file
 	feed    feed
 	arrived func(election.Hash) // see OnArrival
+	damaged wait.Broadcast
 }
 
 type file struct {
@@ -123,6 +125,13 @@ func (s *Store) OnArrival(arrived func(election.Hash)) {
 	s.arrived = arrived
 }
 
+// NextDamage returns a channel that is closed when the store next drops a damaged chunk.
+func (s *Store) NextDamage() <-chan struct{} {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.damaged.Next()
+}
+
 // put stores data, which the caller has checked against h.
 func (s *Store) put(h election.Hash, data []byte) error {
 	if _, err := s.Size(h); err == nil {
@@ -198,6 +207,7 @@ func (s *Store) Get(ctx context.Context, h election.Hash) ([]byte, error) {
 		f.size, f.checked = len(data), time.Now()
 	case errors.Is(err, ErrDamaged) || errors.Is(err, ErrMissing):
 		if s.held[h] == f {
+			s.damaged.Raise()
 			if err := s.remove(h); err != nil {
 				return nil, err
 			}

@@ -3,7 +3,9 @@ package blobs_test
 import (
 	"bytes"
 	"context"
+	"errors"
 	"net/http"
+	"os"
 	"strings"
 	"sync"
 	"testing"
@@ -94,6 +96,24 @@ func TestAReplicaIsNotHealthyWithoutAMiddleListThatAnotherHolds(t *testing.T) {
 	keeper := runKeeper(t, c)
 	await(c, func() bool { return keeper.Lacks() == nil })
 	c.Check(keeper.Store.Sync(c.Ctx, middle.Blob))
+}
+
+func TestAChunkThatIsFoundDamagedIsFetchedAgainBeforeTheNextScrub(t *testing.T) {
+	t.Parallel()
+	c, middle := halfAPair(t)
+	serve(t, c, middle)
+	keeper := runKeeper(t, c)
+	await(c, func() bool { return keeper.Lacks() == nil })
+	rows, err := keeper.Store.Put(middle.Data)
+	c.Check(err)
+	c.Check(os.WriteFile(chunk.Folder(keeper.Store.Beside("")).Path(rows), []byte("damaged"), 0o600))
+	if _, err := keeper.Store.Get(c.Ctx, rows); !errors.Is(err, chunk.ErrMissing) {
+		t.Fatalf("reading the damaged chunk gave %v", err)
+	}
+	scrub := time.Now().Add(25 * time.Second)
+	if await(c, func() bool { return keeper.Store.Has(rows) || time.Now().After(scrub) }); !keeper.Store.Has(rows) {
+		t.Error("the replica still lacks the chunk")
+	}
 }
 
 func TestALostMiddleListHoldsNothingUpAndIsKeptOnceFound(t *testing.T) {
