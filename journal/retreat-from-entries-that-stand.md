@@ -25,6 +25,10 @@ The first of those rules then halted seed 11001404 of `TestRandomFalseSnapshotsH
 
 By reading, I also found that a real replica would take the index of a log that was adrift, which can lie far beyond the Raft log's end, for a sign of lost entries at its next start. It now passes over an index that has no term.
 
+**The fix caused a bug,** which a tester of forks found on real nodes. When an exchange had chosen a log that was adrift, any older Raft log with a higher index seemed to have reached that goal. Three replicas that lagged and were then cut off went on from a log that lacked a receipt, and served its checkpoint until the link was mended.
+The witnesses refused their branch, so nothing was lost, but it also happened on a sound board. Such a goal is now met only by itself, or by an entry from after the exchange. `TestAGoalThatIsAdriftIsNotMetByAnOlderLog` failed before.
+On real nodes the three then served nothing until they had caught up, in 4 of 4 runs. The long runs of seeds came before this last change, and had not found the bug.
+
 **Wrong guesses.** I first meant to give every such log the same position. Two replicas that knew of different checkpoints would then have applied one batch to different logs.
 Retreating to another replica's log and position would let a liar choose both, and have its victims restart once for each invented entry. Not retreating unless logs conflict, or if three hold the end, would let one liar halt the board with an invented entry again.
 

@@ -39,3 +39,17 @@ func TestATreeAloneIsConfirmedOnlyByOrForAReplicaInDoubt(t *testing.T) {
 		}
 	}
 }
+
+// The index of such a goal says nothing of how far a Raft log has come, and every term is as high as its own.
+func TestAGoalThatIsAdriftIsNotMetByAnOlderLog(t *testing.T) {
+	t.Parallel()
+	adrift := Adrift(tlog.Tree{N: 5})
+	for at, meets := range map[Position]bool{{Index: 9, Term: 2}: false, adrift: true, {Index: 9, Term: 8}: true} {
+		c, reached := newFirstOfFive(t), wire.Mark{Position: at, Hash: wire.Hash{2}}
+		c.adopt(Snapshot{Position: at}, reached.Hash)
+		c.catchUpTo(&goal{Mark: wire.Mark{Position: adrift}, source: 1}, 7)
+		if c.hear(1, &wire.FetchReply{Goal: adrift, Prev: reached}); c.goal.done != meets {
+			t.Errorf("at %v, the goal is met: %v", at, c.goal.done)
+		}
+	}
+}
