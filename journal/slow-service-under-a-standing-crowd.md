@@ -55,6 +55,19 @@ An earlier start of `backlog-long`, which also had the shorter line, was stopped
 **The bug stays open.** Three runs do not show a cure. The runs that served 65% had limits of 233 and 239, and a lower limit makes a run easier. Without the fix, `backlog-long` served 92% of a limit of 176 and 79% of one of 199, and `backlog-down` served 97% of one of 159.
 `backlog-cut`, which last served 57%, needs 16 cores and was not part of these runs. Nor were `backlog-drain` and `backlog-series`.
 
+**A much larger crowd.** In [the judge's next run](judge-runs.md) of `backlog-long`, the machine was fast while the limit was measured, at 445 a second, and then slowed by two fifths. So 55,000 devices piled up.
+The cluster served about 295 a second until 49,000 waited, and then 120 to 175, even after the arrivals had stopped. That is near the brake's floor, so I suspected the lower bound.
+One trial with a copy of the judge built up such a crowd, and then changed the settings every 35 s, twice round. Other tests may have shared the nodes' cores, as they did while its limit was measured, so these too are only hints.
+
+| slow after | batches | voters a second, with 55,000 to 60,000 waiting |
+| --- | --- | --- |
+| 450 ms | 6, as now | 104, 119 |
+| 550 ms | 3, as before | 115, 117 |
+| 550 ms | 6 | 101, 155 |
+| 750 ms | 6 | 131, 151 |
+
+The earlier settings did no better, so the change stays. The likely cause is that turning away such a crowd alone keeps three cores full, and the board slower than any of these bounds. That was not shown.
+
 **Test.** `TestBatchesAreLargestOnlyWhileABrakeTurnsVotersAway` fails without the larger batches. Only the judge's `backlog` set shows the bound of 450 ms, or the service as a whole, since both depend on the speed of real processors.
 
 **Cost.** While a replica turns voters away, each entry may wait up to 105 ms longer for its batches. A cluster without a crowd is unchanged.
