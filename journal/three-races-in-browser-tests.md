@@ -8,7 +8,7 @@ A review of the browser tests that were added for this release found these by re
 | `recall.test.ts`, "the second member in a tab…" | A page that locks goes back through its history. The test opened the next link meanwhile, and the page never saw its codes. | With the link opened straight after the tap, it failed in Chromium. | the end of that step back |
 | `recall.test.ts`, "a change that the page has already heard of…" | A try asks the three intake nodes over 3 s, after one check. A change within those seconds let the old ballot through. | A log of the requests showed such a gap every 16 or 17 s in each engine. The failure itself was not forced. | the page's next question about changes, before any ballot may pass |
 
-The third is the [known limit](hidden-change.md) that a change does not stop a ballot on its way.
+The third is the [known limit](hidden-change.md) that a change does not stop a ballot on its way. Repeating the mended tests then showed [a fourth race](read-cut-off-by-clearing.md).
 
 **Wrong guess.** Since `press` became strict, any control that moves with no guard fails a test. Reading each such press found none that can.
 

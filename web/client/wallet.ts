@@ -133,7 +133,9 @@ export class Wallet {
   /** Reads what other tabs and earlier visits have stored. */
   async load(): Promise<void> {
     const before = this.changes;
-    const reads = await transact("read", (store) => ITEMS.map((item) => [item, store.get(this.name(item))] as const));
+    const readAll = () => transact("read", (store) => ITEMS.map((item) => [item, store.get(this.name(item))] as const));
+    // A browser that is clearing the site's data cuts a read off. The next one connects afresh.
+    const reads = await readAll().catch(readAll);
     // A read that began before this tab's latest change would undo it.
     if (this.changes !== before) return this.load();
     for (const [item, read] of reads) if (!this.unsaved.has(item)) this.hold(item, read);

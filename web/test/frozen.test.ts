@@ -20,11 +20,16 @@ async function review({ reopen, press, fact }: Reader, line = newLine(cluster.me
   return fact("ballotFingerprint");
 }
 
-/** Has the browser drop all that the page has stored. */
+/**
+ * Has the browser drop all that the page has stored. The page hears of that once it is done, since Chromium's own storage
+ * now and then goes wrong if it is opened meanwhile (journal/read-cut-off-by-clearing.md).
+ */
 async function evict({ run, waitFor }: Reader) {
+  await run(() => document.body.toggleAttribute("data-evicting", true));
   await run(() => new Promise((resolve) => (indexedDB.open("canary").onsuccess = () => resolve(true))));
   await run((host) => fetch(`${host}/evict`).then(({ ok }) => ok), host);
   await waitFor("the eviction", async () => (await indexedDB.databases()).every(({ name }) => name !== "canary"));
+  await run(() => document.body.toggleAttribute("data-evicting", false) || dispatchEvent(new Event("storage")));
 }
 
 /**
@@ -119,4 +124,28 @@ test("a secret that is evicted while its claim is on the way is stored again wit
     assert.equal(await fact("recoveryCode"), code);
     await press(...STEPS, en.cast);
     await shows("savedText");
+  }));
+
+test("a read that the browser cuts off does not stop the page", () =>
+  each(async (reader) => {
+    const { run, waitFor, press, shows } = reader;
+    await review(reader);
+    await run(() => {
+      const open = indexedDB.open.bind(indexedDB);
+      const begin = Reflect.get(IDBDatabase.prototype, "transaction");
+      IDBDatabase.prototype.transaction = function (...args) {
+        IDBDatabase.prototype.transaction = begin;
+        const transaction = begin.apply(this, args);
+        queueMicrotask(() => transaction.abort());
+        return transaction;
+      };
+      indexedDB.open = (name) => (document.body.toggleAttribute("data-reopened", true), open(name));
+      dispatchEvent(new Event("storage"));
+    });
+    const ended = (words: string) =>
+      document.body.hasAttribute("data-reopened") || document.body.innerText.includes(words);
+    await waitFor("the read to end", ended, en.storageTitle);
+    await reader.lacks(en.storageTitle);
+    await press("Change: Buy a second ferry");
+    await shows("motionHelp");
   }));

@@ -2,7 +2,7 @@
  * Lets a test decide what becomes of each request of one tab, in any engine. The ballot leaves by a sandboxed frame, which
  * no driver but Chromium's can reach. So a host of the test's own serves the voting page with a script added to the page
  * and the frame, which sends their requests by way of that host. Its /evict has the browser drop all that the page has
- * stored, and its /other is another page.
+ * stored, and its /other is another page. While the page's body has `data-evicting`, it hears of no change to its storage.
  */
 import { once } from "node:events";
 import { createServer, type IncomingMessage, type ServerResponse } from "node:http";
@@ -25,6 +25,7 @@ export interface Line {
 const BROKEN = 599;
 
 const script = (host: string, line: string) => `<script>{
+  addEventListener("storage", (event) => "evicting" in document.body.dataset && event.stopImmediatePropagation());
   const ask = fetch.bind(window);
   window.fetch = async (url, init) => {
     if (url.startsWith("${host}/")) return ask(url, init);
