@@ -283,3 +283,14 @@ The deadline of a claim, the draw and limit of a roll and version 3 of the addre
 | `server/node/savedlog` | `FuzzSavedLog` | a damaged saved log, whose claims have no deadline | 72 |
 
 `FuzzVoterRequest` failed after a second of its first run. Its own handler had the size limit of a claim without a deadline, and refused one with it. The issuer has the right limit, so we mended the test, and the table gives the second run. Nothing else failed.
+
+Six targets ran for ten minutes again after the last changes to their parsers, and none failed. They shared their cores with other work.
+
+| package | target | commit | thousands of inputs |
+| --- | --- | --- | --- |
+| `party/board/consensus/core` | `FuzzMessageHasOneEncoding` | 0ee8f1a | 4,590 |
+| `party/board/consensus/core` | `FuzzReceive` | a2df3d5 | 351 |
+| `party/board/notary` | `FuzzNews` | a2df3d5 | 2,332 |
+| `party/registrar` | `FuzzSlotFile` | 0ee8f1a | 57 |
+| `party/registrar/members` | `FuzzRead` | a2df3d5 | 1,623 |
+| `protocol/record` | `FuzzFindReceipt` | a2df3d5 | 1,809 |

@@ -1,10 +1,11 @@
 # Random rehearsals, and old failures tried again
 
-Each schedule came from `hustings rehearse random SEED`, and ran once with `--suite test-small`. Six ran at a time on six cores, which were full.
+Each schedule came from `hustings rehearse random SEED`, and ran once with `--suite test-small`. Five or six ran at a time on six cores, which were full.
 
 | seeds | commit | outcome |
 | --- | --- | --- |
 | 9001 to 9078 | ccf8106 | All 78 passed. |
+| 9079 to 9113 | 0ee8f1a | All 35 passed. |
 
 ## Failures that were never explained
 

@@ -21,7 +21,7 @@ Only the runs from 16b664a on counted [a replica that is restarting](restart-cou
 
 | rules | seeds | forks, lost receipts, honest replicas barred, or need of an operator | missed a time limit |
 | --- | --- | --- | --- |
-| 4b02355, the latest but for [one condition](retreat-from-entries-that-stand.md) | 21,000 with a liar, from 11,200,000 | 0 | 1: seed 11215276 |
+| 4b02355, the latest but for [one condition](retreat-from-entries-that-stand.md) | 30,750 with a liar, from 11,200,000 | 0 | 1: seed 11215276 |
 | 4b02355 | 6,500 aimed at false snapshots, and 2,000 at retreats in doubt | no fork or lost receipt, but [one lasting halt](two-victims-of-false-snapshots.md) | 0 |
 | 4ac9a62 | 12,250 with a liar, from 11,100,000 | 0 | 0 |
 | a draft of 4ac9a62 | 15,500 with a liar, from 11,000,000 | 0 | 0 |
