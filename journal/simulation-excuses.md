@@ -16,12 +16,13 @@ The stricter runs at once found that a leader could [keep one follower out for g
 
 ## The runs
 
-The aim was 100,000 new seeds with one liar and one lying witness, on the final rules. That many ran on 662dbae, and one failed. The rules changed three more times, and fewer ran after each. Each seed ran once on each set of rules.
+The aim was 100,000 new seeds with one liar and one lying witness, on the final rules. That many ran on 1a5141c, which has them, and one missed a time limit. Runs that aim at one kind of lie find more, and ran only on the rules just before. Each seed ran once on each set of rules.
 Only the runs from 16b664a on counted [a replica that is restarting](restart-counted-as-progress.md) as lagging, so some of the others ended too early.
 
 | rules | seeds | forks, lost receipts, honest replicas barred, or need of an operator | missed a time limit |
 | --- | --- | --- | --- |
-| 4b02355, the latest but for [one condition](retreat-from-entries-that-stand.md) | 30,750 with a liar, from 11,200,000 | 0 | 1: seed 11215276 |
+| 1a5141c, the final rules | 100,000 with a liar, from 11,300,000 | 0 | 1: seed 11377488 |
+| 4b02355, which lacks [one condition](retreat-from-entries-that-stand.md) | 30,750 with a liar, from 11,200,000 | 0 | 1: seed 11215276 |
 | 4b02355 | 6,500 aimed at false snapshots, and 2,000 at retreats in doubt | no fork or lost receipt, but [one lasting halt](two-victims-of-false-snapshots.md) | 0 |
 | 4ac9a62 | 12,250 with a liar, from 11,100,000 | 0 | 0 |
 | a draft of 4ac9a62 | 15,500 with a liar, from 11,000,000 | 0 | 0 |
@@ -43,3 +44,4 @@ The misses of seeds 7003773 and 6018360 had [one cause](silent-replica-waits-for
 
 Seeds 10861081 and 11215276 fail both before and after the last changes, and break no promise. In each, three replicas were serving while the fourth sat out its turn, and all four served 28 s and 27 s after the healing.
 The promise gives that replica 80 s, but the test allows only 25 s where the liar neither forges nor ignores anyone. We left that limit as it is.
+Seed 11377488 looks the same, and fails on 16b664a too. Three replicas joined 14 s after the healing and served new entries. The fourth joined after 24 s, and did not yet serve when the test ended.
