@@ -10,3 +10,5 @@
 
 **Cost.** A replica looks at each blob once more, just after it has stored it, and at all of them after any damage. That reads the blob's index and syncs the folder.
 As before, it finds damage to a chunk of rows only when something reads that chunk, or after a restart.
+
+**Leads that were only read.** A tester of the fix saw that a chunk whose read fails with an I/O error is not dropped, so a running replica answers 500 for it while `/healthz` says `ok`. The runbook's step of moving `data` aside mends that. Nobody has reproduced it.
