@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	"hustings/internal/testkit/bugtest"
 	sheetfile "hustings/internal/util/sheet"
 
 	"golang.org/x/text/encoding/charmap"
@@ -110,6 +111,9 @@ func TestStrayQuotesInAnyColumnHideNoRow(t *testing.T) {
 		"id, name, address, email\n1, Ann, \", a@x.org\n2, Bo, \", b@x.org\n":                  refused,
 		"id,name,email,notes\n1,Ann,a@x.org,\"new\n2,Bo,b@x.org,\n3,Cy,c@x.org,left in 09\"\n": warned,
 		"id,name,email,notes\n1,Ann,a@x.org,\"Next of kin:\nTom, son, t@x.org, 555 0101\"\n":   warned,
+		"id,name,notes\n9,Ann,\"new\n10,Bo,left in 09\"\n":                                     warned,
+		"id;address;name\nM-1;\"The Elms;Ann\nM-2;2 Oak St;Bo\nM-3;Oaks\";Cy\n":                warned,
+		"id,name,address\n1,Ann,\"Apt 3\n12, rue de la Paix\nParis\"\n":                        clean,
 		"id,name,address\n1,Ann,\"Flat 2\n1 Elm St, Leith, EH6\"\n":                            clean,
 		"id,name,address\n1,Ann,\"\nFlat 2, 1 Elm St\nLeith, EH6\n\"\n":                        clean,
 		"id,name,email,notes\n1,Ann,a@x.org,\"paid, late\nsee, also, b@x.org or phone, ok\"\n": clean,
@@ -123,6 +127,14 @@ func TestStrayQuotesInAnyColumnHideNoRow(t *testing.T) {
 		if got != want || want != refused && l.Len() != 1 {
 			t.Errorf("%q gave %d members: %v %v", text, l.Len(), l.Problems, l.Warnings)
 		}
+	}
+}
+
+func TestStrayQuotesBesideTextHideNoRowWhoseIDIsAWord(t *testing.T) {
+	bugtest.Expect(t, "journal/ditto-marks.md", "hidden without a word")
+	l := readWith(t, "id,name,notes\nann,Ann,\"new\nbo,Bo,left in 09\"\n", Options{})
+	if l.Len() != 2 && len(l.Problems)+len(l.Warnings) == 0 {
+		t.Error("a member was hidden without a word")
 	}
 }
 

@@ -23,6 +23,7 @@ const (
 var (
 	// rounded is how a spreadsheet saves a long number whose digits it has lost.
 	rounded = regexp.MustCompile(`^\d([.,]\d+)?[eE]\+\d+$`)
+	numbers = regexp.MustCompile(`\d+`)
 	// formulaErrors are what a spreadsheet saves for a formula that failed.
 	formulaErrors = []string{"#N/A", "#REF!", "#VALUE!", "#NAME?", "#DIV/0!", "#NUM!", "#NULL!", "#SPILL!", "#CALC!"}
 	totals        = []string{"total", "totals", "subtotal", "grandtotal", "sum", "count"}
@@ -59,10 +60,14 @@ func oneLine(s string) string { return strings.Join(splitLines(s), " ") }
 // and could hold a member's number or email address.
 func (h *header) swallowsRows(cells []string) (surely, perhaps bool) {
 	separator := string(h.separator)
-	isRow := func(line string) bool { return IsEmail(h.cell(strings.Split(line, separator), Email)) }
 	for i, text := range cells[:min(len(cells), len(h.columns))] {
 		if !strings.Contains(text, "\n") || !strings.Contains(text, separator) {
 			continue
+		}
+		// A line is like a row if it has an email address in its place, or reaches this column and has an id like this row's.
+		isRow := func(line string) bool {
+			other := strings.Split(line, separator)
+			return IsEmail(h.cell(other, Email)) || len(other) > i && differOnlyInNumbers(h.cell(other, ID), h.cell(cells, ID))
 		}
 		text = strings.Trim(text, " ")
 		opens := strings.HasPrefix(text, separator) || strings.HasPrefix(text, "\n")
@@ -72,6 +77,10 @@ func (h *header) swallowsRows(cells []string) (surely, perhaps bool) {
 		perhaps = perhaps || opens && closes || slices.ContainsFunc(strings.Split(text, "\n")[1:], isRow)
 	}
 	return surely, perhaps
+}
+
+func differOnlyInNumbers(a, b string) bool {
+	return a != b && numbers.ReplaceAllString(a, "0") == numbers.ReplaceAllString(b, "0")
 }
 
 // member reads a row that is not empty. flaw tells of a cell that it had to do without,
