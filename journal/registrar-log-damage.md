@@ -8,6 +8,6 @@
 
 **Tests.** `TestDamageInTheWriteAheadLogGivesNoOtherMember`, `TestDamageToAnyColumnGivesAnError` and `TestADatabaseOfVersion3OpensWhole`.
 
-**Cost.** The database has version 4. The first command rewrites it, and the desk indexes the names again. A row's sum cannot show that a row is missing, as when SQLite cuts a log that was damaged after a crash.
+**Cost.** The database has version 4. The first command rewrites it, and the desk indexes the names again. A row's sum cannot show that a row is missing, as when SQLite cuts [a log that was damaged after a crash](damaged-log-after-a-crash.md).
 
 **On the third release.** `TestDamageInTheWriteAheadLogGivesNoOtherMember` fails at b7a05b1, which returns a changed member and no error.
