@@ -34,7 +34,8 @@ func SyncDir(dir string) error {
 }
 
 // Settle makes durable every name in and below dir, and those that lead to it. A process that was killed between a rename and
-// its sync leaves a file that the next one can read, and that a power cut would still undo.
+// its sync leaves a file that the next one can read, and that a power cut would still undo. On Linux it also forgets what a failed write
+// has left in the cache of the files.
 func Settle(dir string) error {
 	path, err := filepath.Abs(dir)
 	for err == nil && path != filepath.Dir(path) {
@@ -51,6 +52,8 @@ func Settle(dir string) error {
 	return filepath.WalkDir(dir+string(filepath.Separator), func(path string, d fs.DirEntry, err error) error {
 		if err == nil && d.IsDir() {
 			err = SyncDir(path)
+		} else if err == nil && d.Type().IsRegular() {
+			return dropCache(path)
 		}
 		// The program wrote nothing in a folder that it cannot open, such as lost+found. One that is gone holds nothing.
 		if isAny(err, fs.ErrPermission, fs.ErrNotExist) {

@@ -1,0 +1,5 @@
+//go:build !linux
+
+package durable
+
+func dropCache(string) error { return nil }
