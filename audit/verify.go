@@ -257,7 +257,7 @@ func (c *checker) checkRecord(ctx context.Context, state *election.State) error 
 func (c *checker) recall(e *election.Election, log *record.Log) error {
 	for i, file := range c.Seen {
 		if record.CountReceipts(e, file) > 1 {
-			return fmt.Errorf("file %d of %d holds several receipts: give each in a file of its own", i+1, len(c.Seen))
+			return fmt.Errorf("file %d of %d holds several receipts or checkpoints: give each in a file of its own", i+1, len(c.Seen))
 		}
 		seen, err := record.OpenCheckpoint(e, file)
 		if text := record.FindReceipt(file); bytes.HasPrefix(text, []byte("c2sp.org/tlog-proof")) {

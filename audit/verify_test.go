@@ -320,8 +320,11 @@ func TestNoReceiptInASeenFileIsPassedOver(t *testing.T) {
 
 	// A mail may quote one receipt twice.
 	wantResult(t, verifyAt(t, dir, audit.Options{Seen: [][]byte{slices.Concat(kept, kept)}}), p)
-	if r := verifyAt(t, dir, audit.Options{Seen: [][]byte{slices.Concat(lost, kept)}}); !strings.Contains(r.Error, "several receipts") {
-		t.Errorf("a lost ballot's receipt gave %q", r.Error)
+	_, checkpoint, _ := strings.Cut(string(lost), "\n\n")
+	for name, text := range map[string]string{"receipt": string(lost), "damaged receipt": strings.ReplaceAll(string(lost), "\n", "\n| "), "checkpoint": checkpoint} {
+		if r := verifyAt(t, dir, audit.Options{Seen: [][]byte{slices.Concat([]byte(text), kept)}}); !strings.Contains(r.Error, "several receipts") {
+			t.Errorf("a lost ballot's %s gave %q", name, r.Error)
+		}
 	}
 }
 

@@ -6,4 +6,7 @@
 
 **Fix.** Each checker refuses a file with receipts for several entries of this election. One receipt that a mail quotes twice is still taken. `hustings receipt` still reads only the last, and prints which one that is.
 
+**The first fix was not enough,** as the next tester of the clients found. It counted only whole receipts, so a damaged one or a bare checkpoint above a good receipt was still passed over. Every line that names this election's log now counts, unless it is in a copy of the one receipt.
+So a raw mail that has the receipt twice, once in a form that cannot be read, is refused.
+
 **Test.** `TestNoReceiptInASeenFileIsPassedOver` and "the second checker passes over no receipt…" in `web/checker/agreement.test.ts` failed without the fix. **Cost.** Each receipt needs a `--seen` of its own.

@@ -119,8 +119,11 @@ test("the second checker passes over no receipt in a file that is given with --s
   const saved = readFileSync(join(folder, "voting/receipt.txt"), "utf8");
   const check = (text: string) => checkRecord([folderSource(join(folder, "records/plain"))], { seen: [text] });
   assert.equal((await check(saved + saved)).verdict, "verified");
-  const { failure } = await check(saved.replace("\nindex ", "\nindex 1") + saved);
-  assert.deepEqual([failure?.check, failure?.party], ["A17", "user"]);
+  const checkpoint = saved.slice(saved.lastIndexOf("\nhustings/"));
+  for (const other of [saved.replace("\nindex ", "\nindex 1"), saved.replaceAll("\n", "\n| "), checkpoint]) {
+    const { failure } = await check(other + saved);
+    assert.deepEqual([failure?.check, failure?.party], ["A17", "user"]);
+  }
 });
 
 test("both count random STV contests, full of ties, alike", async (t) => {

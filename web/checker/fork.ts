@@ -49,7 +49,7 @@ export function reportFork(election: Election, text: string): never {
 /** Opens a receipt or checkpoint that the user gave. */
 export function readSeen(election: Election, given: string): Checkpoint {
   if (countReceipts(`hustings/${hex(election.id)}`, given) > 1)
-    throw new Fault("A17", "user", "a file holds several receipts: give each in a file of its own");
+    throw new Fault("A17", "user", "a file holds several receipts or checkpoints: give each in a file of its own");
   const text = findReceipt(given);
   const verify = text.startsWith("c2sp.org/") ? verifyReceipt : verifyCheckpoint;
   return within("A17", () => verify(election, text), "user");

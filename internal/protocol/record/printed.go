@@ -41,15 +41,18 @@ func FindReceipt(text []byte) []byte {
 	return receipt
 }
 
-// CountReceipts returns the number of different entries of an election for which a text holds a receipt, true or not.
+// CountReceipts returns the number of an election's receipts and checkpoints in a text, whether true, false or damaged.
+// Copies of one receipt count once.
 func CountReceipts(e *election.Election, text []byte) int {
-	entries := map[[2]string]bool{}
-	for _, found := range squeezedReceipt.FindAllSubmatch(squeeze(text), -1) {
+	squeezed, whole := squeeze(text), map[string]bool{}
+	others := bytes.Count(squeezed, []byte(Origin(e)))
+	for _, found := range squeezedReceipt.FindAllSubmatch(squeezed, -1) {
 		if string(found[4]) == Origin(e) {
-			entries[[2]string{string(found[1]), string(found[2])}] = true
+			whole[string(found[0])] = true
+			others--
 		}
 	}
-	return len(entries)
+	return len(whole) + others
 }
 
 func squeeze(text []byte) []byte {
