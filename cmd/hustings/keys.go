@@ -109,6 +109,8 @@ func newKeysBackupCommand(dir *string) *cobra.Command {
 		Use:   "backup FILE",
 		Short: "Write a backup of the key, encrypted with a passphrase",
 		Long: "One backup, made on the first day, restores all that the party needs in any election.\n" +
+			"A registrar also needs the order of its slots, which is written beside FILE once its roll is published.\n" +
+			"One who does not use 'hustings join' must give this command after the import for that.\n" +
 			"FILE is a short text in the age format. Keep it off this machine, apart from its passphrase.",
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {

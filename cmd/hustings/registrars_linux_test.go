@@ -280,3 +280,12 @@ func TestAnInvitationStillWorksOnceTheOfficerIsRestored(t *testing.T) {
 	v.write("officer/setup/invitations.txt", invitations)
 	v.again("east/registrar", "You are registrar:1")
 }
+
+func TestARegistrarWhoWasSetUpByHandCanBackUpItsSlots(t *testing.T) {
+	g := openByHand(t)
+	passphrase := " --passphrase-file " + g.path("passphrase")
+	g.write("registrar/members.csv", g.read("registrar/members.csv")+"Fay New;99999;fay@example.org\n")
+	g.run("registrar", "hustings keys backup ../new.backup"+passphrase+"; hustings roll import members.csv; hustings roll publish")
+	restore := "hustings restore " + g.boardURL() + " --backup ../new.backup --members ../registrar/members.csv" + passphrase
+	g.contains(g.run("restored", restore), "members is restored, with the same codes")
+}

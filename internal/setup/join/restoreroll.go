@@ -31,13 +31,22 @@ func (p *Progress) noteBackup(path string) error {
 	return p.Save()
 }
 
-// AddBackup keeps the slots beside a further backup of a key too, if a registrar has joined with that key in the working folder.
+// AddBackup keeps the slots beside a further backup of a key too, if that is a registrar's who has joined in the working folder,
+// or who was set up by hand and has a roll there.
 func AddBackup(key *partykey.Key, path string, warn func(error)) (err error) {
-	if steps, err := readSteps(); err != nil || steps.Role != election.Registrar {
+	_, errRoll := os.Stat(rollFolder)
+	if steps, err := readSteps(); err != nil || steps.Role != election.Registrar && errors.Is(errRoll, fs.ErrNotExist) {
 		return err
 	}
-	id, err := setup.Files.Load(election.Registrar)
-	if err != nil || id.Key.Card() != key.Card() {
+	e, err := setup.Files.Election()
+	if err != nil {
+		return err
+	}
+	if self, found := e.Find(key.Card().SigningKey); !found || self.Role != election.Registrar {
+		return nil
+	}
+	id, err := setup.Files.LoadWith(key, election.Registrar)
+	if err != nil {
 		return err
 	}
 	progress, err := OpenProgress()
@@ -59,12 +68,13 @@ func AddBackup(key *partykey.Key, path string, warn func(error)) (err error) {
 	return errors.Join(err, book.Close())
 }
 
-// BackUpSlots saves a book's published slots beside each backup of a registrar that has joined, or was restored,
+// BackUpSlots saves a book's published slots beside each backup of a registrar that has joined, was restored or has used AddBackup
 // in the working folder. It warns of a backup that is gone, and fails if all are. It never replaces more slots by fewer.
 func BackUpSlots(book *registrar.Book) error {
 	id := book.Identity()
 	steps, errSteps := readSteps()
-	if errSteps == nil && (steps.Election != id.Election.ID || steps.Role != election.Registrar) {
+	joined, byHand := steps.Role == election.Registrar && steps.Election == id.Election.ID, steps.Election == election.Hash{} && len(steps.Backups) > 0
+	if errSteps == nil && !joined && !byHand {
 		return nil
 	}
 	own, errChannel := id.Channel(id.Self)
@@ -91,7 +101,7 @@ func BackUpSlots(book *registrar.Book) error {
 		}
 	}
 	if err != nil {
-		return fmt.Errorf("the order of the slots was not saved beside the backup, so attach that, and run 'hustings join' again with its name: %w", err)
+		return fmt.Errorf("the order of the slots was not saved beside the backup, so attach that, and run 'hustings join' again with its name, or make a new one with 'hustings keys backup': %w", err)
 	}
 	return nil
 }
