@@ -1,18 +1,23 @@
-# Damage to the registrar's write-ahead log after a crash undid confirmed changes
+# Damage to the registrar's write-ahead log after a crash undoes confirmed changes
 
-This bug is partly fixed, and open.
+This bug is open. A fix was tried, and undone.
 
-**How it showed.** It was left over from [the fix for damaged rows](registrar-log-damage.md), and I reproduced it while writing its test. A member was renamed, the files were copied as a crash would leave them, and one byte of `members.db-wal` was changed. The member had their old name again, with no error.
+**How it showed.** It was left over from [the fix for damaged rows](registrar-log-damage.md). I reproduced it while writing its test, and a tester then did so with a real help desk. The desk corrected an address and was killed, and one byte of `members.db-wal` was changed. The old address came back, with no error.
+Records of mail that was sent can be lost in the same way. A crash alone loses nothing, as 134 random kills showed.
 
-**Cause.** SQLite takes a damaged frame for the torn end of its log, and drops it with all that follows. Changes stayed in the log until it had 256 pages, which at a quiet help desk can take hours.
+**Cause.** SQLite takes a damaged frame for the torn end of its log, and drops it with all that follows. Changes stay in the log until it has 256 pages, which at a quiet help desk can take hours.
 
-**Fix.** Each change is copied into the main file, whose pages have checksums, before it is confirmed.
+**The attempt.** In 6249b61 each change was copied into the main file, whose pages have checksums, before it was confirmed. That cured the first case. But after a restart or an overlapping reading the log still holds older changes, and damage made SQLite play only those over the newer main file.
+The tester killed the commands at random, and then changed one byte:
 
-**Tests.** `TestDamageInTheWriteAheadLogAfterACrashLosesNoChange` failed before. The copy also syncs the log, which would hide a missing sync of the commit, so `TestAChangeDuringAReadingSurvivesAPowerCut` now guards that.
+| while a mailing, the desk and other commands ran | without the copy | with it |
+| --- | --- | --- |
+| a confirmed correction was lost | 77 of 90 | 22 of 90 |
+| the database was malformed | 1 of 90 | 12 of 90 |
 
-**Cost.** A write takes three syncs in place of one. On one core of a busy machine, a write of one event took 1.1 to 1.6 ms, where it had taken 0.4 to 0.5 ms, in three runs each. Writes that come together still share their syncs.
+A restart, an import and then damage ruined the database in 8 of 8 tries, and in none without the copy. A write also took four syncs in place of one, so with syncs of 10 ms a mailing fell from about 70 to 21 a second.
+A ruined database is worse than a lost correction, so I undid the change.
 
-## What is still open
+**Not tried.** Each write could wait for all readers and then empty the log. That would have the same cost in syncs, and would hold the desk up for every long reading.
 
-SQLite cannot copy a change while an earlier reading is going on, so that change stays only in the log until the next write. `TestDamageAfterACrashLosesNoChangeThatWasMadeDuringAReading` is expected to fail.
-To wait for the readers would stop the help desk and a mailing for as long as anyone leaves `roll list` in a pager, so I did not do that.
+**Test.** `TestDamageInTheWriteAheadLogAfterACrashUndoesNoChangeSilently` is expected to fail.
