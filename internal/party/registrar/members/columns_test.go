@@ -130,6 +130,17 @@ func TestStrayQuotesInAnyColumnHideNoRow(t *testing.T) {
 	}
 }
 
+func TestWarningsOfStrayQuotesBuryNoOtherWarning(t *testing.T) {
+	text := "id,name,address\n"
+	for i := range 30 {
+		text += fmt.Sprintf("%d,Ann %c,\"Flat %[1]d\n99, MG Road, Indiranagar\"\n", i+1, 'a'+rune(i%26))
+	}
+	l := readWith(t, text+"31,Bo Quay,2 Oak St\n32,Bo Quay,2 Oak St\n", Options{})
+	if shown := l.Describe(20); len(l.Warnings) != 31 || !strings.Contains(shown, "may be a duplicate") {
+		t.Errorf("of %d warnings, these are shown:\n%s", len(l.Warnings), shown)
+	}
+}
+
 func TestStrayQuotesBesideTextHideNoRowWhoseIDIsAWord(t *testing.T) {
 	bugtest.Expect(t, "journal/ditto-marks.md", "hidden without a word")
 	l := readWith(t, "id,name,notes\nann,Ann,\"new\nbo,Bo,left in 09\"\n", Options{})

@@ -183,6 +183,8 @@ type List struct {
 	lines   []int32
 	earlier earlierRows
 	strays  strayEmails
+	// maySwallow holds the warnings that come last, since some true addresses get one each and would bury the others.
+	maySwallow Problems
 
 	voting, notVoting statuses
 	// noStatus is the first line whose status is empty.

@@ -114,6 +114,7 @@ func (l *List) readCSV(r io.Reader, stored map[int][]storedCell, o *Options) (*L
 	}
 	l.judgeStrayEmails()
 	l.judgeStatuses()
+	l.Warnings, l.maySwallow = append(l.Warnings, l.maySwallow...), nil
 	if l.Len() == 0 && len(l.Problems) == 0 {
 		l.spoil(h.above+1, "there are no members below the header who may vote")
 	}
@@ -301,7 +302,7 @@ func (l *List) addRow(r *parsedRow) {
 		}
 	}
 	if r.maySwallow && !r.hidesRows {
-		l.Warnings.Add(r.line, "%s, since members on those lines get no vote", swallowed)
+		l.maySwallow.Add(r.line, "%s, since members on those lines get no vote", swallowed)
 	}
 	if r.member.Email != "" {
 		l.strays.anyRead = true
