@@ -94,6 +94,8 @@ test("a stalled Cast whose storage is evicted and whose tab is frozen still ends
     await press(en.cast);
     await shows("castingSlow");
     await hide(reader);
+    // `evict` holds the notice back only in the tab that it runs in. In Chromium the page still takes itself for hidden.
+    if (reader.name === "Chromium") await reader.tab(0);
     await evict(reader);
   });
   await whileFrozen(async () => {
