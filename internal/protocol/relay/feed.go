@@ -94,6 +94,9 @@ func (s *Swarm) learn(p *peer, items []chunk.Item) {
 		s.suppliers[it.Hash] |= p.bit
 		if w := s.wants[it.Hash]; w != nil {
 			w.suppliers |= p.bit
+			for _, f := range w.flights {
+				f.relisted = f.relisted || f.peer == p
+			}
 		}
 		if it.Hint && p.Mixer {
 			p.hints = append(p.hints, it.Hash)

@@ -67,6 +67,27 @@ func TestMissingChunkMeansWait(t *testing.T) {
 	})
 }
 
+func TestAChunkThatIsListedAgainBeforeItsDenialArrivesIsFetched(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		nodes, data := newNetwork(t, 2), noise(6, 100)
+		holder := nodes[0]
+		h, honest := must(holder.store.Put(data)), *holder.handler.Load()
+		time.Sleep(2 * feedWait)
+		holder.serveChunks(func(w http.ResponseWriter, r *http.Request) {
+			holder.serve(honest)
+			if err := holder.store.Prune(nil); err != nil {
+				t.Error(err)
+			}
+			must(holder.store.Put(data))
+			time.Sleep(300 * time.Millisecond)
+			http.NotFound(w, r)
+		})
+		if got, err := nodes[1].swarm.Limit(2*time.Minute).Get(t.Context(), h); err != nil || !bytes.Equal(got, data) {
+			t.Errorf("got %d bytes: %v", len(got), err)
+		}
+	})
+}
+
 func TestHintsStayWithinTheQuota(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		nodes := newNetwork(t, 2)

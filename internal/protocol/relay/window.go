@@ -91,6 +91,8 @@ type flight struct {
 	// lost is how long the request was held up, once it is answered.
 	lost     time.Duration
 	answered bool
+	// relisted says that the peer's feed has named the chunk since it began, which may be later than its answer.
+	relisted bool
 	// peerUsed and used are the bytes that were in flight once it had begun.
 	peerUsed, used int
 	got            atomic.Int64
