@@ -6,9 +6,7 @@
 
 **Fix.** The store now wakes the replica when it drops a damaged chunk.
 
-**Test.** `TestAChunkThatIsFoundDamagedIsFetchedAgainBeforeTheNextScrub` failed before. The tester's script was not run again.
+**Test.** `TestAChunkThatIsFoundDamagedIsFetchedAgainBeforeTheNextScrub` failed before. A later tester ran the case again, and found that [a reader could still give up](denial-after-a-new-listing.md), and that [a chunk on a bad sector](unreadable-chunk.md) was not fetched again.
 
 **Cost.** A replica looks at each blob once more, just after it has stored it, and at all of them after any damage. That reads the blob's index and syncs the folder.
 As before, it finds damage to a chunk of rows only when something reads that chunk, or after a restart.
-
-**Leads that were only read.** A tester of the fix saw that a chunk whose read fails with an I/O error is not dropped, so a running replica answers 500 for it while `/healthz` says `ok`. The runbook's step of moving `data` aside mends that. Nobody has reproduced it.

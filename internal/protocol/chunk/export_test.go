@@ -1,3 +1,6 @@
 package chunk
 
 const SyncWidth = syncWidth
+
+// ReadThrough has the store read its chunks through a source.
+func (s *Store) ReadThrough(source Source) { s.source = source }

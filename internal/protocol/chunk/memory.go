@@ -71,3 +71,19 @@ func (s *Store) Publish(m *Memory) error {
 	s.Hint(m.hashes...)
 	return nil
 }
+
+// Mend publishes a blob again whenever the store has dropped a damaged chunk, until ctx ends. Its maker
+// may hold the only copy, which no fetch could replace.
+func (s *Store) Mend(ctx context.Context, m *Memory) error {
+	for ctx.Err() == nil {
+		damaged := s.NextDamage()
+		if err := s.Publish(m); err != nil {
+			return err
+		}
+		select {
+		case <-damaged:
+		case <-ctx.Done():
+		}
+	}
+	return nil
+}

@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"syscall"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -35,6 +36,8 @@ const (
 // Sync makes a blob durable.
 type Store struct {
 	folder Folder
+	// source is the folder. Tests put a failing one in its place.
+	source Source
 	// syncing holds one value for each sync in progress, whichever call made it.
 	syncing chan struct{}
 
@@ -54,7 +57,7 @@ type file struct {
 
 // OpenStore opens the store in dir/chunk, and creates it if need be.
 func OpenStore(dir string) (*Store, error) {
-	s := &Store{folder: Folder(dir), syncing: make(chan struct{}, syncWidth), held: map[election.Hash]*file{}, feed: newFeed()}
+	s := &Store{folder: Folder(dir), source: Folder(dir), syncing: make(chan struct{}, syncWidth), held: map[election.Hash]*file{}, feed: newFeed()}
 	if err := durable.MkdirAll(s.folder.dir(), 0o755); err != nil {
 		return nil, err
 	}
@@ -193,13 +196,13 @@ func (s *Store) file(h election.Hash) (*file, file) {
 }
 
 // Get implements Source. It never waits: a chunk that the store lacks, or that
-// it finds damaged and drops, gives ErrMissing.
+// it finds damaged or unreadable and drops, gives ErrMissing.
 func (s *Store) Get(ctx context.Context, h election.Hash) ([]byte, error) {
 	f, _ := s.file(h)
 	if f == nil {
 		return nil, missing(h)
 	}
-	data, err := s.folder.Get(ctx, h)
+	data, err := s.source.Get(ctx, h)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	switch {
@@ -213,6 +216,13 @@ func (s *Store) Get(ctx context.Context, h election.Hash) ([]byte, error) {
 			}
 		}
 		return nil, fmt.Errorf("chunk %s was damaged and is %w", h, ErrMissing)
+	case errors.Is(err, syscall.EIO):
+		// The file stays until a copy replaces it, since the fault may pass and there may be no other.
+		if s.held[h] == f {
+			s.damaged.Raise()
+			delete(s.held, h)
+		}
+		return nil, fmt.Errorf("%w, so it is %w", err, ErrMissing)
 	}
 	return data, err
 }

@@ -2,13 +2,16 @@ package chunk_test
 
 import (
 	"bytes"
+	"context"
 	"crypto/sha256"
 	"errors"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"sync"
+	"syscall"
 	"testing"
+	"testing/synctest"
 
 	"pgregory.net/rapid"
 
@@ -96,6 +99,59 @@ func TestDamageIsReportedByAFolderAndDroppedByAStore(t *testing.T) {
 	must(store.Put(data))
 	if err := store.Sync(t.Context(), blob); err != nil {
 		t.Fatal(err)
+	}
+}
+
+func TestAMakerReplacesADamagedChunkOfItsOwnBlob(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		folder, data := chunk.Folder(t.TempDir()), noise(5, 100)
+		store, h := must(chunk.OpenStore(string(folder))), sha256.Sum256(data)
+		go func() {
+			if err := store.Mend(t.Context(), must(chunk.Cut(data, 1))); err != nil {
+				t.Error(err)
+			}
+		}()
+		for range 2 {
+			synctest.Wait()
+			if err := os.WriteFile(folder.Path(h), []byte("rot"), 0o600); err != nil {
+				t.Fatal(err)
+			}
+			if _, err := store.Get(t.Context(), h); !errors.Is(err, chunk.ErrMissing) {
+				t.Fatalf("got %v", err)
+			}
+			synctest.Wait()
+			if got, err := store.Get(t.Context(), h); err != nil || !bytes.Equal(got, data) {
+				t.Fatalf("got %d bytes: %v", len(got), err)
+			}
+		}
+	})
+}
+
+type badSector struct{}
+
+func (badSector) Get(context.Context, election.Hash) ([]byte, error) {
+	return nil, &os.PathError{Op: "read", Err: syscall.EIO}
+}
+
+func TestAChunkThatCannotBeReadIsMissingAndKeptUntilItIsReplaced(t *testing.T) {
+	folder, data := chunk.Folder(t.TempDir()), noise(4, 100)
+	store := must(chunk.OpenStore(string(folder)))
+	h, damage := must(store.Put(data)), store.NextDamage()
+	before := must(os.Stat(folder.Path(h)))
+	store.ReadThrough(badSector{})
+	if _, err := store.Get(t.Context(), h); !errors.Is(err, chunk.ErrMissing) || store.Has(h) {
+		t.Fatalf("got %v", err)
+	}
+	select {
+	case <-damage:
+	default:
+		t.Error("nobody is woken")
+	}
+	must(folder.Get(t.Context(), h)) // The fault may pass, and this may be the only copy.
+	store.ReadThrough(folder)
+	must(store.Put(data))
+	if !bytes.Equal(must(store.Get(t.Context(), h)), data) || os.SameFile(before, must(os.Stat(folder.Path(h)))) {
+		t.Error("the chunk did not get a new file")
 	}
 }
 
