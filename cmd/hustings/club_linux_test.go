@@ -26,6 +26,12 @@ type plainClub struct {
 
 // startPlainClub returns once the club has said some words. Unless open is set, its poll opens in two weeks.
 func startPlainClub(t *testing.T, members int, open bool, words string) *plainClub {
+	c := newPlainClub(t, members, open)
+	c.restart(words)
+	return c
+}
+
+func newPlainClub(t *testing.T, members int, open bool) *plainClub {
 	t.Parallel()
 	c := &plainClub{world: newWorld(t, "club"), mail: smtptest.Start(t, smtptest.Options{})}
 	c.run("", "hustings init")
@@ -35,7 +41,6 @@ func startPlainClub(t *testing.T, members int, open bool, words string) *plainCl
 		c.write("election.toml", opens.ReplaceAllString(c.read("election.toml"), later))
 	}
 	c.run("", fmt.Sprintf(`(echo id,name,email; seq -f %%05g %d | sed 's/.*/&,Member &,member&@members.example/') >members.csv`, members))
-	c.restart(words)
 	return c
 }
 
@@ -97,6 +102,24 @@ func TestAClubsResultDoesNotWaitForItsMail(t *testing.T) {
 	c.run("club", "hustings officer stop --keys keys/officer --yes")
 	c.await("the result", func() bool { return strings.Contains(c.read("said"), "Publish ") })
 	c.contains(c.read("said"), "not every code has gone out")
+}
+
+func TestAClubThatRestartsInItsLastCallMailsCodesAfterAnExtension(t *testing.T) {
+	c := newPlainClub(t, 3, true)
+	closes := fmt.Sprintf(`closes = "%s UTC"`, time.Now().Add(90*time.Second).UTC().Format(time.DateTime))
+	c.write("election.toml", strings.NewReplacer("closes_by_hand = true", "closes_by_hand = false", `grace = "1s"`, `grace = "75s"`).
+		Replace(regexp.MustCompile(`(?m)^closes = .*$`).ReplaceAllString(c.read("election.toml"), closes)))
+	c.restart("Leave this running")
+	c.run("club", "hustings roll reissue 00001 --keys keys/registrar")
+	inLastCall := func() bool {
+		return strings.Contains(c.get("http://"+net.JoinHostPort(c.hosts["club"], "18080")+"/status"), `"closing"`)
+	}
+	c.await("the last call", inLastCall)
+	c.restart("Fingerprint")
+	c.await("the restart", inLastCall)
+	time.Sleep(5 * time.Second) // The club says nothing when it has read the status.
+	c.run("club", fmt.Sprintf(`hustings officer extend --keys keys/officer --until "%s 18:00 UTC"`, time.Now().AddDate(0, 0, 2).Format(time.DateOnly)))
+	c.await("the mail", func() bool { return len(c.mail.Messages()) == 4 })
 }
 
 func TestAClubsRestartSaysWhomItAddsAndAsks(t *testing.T) {

@@ -241,9 +241,14 @@ func (c *club) create(manifest string) error {
 	if err := draft.CheckRoll(c.e, sizes); err != nil {
 		return err
 	}
-	for role, key := range c.keys {
-		if err := key.Save(c.keyDir(role)); err != nil && !errors.Is(err, fs.ErrExist) {
+	for _, role := range roles {
+		if err := c.keys[role].Save(c.keyDir(role)); err != nil && !errors.Is(err, fs.ErrExist) {
 			return err
+		}
+		if stored, err := partykey.Load(c.keyDir(role)); err != nil {
+			return err
+		} else if stored.Card() != c.keys[role].Card() {
+			return fmt.Errorf("the folder %s %w", c.Dir, durable.ErrLocked)
 		}
 	}
 	if err := errors.Join(draft.SaveImages(manifest), durable.MkdirAll(c.path("data"), 0o700)); err != nil {

@@ -5,7 +5,9 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"os"
+	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"testing/synctest"
 
@@ -14,7 +16,8 @@ import (
 	"hustings/internal/server/partykey"
 )
 
-func TestAClubsSetUpStopsAfterItsClosingTime(t *testing.T) {
+// writeFiles puts an election whose poll ended in 2000, and its members, in a new working folder.
+func writeFiles(t *testing.T) {
 	t.Chdir(t.TempDir())
 	const draft = `version = 4
 title = "Test"
@@ -30,6 +33,37 @@ text = "Meet in May."
 	if err := errors.Join(os.WriteFile("election.toml", []byte(draft), 0o600), os.WriteFile("members.csv", []byte("id,name\n1,Ann\n2,Bo\n3,Cy\n"), 0o600)); err != nil {
 		t.Fatal(err)
 	}
+}
+
+func TestAClubGoesOnWithNoKeyThatAnotherStartHasReplaced(t *testing.T) {
+	writeFiles(t)
+	synctest.Test(t, func(t *testing.T) {
+		var starts [4]*club
+		var errs [len(starts)]error
+		var running sync.WaitGroup
+		for i := range starts {
+			starts[i] = &club{keys: map[election.Role]*partykey.Key{}, Config: Config{
+				Dir: "club", ElectionFile: "election.toml", MembersFile: "members.csv", Page: election.Hash{1}, Public: "http://localhost:1", Say: t.Logf,
+			}}
+			running.Go(func() { errs[i] = starts[i].load() })
+		}
+		running.Wait()
+		if !slices.Contains(errs[:], nil) {
+			t.Fatalf("no start goes on: %v", errs)
+		}
+		for _, role := range roles {
+			stored, err := partykey.Load(starts[0].keyDir(role))
+			for i, c := range starts {
+				if errs[i] == nil && (err != nil || stored.Card() != c.keys[role].Card()) {
+					t.Errorf("a start goes on with another %s's key than the one on the disk: %v", role, err)
+				}
+			}
+		}
+	})
+}
+
+func TestAClubsSetUpStopsAfterItsClosingTime(t *testing.T) {
+	writeFiles(t)
 	public := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}))
 	defer public.Close()
 	config := Config{

@@ -36,7 +36,7 @@ func (c *club) takeSteps(ctx context.Context) error {
 	if err := officer.Start(ctx, self); err != nil {
 		return err
 	}
-	status, err := c.status(ctx)
+	status, err := c.statusPastLastCall(ctx)
 	if err != nil {
 		return err
 	}
@@ -98,6 +98,19 @@ func (c *club) takeSteps(ctx context.Context) error {
 
 func (c *club) status(ctx context.Context) (*boardapi.Status, error) {
 	return hedge.Retry(ctx, func() (*boardapi.Status, error) { return officer.Status(ctx, c.ids[election.Officer]) })
+}
+
+// statusPastLastCall waits while the poll is in its grace period, since an extension can still reopen it.
+func (c *club) statusPastLastCall(ctx context.Context) (*boardapi.Status, error) {
+	for {
+		status, err := c.status(ctx)
+		if err != nil || status.Phase != election.Closing {
+			return status, err
+		}
+		if !wait.Sleep(ctx, time.Second) {
+			return nil, ctx.Err()
+		}
+	}
 }
 
 // checkTimeLeft stops a set-up that has outlasted the closing time. The board stops with the club, so the poll cannot be extended.
@@ -245,7 +258,7 @@ func (c *club) redeliver(ctx context.Context, err error) {
 		if !wait.Sleep(ctx, pause) {
 			return
 		}
-		if status, err := c.status(ctx); err != nil || status.Phase > election.Voting {
+		if status, err := c.statusPastLastCall(ctx); err != nil || status.Phase > election.Voting {
 			return
 		}
 		err = c.sendCodes(ctx, pause >= lastMailRetry/2)
