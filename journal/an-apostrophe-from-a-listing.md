@@ -8,4 +8,8 @@
 
 **The first fix gave another member two votes,** as a tester of it found. An id that was on the roll with such an apostrophe, as some exports write it, lost its own. Such a cell now gets a second one in the listing.
 
+**What is still open.** A later tester found two gaps. Without its `reason` column, a listing's `state` is read as a line of the address, so `--update` adds "printed" to each. Those five headings are also an ordinary list's, so I left that.
+And a listing that the third release wrote lacks the second apostrophe, so a member with such an id, no name and a corrected address is added again. The import prints each change in both cases, and the guide and the upgrade steps now warn of them.
+`TestAListingWithoutItsLastColumnKeepsItsStatesOutOfTheAddresses` is expected to fail.
+
 **Test.** `TestAListingOfTheRollIsReadAsItWasWritten` failed without the fix, and with the first one. **Cost.** The file for a mail merge has that second apostrophe too.

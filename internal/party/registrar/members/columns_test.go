@@ -176,3 +176,11 @@ func TestAListingOfTheRollIsReadAsItWasWritten(t *testing.T) {
 		t.Errorf("another list gave the address %q", got)
 	}
 }
+
+func TestAListingWithoutItsLastColumnKeepsItsStatesOutOfTheAddresses(t *testing.T) {
+	bugtest.Expect(t, "journal/an-apostrophe-from-a-listing.md", "the address is")
+	l := readWith(t, "id,name,email,address,state\n1,Bo,,2 Oak St,printed\n", Options{})
+	if len(l.Problems) == 0 && l.Rows[0].Member().Address != "2 Oak St" {
+		t.Errorf("the address is %q", l.Rows[0].Member().Address)
+	}
+}
