@@ -1,7 +1,7 @@
 # The judge's runs on the fourth release
 
 The judge and its list of promises were written before any fix, by a model that wrote none of the fixes. This file has every run of it by that check, with the failed and aborted ones.
-All were on one virtual machine with 32 cores, which other builds and tests shared unless a run says otherwise.
+Each was on one virtual machine with 32 cores, which other builds and tests shared unless a run says otherwise.
 
 ## What changed in the judge
 
@@ -307,8 +307,79 @@ I read these changes, and ran none of the tests. The other changes only add test
 | [A replica that is restarting counts as lagging](restart-counted-as-progress.md) | It makes the simulation's demand for progress stricter. Three scenarios were eased to fit it: two give one replica 20 s more, and one brings the issuers back after the first retreat. I accept them, since they had passed only through the gap, and voting must resume in the same time. |
 | [A replica in doubt counts as stale](retreat-from-entries-that-stand.md) | This narrows the promise that the board is sound. Such a replica answers and shows as healthy, where D49 has it catch up first. The README lists the bug. |
 
+## The check of the last changes
+
+Models that wrote none of the product's fixes made these runs. Runs 23 and 24 were written down later: their transcripts were lost when the machine was replaced, so only the figures below remain, as they were noted at the time.
+The author of the brake made [three single backlog runs](slow-service-under-a-standing-crowd.md) before them, which have no number here.
+
+### Run 23: the whole of `standard`, on 0ee8f1a
+
+It took 2,177 s on 16 cores. Of its 60 scenarios, 58 held, `control` failed as it must, and one broke two promises.
+
+`backlog-long` broke D52 and D10. The limit was 445 a second, about 55,000 devices waited, and the slowest 10 s served 34% of the limit.
+When the 120 s after the last arrival had ended, 39,010 members were still unserved. No saved ballot was lost. [The bug's entry](slow-service-under-a-standing-crowd.md) has what is known of the cause.
+
+### Run 24: part of `all`, on a882333
+
+It had 32 cores, and was interrupted after about 28 minutes, during its last batch. That batch had the scenarios of `standard` other than the backlog, and their verdicts are unknown, except that `control` failed as it must.
+
+| scenario | verdict | slowest 10 s | note |
+| --- | --- | --- | --- |
+| `backlog-drain` | broke D52 | 71% | It did not drain. All 40,171 members were served. |
+| `backlog-cut` | held | 107% | |
+| `backlog-long` | held | 88% | Its limit was only 165 a second, which makes a run easier. |
+| `backlog-down` | held | 109% | |
+| `backlog-cut-small` | held | 84% | |
+| `backlog-series` | held | not noted | |
+| `unseen-issuers` | aborted | | It ended in its set-up, which was put down to [the judge's own timing](#a-race-in-the-set-up-of-two-scenarios). |
+
+`quiet` and the rest of the 33 scenarios outside `standard` held.
+
+### Run 25: the whole of `standard`, on d42f5eb
+
+It took 1,885 s on 16 cores. Other tests had the machine's other 16, and shared its disk. Of its 60 scenarios, 59 held, and `control` failed as it must. None was aborted, missed its set-up or was repeated.
+Outside `control`, each of the 874,872 claims in the logs had a ballot with a receipt. No run forked or miscounted, and the checker passed every link alone.
+
+`backlog-long` held. The slowest 10 s served 190 a second, or 132% of the limit, and about 9,000 waiting devices drained in 102 s. All 27,306 members got receipts, and the longest wait was 186 s.
+But the limit was only 144 a second, at a core speed of 33, and the load follows the limit. So this was an easy run, with a sixth of the crowd of run 23, and it does not show that D52 is mended.
+
+### A race in the set-up of two scenarios
+
+The judge fixed the deadline of `unseen-issuers` and `unseen-intakes` before it started the nodes, at the first whole minute that was at least 15 s away. The rest of the set-up takes about that long on their one core, and `officer open` rightly refuses a poll whose closing time has passed.
+That would abort the run, and is the likely cause in run 24. Without its transcript I cannot be sure.
+
+I started the old `unseen-issuers` three times at the worst seconds of the minute, on d42f5eb. None aborted, but the polls opened only 4 s, 2 s and less than 1 s before the deadline.
+Those trials showed a worse fault. All three were said to hold, though the cut came 10 to 14 s late, and in two of them no voter began in time. By these times the cut came late in about one run of five, so an earlier pass may have missed its aim.
+
+The deadline is now at least 60 s away, and a run misses its set-up unless the first voter has finished before the cut is due. The cut, the two voters and every limit are the same, and the quiet time before the cut is 45 s longer.
+Both scenarios then ran once, started at the worst second for the new deadline, and held. The first voter had finished 30 s and 34 s before the cut. Nobody else has yet checked this change.
+
+### A check of the changes to tests and promises, from ff58184 to d42f5eb
+
+I read these changes, and ran none of the tests. The other changes only add tests or assertions, move code, or reword comments.
+
+| change | finding |
+| --- | --- |
+| `TestAReplicaInDoubtRetreatsToBeforeTheSnapshot` is now `TestAReplicaInDoubtKeepsWhatStandsAndGivesUpItsPosition` | It is as strict. The old test demanded [the bug](retreat-from-entries-that-stand.md), a retreat to 2 entries while 4 stood. The new one has the same steps, demands exactly the 4 entries without their doubted position, and adds a restart. It is still listed as the catch for the planted bug "go back to a doubted step". |
+| `TestWitnessedAReplicaInDoubtGivesUpNothingThatStands` must pass | It is stricter. It has the same faults and assertion, and voting must now resume and every doubt end. |
+| Two planted bugs are caught by `TestATreeAloneIsConfirmedOnlyByOrForAReplicaInDoubt` | Both are still planted, so I accept it. But a test of the one rule now catches them, where a whole simulated board did, since a new rule rescues those boards. |
+| One list in `TestStrayQuotesInAnyColumnHideNoRow` is warned of, where it was refused | It is less strict than at 4d338bc, which added the test. Two of that list's three members are left off the roll, with only a warning. It is stricter than at ff58184, which said nothing. I accept it, since [the refusal also stopped a true list](ditto-marks.md), and the README lists the bug. No test is expected to fail for it. |
+| Two other tests of member lists were rewritten in cf42088 | They are as strict. The row of totals must still be refused, and the state in a listing is still no part of an address. Both have more cases. |
+| `evict` in `frozen.test.ts` [holds back the browser's notice](read-cut-off-by-clearing.md) | It is less strict in "a secret that is evicted…". The page no longer reads during a real deletion, which is how that test found a bug, and it is given a notice in every engine, whether or not the browser sent one. I accept it, since no assertion changed and a new test cuts one read off on purpose. Nothing tests two reads that are cut off, which stopped the page in 1 of 986 clearings. |
+| The same, in "a stalled Cast whose storage is evicted…" | Nothing changed there. `evict` runs in a second tab, so the member's tab still gets the real notice. Chromium's fault can therefore probably still fail that test by a rare chance. |
+| "a secret that is evicted…" [waits for the write](three-races-in-browser-tests.md) | It is as strict for its own bug, since a signature that was stored alone would still give another recovery code. It no longer closes the tab between the showing of the credential and the end of the write, which it did only by chance. |
+| "the second member in a tab…" waits for the page's step back | It is as strict about the claim. A link that is opened during that step is dropped by the page, and no test now meets that. |
+| "a change that the page has already heard of…" holds ballots until the page's next question | It is slightly less strict, and I accept it. A try that began before the change can no longer fail it, which is [a known limit](hidden-change.md). Every later try is let through, so a page that forgot the change would still fail. |
+| `castAndLeave` moved to `reader.ts`, and `endsSaved` takes the words to look for | They are as strict. The steps and the default are the same. The new test that uses them is expected to fail, for a bug that the README lists. |
+| "a test encryption that was pasted…" presses the renamed button | It is stricter, since the page must also lack the old button. |
+| The 30 s now excepts [false snapshots for two replicas](two-victims-of-false-snapshots.md), and [a split where receipts need four](slow-split-with-a-quorum-of-four.md) | The promise is weaker, and that is no fix. D47 in the judge's list is unchanged, so I count both as open bugs, and the first is a lasting halt. Each has a test that is expected to fail and a line in the README. The random tests keep their seeds and limits. No scenario of the judge covers either case. |
+| A replica in doubt no longer counts as stale | The promise is stronger again, and the test above now holds the board to it. |
+| The promise of secrecy names the custodians | It is narrower in words only. B13 in the judge's list already had that condition. |
+| `judge/main.go` | Only two comments changed. Nothing else in the judge changed between these commits. |
+
 ## What has run on this release
 
-Every scenario has run at least once, and `standard` has run whole on 1a61668, b08b07f and ff58184. `all` has not run whole on one commit, and no scenario outside `standard` has run on ff58184.
-D52 is still broken. In their last judged runs the slowest 10 s served 65% of the limit in `backlog-down` and `backlog-long`, and 57% in `backlog-cut`, which has had no run since the last fix to the brake. `backlog-down` did not drain either.
+Every scenario has run at least once, and `standard` has run whole on 1a61668, b08b07f, ff58184, 0ee8f1a and d42f5eb. `all` has not run whole on one commit.
+Runs 24 and 25 and the runs of `unseen-*` together give each scenario a verdict on a882333 or d42f5eb, which differ only in documents.
+D52 is still broken. `backlog-drain` served 71% of the limit in its last run, and did not drain. `backlog-long` held at limits of 144 and 165 a second, but at 445 it served 34% and broke D10 too.
 The last finished run of every other scenario held, and `control` failed as it must.
