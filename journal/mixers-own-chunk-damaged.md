@@ -6,7 +6,7 @@
 
 **Fix.** Until its completion is in the log, a mixer stores its output and proof again from memory whenever a chunk has been dropped.
 
-**Test.** `TestAMakerReplacesADamagedChunkOfItsOwnBlob` covers the store's new method, and so cannot run without it. No kept test shows that the mixer calls it.
+**Test.** `TestAMakerReplacesADamagedChunkOfItsOwnBlob` covers the store's new method, and so cannot run without it. No kept test shows that the mixer calls it. The tester's scenario stalled once more without the fix, and with it had its result about 2 s after the damage.
 
 **Cost.** A mixer holds its output in memory until the completion is logged, and not only until its proof is made. Its memory at 6 million ballots was measured before this change.
 
