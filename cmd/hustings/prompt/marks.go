@@ -15,6 +15,11 @@ import (
 // leaves the contest blank. A number that is also another option's name needs # before it.
 func parseMarks(contest election.Contest, text string) ([]int, error) {
 	names := contest.OptionNames()
+	for i, name := range names {
+		if strings.Contains(name, ",") && strings.Contains(betweenCommas(text), betweenCommas(name)) {
+			return nil, fmt.Errorf("%.40q is the name of option %d, and a comma also separates choices: give numbers, as in #%[2]d", name, i+1)
+		}
+	}
 	var marks []int
 	for part := range strings.SplitSeq(text, ",") {
 		part = strings.TrimSpace(part)
@@ -45,4 +50,13 @@ func parseMarks(contest election.Contest, text string) ([]int, error) {
 		return nil, err
 	}
 	return marks, nil
+}
+
+// betweenCommas puts a bare comma on each side of each part of a text, in small letters.
+func betweenCommas(text string) string {
+	parts := strings.Split(strings.ToLower(text), ",")
+	for i, part := range parts {
+		parts[i] = strings.TrimSpace(part)
+	}
+	return "," + strings.Join(parts, ",") + ","
 }

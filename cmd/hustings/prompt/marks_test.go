@@ -39,6 +39,19 @@ func TestANameOfDigitsIsNotTakenForAnotherOptionsNumber(t *testing.T) {
 	}
 }
 
+func TestANameWithACommaIsNotTakenForTwoOthers(t *testing.T) {
+	commas := contest
+	commas.Candidates = []election.Candidate{{Name: "Smith"}, {Name: "John"}, {Name: "Smith, John"}, {Name: "Ada"}}
+	for _, text := range []string{"Smith, John", "ada,smith ,john"} {
+		if got, err := parseMarks(commas, text); err == nil {
+			t.Errorf("%q gave %v", text, got)
+		}
+	}
+	if got, err := parseMarks(commas, "John, Smith, #3"); err != nil || !slices.Equal(got, []int{2, 1, 3}) {
+		t.Errorf("the other order gave %v, %v", got, err)
+	}
+}
+
 func FuzzParseMarks(f *testing.F) {
 	f.Add("2, Ada Ng")
 	f.Fuzz(func(t *testing.T, text string) {
