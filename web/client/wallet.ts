@@ -38,14 +38,18 @@ export type Item = (typeof ITEMS)[number];
 /** Stands in an erased item's place, so that other tabs do not take it for one that the browser has lost. */
 const ERASED = null;
 
+/** How long storage may take before the page asks whether it has lost the work. */
+const FIRST_PROBE_MS = 1500;
+/** The events of two connections need not come in the order in which their work ended. */
+const LATE_EVENT_MS = 1000;
+
 /** The browser would not store or return something. */
 export class StorageError extends Error {}
 
 let connection: Promise<IDBDatabase> | undefined;
 
-function connect(): Promise<IDBDatabase> {
+function connect(opening: IDBOpenDBRequest): Promise<IDBDatabase> {
   return new Promise((resolve, reject) => {
-    const opening = indexedDB.open(DATABASE);
     opening.onupgradeneeded = () => opening.result.createObjectStore(STORE);
     opening.onsuccess = () => {
       // The browser closes the connection when the site's data is cleared.
@@ -81,13 +85,55 @@ function abandon(transaction: IDBTransaction): void {
   }
 }
 
+/** Resolves once the browser has ended every transaction that began before. It changes nothing, and needs no page to end. */
+async function probe(): Promise<void> {
+  const database = await connect(indexedDB.open(DATABASE));
+  const transaction = database.transaction(STORE, "readwrite");
+  transaction.objectStore(STORE).count("");
+  transaction.commit();
+  database.close();
+  await new Promise((resolve) => transaction.addEventListener("complete", resolve));
+}
+
+/**
+ * Waits for some work, unless the browser has lost it. While it clears a site's data, it may never fire any of the
+ * events that end a request or a transaction. Time alone shows nothing, since slow work may still land. But the browser
+ * takes work in order, so what is still unanswered after a later `probe` has ended will never be done.
+ */
+function unlessLost<T>(target: EventTarget, ends: string[], work: Promise<T>): Promise<T> {
+  return new Promise((resolve, reject) => {
+    let ended = false;
+    for (const end of ends) target.addEventListener(end, () => (ended = true));
+    const later = (ms: number, then: () => void) => setTimeout(() => ended || then(), ms);
+    const giveUp = () => ((ended = true), reject(new StorageError("the browser has lost a request")));
+    // A probe can fail or be lost too. The next one then tells.
+    function look(ms: number) {
+      later(ms, () => {
+        if (running)
+          probe().then(
+            () => later(LATE_EVENT_MS, giveUp),
+            () => undefined,
+          );
+        look(2 * ms);
+      });
+    }
+    look(FIRST_PROBE_MS);
+    work.then(resolve, reject);
+  });
+}
+
+function open(): Promise<IDBDatabase> {
+  const opening = indexedDB.open(DATABASE);
+  return unlessLost(opening, ["success", "error"], connect(opening));
+}
+
 /**
  * Runs one transaction, and returns what `work` returned once all is on the disk. A `write` is committed at once, so it
  * ends even if the page is left. An `update` reads before it writes, and like a `read` is aborted if the page is left.
  */
 async function transact<T>(kind: "read" | "write" | "update", work: (store: IDBObjectStore) => T): Promise<T> {
   try {
-    const database = await (connection ??= connect());
+    const database = await (connection ??= open());
     if (!running && kind !== "write") throw new StorageError("the page has been left");
     const transaction = database.transaction(STORE, kind === "read" ? "readonly" : "readwrite", {
       durability: "strict",
@@ -95,10 +141,11 @@ async function transact<T>(kind: "read" | "write" | "update", work: (store: IDBO
     const requests = work(transaction.objectStore(STORE));
     if (kind === "write") transaction.commit();
     else running?.add(transaction);
-    await new Promise((resolve, reject) => {
+    const ending = new Promise((resolve, reject) => {
       transaction.oncomplete = resolve;
       transaction.onabort = () => reject(transaction.error ?? new StorageError());
-    }).finally(() => running?.delete(transaction));
+    });
+    await unlessLost(transaction, ["complete", "abort"], ending).finally(() => running?.delete(transaction));
     if (kind !== "read") announceChange();
     return requests;
   } catch (cause) {
