@@ -6,6 +6,7 @@ Each schedule came from `hustings rehearse random SEED`, and ran once with `--su
 | --- | --- | --- |
 | 9001 to 9078 | ccf8106 | All 78 passed. |
 | 9079 to 9113 | 0ee8f1a | All 35 passed. |
+| 9114 to 9200, eleven at a time on twelve cores | 5f73a3c | All 87 passed. |
 
 ## Failures that were never explained
 
