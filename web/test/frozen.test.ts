@@ -151,3 +151,81 @@ test("a read that the browser cuts off does not stop the page", () =>
     await press("Change: Buy a second ferry");
     await shows("motionHelp");
   }));
+
+test("transactions that the browser loses once the claim is made do not hold up the ballot", () =>
+  each(async (reader) => {
+    const { run, press, shows, fact } = reader;
+    const fingerprint = await review(reader);
+    const claims = cluster.urls("issuer").map((url) => `${url}/claim`);
+    await run((claims) => {
+      const ask = fetch.bind(window);
+      const begin = Reflect.get(IDBDatabase.prototype, "transaction");
+      const before = new Set<IDBDatabase>();
+      let claimed = false;
+      window.fetch = async (url, init) => {
+        const reply = await ask(url, init);
+        claimed ||= claims.includes(url as string);
+        return reply;
+      };
+      IDBDatabase.prototype.transaction = function (...args) {
+        const transaction = begin.apply(this, args);
+        if (!claimed) before.add(this);
+        else if (before.has(this)) {
+          document.body.dataset.lost = "yes";
+          for (const end of ["complete", "abort"])
+            transaction.addEventListener(end, (event) => event.stopImmediatePropagation());
+        }
+        return transaction;
+      };
+    }, claims);
+    await press(en.cast);
+    await shows("savedText");
+    assert.equal(await fact("ballotFingerprint"), fingerprint);
+    assert.equal(await run(() => document.body.dataset.lost), "yes");
+  }));
+
+test("a Cast that waits long behind another transaction is not given up", () =>
+  each(async (reader) => {
+    const { run, waitFor, press, shows, fact } = reader;
+    const fingerprint = await review(reader);
+    await run(() => {
+      const opening = indexedDB.open("hustings/v1");
+      opening.onsuccess = () => {
+        const store = opening.result.transaction("wallets", "readwrite").objectStore("wallets");
+        const keepReading = () => {
+          if (!document.body.hasAttribute("data-released")) store.get("").onsuccess = keepReading;
+        };
+        store.get("").onsuccess = () => (document.body.toggleAttribute("data-holding", true), keepReading());
+      };
+    });
+    await waitFor("the hold", () => document.body.hasAttribute("data-holding"));
+    await press(en.cast);
+    await sleep(8000);
+    await reader.lacks(en.storageTitle);
+    await run(() => document.body.toggleAttribute("data-released", true));
+    await shows("savedText");
+    assert.equal(await fact("ballotFingerprint"), fingerprint);
+  }));
+
+test("a tab knows its own ballot in a receipt that another tab fetched after an eviction", () =>
+  each(async (reader) => {
+    const { open, tab, press, fill, shows, fact } = reader;
+    const { link } = cluster.member();
+    const [first, second] = [newLine(link), newLine(link)];
+    first.decide = (url) => (url.endsWith("/ballot") ? "unheard" : "passed");
+    const fingerprint = await review(reader, first);
+    await press(en.cast);
+    const code = await fact("recoveryCode");
+    await until("the ballot", () => Promise.resolve(first.log.some(({ fate }) => fate === "unheard")));
+    await evict(reader);
+    await open(second.link);
+    await press("I started, but saw no receipt");
+    await fill("Recovery code", code);
+    await press(en.continue, ...STEPS, "Change: Buy a second ferry", "Against", en.backToReview, en.cast);
+    await shows("otherText");
+    await tab(0);
+    await shows("yourReceipt");
+    assert.equal(await fact("ballotFingerprint"), fingerprint);
+    await reader.lacks(en.otherText);
+    await shows("olderText");
+  }));
