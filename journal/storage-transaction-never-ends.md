@@ -13,3 +13,5 @@ Work that is still unanswered a second after the probe has ended is lost, and fa
 **Wrong guesses.** The earlier fix, in `read-cut-off-by-clearing.md`, assumed that a transaction which is cut off is always aborted. A plain time limit was the first idea for this one, and was not tried: on a slow phone or behind another tab it would call a press of Cast failed, and the write could still land and be cast later.
 
 **Cost.** A lost transaction delays the vote by about 2.5 s. Storage that is only slow gets a few more empty transactions. If the browser never again ends any transaction, even on a new connection, the page still waits.
+
+**The tester's case again.** Chromium hung in 0 of 25 tries. Firefox had no answer after 10 s in 1 of 25 on a badly overloaded machine, and that page was not held, so it is not known whether it was slow or hung. With a wait of 25 s, it hung in 0 of 25.

@@ -105,7 +105,10 @@ function unlessLost<T>(target: EventTarget, ends: string[], work: Promise<T>): P
     let ended = false;
     for (const end of ends) target.addEventListener(end, () => (ended = true));
     const later = (ms: number, then: () => void) => setTimeout(() => ended || then(), ms);
-    const giveUp = () => ((ended = true), reject(new StorageError("the browser has lost a request")));
+    function giveUp() {
+      ended = true;
+      reject(new StorageError("the browser has lost a request"));
+    }
     // A probe can fail or be lost too. The next one then tells.
     function look(ms: number) {
       later(ms, () => {

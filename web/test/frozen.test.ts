@@ -195,7 +195,10 @@ test("a Cast that waits long behind another transaction is not given up", () =>
         const keepReading = () => {
           if (!document.body.hasAttribute("data-released")) store.get("").onsuccess = keepReading;
         };
-        store.get("").onsuccess = () => (document.body.toggleAttribute("data-holding", true), keepReading());
+        store.get("").onsuccess = () => {
+          document.body.toggleAttribute("data-holding", true);
+          keepReading();
+        };
       };
     });
     await waitFor("the hold", () => document.body.hasAttribute("data-holding"));
