@@ -5,12 +5,13 @@ It gave 44 receipts in all. After a clean reboot it never started again, since b
 
 **Cause.** Linux reports a failed write once, and then keeps the pages in its cache as if they had been written. The next process read them, found the file whole, and synced nothing.
 
-**Fix.** Every node and registrar settles its folders when it starts. That now also drops each file's cached pages, so the process reads what the disk has, as it would after a reboot.
+**Fix.** When a replica starts, it writes its log's last commit and the last segment of its write-ahead log again, with the same bytes, and syncs them. Only those can hold a failed write, since it writes nothing after one.
 
-**Test.** `TestAFolderThatIsLockedIsReadFromTheDiskAndNotFromTheCache` failed before. It shows only that the cache is dropped, since a failing disk needs root. With the fix, the tester's script ended with all 45 receipts on the board and a verified count.
+**The first fix caused a bug,** which a tester of it found. In a29d519 every node dropped its files from the cache when it started. But if the failed write had begun a new block, ext4 then gave an I/O error for that block until it was mounted again.
+A replica could not start in 7 of 7 such tries, and a board of five stopped. I had assumed that dropping the cache is the same as a reboot, and had run only the first tester's script, whose writes were to old blocks. That change is undone.
 
-**Cost.** A node that restarts reads its files from the disk, and so do each of a registrar's commands and the first check of an export. That has not been timed at size, and the recorded times of restarts had a warm cache.
+**Tests.** `TestOpenWritesTheLastCommitAgainSinceItMayHaveFailed` and `TestOpenWritesTheLastSegmentAgainSinceItMayHaveFailed` failed before. A failing disk needs root, so they use a hole in the file, which can also be read though it is not on the disk.
 
-**Limits.** The fix is for Linux only, and nothing was tried on other systems. The call is advice, which Linux does not follow for a page that another process has mapped. ZFS has a cache of its own, and was not tried.
+**Cost.** Each start writes about 16 MiB of the write-ahead log at most, and the log's last commit. That is usually a few entries, but can be the whole log just after a replica has fetched it. The time has not been measured.
 
-**The other way.** Writing the end of each file again would have kept the cache warm. But each format would need its own rule for where the doubt begins, and every start would write over confirmed entries.
+**Not covered.** A registrar's database is SQLite's to recover, and by reading it could trust a failed write in the same way. Nobody has shown that.

@@ -2,6 +2,7 @@ package durable
 
 import (
 	"errors"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -15,6 +16,16 @@ var syncFile = (*os.File).Sync //nolint:forbidigo // This is the one place.
 // Sync makes durable what has been written to an open file. Every sync in the
 // program goes through here, so that tests can see what a power cut would keep.
 func Sync(f *os.File) error { return syncFile(f) }
+
+// Rewrite writes part of a file again as it reads now, so that the next Sync covers it. When a write fails, Linux reports
+// that once and keeps the bytes in its cache as if they were on the disk, so a later process would read them and sync nothing.
+func Rewrite(f interface {
+	io.ReaderAt
+	io.WriterAt
+}, from, to int64) error {
+	_, err := io.CopyBuffer(io.NewOffsetWriter(f, from), io.NewSectionReader(f, from, to-from), make([]byte, 1<<20))
+	return err
+}
 
 // ReplaceSync is for package disktest, which calls it before any test starts.
 func ReplaceSync(sync func(*os.File) error) { syncFile = sync }
@@ -34,8 +45,7 @@ func SyncDir(dir string) error {
 }
 
 // Settle makes durable every name in and below dir, and those that lead to it. A process that was killed between a rename and
-// its sync leaves a file that the next one can read, and that a power cut would still undo. On Linux it also forgets what a failed write
-// has left in the cache of the files.
+// its sync leaves a file that the next one can read, and that a power cut would still undo.
 func Settle(dir string) error {
 	path, err := filepath.Abs(dir)
 	for err == nil && path != filepath.Dir(path) {
@@ -52,8 +62,6 @@ func Settle(dir string) error {
 	return filepath.WalkDir(dir+string(filepath.Separator), func(path string, d fs.DirEntry, err error) error {
 		if err == nil && d.IsDir() {
 			err = SyncDir(path)
-		} else if err == nil && d.Type().IsRegular() {
-			return dropCache(path)
 		}
 		// The program wrote nothing in a folder that it cannot open, such as lost+found. One that is gone holds nothing.
 		if isAny(err, fs.ErrPermission, fs.ErrNotExist) {

@@ -60,11 +60,25 @@ func Open(path string, election [sha256.Size]byte) (*Store, error) {
 	if err != nil {
 		return nil, err
 	}
-	// The sync covers a commit that a killed process wrote but never synced.
-	if err := errors.Join(s.file.Truncate(entriesOffset+s.written), s.file.Sync()); err != nil {
+	if err := s.saveLastCommit(election); err != nil {
 		return nil, errors.Join(err, s.Close())
 	}
 	return s, nil
+}
+
+// saveLastCommit makes durable a commit whose process was killed before its sync, or whose sync failed.
+func (s *Store) saveLastCommit(election [sha256.Size]byte) error {
+	slots, err := s.readSlots(election)
+	if err != nil {
+		return err
+	}
+	synced := s.committed.N
+	for _, earlier := range slots {
+		synced = min(synced, earlier.N)
+	}
+	at, end := slot{Sequence: s.sequence}.offset(), entriesOffset+s.written
+	return errors.Join(s.file.Truncate(end), durable.Rewrite(s.file, entriesOffset+s.starts[synced/groupSize], end),
+		durable.Rewrite(s.file, at, at+pageSize), s.file.Sync())
 }
 
 // OpenReadOnly is Open for a reader. A replica may be writing the file meanwhile.

@@ -86,7 +86,19 @@ func Open(dir string) (*Log, Contents, error) {
 			}
 		}
 	}
-	return l, contents, durable.SyncDir(dir)
+	return l, contents, errors.Join(l.rewriteLast(), durable.SyncDir(dir))
+}
+
+// rewriteLast makes the last segment durable, even if its last sync failed.
+func (l *Log) rewriteLast() error {
+	if len(l.segments) == 0 {
+		return nil
+	}
+	file, err := os.OpenFile(l.path(l.segments[len(l.segments)-1].number), os.O_RDWR, 0)
+	if err != nil {
+		return err
+	}
+	return errors.Join(durable.Rewrite(file, 0, maxSegment), durable.Sync(file), file.Close())
 }
 
 func (l *Log) path(number uint64) string {
