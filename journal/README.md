@@ -33,6 +33,7 @@ are on the design, or on bugs that testers found later, many of them in the fixe
 | [Logs that were set aside filled the disk.](set-aside-logs-fill-the-disk.md) | Fixed. |
 | [A lone replica panicked after a slow sync.](lone-replica-panics.md) | Fixed. |
 | [A witness cosigned a head that was not on disk,](witness-head-not-on-disk.md) and [other files were trusted too soon.](unsynced-names.md) | Fixed. |
+| [A replica trusted a failed write after a restart.](failed-write-left-in-the-cache.md) | Fixed. |
 | [Two bad replicas can fork or halt the board.](two-bad-replicas.md) | Open, with an argument. |
 
 ### Outages, the close and the servers
@@ -58,7 +59,7 @@ are on the design, or on bugs that testers found later, many of them in the fixe
 | [Pairs lost the list between two partners,](lost-middle-lists.md) [kept proofs off the record,](paired-proofs-in-the-record.md) and [the verdict hid that.](verdict-overstates-pairs.md) | Fixed, at [a cost in time](the-fourth-release-timed.md). |
 | [One restored snapshot gave a shuffle away,](seed-with-two-inputs.md) also [with a fork.](a-snapshot-and-a-fork.md) | Fixed. |
 | [Honest custodians decrypted a fork.](custodians-decrypted-a-fork.md) | Fixed. |
-| [A damaged chunk was fetched again only after up to 30 s.](damaged-chunk-woke-nobody.md) | Fixed. |
+| [A damaged chunk was fetched again only after up to 30 s,](damaged-chunk-woke-nobody.md) and [one on a bad sector](unreadable-chunk.md) or [of a mixer's own shuffle](mixers-own-chunk-damaged.md) never. | Fixed. |
 | [One peer or mirror could hang any download, or overfill a blob.](hung-downloads.md) | Fixed. |
 | [One mixer could stall every checker.](one-mixer-stalls-the-checker.md) | Fixed. |
 | [A mixer or custodian could fill the replicas' disks.](lists-without-end.md) | Fixed. |

@@ -11,6 +11,7 @@ It gave 44 receipts in all. After a clean reboot it never started again, since b
 A replica could not start in 7 of 7 such tries, and a board of five stopped. I had assumed that dropping the cache is the same as a reboot, and had run only the first tester's script, whose writes were to old blocks. That change is undone.
 
 **Tests.** `TestOpenWritesTheLastCommitAgainSinceItMayHaveFailed` and `TestOpenWritesTheLastSegmentAgainSinceItMayHaveFailed` failed before. A failing disk needs root, so they use a hole in the file, which can also be read though it is not on the disk.
+With the testers' failing disk, a club then started again after 8 of 8 failed writes, and five replicas after one each. Every receipt was counted in those runs, and in the original case.
 
 **Cost.** Each start writes about 16 MiB of the write-ahead log at most, and the log's last commit. That is usually a few entries, but can be the whole log just after a replica has fetched it. The time has not been measured.
 

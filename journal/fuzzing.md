@@ -294,3 +294,5 @@ Six targets ran for ten minutes again after the last changes to their parsers, a
 | `party/registrar` | `FuzzSlotFile` | 0ee8f1a | 57 |
 | `party/registrar/members` | `FuzzRead` | a2df3d5 | 1,623 |
 | `protocol/record` | `FuzzFindReceipt` | a2df3d5 | 1,809 |
+
+Three more runs of ten minutes followed the last changes to member lists, marks and files of receipts, and none failed. `FuzzRead` had 2,959 thousand inputs, `FuzzParseMarks` 11,405 thousand and `FuzzFindReceipt` 3,192 thousand.
