@@ -6,7 +6,7 @@
 
 **Fix.** At its start, and before each retry of the mail, the club waits until the grace period has ended one way or the other.
 
-**Test.** `TestAClubThatRestartsInItsLastCallMailsCodesAfterAnExtension` failed before, with real programs. The retry shares the fix, and has no test of its own.
+**Test.** `TestAClubThatRestartsInItsLastCallMailsCodesAfterAnExtension` failed before, with real programs. The retry shares the fix, and has no test of its own, but the tester's script for it then sent all 25 mails.
 
 **Cost.** The test takes two minutes, most of it waiting for the close.
 

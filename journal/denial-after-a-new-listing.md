@@ -6,6 +6,6 @@
 
 **Fix.** A "not found" does not count as a denial if the peer's feed has named the chunk since the request began. The reader asks again.
 
-**Test.** `TestAChunkThatIsListedAgainBeforeItsDenialArrivesIsFetched` failed before.
+**Test.** `TestAChunkThatIsListedAgainBeforeItsDenialArrivesIsFetched` failed before. A second tester ran the case with the fix, and none of 48 exports failed.
 
 **Cost.** A server that keeps naming a chunk and denying it holds `verify` for its whole limit of standstill, and not for 5 s. One that names it and gives errors could already do so.

@@ -15,4 +15,4 @@ With the testers' failing disk, a club then started again after 8 of 8 failed wr
 
 **Cost.** Each start writes about 16 MiB of the write-ahead log at most, and the log's last commit. That is usually a few entries, but can be the whole log just after a replica has fetched it. The time has not been measured.
 
-**Not covered.** A registrar's database is SQLite's to recover, and by reading it could trust a failed write in the same way. Nobody has shown that.
+**Not covered.** No tester has tried this second fix, and nobody has tried a failed write or a power cut during the start itself. A registrar's database is SQLite's to recover, and by reading it could trust a failed write in the same way. Nobody has shown that.

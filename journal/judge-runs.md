@@ -352,7 +352,7 @@ I started the old `unseen-issuers` three times at the worst seconds of the minut
 Those trials showed a worse fault. All three were said to hold, though the cut came 10 to 14 s late, and in two of them no voter began in time. By these times the cut came late in about one run of five, so an earlier pass may have missed its aim.
 
 The deadline is now at least 60 s away, and a run misses its set-up unless the first voter has finished before the cut is due. The cut, the two voters and every limit are the same, and the quiet time before the cut is 45 s longer.
-Both scenarios then ran once, started at the worst second for the new deadline, and held. The first voter had finished 30 s and 34 s before the cut. Nobody else has yet checked this change.
+Both scenarios then ran once, started at the worst second for the new deadline, and held. The first voter had finished 30 s and 34 s before the cut. A second reader found the change at least as strict, and ran nothing.
 
 ### A check of the changes to tests and promises, from ff58184 to d42f5eb
 
@@ -377,9 +377,23 @@ I read these changes, and ran none of the tests. The other changes only add test
 | The promise of secrecy names the custodians | It is narrower in words only. B13 in the judge's list already had that condition. |
 | `judge/main.go` | Only two comments changed. Nothing else in the judge changed between these commits. |
 
+### Run 26: the whole of `all`, on 7e2f326
+
+Only documents changed after that commit. The model that wrote its last fixes started this run and wrote this account, since no other was at hand. It changed nothing in the judge.
+The run took 2,721 s on 29 cores. A few small clubs ran on the other three in its first minutes. Of its 93 scenarios, 89 held, `control` failed as it must, and three broke a promise. None was aborted, missed its set-up or was repeated.
+Outside `control`, each of the 1,707,459 claims in the logs had a ballot with a receipt. No run forked or miscounted, and the checker passed every link alone in each run that had a result.
+
+`unseen-issuers` broke B11, since [its poll was still open 150 s after the repair](late-close-after-issuers-were-cut-off.md). Two backlogs broke D52, and in both every member was served within 120 s of the last arrival.
+
+| scenario | verdict | limit | slowest 10 s | drained |
+| --- | --- | --- | --- | --- |
+| `backlog-cut` | held | 578 | 95% | in 66 s |
+| `backlog-long` | held | 200 | 86% | no, and it need not |
+| `backlog-down` | held | 176 | 87% | in 93 s |
+| `backlog-drain` | broke D52 | 226 | 72% | no |
+| `backlog-cut-small` | broke D52 | 270 | 51% | no |
+
 ## What has run on this release
 
-Every scenario has run at least once, and `standard` has run whole on 1a61668, b08b07f, ff58184, 0ee8f1a and d42f5eb. `all` has not run whole on one commit.
-Runs 24 and 25 and the runs of `unseen-*` together give each scenario a verdict on a882333 or d42f5eb, which differ only in documents.
-D52 is still broken. `backlog-drain` served 71% of the limit in its last run, and did not drain. `backlog-long` held at limits of 144 and 165 a second, but at 445 it served 34% and broke D10 too.
-The last finished run of every other scenario held, and `control` failed as it must.
+`standard` has run whole on 1a61668, b08b07f, ff58184, 0ee8f1a and d42f5eb, and `all` on 7e2f326, which has the final code.
+D52 is still broken, as runs 23, 24 and 26 show. B11 was broken once in run 26. The last run of every other scenario held, and `control` failed as it must.

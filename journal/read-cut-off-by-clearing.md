@@ -10,7 +10,7 @@ A pause before the second read was not tried. It would delay each step for a mem
 
 **A changed test.** In those loops Chromium's own storage also went wrong three times, after the page had opened it during a deletion. Twice the test's wait for the eviction ran out, and once the data was still there.
 So `evict` now keeps the browser's notice from the page until the deletion is over, and then gives it. With that, 100 clearings in 100 went alike, even without the fix. The eviction is as real as before and no assertion changed, but no kept test now has a read that races a real deletion in Chromium.
-The judge saw by reading that one test, of a stalled Cast, ran `evict` in another tab, so that the member's page still raced the deletion. In Chromium it now runs in the member's tab.
+The judge saw by reading that one test, of a stalled Cast, ran `evict` in another tab, so that the member's page still raced the deletion. In Chromium it now runs in the member's tab. A second reader found its assertions unchanged, and its scenario slightly less strict there.
 
 **Test.** "a read that the browser cuts off does not stop the page" in `web/test/frozen.test.ts` aborts one read, in three engines. It was seen to fail without the fix.
 

@@ -15,3 +15,5 @@ Work that is still unanswered a second after the probe has ended is lost, and fa
 **Cost.** A lost transaction delays the vote by about 2.5 s. Storage that is only slow gets a few more empty transactions. If the browser never again ends any transaction, even on a new connection, the page still waits.
 
 **The tester's case again.** Chromium hung in 0 of 25 tries. Firefox had no answer after 10 s in 1 of 25 on a badly overloaded machine, and that page was not held, so it is not known whether it was slow or hung. With a wait of 25 s, it hung in 0 of 25.
+
+**Leads that were only read.** No tester has run this fix, but one read it. Work that is given up is not aborted, so if it was not really lost it could still land, as might happen if the tab is frozen just after a probe ends. And a probe that waits behind a frozen tab's reading could hold up other readings. Neither has been shown.
