@@ -13,7 +13,7 @@ import { ScottishCount } from "./scottish.ts";
 import { levels, Seats, standing } from "./seats.ts";
 import { formatTotals, optional, rising, VOTE, votesOf, type Contest, type Outcome } from "./totals.ts";
 
-/** Returns each option's votes. There are at most 10¹³, so a number holds them exactly. */
+/** Returns each option's votes. There are under 10¹⁴, so a number holds them exactly. */
 function tally({ options, papers, absent }: Contest): number[] {
   const totals = generate(options, () => 0);
   for (const { marks, weight } of papers) {

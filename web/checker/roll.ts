@@ -7,7 +7,6 @@ import { decodeProper } from "../protocol/group.ts";
 import { at, sum } from "../protocol/lists.ts";
 import type { Election } from "../protocol/manifest.ts";
 
-const MOST_VOTES = 1e13;
 const SMALLEST_SECRET_BOX = 20;
 
 interface CodeKey {
@@ -79,7 +78,7 @@ export class Roll {
   extend(entry: Entry<"roll">): void {
     const [{ first, keys }, list] = [entry, at(this.lists, entry.party)];
     demand(first === list.length, "L11", `the rows start at slot ${first}, and the list has ${list.length}`);
-    const most = this.election.rules.boundedRoll ? (this.election.manifest.max_members ?? 20_000_000) : 1e9;
+    const most = this.election.manifest.max_members ?? this.election.rules.defaultSlots;
     demand(keys.rows > 0 && first + keys.rows <= most, "L11", "the roll gets no rows, or more than it may hold");
     const room = !this.approved || first + keys.rows <= 2 * this.joined + 100_000;
     demand(room, "L11", "the list grows too far beyond the roll that the officer has agreed to");
@@ -158,7 +157,7 @@ export class Roll {
 
   private checkVotes(members: readonly number[]): void {
     const votes = sum(this.election.classes.map(({ index, weight }) => weight * at(members, index)));
-    demand(votes <= MOST_VOTES, "C6", "the members' weights add up to too many votes");
+    demand(votes <= this.election.rules.mostVotes, "C6", "the members' weights add up to too many votes");
   }
 
   private checkBoxes(): void {

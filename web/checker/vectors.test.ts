@@ -342,10 +342,11 @@ for (const file of LOGS) {
   });
 }
 
-test("C6: neither an approval nor an amendment may make the roll heavier than 10¹³ votes", () => {
+test("C6: neither an approval nor an amendment may make the roll heavier than the limit", () => {
   const real = loadElection(utf8((readVectors("log") as LogVectors).manifest));
-  // The heaviest weight that a manifest allows would need ten million members.
-  const election = { ...real, classes: real.classes.map((each) => ({ ...each, weight: 5e12 })) };
+  // The heaviest weight that a manifest allows would need millions of members.
+  const weight = real.rules.mostVotes / 2;
+  const election = { ...real, classes: real.classes.map((each) => ({ ...each, weight })) };
   let [roll, hash]: [Roll, Uint8Array] = [new Roll(election), new Uint8Array(32)];
   function list(first: number, rows: number) {
     for (const party of election.cards.registrar.keys()) {

@@ -65,6 +65,11 @@ export interface Rules {
   /** Each chunk of a list of ciphertexts holds one element of its rows. */
   readonly listsByColumn: boolean;
 
+  /** The most slots in a roll whose manifest gives no limit. */
+  readonly defaultSlots: number;
+  /** The most that all members may weigh together. */
+  readonly mostVotes: number;
+
   readonly shuffleForm: ShuffleForm;
   /** The version of the result's own format. */
   readonly resultForm: number;
@@ -102,6 +107,9 @@ export function rulesOf(version: number): Rules {
     contestRules: version >= 5,
     sides: version >= 5,
     listsByColumn: version >= 5,
+
+    defaultSlots: version >= 5 ? 1e8 : version === 4 ? 2e7 : 1e9,
+    mostVotes: version >= 5 ? 9e13 : 1e13,
 
     shuffleForm: version === 1 ? "one-band" : version === 2 ? "bands" : "tall-bands",
     resultForm: version >= 5 ? 3 : Math.min(version, 2),

@@ -26,7 +26,7 @@ const (
 	// MaxWeight is the most votes that one ballot may carry.
 	MaxWeight = 1_000_000
 	// MaxVotes bounds the weight of all ballots together, so that totals fit in 64 bits.
-	MaxVotes = 10_000_000_000_000
+	MaxVotes = 90_000_000_000_000
 	// MaxReopenSeats bounds the copies of "Re-open nominations" that an STV count makes.
 	MaxReopenSeats = 100
 )

@@ -196,8 +196,8 @@ func TestERS97LowersTheQuotaUntilSomebodyIsElected(t *testing.T) {
 
 // Multiplying every weight up to the limit changes no winner, and loses no vote.
 func TestTheLargestWeightsDoNotOverflow(t *testing.T) {
-	const ballots = "4 2\n6X 1 2 0\n1X 2 0\n2X 3 0\n1X 4 2 0\n0\nA\nB\nC\nD\n"
-	for rule, second := range map[Rule]string{Meek: "3666666664000.000000000", ERS97: "3640000000000.00000"} {
+	const ballots = "4 2\n54X 1 2 0\n9X 2 0\n18X 3 0\n9X 4 2 0\n0\nA\nB\nC\nD\n"
+	for rule, second := range map[Rule]string{Meek: "32999999976000.000000000", ERS97: "32760000000000.00000", ScottishSTV: "32999760000000.00000"} {
 		r := mustReadBLT(t, strings.ReplaceAll(ballots, "X", "000000000000")).Count(rule, Seed{})
 		if got := r.Stages[1].Total(2); r.ValidVotes != MaxVotes || !slices.Equal(r.Winners, []int{1, 2}) || got != Decimal(second) {
 			t.Errorf("%s: %v win, and the second has %s of %d votes", rule, r.Winners, got, r.ValidVotes)

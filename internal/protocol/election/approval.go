@@ -6,8 +6,6 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-
-	"hustings/internal/protocol/count"
 )
 
 // This file holds the entries by which the officer agrees to one exact roll.
@@ -87,8 +85,8 @@ func (e *Election) checkTotalWeight(members []int) *Refusal {
 	for _, class := range e.Classes {
 		votes += members[class.Index] * class.Weight
 	}
-	if votes > count.MaxVotes {
-		return refuse(TooLarge, "the members hold %d votes between them, and the limit is %d", votes, count.MaxVotes)
+	if votes > e.Rules().MaxVotes {
+		return refuse(TooLarge, "the members hold %d votes between them, and the limit is %d", votes, e.Rules().MaxVotes)
 	}
 	return nil
 }

@@ -2,6 +2,7 @@ package election
 
 import (
 	"hustings/internal/crypto/shuffle/lists"
+	"hustings/internal/protocol/count"
 )
 
 // Version is the version of the manifest and record that new elections get.
@@ -74,6 +75,11 @@ type Rules struct {
 	// ListsByColumn: each chunk of a list of ciphertexts holds one element of its rows, so a mixer works on one column at a time.
 	ListsByColumn bool
 
+	// DefaultSlots is the most slots in a roll whose manifest gives no limit.
+	DefaultSlots int
+	// MaxVotes bounds the weight of all members together.
+	MaxVotes int
+
 	// ShuffleForm is the form of the shuffle's proof.
 	ShuffleForm lists.Form
 	// ResultForm is the version of the result's own format.
@@ -117,9 +123,29 @@ func newRules(version int) Rules {
 
 		ListsByColumn: version >= 5,
 
+		DefaultSlots: defaultSlots(version),
+		MaxVotes:     maxVotes(version),
+
 		ShuffleForm: min(version, lists.TallBands),
 		ResultForm:  resultForm(version),
 	}
+}
+
+func defaultSlots(version int) int {
+	switch {
+	case version >= 5:
+		return 100_000_000
+	case version == 4:
+		return 20_000_000
+	}
+	return MaxMembers
+}
+
+func maxVotes(version int) int {
+	if version >= 5 {
+		return count.MaxVotes
+	}
+	return 10_000_000_000_000
 }
 
 func resultForm(version int) int {

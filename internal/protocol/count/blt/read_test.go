@@ -84,7 +84,7 @@ func TestBadBLTIsRefusedByLine(t *testing.T) {
 		"2 1\n1 3 0\n":                   "line 2: there is no option 3",
 		"2 1\n1 1 1 0\n":                 "line 2: option 1 is chosen twice",
 		"2 1\n1 1 0 1 2 0\n":             "line 2: the ballot goes on",
-		"2 1\n10000000000000 1 0\n1 0\n": "line 3: the file holds more",
+		"2 1\n90000000000000 1 0\n1 0\n": "line 3: the file holds more",
 		"2 1\n1 1 0\n":                   "cut short",
 		"2 1\n0\n4 2 0\n0\nA\nB\n":       "line 3: the ballot \"4 2 0\" comes after",
 		"2 1\n0\nA\n":                    "line 3: the file has 2 candidates, but 1 names",
