@@ -83,7 +83,7 @@ func TestAFolderAndASlotFileOfVersion1StillOpen(t *testing.T) {
 	if got := string(first.slotFile()); !strings.HasPrefix(got, fmt.Sprintf("hustings-slots 3 %s 2\n", p.ID)) || !slices.Equal(first.slots(), []string{"m1", "m0"}) {
 		t.Errorf("the slot file is %q", got)
 	}
-	must(newOffice(t, offlineIdentity(p, 1)).Import(list(numbered(0, 2)), registrar.ImportOptions{Slots: first.slotFile()}))
+	must(newOffice(t, offlineIdentity(p, 1)).Import(list(numbered(0, 2)), registrar.ImportOptions{Slots: fmt.Appendf(nil, "hustings-slots 1 %s\nm1\nm0\n", p.ID)}))
 	check(first.Close())
 }
 

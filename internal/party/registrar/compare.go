@@ -29,6 +29,8 @@ type comparison struct {
 	movers map[int]bool
 	// reinstated holds the slots that are their id's present one again, since a later one is dropped.
 	reinstated map[members.Key]store.Entry
+	// struck holds the ids that Strike counts.
+	struck map[members.Key]bool
 	// filed holds where the slot file puts each of the list's members, beyond the book's published slots.
 	filed []filing
 	// voters holds the members who have claimed, and whose id the list lacks or gives to another name.
@@ -56,7 +58,7 @@ func (b *Book) compare(ctx context.Context, list *members.List, o ImportOptions)
 			return nil, err
 		}
 		e.Redraws = redraws
-		c := &comparison{edit: e, list: list, file: file, voters: members.Lookalikes{}, movers: map[int]bool{},
+		c := &comparison{edit: e, list: list, file: file, voters: members.Lookalikes{}, movers: map[int]bool{}, struck: map[members.Key]bool{},
 			rows: map[int]members.Row{}, histories: map[int][]store.Event{}, superseded: map[members.Key][]store.Entry{}, reinstated: map[members.Key]store.Entry{}}
 		if err := c.run(); err != nil || redraws || !c.mustRedraw {
 			return c, err
@@ -222,8 +224,7 @@ func (c *comparison) judge(p pair) error {
 		return c.leave(p.Entry)
 	case gone:
 		c.mustRedraw = true
-		c.Strike++
-		c.note(lineDropped, p.Row, "")
+		c.countStrike(lineDropped, p.Row, "")
 		return nil
 	case p.index < 0 && p.Slot >= c.change.First:
 		return errors.New("the members who are not yet published must be drawn again, so none of their rows can be skipped: mend the list's problems")
@@ -262,8 +263,7 @@ func (c *comparison) judge(p pair) error {
 		c.note(lineReadmitted, p.Row, row)
 		c.supersede(p, history)
 	case moves || c.isMovedOn(p):
-		c.Strike++
-		c.note(lineMoved, p.Row, row)
+		c.countStrike(lineMoved, p.Row, row)
 		c.supersede(p, history)
 	default:
 		c.stay(p, row, history)
@@ -330,10 +330,19 @@ func (c *comparison) leave(e store.Entry) error {
 		c.owe(e.Slot, 0)
 	default:
 		c.strike(e.Slot)
-		c.Strike++
-		c.note(lineStruck, e.Row, "")
+		c.countStrike(lineStruck, e.Row, "")
 	}
 	return nil
+}
+
+// countStrike shows and counts a member once, however many of their slots are struck.
+func (c *comparison) countStrike(kind lineKind, was, now members.Row) {
+	key := members.KeyOf(was.ID())
+	if !c.struck[key] {
+		c.struck[key] = true
+		c.Strike++
+		c.note(kind, was, now)
+	}
 }
 
 // keepVoter is for a listed member who has claimed. They keep their slot and class, and the book takes their other details.

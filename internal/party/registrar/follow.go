@@ -246,7 +246,7 @@ func (c *comparison) makeRoom(e store.Entry, isPresent bool) error {
 
 // takeOver deals with the published slots that are new to the book, and whose members are gone or have other details than their codes went to.
 func (c *comparison) takeOver(ctx context.Context, leavers, strangers []store.Entry) error {
-	if len(leavers)+len(strangers) == 0 {
+	if c.file.published <= c.change.First {
 		return nil
 	}
 	if err := c.readBoard(ctx); err != nil {
@@ -257,7 +257,7 @@ func (c *comparison) takeOver(ctx context.Context, leavers, strangers []store.En
 			return err
 		}
 	}
-	if err := c.leaveVotersSlots(leavers); err != nil {
+	if err := c.judgeNewSlots(leavers); err != nil {
 		return err
 	}
 	for _, e := range strangers {
@@ -272,8 +272,9 @@ func (c *comparison) takeOver(ctx context.Context, leavers, strangers []store.En
 	return nil
 }
 
-// leaveVotersSlots strikes the slot that a member is given, if an earlier one that is just as new to the book has claimed.
-func (c *comparison) leaveVotersSlots(leavers []store.Entry) error {
+// judgeNewSlots strikes the slot that a member is given, if an earlier one that is just as new to the book has claimed.
+// If a lost folder has asked to strike it, nothing shows whether that was taken back, so a person must readmit the member.
+func (c *comparison) judgeNewSlots(leavers []store.Entry) error {
 	voters := map[members.Key]bool{}
 	for _, e := range leavers {
 		if _, listed := c.list.Find(e.ID()); listed && c.view.claimed(e.Slot) {
@@ -282,11 +283,17 @@ func (c *comparison) leaveVotersSlots(leavers []store.Entry) error {
 	}
 	for i, row := range c.change.Added {
 		e := store.Entry{Slot: c.change.First + i, Row: row}
-		if len(voters) == 0 || !voters[members.KeyOf(e.ID())] || slices.Contains(leavers, e) {
-			continue
-		}
-		if err := c.leave(e); err != nil {
-			return err
+		hasVoted := len(voters) > 0 && voters[members.KeyOf(e.ID())]
+		switch {
+		case !hasVoted && !c.view.isAsked(e.Slot) || slices.Contains(leavers, e):
+		case hasVoted:
+			if err := c.leave(e); err != nil {
+				return err
+			}
+		case !c.view.isLost(e.Slot) && !c.view.claimed(e.Slot):
+			c.change.Events = append(c.change.Events, c.book.event(resumed, e.Slot, 0, ""))
+			c.Readmit++
+			c.note(lineResumed, e.Row, "")
 		}
 	}
 	return nil

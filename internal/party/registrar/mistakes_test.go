@@ -171,3 +171,27 @@ func TestAnOldCopyDrawsNoSlots(t *testing.T) {
 		})
 	}
 }
+
+// The first registrar moves a member to another class, and then strikes them. The second sees only the last list, and has two slots to strike.
+func TestOneStrikeForTwoSlots(t *testing.T) {
+	p := openClassedPoll(t, annInA)
+	p.first.publishAlone(annInB)
+	p.first.publishAlone(classed + boRow)
+	d := must(p.second.Import(listOf(classed+boRow), confirmed(p.first.slotFile())))
+	wantCounts(t, d.Counts, registrar.Counts{Unchanged: 1, Strike: 1})
+	if owed := must(p.second.Status(t.Context())).Owed; owed != 2 {
+		t.Errorf("%d slots are to be struck", owed)
+	}
+}
+
+// The board keeps a request to strike a member who has since come back, and the folder that knew so is lost.
+func TestRebuiltAfterAStrikeWasTakenBack(t *testing.T) {
+	p := openClassedPoll(t, annInA)
+	p.first.publishAlone(classed + boRow)
+	p.first.publishAlone(annInA)
+	rebuilt := newOffice(t, p.first.id)
+	_, err := rebuilt.Import(listOf(annInA), registrar.ImportOptions{Slots: p.second.slotFile()})
+	wantError(t, err, "--readmit 1")
+	must(rebuilt.Import(listOf(annInA), confirmed(p.second.slotFile())))
+	wantTally(t, rebuilt.send(everyone), 2, 0)
+}

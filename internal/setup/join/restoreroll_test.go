@@ -13,7 +13,7 @@ import (
 	"hustings/internal/protocol/election"
 	"hustings/internal/server/node"
 	"hustings/internal/setup"
-	"hustings/internal/testkit/electiontest"
+	"hustings/internal/testkit/votertest"
 )
 
 // The name of a draw makes a file of one slot longer than one of two that has none.
@@ -25,8 +25,8 @@ func TestALongerFileWithFewerSlotsDoesNotReplaceTheBackups(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	p := electiontest.New(t, electiontest.Config{})
-	id := &node.Identity{Election: p.Election, Key: p.Key(election.Registrar, 0), Self: election.Party{Role: election.Registrar}}
+	p := votertest.StartWithoutRoll(t, election.TestSmall)
+	id := p.Registrar(0)
 	book, errBook := registrar.Open(rollFolder, setup.Files.KeyDir, id)
 	list, errList := members.Read(strings.NewReader("id,name\n1,Ann\n"), members.Options{})
 	progress, errProgress := OpenProgress()
@@ -55,8 +55,8 @@ func TestASecondElectionLeavesTheSlotsOfTheFirstBesideTheBackup(t *testing.T) {
 	var ids []*node.Identity
 	for i := range 2 {
 		t.Chdir(t.TempDir())
-		p := electiontest.New(t, electiontest.Config{Edit: func(m *election.Manifest) { m.Title = fmt.Sprint("Election ", i) }})
-		id := &node.Identity{Election: p.Election, Key: p.Key(election.Registrar, 0), Self: election.Party{Role: election.Registrar}}
+		p := votertest.StartWithoutRoll(t, election.TestSmall, func(m *election.Manifest) { m.Title = fmt.Sprint("Election ", i) })
+		id := p.Registrar(0)
 		book, errBook := registrar.Open(rollFolder, setup.Files.KeyDir, id)
 		list, errList := members.Read(strings.NewReader("id,name\n1,Ann\n"), members.Options{})
 		progress, errProgress := OpenProgress()
