@@ -46,6 +46,8 @@ type savedChunks struct {
 	warn  func(error)
 }
 
+func (s savedChunks) Path(h election.Hash) string { return s.store.Path(h) }
+
 func (s savedChunks) Get(ctx context.Context, h election.Hash) ([]byte, error) {
 	data, err := s.store.Get(ctx, h)
 	if err == nil {

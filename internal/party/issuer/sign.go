@@ -24,6 +24,8 @@ type signResult struct {
 
 var errNotFirst = remote.Problemf(remote.Busy, "the log that this issuer follows does not show this claim as its slot's first")
 
+var errNoRoll = remote.Problemf(remote.Busy, "this issuer cannot read the roll")
+
 // sign is the only function that makes signature shares. It waits until the log has been
 // read up to a checkpoint. It then signs each claim that is the first for its slot and has a valid proof.
 func (is *issuer) sign(ctx context.Context, upTo record.Checkpoint, claims []claim) ([]signResult, error) {
@@ -72,8 +74,15 @@ func (is *issuer) signBatch(claims []claim) []signResult {
 			results[i].err = errNotFirst
 		}
 	}
+	refusals, err := is.follower.state.CheckClaimProofs(first)
+	if err != nil {
+		is.follower.warn(err)
+		for _, i := range places {
+			results[i].err = errNoRoll
+		}
+	}
 	byClass := map[int][]int{}
-	for j, refusal := range is.follower.state.CheckClaimProofs(first) {
+	for j, refusal := range refusals {
 		if refusal != nil {
 			results[places[j]].err = refusal
 		} else {

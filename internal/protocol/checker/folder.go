@@ -75,6 +75,9 @@ func (f *folder) Get(ctx context.Context, h election.Hash) ([]byte, error) {
 	return f.readChunk(ctx, h)
 }
 
+// Path implements chunk.Filer.
+func (f *folder) Path(h election.Hash) string { return chunk.Folder(f.dir).Path(h) }
+
 func (f *folder) readChunk(ctx context.Context, h election.Hash) ([]byte, error) {
 	data, err := chunk.Folder(f.dir).Get(ctx, h)
 	if err != nil {

@@ -17,6 +17,7 @@ import (
 
 	"hustings/internal/protocol/election"
 	"hustings/internal/util/durable"
+	"hustings/internal/util/parallel"
 	"hustings/internal/util/wait"
 )
 
@@ -180,6 +181,9 @@ func (s *Store) adopt(part string, h election.Hash, written *file) error {
 // Beside returns the path of a folder next to the store's own, on the same disk.
 func (s *Store) Beside(name string) string { return filepath.Join(string(s.folder), name) }
 
+// Path implements Filer.
+func (s *Store) Path(h election.Hash) string { return s.folder.Path(h) }
+
 // Has reports whether the store has a file for the chunk. Only Get checks it.
 func (s *Store) Has(h election.Hash) bool {
 	f, _ := s.file(h)
@@ -315,18 +319,20 @@ func (s *Store) Sync(ctx context.Context, blobs ...election.Blob) error {
 	return durable.SyncDir(s.folder.dir())
 }
 
-// CheckSizes checks the length of every chunk, as size reports it.
+// CheckSizes checks the length of every chunk, as size reports it. After a start that means hashing them all, so it uses every core.
 func (r *Reader) CheckSizes(size func(election.Hash) (int, error)) error {
-	for i, h := range r.Hashes {
-		n, err := size(h)
-		if err != nil {
-			return err
+	return parallel.Ranges(len(r.Hashes), 16, func(lo, hi int) error {
+		for i := lo; i < hi; i++ {
+			n, err := size(r.Hashes[i])
+			if err == nil {
+				err = r.checkSize(i, n)
+			}
+			if err != nil {
+				return err
+			}
 		}
-		if err := r.checkSize(i, n); err != nil {
-			return err
-		}
-	}
-	return nil
+		return nil
+	})
 }
 
 // SyncBehind syncs chunks as they arrive, until ctx ends or the disk fails, so

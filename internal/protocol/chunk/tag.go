@@ -26,6 +26,8 @@ var tagger = sync.OnceValue(func() cipher.AEAD {
 	return gcm
 })
 
+var tagNonce [12]byte
+
 func tagOf(data []byte) tag {
-	return tag(tagger().Seal(nil, make([]byte, tagger().NonceSize()), nil, data))
+	return tag(tagger().Seal(nil, tagNonce[:], nil, data))
 }

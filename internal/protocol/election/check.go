@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"hustings/internal/crypto/blindsig"
-	"hustings/internal/crypto/group"
 	"hustings/internal/util/parallel"
 )
 
@@ -18,7 +17,7 @@ type Checked struct {
 	// Refusal is set if the entry is malformed or forged.
 	Refusal *Refusal
 	// proved is false if the entry has a proof that could not be checked, because the
-	// log did not yet hold the keys for it. Apply then checks that proof.
+	// log did not yet hold the keys for it, or they could not be read. Apply then checks that proof.
 	proved bool
 	signed bool
 }
@@ -82,7 +81,7 @@ func (s *State) checkBatch(checked []*Checked) {
 	}
 	var (
 		claims            []*Claim
-		codeKeys          [][]group.Element
+		places            [][]keyPlace
 		ballots           []*Ballot
 		claimAt, ballotAt []int
 	)
@@ -91,9 +90,9 @@ func (s *State) checkBatch(checked []*Checked) {
 	for i := range checked {
 		switch entry := checked[i].Entry.(type) {
 		case *Claim:
-			if k := s.roll.codeKeys(entry); k != nil && keys != nil {
+			if k := s.roll.keyPlaces(entry); k != nil && keys != nil {
 				claims = append(claims, entry)
-				codeKeys = append(codeKeys, k)
+				places = append(places, k)
 				claimAt = append(claimAt, i)
 			}
 		case *Ballot:
@@ -106,13 +105,13 @@ func (s *State) checkBatch(checked []*Checked) {
 	s.mu.RUnlock()
 
 	settle := func(at []int, refusals []*Refusal) {
-		for j, i := range at {
-			checked[i].Refusal = refusals[j]
-			checked[i].proved = true
+		for j, refusal := range refusals {
+			checked[at[j]].Refusal = refusal
+			checked[at[j]].proved = true
 		}
 	}
 	if len(claims) > 0 {
-		settle(claimAt, keys.checkClaims(claims, codeKeys))
+		settle(claimAt, s.judgeClaims(keys, claims, places))
 	}
 	if len(ballots) > 0 {
 		settle(ballotAt, keys.CheckBallots(ballots))

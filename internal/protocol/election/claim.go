@@ -137,7 +137,11 @@ func (x *Claim) check(s *State) *Refusal {
 }
 
 func (x *Claim) verify(s *State) *Refusal {
-	return s.setup.keys.checkClaims([]*Claim{x}, [][]group.Element{s.roll.codeKeys(x)})[0]
+	verdicts := s.judgeClaims(s.setup.keys, []*Claim{x}, [][]keyPlace{s.roll.keyPlaces(x)})
+	if verdicts == nil {
+		return refuse(TooEarly, "the claim cannot be checked yet: %v", s.Err())
+	}
+	return verdicts[0]
 }
 
 // OrderCodes checks that codes are one member's, one from each registrar, and returns
@@ -205,19 +209,20 @@ func (k *Keys) checkClaims(claims []*Claim, codeKeys [][]group.Element) []*Refus
 
 // CheckClaimProofs verifies, on the calling goroutine, that claims are signed under
 // the voting codes that they name. The state must have applied each claim, or one that
-// it repeats, and must not have applied the close.
-func (s *State) CheckClaimProofs(claims []*Claim) []*Refusal {
-	codeKeys := make([][]group.Element, len(claims))
+// it repeats, and must not have applied the close. It fails if a key cannot be read.
+func (s *State) CheckClaimProofs(claims []*Claim) ([]*Refusal, error) {
+	places := make([][]keyPlace, len(claims))
 	s.mu.RLock()
 	keys := s.setup.keys
 	for i, c := range claims {
-		codeKeys[i] = s.roll.codeKeys(c)
+		places[i] = s.roll.keyPlaces(c)
 	}
 	s.mu.RUnlock()
-	if len(claims) == 0 {
-		return nil // There may be no keys yet.
+	codeKeys, err := readKeys(places)
+	if err != nil || len(claims) == 0 { // Without a claim there may be no keys yet.
+		return nil, err
 	}
-	return keys.checkClaimProofs(claims, codeKeys)
+	return keys.checkClaimProofs(claims, codeKeys), nil
 }
 
 func (k *Keys) checkClaimProofs(claims []*Claim, codeKeys [][]group.Element) verdicts {

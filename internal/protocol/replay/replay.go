@@ -28,7 +28,7 @@ const batchesAhead = 2
 // Applier applies entries to a state.
 type Applier struct {
 	State *election.State
-	// Chunks gives the blobs of the roll.
+	// Chunks gives the blobs of the roll. If it is a chunk.Filer, the code keys stay in its files.
 	Chunks chunk.Source
 	// Trusts, if set, picks the entries whose signatures and proofs are not checked,
 	// as when the caller has checked them before.
@@ -73,10 +73,13 @@ func (a *Applier) Apply(ctx context.Context, c election.Checked) (election.Outco
 		}
 	}
 	outcome := a.State.Apply(c)
+	if outcome.Refusal != nil && !c.Proved() && a.State.Err() != nil {
+		return election.Outcome{}, a.State.Err()
+	}
 	if !isRoll || outcome.Refusal != nil {
 		return outcome, nil
 	}
-	err := chunk.Stream(ctx, a.Chunks, roll.Keys, a.State.LoadRoll)
+	err := chunk.StreamTables(ctx, a.Chunks, roll.Keys, func(rows []byte, table *chunk.Table) { a.State.LoadStoredRoll(rows, table) })
 	if errors.Is(err, chunk.ErrMalformed) {
 		err = &InvalidError{Index: outcome.Index, Roll: roll, cause: err}
 	}
@@ -164,10 +167,9 @@ func (a *Applier) check(first int64, entries [][]byte) []election.Checked {
 }
 
 func (a *Applier) applyAll(ctx context.Context, checked []election.Checked) error {
-	const prefetched = 128
 	for i, c := range checked {
-		if i%prefetched == 0 {
-			a.State.Prefetch(checked[i:min(i+prefetched, len(checked))])
+		if i%election.PrefetchSize == 0 {
+			a.State.Prefetch(checked[i:min(i+election.PrefetchSize, len(checked))])
 		}
 		outcome, err := a.Apply(ctx, c)
 		if outcome.Refusal != nil {

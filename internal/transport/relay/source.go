@@ -80,6 +80,14 @@ func (src Source) Get(ctx context.Context, h election.Hash) ([]byte, error) {
 	}
 }
 
+// Path implements chunk.Filer.
+func (src Source) Path(h election.Hash) string {
+	if src.swarm.store == nil {
+		return ""
+	}
+	return src.swarm.store.Path(h)
+}
+
 func (src Source) await(ctx context.Context, w *want) error {
 	s := src.swarm
 	var still, denied <-chan time.Time

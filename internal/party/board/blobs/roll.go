@@ -16,7 +16,7 @@ type rollChunk struct {
 }
 
 // checkKeys refuses a roll with an invalid key, or with a chunk that its registrar has also put at another slot.
-// Every node keeps every key in memory, and a chunk that is named again costs its author nothing.
+// Every slot takes some of each node's memory, and a chunk that is named again costs its author nothing.
 func (k *Keeper) checkKeys(ctx context.Context, roll *election.Roll) error {
 	reader, err := chunk.Open(ctx, k.Swarm, roll.Keys)
 	if err != nil {
