@@ -24,6 +24,8 @@ Each had cores of its own, on a machine whose other cores were mostly full. Fixe
 `true-cut` is not in the set. **These did not run:** `forger`, `forger-cut-two`, `forger-dead`, `halt-as-leader`, `halt-as-leader-dead`, `liar`, `liar-cut-off`, `liar-cut-two`, `liar-overload`, `liar-stale`, `middle-down`, `middle-one`, `moves`, `narrow`, `no-mixers`, `no-mixers-strict`, `pair-cut`, `pair-long`, `pair-one-way`, `pair-pause`, `pair-rollback`, `saved-logs`, `slow-disks`, `three-lost`, `three-lost-one`, `twin-split-4`, `twin-stale`, `within-steps`.
 Nor did the floods `nuisance` and `crowd-out`, which are outside the set, although the gate that they test was rewritten.
 
+A second outsider then ran eight at 1a5831a6, and all held: `browsers`, `three-lost`, `liar-stale`, `forger-dead`, `halt-as-leader`, `pair-rollback`, `middle-down` and `within-steps`. The last ended just as its run was interrupted.
+
 ## What the product did wrong
 
 [What a waiting device costs](what-a-waiting-device-costs.md) has the cause of the first backlog's sag. I did not find the cause of the dip that is left. The machine was quieter in the second run, so the two limits cannot be compared.

@@ -183,7 +183,7 @@ func newPrepareCommand() *cobra.Command {
 			"intake, mixer, front, ballot-front, balancer, voters, checker, downloads and nginx. Copy the plan's\n" +
 			"folder to every host, and run 'hustings rehearse play' on each. A plan serves for one election.",
 		Args: cobra.ExactArgs(1),
-		RunE: func(_ *cobra.Command, args []string) error {
+		RunE: func(cmd *cobra.Command, args []string) error {
 			w, err := workload.Load(args[0])
 			if err != nil {
 				return err
@@ -196,7 +196,11 @@ func newPrepareCommand() *cobra.Command {
 			if err != nil {
 				return fmt.Errorf("%s: %w", hostsFile, err)
 			}
-			_, err = rehearsal.Prepare(dir, w, machines, settings, rehearsal.PortsFrom(port))
+			plan, err := rehearsal.Prepare(dir, w, machines, settings, rehearsal.PortsFrom(port))
+			if err != nil {
+				return err
+			}
+			_, err = fmt.Fprint(cmd.ErrOrStderr(), plan.Needs())
 			return err
 		},
 	}

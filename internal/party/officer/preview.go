@@ -10,7 +10,6 @@ import (
 	"strings"
 	"time"
 
-	"hustings/internal/crypto/group"
 	"hustings/internal/protocol/count"
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
@@ -56,6 +55,10 @@ func (p Preview) Write(w io.Writer) error {
 	p.writeClasses(out)
 	for _, c := range m.Contests {
 		p.writeContest(out, c)
+	}
+	err := p.writeMachines(out)
+	if err != nil {
+		return err
 	}
 	if !p.Brief {
 		p.writeParties(out)
@@ -223,8 +226,6 @@ func Trust(m *election.Manifest) string {
 			m.HolderThreshold(election.Mixer), m.HolderThreshold(election.Custodian), names(m.Custodians))
 	}
 	b.WriteString(trustInSides(m))
-	fmt.Fprintf(&b, "The roll can hold %d members. Their keys would take %d MB of each server's memory.\n",
-		m.MaxSlots(), 1+int64(m.MaxSlots())*int64(len(m.Registrars))*group.ElementSize/1e6)
 	b.WriteString(trustInHosts)
 	return b.String()
 }

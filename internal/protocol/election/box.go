@@ -203,6 +203,16 @@ func (m *Manifest) CheckBallot() error {
 	return (&Election{Manifest: *m}).sortIntoBoxes()
 }
 
+// LongestCiphertext is MaxCiphertextSize for a manifest that has passed CheckBallot, and may lack its parties.
+func (m *Manifest) LongestCiphertext() (int, error) {
+	e := &Election{Manifest: *m}
+	err := e.sortIntoBoxes()
+	if err != nil {
+		return 0, err
+	}
+	return e.MaxCiphertextSize(), nil
+}
+
 // sortIntoBoxes works out the classes and boxes of a valid manifest. Each contest's
 // classes are grouped by weight, and contests with the same group share its box.
 //
