@@ -70,6 +70,7 @@ func FrontFlags(cmd *cobra.Command, f *node.Front) {
 	flags.BoolVar(&f.ACME, "acme", false, "get and renew a certificate by ACME on port 443, accepting the authority's terms of service")
 	flags.StringVar(&f.ACMEDirectory, "acme-directory", node.LetsEncrypt, "the `URL` of the ACME authority")
 	flags.StringVar(&f.ACMEEmail, "acme-email", "", "an `address` at which the ACME authority can reach you")
+	flags.StringVar(&f.ACMECache, "acme-cache", "", "a `folder` of certificates that this machine's nodes share, so that only one of them needs port 443")
 	// --plain-http lets a proxy end TLS, and is off since claims and ballots would otherwise travel in the clear. Turn it on only behind such a
 	// proxy. See journal/redirects.md.
 	flags.BoolVar(&f.PlainHTTP, "plain-http", false, "serve without TLS off loopback, behind a proxy that adds it")

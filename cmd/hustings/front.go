@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
-	"path/filepath"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
@@ -56,15 +55,15 @@ func newFrontServiceCommand(frontFlags *pflag.FlagSet) *cobra.Command {
 		Short: "Let systemd run the front in this folder, with these flags",
 		Args:  cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			systemd, err := service.ThisMachine()
+			systemd, err := service.ThisMachine(systemRoot)
 			if err != nil {
 				return err
 			}
 			given := map[string]string{}
 			cmd.Flags().Visit(func(flag *pflag.Flag) { given[flag.Name] = flag.Value.String() })
-			unit, home, err := systemd.InstallFront(cmd.Context(), given)
+			unit, err := systemd.InstallFront(cmd.Context(), given)
 			if err == nil {
-				cmd.Printf("%s is running in %s, and starts with the machine. Its log: journalctl -u %[1]s\n", unit, home)
+				cmd.Printf("%s is running in %s, and starts with the machine. Its log: journalctl -u %[1]s\n", unit.Name, unit.Home)
 			}
 			return err
 		},
@@ -73,9 +72,11 @@ func newFrontServiceCommand(frontFlags *pflag.FlagSet) *cobra.Command {
 	return cmd
 }
 
+var errFrontACME = cli.Usagef("a front cannot use --acme, since the authority may reach any of the group's machines: give --tls-cert and --tls-key")
+
 func runFront(ctx context.Context, config node.Config, issuer string, readRate int) error {
 	if config.ACME {
-		return cli.Usagef("a front cannot use --acme, since the authority may reach any of the group's machines: give --tls-cert and --tls-key")
+		return errFrontACME
 	}
 	n, err := config.OpenAsFront()
 	if err != nil {
@@ -108,12 +109,7 @@ func newFrontAddCommand() *cobra.Command {
 		if _, err := os.Lstat(folder); !errors.Is(err, fs.ErrNotExist) {
 			return cmp.Or(err, fmt.Errorf("%s exists already: name a new folder", folder))
 		}
-		files := node.Files{
-			Manifest: filepath.Join(folder, setup.Files.Manifest),
-			Network:  filepath.Join(folder, setup.Files.Network),
-			KeyDir:   filepath.Join(folder, setup.Files.KeyDir),
-		}
-		if err := p.AddFront(name, files); err != nil {
+		if err := p.AddFront(name, setup.FilesIn(folder)); err != nil {
 			return err
 		}
 		cmd.Printf("%s has the front %s. Move %s to its machine, by a private way, and run 'hustings front' in it.\n", p.Self, name, folder)

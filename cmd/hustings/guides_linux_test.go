@@ -52,7 +52,7 @@ func TestGuides(t *testing.T) {
 	g.checkLogs()
 	for _, guide := range []string{"officer", "operator", "registrar", "by-hand", "auditor", "runbook"} {
 		for heading := range g.sections(guide) {
-			if section := guide + ": " + heading; !g.followed[section] && !slices.Contains([]string{clubHeading, inviteHeading, joinHeading, restoreHeading, watchHeading}, heading) {
+			if section := guide + ": " + heading; !g.followed[section] && !slices.Contains([]string{clubHeading, inviteHeading, joinHeading, restoreHeading, siteHeading, watchHeading}, heading) {
 				t.Errorf("no test runs the commands in %s", section)
 			}
 		}

@@ -6,11 +6,14 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"hustings/cmd/cli"
+	"hustings/cmd/hustings/prompt"
 	"hustings/internal/party/officer"
 	"hustings/internal/protocol/record"
 	"hustings/internal/server/node"
@@ -22,19 +25,43 @@ import (
 func fileArgument(args []string) string { return append(args, "election.toml")[0] }
 
 func newInitCommand() *cobra.Command {
-	return &cobra.Command{
+	var offer strings.Builder
+	for _, layout := range officer.Layouts {
+		fmt.Fprintf(&offer, "  %-12s%s\n", layout.Name, layout.Summary)
+	}
+	cmd := &cobra.Command{
 		Use:   "init [FILE]",
 		Short: "Write a commented election file, election.toml",
+		Long:  "Write a commented election file, with the groups of one of these layouts:\n" + offer.String() + "Without a layout, you add the groups yourself.",
 		Args:  cobra.MaximumNArgs(1),
-		RunE: func(cmd *cobra.Command, args []string) error {
-			path := fileArgument(args)
-			if err := createFile(path, officer.Template(time.Now()), 0o644); err != nil {
+	}
+	name := cmd.Flags().String("layout", "", "who holds the election: `club, three or federation`")
+	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
+		if *name == "" && atTerminal(cmd) && !cmd.Flags().Changed("yes") {
+			fmt.Fprintf(cmd.ErrOrStderr(), "Who will hold the election?\n%sType one of those words, or nothing to add the groups yourself: ", &offer)
+			*name, err = prompt.Lines(cmd.InOrStdin())(cmd.Context())
+			if err != nil {
 				return err
 			}
-			fmt.Fprintf(cmd.ErrOrStderr(), "Edit %s in a plain-text editor, then check it with 'hustings preview'.\n", path)
-			return nil
-		},
+		} else if *name == "" {
+			fmt.Fprintf(cmd.ErrOrStderr(), "This file leaves the groups to you. With --layout, it has those of one of these:\n%s", &offer)
+		}
+		text := officer.Template(time.Now())
+		if *name != "" {
+			at := slices.IndexFunc(officer.Layouts, func(l officer.Layout) bool { return strings.EqualFold(l.Name, *name) })
+			if at < 0 {
+				return cli.Usagef("there is no layout %.40q: choose club, three or federation", *name)
+			}
+			text = officer.Layouts[at].Template(time.Now())
+		}
+		path := fileArgument(args)
+		if err := createFile(path, text, 0o644); err != nil {
+			return err
+		}
+		fmt.Fprintf(cmd.ErrOrStderr(), "Edit %s in a plain-text editor, then check it with 'hustings preview'.\n", path)
+		return nil
 	}
+	return cmd
 }
 
 func newPreviewCommand() *cobra.Command {

@@ -3,75 +3,118 @@ package main
 import (
 	"context"
 	"errors"
-	"fmt"
-	"io/fs"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
-	"github.com/spf13/pflag"
 
 	"hustings/cmd/cli"
 	"hustings/cmd/hustings/prompt"
-	"hustings/internal/party/officer"
 	"hustings/internal/party/registrar"
 	"hustings/internal/protocol/election"
+	"hustings/internal/server/node"
 	"hustings/internal/server/partykey"
 	"hustings/internal/setup"
 	"hustings/internal/setup/join"
 	"hustings/internal/setup/service"
+	"hustings/internal/transport/addressbook"
 )
 
 func newJoinCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "join INVITATION --backup FILE",
 		Short: "Take part in an election, with the officer's invitation",
-		Long: "In an empty folder, makes this party's key and backup, hands in its card, and waits for the manifest.\n" +
-			"It shows the election, and reads from standard input the fingerprint that you have heard from the others.\n" +
-			"It then runs the node, and does the party's remaining steps: a mixer shows its backup, a custodian\n" +
+		Long: "In an empty folder, makes a key for each role in the invitation and one backup of them all, hands in the cards, and\n" +
+			"waits for the manifest. It shows the election, and reads from standard input the fingerprint that you have heard from\n" +
+			"the others. It then runs the nodes, and takes the remaining steps: a mixer shows its backup, a custodian\n" +
 			"confirms its shares, and a registrar publishes the roll. If it stops, give the same command again.",
-		Example: `  hustings join hustings-1/board/… --backup /media/stick/board.backup \
-    --public https://board.north.example --peer board.north.example:7443 --acme
-  hustings join hustings-1/registrar/… --backup /media/stick/registrar.backup --members members.csv`,
+		Example: `  hustings join hustings-2/registrar+board+issuer+mixer/… --backup /media/stick/north.backup \
+    --host vote.north.example --mixer-host mixer.north.example --members members.csv --acme --service
+  hustings join hustings-1/board/… --backup /media/stick/board.backup \
+    --public https://board.north.example --peer board.north.example:7443 --acme`,
 		Args: cobra.MinimumNArgs(1),
 	}
 	var j joinFlags
 	j.add(cmd)
-	j.Key = func(name string) (*partykey.Key, error) { return j.backup.keyWithBackup(cmd, setup.Files.KeyDir, name) }
-	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
-		if j.Invitation, err = setup.ParseInvitation(strings.Join(args, "")); err != nil {
+	j.backup.add(cmd)
+	cmd.Flags().StringVar(&j.machine.ballotHost, "ballot-host", "", "a second `name` of this machine, if it takes ballots beside other roles")
+	cmd.Flags().StringVar(&j.machine.mixerHost, "mixer-host", "", "the `name` of your mixer's own machine, which gets its key from the backup")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		invitations, err := setup.ParseInvitation(strings.Join(args, ""))
+		if err != nil {
 			return err
 		}
-		if (j.Invitation.Role == election.Registrar) != (j.members != "") {
-			return cli.Usagef("a registrar, and no other party, gives its member list with --members")
-		}
-		if err := j.Check(); err != nil {
+		if err := j.accept(invitations); err != nil {
 			return cli.WrongCall(err)
 		}
+		j.Key = j.backup.keysOf(cmd, j.Seats)
 		return j.run(cmd, func() error { return j.Run(cmd.Context()) })
 	}
 	return cmd
 }
 
-// joinFlags serves the commands that set up a party's folder: join and restore.
+// accept makes a seat for each invitation.
+func (j *joinFlags) accept(invitations setup.Invitations) (err error) {
+	var roles []election.Role
+	for _, v := range invitations {
+		roles = append(roles, v.Role)
+	}
+	if slices.Contains(roles, election.Registrar) != (j.members != "") {
+		return errors.New("a registrar, and no other party, gives its member list with --members")
+	}
+	j.Seats, err = j.machine.seats(roles, len(roles) > 1)
+	if err != nil {
+		return err
+	}
+	for i := range j.Seats {
+		seat := &j.Seats[i]
+		seat.Invitation = invitations[slices.Index(roles, seat.Role)]
+		if len(roles) > 1 && node.IsOnline(seat.Role) && seat.Address == (addressbook.Address{}) {
+			return errors.New("give this machine's name with --host, as in --host vote.example.org")
+		}
+		if err := seat.Check(); err != nil {
+			return err
+		}
+		if len(roles) > 1 && seat.Role == election.Mixer && !seat.Elsewhere {
+			j.Warn(errors.New("a mixer should have a machine of its own, since another program there might learn how it shuffles: name one with --mixer-host"))
+		}
+	}
+	return checkBallotHost(j.Seats)
+}
+
+// joinFlags serves the commands that set up a machine's folders: join and restore.
 type joinFlags struct {
 	join.Config
+	machine machineFlags
 	backup  backupFlags
 	list    importer
 	members string
+	service bool
 }
 
 func (j *joinFlags) add(cmd *cobra.Command) {
-	addressFlags(cmd, &j.Address)
-	cli.FrontFlags(cmd, &j.Front)
-	cli.PeerListenFlag(cmd, &j.PeerListen)
-	j.backup.add(cmd)
+	j.machine.add(cmd)
 	j.list.addFlags(cmd)
 	cmd.Flags().StringVar(&j.members, "members", "", "a registrar's member list, a CSV or .xlsx `file`")
 	cmd.Flags().StringVar(&j.Fingerprint, "fingerprint", "", "the `fingerprint` that you have heard from the others, in place of being asked for it")
-	j.Confirm, j.Warn = yesFlag(cmd), warner(cmd)
+	// --service saves the command 'hustings service', and is off since it needs root and systemd. Turn it on where you have both. See journal/three-parties.md.
+	cmd.Flags().BoolVar(&j.service, "service", false, "hand the nodes to systemd once they are set up, as 'hustings service' does; needs root")
+	j.Confirm = yesFlag(cmd)
+	j.Warn = warner(cmd)
 }
 
 func (j *joinFlags) run(cmd *cobra.Command, steps func() error) error {
+	runsHere := func(seat join.Seat) bool {
+		return seat.Role == partykey.AnyRole || node.IsOnline(seat.Role) && !seat.Elsewhere
+	}
+	if j.service && (j.Front != nil || slices.ContainsFunc(j.Seats, runsHere)) {
+		systemd, err := service.ThisMachine(systemRoot)
+		if err != nil {
+			return err
+		}
+		systemd.LeaveRunning = true // A registrar gives its command again during the poll.
+		j.Install = func(ctx context.Context) error { return installServices(ctx, cmd, systemd) }
+	}
 	if j.members != "" {
 		if err := j.list.read(cmd, j.members); err != nil {
 			return err
@@ -84,83 +127,11 @@ func (j *joinFlags) run(cmd *cobra.Command, steps func() error) error {
 			return err
 		}
 	}
-	j.Backup, j.Options = j.backup.path, func(role election.Role) map[string]string { return nodeOptions(cmd, role) }
+	j.Backup = j.backup.path
 	j.Out, j.Messages, j.ReadLine = cmd.OutOrStdout(), cmd.ErrOrStderr(), prompt.Lines(cmd.InOrStdin())
 	err := steps()
 	if err != nil && cmd.Context().Err() != nil {
 		return cli.WithHint(errors.New("interrupted"), "give the same command again, and it goes on where it stopped")
 	}
 	return err
-}
-
-// nodeOptions returns the flags that cmd was given, and that a role's own command takes too.
-func nodeOptions(cmd *cobra.Command, role election.Role) map[string]string {
-	options := map[string]string{}
-	cli.NodeCommand(role, "", nil).Flags().VisitAll(func(f *pflag.Flag) {
-		if cmd.Flags().Changed(f.Name) {
-			options[f.Name] = cmd.Flag(f.Name).Value.String()
-		}
-	})
-	return options
-}
-
-func newRestoreCommand() *cobra.Command {
-	cmd := &cobra.Command{
-		Use:   "restore URL --backup FILE --fingerprint FINGERPRINT",
-		Short: "Bring any party back on a new machine, from its backup and one replica's URL",
-		Long: "In an empty folder, restores this party's key, and fetches the manifest and the address book from the\n" +
-			"replica at URL. A node then runs. With --public or --peer it signs those new addresses, and every other\n" +
-			"node follows within seconds. The old machine stops when it hears of the new one, even at the same addresses.\n" +
-			"A registrar also gives its member list. If it stops, give the same command again.",
-		Example: `  hustings restore https://board.south.example --backup /media/stick/board.backup --fingerprint FINGERPRINT \
-    --public https://spare.north.example --peer spare.north.example:7443 --acme`,
-		Args: cobra.ExactArgs(1),
-	}
-	var j joinFlags
-	j.add(cmd)
-	cmd.Flag("fingerprint").Usage = "the election's `fingerprint`, as the officer published it"
-	cli.Require(cmd, "fingerprint")
-	j.Key = func(string) (*partykey.Key, error) {
-		key, err := partykey.ReadBackup(j.backup.path, setup.Files.KeyDir, j.backup.secret.reader(cmd))
-		if err != nil {
-			return nil, err
-		}
-		held, err := partykey.Load(setup.Files.KeyDir)
-		if errors.Is(err, fs.ErrNotExist) {
-			return key, saveKey(key, setup.Files.KeyDir)
-		} else if err == nil && held.Card() != key.Card() {
-			err = fmt.Errorf("%s holds another key than the backup's: restore into an empty folder", setup.Files.KeyDir)
-		}
-		return key, err
-	}
-	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		if err := errors.Join(officer.CheckPublic(args[0]), j.Address.Check(), j.Front.CheckCertificate(j.Address.Public)); err != nil {
-			return cli.WrongCall(err)
-		}
-		return j.run(cmd, func() error { return j.Restore(cmd.Context(), args[0]) })
-	}
-	return cmd
-}
-
-func newServiceCommand() *cobra.Command {
-	return &cobra.Command{
-		Use:   "service",
-		Short: "Let systemd run the node that has joined in this folder",
-		Long: "Moves the node's key and data to /var/lib/hustings/ROLE, writes its flags to /etc/hustings/ROLE.env, and\n" +
-			"enables and starts hustings@ROLE. Stop 'hustings join' first, and run this as root. It can be repeated.\n" +
-			"For a front, use 'hustings front service'.",
-		Args: cobra.NoArgs,
-		RunE: func(cmd *cobra.Command, _ []string) error {
-			systemd, err := service.ThisMachine()
-			if err != nil {
-				return err
-			}
-			unit, home, err := systemd.Install(cmd.Context())
-			if err == nil {
-				fmt.Fprintf(cmd.ErrOrStderr(), "%s is running, and starts with the machine. Its log: journalctl -u %[1]s\n"+
-					"The node's folder is now %s. For later commands, open a shell with 'sudo -u hustings sh', and go there.\n", unit, home)
-			}
-			return err
-		},
-	}
 }

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -20,7 +21,10 @@ import (
 )
 
 func TestMain(m *testing.M) {
-	testscript.Main(m, map[string]func(){"hustings": func() { os.Exit(cli.Run(commands, os.Args[1:])) }})
+	testscript.Main(m, map[string]func(){"hustings": func() {
+		systemRoot = cmp.Or(os.Getenv("MACHINE"), systemRoot)
+		os.Exit(cli.Run(commands, os.Args[1:]))
+	}})
 }
 
 // TestScripts runs each file in testdata. Beside testscript's own commands:

@@ -63,7 +63,7 @@ func pinOf(key election.PublicKey) [pinSize]byte {
 
 var (
 	spelling       = base32.NewEncoding("abcdefghijklmnopqrstuvwxyz234567").WithPadding(base32.NoPadding)
-	invitationForm = regexp.MustCompile(`^hustings-([0-9]{1,4})/([a-z]+)/([^/]+)/([a-z2-7]{64})$`)
+	invitationForm = regexp.MustCompile(`^hustings-([0-9]{1,4})/([a-z+]+)/([^/]+)/([a-z2-7]{64,})$`)
 	hostForm       = regexp.MustCompile(`^[a-z0-9._:-]{1,253}$`)
 )
 
@@ -76,9 +76,20 @@ func CheckAddress(address string) error {
 	return nil
 }
 
-// String returns one word, which ends in a checksum of the rest.
-func (v Invitation) String() string {
-	head, body := fmt.Sprintf("hustings-1/%s/%s/", v.Role, v.Address), slices.Concat(v.Pin[:], v.Secret[:])
+// Invitations let a group join in several roles at once. All have one Address and Pin.
+type Invitations []Invitation
+
+func (v Invitation) String() string { return Invitations{v}.String() }
+
+// String returns one word, which ends in a checksum of the rest. It has version 1 for one role, and 2 for more.
+func (all Invitations) String() string {
+	var roles []string
+	body := slices.Clone(all[0].Pin[:])
+	for _, v := range all {
+		roles = append(roles, string(v.Role))
+		body = append(body, v.Secret[:]...)
+	}
+	head := fmt.Sprintf("hustings-%d/%s/%s/", min(len(all), 2), strings.Join(roles, "+"), all[0].Address)
 	check := sha256.Sum256(append([]byte(head), body...))
 	return head + spelling.EncodeToString(append(body, check[:checkSize]...))
 }
@@ -87,7 +98,7 @@ func (v Invitation) String() string {
 func (v Invitation) Hash() election.Hash { return sha256.Sum256(v.Secret[:]) }
 
 // ParseInvitation reads an invitation, as a mail program may have wrapped or quoted it. Its errors never quote it.
-func ParseInvitation(text string) (v Invitation, err error) {
+func ParseInvitation(text string) (Invitations, error) {
 	text = strings.Map(func(r rune) rune {
 		if unicode.IsSpace(r) || unicode.Is(unicode.Cf, r) || strings.ContainsRune(`<>"'“”‘’`, r) {
 			return -1
@@ -95,17 +106,26 @@ func ParseInvitation(text string) (v Invitation, err error) {
 		return unicode.ToLower(r)
 	}, text)
 	text = strings.TrimRight(text, ".,")
-	damaged := errors.New("the invitation is damaged or cut short: copy it again, from hustings-1/ to the end of its line")
+	damaged := errors.New("the invitation is damaged or cut short: copy it again, from hustings- to the end of its line")
 	parts := invitationForm.FindStringSubmatch(text)
 	if parts == nil {
-		return v, damaged
-	} else if parts[1] != "1" {
-		return v, fmt.Errorf("the invitation is of version %s, and this release reads version 1: install the officer's release", parts[1])
+		return nil, damaged
+	} else if parts[1] != "1" && parts[1] != "2" {
+		return nil, fmt.Errorf("the invitation is of version %s, and this release reads up to version 2: install the officer's release", parts[1])
 	}
-	body, _ := spelling.DecodeString(parts[4]) // Its form has been checked.
-	v = Invitation{election.Role(parts[2]), parts[3], [pinSize]byte(body), Secret(body[pinSize:])}
-	if v.String() != text || CheckAddress(v.Address) != nil || !slices.Contains(election.Roles[1:], v.Role) {
-		return Invitation{}, damaged
+	roles := strings.Split(parts[2], "+")
+	body, err := spelling.DecodeString(parts[4])
+	if err != nil || len(body) != pinSize+len(roles)*secretSize+checkSize || CheckAddress(parts[3]) != nil {
+		return nil, damaged
 	}
-	return v, nil
+	var all Invitations
+	for _, role := range election.Roles[1:] {
+		if slices.Contains(roles, string(role)) {
+			all = append(all, Invitation{role, parts[3], [pinSize]byte(body), Secret(body[pinSize+len(all)*secretSize:])})
+		}
+	}
+	if all == nil || all.String() != text {
+		return nil, damaged
+	}
+	return all, nil
 }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"maps"
 	"net"
 	"os"
 	"path/filepath"
@@ -28,8 +29,11 @@ import (
 // Folder is where the officer's Server keeps its files.
 const Folder = "setup"
 
-// InvitationsFile is for the officer to read.
-var InvitationsFile = filepath.Join(Folder, "invitations.txt")
+// The officer reads the invitations in these files. The first has a line for each group, and the second one for each role.
+var (
+	GroupsFile      = filepath.Join(Folder, "groups.txt")
+	InvitationsFile = filepath.Join(Folder, "invitations.txt")
+)
 
 var errDeclined = errors.New("no manifest was made: edit the election file, and give the same command again; the cards are kept")
 
@@ -109,15 +113,27 @@ func (o *Officer) readGroups() ([]officer.Group, error) {
 }
 
 func (o *Officer) invite() error {
-	text, err := o.server.Invite(o.groups, o.Address)
+	byGroup, err := o.server.Invite(o.groups, o.Address)
 	if err != nil {
 		return err
 	}
-	text = "Send each group its own lines, privately. Each line lets one party join, with 'hustings join'.\n" + text
-	if old, _ := os.ReadFile(InvitationsFile); string(old) == text { // One that cannot be read is written again.
+	groups := "Send each group its own line, privately. With it, one 'hustings join' takes all of that group's roles.\n"
+	parties := "Send each group its own lines, privately. Each line lets one party join, with 'hustings join'.\n"
+	for _, name := range slices.Sorted(maps.Keys(byGroup)) {
+		groups += fmt.Sprintf("\n%s\n  %s\n", name, byGroup[name])
+		parties += fmt.Sprintf("\n%s\n", name)
+		for _, v := range byGroup[name] {
+			parties += fmt.Sprintf("  %s\n", v)
+		}
+	}
+	return errors.Join(writeChanged(GroupsFile, groups), writeChanged(InvitationsFile, parties))
+}
+
+func writeChanged(path, text string) error {
+	if old, _ := os.ReadFile(path); string(old) == text { // One that cannot be read is written again.
 		return nil
 	}
-	return durable.WriteFile(InvitationsFile, []byte(text), 0o600)
+	return durable.WriteFile(path, []byte(text), 0o600)
 }
 
 // conduct takes each of the officer's steps when it is due, and shows the checklist.
@@ -128,7 +144,7 @@ func (o *Officer) conduct(ctx context.Context, tasks *errgroup.Group) error {
 			tasks.Go(func() error { return o.server.survey.Run(ctx, o.id) })
 		}
 		list := o.server.Checklist(ctx)
-		note, trouble := "Send each group its invitations, which are in "+InvitationsFile+".", CheckReuse(Folder)
+		note, trouble := "Send each group its line from "+GroupsFile+". One that joins role by role needs its lines from "+InvitationsFile+".", CheckReuse(Folder)
 		if o.id != nil {
 			note = "Fingerprint " + o.id.Election.Fingerprint() + "\nRead it out to every group, in person or by phone, and publish it."
 			trouble = errors.Join(trouble, officer.CheckUnedited(o.File, o.id.Election))

@@ -5,7 +5,6 @@ import (
 	"crypto/subtle"
 	"crypto/tls"
 	"errors"
-	"fmt"
 	"io"
 	"log"
 	"net"
@@ -82,25 +81,20 @@ func OpenServer(dir string, key *partykey.Key, fixed *node.Identity) (*Server, e
 func (s *Server) Close() error { return s.lock.Close() }
 
 // Invite updates the list of invited parties to match the groups, unless there is a
-// manifest already. It returns the text of all the invitations, for a server at
-// address.
-func (s *Server) Invite(groups []officer.Group, address string) (string, error) {
+// manifest already. It returns each group's invitations, for a server at address.
+func (s *Server) Invite(groups []officer.Group, address string) (map[string]Invitations, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.fixed == nil {
 		if err := s.store(invite(s.guests, groups)); err != nil {
-			return "", err
+			return nil, err
 		}
 	}
-	var text strings.Builder
-	byName := slices.SortedStableFunc(slices.Values(s.guests), func(a, b guest) int { return strings.Compare(a.Name, b.Name) })
-	for i, g := range byName {
-		if i == 0 || g.Name != byName[i-1].Name {
-			fmt.Fprintf(&text, "\n%s\n", g.Name)
-		}
-		fmt.Fprintf(&text, "  %s\n", Invitation{g.Party.Role, address, pinOf(s.key.Card().SigningKey), g.Secret})
+	byGroup := map[string]Invitations{}
+	for _, g := range s.guests {
+		byGroup[g.Name] = append(byGroup[g.Name], Invitation{g.Party.Role, address, pinOf(s.key.Card().SigningKey), g.Secret})
 	}
-	return text.String(), nil
+	return byGroup, nil
 }
 
 // store replaces the guests. The caller holds the lock.

@@ -17,6 +17,11 @@ import (
 // Files are a party's files, in the folder where the other commands look for them.
 var Files = node.Files{Manifest: "manifest.json", Network: "network.json", KeyDir: "keys"}
 
+// FilesIn returns Files as they are in another folder.
+func FilesIn(dir string) node.Files {
+	return node.Files{Manifest: filepath.Join(dir, Files.Manifest), Network: filepath.Join(dir, Files.Network), KeyDir: filepath.Join(dir, Files.KeyDir)}
+}
+
 const storedVersion, maxStoredSize = 1, 16 << 20
 
 // stored is the form of this package's files.

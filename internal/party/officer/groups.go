@@ -72,12 +72,12 @@ func plainName(name string) string {
 	}, cases.Fold().String(norm.NFKD.String(name)))
 }
 
-// Namesakes describes each other party whose name is, or holds, that of self. Equal fingerprints show only that all groups
+// Namesakes describes each other party whose name is, or holds, that of a group's own. Equal fingerprints show only that all groups
 // have one manifest. A card that the officer made under a group's name can be noticed by that group alone.
-func Namesakes(m *election.Manifest, self election.Party) (described []string) {
-	own, _ := m.Card(self)
+func Namesakes(m *election.Manifest, selves ...election.Party) (described []string) {
+	own, _ := m.Card(selves[0])
 	for p, card := range m.Parties() {
-		if p != self && holdsName(card.Name, own.Name) {
+		if !slices.Contains(selves, p) && holdsName(card.Name, own.Name) {
 			described = append(described, fmt.Sprintf("%s, %q, whose key begins %.16s", p, card.Name, election.Hash(card.SigningKey)))
 		}
 	}

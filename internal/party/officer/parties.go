@@ -55,16 +55,24 @@ func checkCustodiansApart(m *election.Manifest) (errs []error) {
 	return errs
 }
 
-// checkExampleGroups names each of the template's groups that the draft still has.
+// checkExampleGroups names each of the templates' groups that the draft still has.
 func (d *Draft) checkExampleGroups() error {
-	template, err := parseDraft("the template", Template(time.Now()))
-	if err != nil {
-		return err
+	var examples []Group
+	for _, layout := range Layouts {
+		template, err := parseDraft("the template", layout.Template(time.Now()))
+		if err != nil {
+			return err
+		}
+		examples = append(examples, template.Groups...)
 	}
 	found := document{name: d.doc.name, lines: d.doc.lines}
 	for i, g := range d.Groups {
-		if slices.ContainsFunc(template.Groups, func(example Group) bool { return example.Name == g.Name }) {
-			found.failf(fmt.Sprintf("group/%d/name", i), "%q is the template's example: name a real custodian, or delete this [[group]]", g.Name)
+		kind := "organisation"
+		if slices.Contains(g.Roles, election.Custodian) {
+			kind = "custodian"
+		}
+		if slices.ContainsFunc(examples, func(example Group) bool { return example.Name == g.Name }) {
+			found.failf(fmt.Sprintf("group/%d/name", i), "%q is the template's example: name a real %s, or delete this [[group]]", g.Name, kind)
 		}
 	}
 	return found.err()

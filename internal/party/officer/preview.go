@@ -165,6 +165,9 @@ func (p Preview) writeParties(out io.Writer) {
 // writeTrust says as much as is known before all the parties are.
 func (p Preview) writeTrust(out io.Writer) {
 	if m := &p.Manifest; len(m.Registrars) > 0 && len(m.Replicas) > 0 && len(m.Issuers) > 0 && len(m.Mixers) > 0 {
+		if len(m.Intakes) > 0 {
+			fmt.Fprintf(out, "\n== Who would have to collude\n%s", Collusion(m))
+		}
 		fmt.Fprintf(out, "\n== Trust\n%s", Trust(m))
 	} else if len(m.PageAddresses) > 0 {
 		fmt.Fprintf(out, "\n== Trust\n%s", trustInHosts)

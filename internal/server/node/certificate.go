@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"crypto/x509"
@@ -68,7 +69,7 @@ func (n *Node) useACME(f Front, host string) error {
 	manager := &autocert.Manager{
 		Prompt:     autocert.AcceptTOS,
 		HostPolicy: autocert.HostWhitelist(host),
-		Cache:      autocert.DirCache(filepath.Join(n.KeyDir, acmeFolder)),
+		Cache:      autocert.DirCache(cmp.Or(f.ACMECache, filepath.Join(n.KeyDir, acmeFolder))),
 		Client:     &acme.Client{DirectoryURL: f.ACMEDirectory},
 		Email:      f.ACMEEmail,
 	}

@@ -26,12 +26,26 @@ func errRemoved(from election.Party) error {
 
 // AddFront puts a new front on the party's roster, and writes all the files that the front needs.
 func (id *Identity) AddFront(name string, to Files) error {
-	key, roster := partykey.Generate(name), id.Roster(id.Self)
-	fronts := append(slices.Clone(roster.Fronts), addressbook.Front{Name: name, Key: key.Card().SigningKey})
+	roster := id.Roster(id.Self)
+	added := max(time.Now().UnixMilli(), roster.Serial+1)
+	key := id.Key.Delegate(id.Election.ID, name, added)
+	fronts := append(slices.Clone(roster.Fronts), addressbook.Front{Name: name, Key: key.Card().SigningKey, Added: added})
 	roster, err := roster.With(id.Election, fronts, id.Key.Signing(), time.Now())
 	if err != nil {
 		return err
 	}
+	if err := id.writeFront(key, roster, to); err != nil {
+		return err
+	}
+	return errors.Join(id.hearRosters(roster), id.syncRoster())
+}
+
+// RestoreFront writes the files of a front on the party's roster again. The roster stays as it is, so many can be restored at once.
+func (id *Identity) RestoreFront(front addressbook.Front, to Files) error {
+	return id.writeFront(id.Key.Delegate(id.Election.ID, front.Name, front.Added), id.Roster(id.Self), to)
+}
+
+func (id *Identity) writeFront(key *partykey.Key, roster addressbook.Roster, to Files) error {
 	network := id.Addresses()
 	if id.Self.Role == election.Issuer {
 		network = network.Public() // A claim front talks to nobody but its issuer.
@@ -43,11 +57,11 @@ func (id *Identity) AddFront(name string, to Files) error {
 		to.Manifest: id.Election.Bytes, to.Network: network.Bytes(),
 		filepath.Join(to.KeyDir, frontKeyFile): key.Bytes(), rosterFile(to.KeyDir, id.Election): roster.Bytes(),
 	} {
-		if err := durable.CreateFile(path, data, 0o600); err != nil {
+		if err := durable.WriteFile(path, data, 0o600); err != nil {
 			return err
 		}
 	}
-	return errors.Join(id.hearRosters(roster), id.syncRoster())
+	return nil
 }
 
 // RemoveFront takes a front off the party's roster. Each node refuses its key once it has heard.

@@ -22,6 +22,9 @@ type Front struct {
 	// ACME gets the certificate for the public URL's host from ACMEDirectory instead.
 	ACME                     bool
 	ACMEDirectory, ACMEEmail string
+	// ACMECache, if set, takes the place of a folder among the node's keys. Of the nodes
+	// that share one, that on port 443 answers the authority for all.
+	ACMECache string
 	// PlainHTTP allows a public listener without TLS off loopback, as behind a proxy.
 	PlainHTTP bool
 	// MetricsListen, if set, is the metrics listener's address.

@@ -23,9 +23,16 @@ const (
 	maxWorkFactor = 20
 )
 
-// Backup returns the key file encrypted under a passphrase, as an armoured age
+// Backup is that of a ring with this key alone.
+func (k *Key) Backup(passphrase string) ([]byte, error) { return Ring{AnyRole: k}.Backup(passphrase) }
+
+// Backup returns the keys encrypted under a passphrase, as an armoured age
 // file. It can be printed on paper, and `age -d` opens it too.
-func (k *Key) Backup(passphrase string) ([]byte, error) {
+func (r Ring) Backup(passphrase string) ([]byte, error) {
+	plain, err := r.bytes()
+	if err != nil {
+		return nil, err
+	}
 	if utf8.RuneCountInString(passphrase) < MinPassphrase {
 		return nil, fmt.Errorf("the passphrase needs at least %d characters: five random words make a good one", MinPassphrase)
 	}
@@ -40,7 +47,7 @@ func (k *Key) Backup(passphrase string) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	_, err = w.Write(k.Bytes())
+	_, err = w.Write(plain)
 	err = errors.Join(err, w.Close(), armoured.Close())
 	return out.Bytes(), err
 }
@@ -48,10 +55,30 @@ func (k *Key) Backup(passphrase string) ([]byte, error) {
 // releaseScrypt gives back the 256 MiB that a passphrase takes to stretch. A process that then waits, as for a person, would not collect them.
 func releaseScrypt() { debug.FreeOSMemory() }
 
-// ReadBackup reads the key in a backup of the key folder live. path is what
+// ReadBackup is ReadRing for one key. From a group's backup, it takes the copy of the key in live.
+func ReadBackup(path, live string, passphrase func() (string, error)) (*Key, error) {
+	ring, err := ReadRing(path, live, passphrase)
+	if err != nil {
+		return nil, err
+	}
+	if alone, ok := ring[AnyRole]; ok {
+		return alone, nil
+	}
+	held, err := Load(live)
+	if err != nil {
+		return nil, err
+	}
+	key := ring.Copy(held)
+	if key == nil {
+		return nil, fmt.Errorf("%s is not a backup of the key in %s", path, live)
+	}
+	return key, nil
+}
+
+// ReadRing reads the keys in a backup of the key folder live. path is what
 // Backup made, a plain copy of the key file, or a folder that holds such a copy.
 // It calls passphrase only for the first.
-func ReadBackup(path, live string, passphrase func() (string, error)) (*Key, error) {
+func ReadRing(path, live string, passphrase func() (string, error)) (Ring, error) {
 	if info, err := os.Stat(path); err == nil && info.IsDir() {
 		path = filepath.Join(path, KeyFile)
 	}
@@ -68,16 +95,16 @@ func ReadBackup(path, live string, passphrase func() (string, error)) (*Key, err
 	if err != nil {
 		return nil, err
 	}
-	k, err := parseBackup(data, passphrase)
+	ring, err := parseBackup(data, passphrase)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
-	return k, nil
+	return ring, nil
 }
 
-func parseBackup(data []byte, passphrase func() (string, error)) (*Key, error) {
+func parseBackup(data []byte, passphrase func() (string, error)) (Ring, error) {
 	if !bytes.HasPrefix(bytes.TrimSpace(data), []byte(armor.Header)) {
-		return Parse(data)
+		return parseRing(data)
 	}
 	secret, err := passphrase()
 	if err != nil {
@@ -99,5 +126,5 @@ func parseBackup(data []byte, passphrase func() (string, error)) (*Key, error) {
 	if err != nil {
 		return nil, fmt.Errorf("the backup is damaged: %w", err)
 	}
-	return Parse(data)
+	return parseRing(data)
 }

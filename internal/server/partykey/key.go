@@ -139,6 +139,11 @@ func (k *Key) Secret(id election.Hash, purpose string) [32]byte {
 	return k.derive("election/" + id.String() + "/" + purpose)
 }
 
+// Delegate returns a further key, which this one can always make again. It tells nothing of this one.
+func (k *Key) Delegate(id election.Hash, name string, number int64) *Key {
+	return expand(keyFile{Version: keyVersion, Name: name, Seed: k.Secret(id, fmt.Sprintf("delegate/%d/%s", number, name))})
+}
+
 // As returns the party that the key is in an election, which must have role.
 func (k *Key) As(e *election.Election, role election.Role) (election.Party, error) {
 	p, ok := e.Find(k.stored.SigningKey)

@@ -17,7 +17,7 @@ const (
 	rollFolder = "roll"
 )
 
-var progressFile = filepath.Join(Folder, "progress.json")
+func progressFile(dir string) string { return filepath.Join(dir, Folder, "progress.json") }
 
 // Steps is how far a party has come in joining.
 type Steps struct {
@@ -36,30 +36,34 @@ type Steps struct {
 	Done bool `json:"done,omitempty"`
 	// Service is the folder to which the node has been moved, or is being moved.
 	Service string `json:"service,omitempty"`
+	// Left says that the role is for another machine, so this one has destroyed its key, or is about to.
+	Left bool `json:"left,omitempty"`
 }
 
 // Progress is a party's Steps in its Folder, which one process holds at a time.
 type Progress struct {
 	Steps
 	io.Closer
+	dir string
 }
 
-// OpenProgress locks and reads Folder, which it makes if need be.
-func OpenProgress() (*Progress, error) {
-	lock, err := durable.Lock(Folder)
+// OpenProgress locks and reads the Folder in dir, which it makes if need be.
+func OpenProgress(dir string) (*Progress, error) {
+	lock, err := durable.Lock(filepath.Join(dir, Folder))
 	if err != nil {
 		return nil, err
 	}
-	p := &Progress{Closer: lock}
-	if p.Steps, err = readSteps(); err != nil {
+	p := &Progress{Closer: lock, dir: dir}
+	if p.Steps, err = ReadSteps(dir); err != nil {
 		return nil, errors.Join(err, lock.Close())
 	}
 	return p, nil
 }
 
 // Save stores the steps. They hold no secret, and the party must be able to read what root has written.
-func (p *Progress) Save() error { return setup.WriteStored(progressFile, p.Steps, 0o644) }
+func (p *Progress) Save() error { return setup.WriteStored(progressFile(p.dir), p.Steps, 0o644) }
 
-func readSteps() (Steps, error) {
-	return setup.ReadStored[Steps](progressFile, "delete it, and compare the fingerprint again")
+// ReadSteps reads the Folder in dir without its lock.
+func ReadSteps(dir string) (Steps, error) {
+	return setup.ReadStored[Steps](progressFile(dir), "delete it, and compare the fingerprint again")
 }

@@ -35,7 +35,7 @@ func (p *Progress) noteBackup(path string) error {
 // or who was set up by hand and has a roll there.
 func AddBackup(key *partykey.Key, path string, warn func(error)) (err error) {
 	_, errRoll := os.Stat(rollFolder)
-	if steps, err := readSteps(); err != nil || steps.Role != election.Registrar && errors.Is(errRoll, fs.ErrNotExist) {
+	if steps, err := ReadSteps("."); err != nil || steps.Role != election.Registrar && errors.Is(errRoll, fs.ErrNotExist) {
 		return err
 	}
 	e, err := setup.Files.Election()
@@ -49,7 +49,7 @@ func AddBackup(key *partykey.Key, path string, warn func(error)) (err error) {
 	if err != nil {
 		return err
 	}
-	progress, err := OpenProgress()
+	progress, err := OpenProgress(".")
 	if err != nil {
 		return err
 	}
@@ -73,7 +73,7 @@ func AddBackup(key *partykey.Key, path string, warn func(error)) (err error) {
 // in the working folder. It warns of a backup that is gone, and fails if all are. It never replaces more slots by fewer.
 func BackUpSlots(book *registrar.Book) error {
 	id := book.Identity()
-	steps, errSteps := readSteps()
+	steps, errSteps := ReadSteps(".")
 	joined, byHand := steps.Role == election.Registrar && steps.Election == id.Election.ID, steps.Election == election.Hash{} && len(steps.Backups) > 0
 	if errSteps == nil && !joined && !byHand {
 		return nil

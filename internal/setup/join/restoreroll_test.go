@@ -29,7 +29,7 @@ func TestALongerFileWithFewerSlotsDoesNotReplaceTheBackups(t *testing.T) {
 	id := p.Registrar(0)
 	book, errBook := registrar.Open(rollFolder, setup.Files.KeyDir, id)
 	list, errList := members.Read(strings.NewReader("id,name\n1,Ann\n"), members.Options{})
-	progress, errProgress := OpenProgress()
+	progress, errProgress := OpenProgress(".")
 	own, errChannel := id.Channel(id.Self)
 	check(errBook, errList, errProgress, errChannel)
 	defer func() { check(book.Close(), progress.Close()) }()
@@ -59,7 +59,7 @@ func TestASecondElectionLeavesTheSlotsOfTheFirstBesideTheBackup(t *testing.T) {
 		id := p.Registrar(0)
 		book, errBook := registrar.Open(rollFolder, setup.Files.KeyDir, id)
 		list, errList := members.Read(strings.NewReader("id,name\n1,Ann\n"), members.Options{})
-		progress, errProgress := OpenProgress()
+		progress, errProgress := OpenProgress(".")
 		check(errBook, errList, errProgress)
 		_, err := book.Import(t.Context(), list, registrar.ImportOptions{Slots: fmt.Appendf(nil, "hustings-slots 3 %s 1\n1\n", p.ID)})
 		progress.Role = election.Registrar

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"net"
 	"os"
+	"path/filepath"
 	"strings"
 	"sync"
 	"time"
@@ -41,7 +42,10 @@ var nodeRuns = map[election.Role]func(context.Context, *node.Node) error{
 }
 
 // takePart does what the party's role has to do under a confirmed manifest. A node then runs until ctx ends.
-func (j *joining) takePart(ctx context.Context, id *node.Identity) error {
+func (j *joining) takePart(ctx context.Context, id *node.Identity, stages *stages) error {
+	if err := j.connect(id.Key); err != nil {
+		return err
+	}
 	if id.Self.Role == election.Intake {
 		if refusal := id.Election.CheckURL(id.Self, strings.TrimRight(j.Address.Public, "/")); refusal != nil {
 			return j.askForAnotherManifest(ctx, id, refusal)
@@ -71,7 +75,7 @@ func (j *joining) takePart(ctx context.Context, id *node.Identity) error {
 		}
 		return err
 	}
-	return j.runNode(ctx, id, false)
+	return j.runNode(ctx, id, stages)
 }
 
 // confirmAndHandIn tells the set-up server which manifest the party has confirmed, and its addresses, which may be new.
@@ -95,11 +99,11 @@ func (j *joining) askForAnotherManifest(ctx context.Context, id *node.Identity, 
 	if err != nil {
 		return fmt.Errorf("the officer does not have your new card: %w", err)
 	}
-	return fmt.Errorf("the officer has your new card, and must make another manifest: then delete %s here, and give this command again", setup.Files.Manifest)
+	return fmt.Errorf("the officer has your new card, and must make another manifest: then delete %s here, and give this command again", j.files().Manifest)
 }
 
 // runNode runs the party's node until ctx ends, and takes its last step once its listeners are open.
-func (j *joining) runNode(ctx context.Context, id *node.Identity, restored bool) (err error) {
+func (j *joining) runNode(ctx context.Context, id *node.Identity, stages *stages) (err error) {
 	var beside sync.WaitGroup
 	defer beside.Wait()
 	ctx, cancel := context.WithCancel(ctx)
@@ -107,7 +111,8 @@ func (j *joining) runNode(ctx context.Context, id *node.Identity, restored bool)
 	if id.Self.Role != election.Mixer {
 		j.progress.Done = true
 	} else if !j.progress.Done && j.restored == nil {
-		if j.restored, err = j.Key(id.Key.Card().Name); err != nil {
+		j.restored, err = j.Key(id.Key.Card().Name, election.Mixer)
+		if err != nil {
 			return err
 		}
 	}
@@ -116,40 +121,49 @@ func (j *joining) runNode(ctx context.Context, id *node.Identity, restored bool)
 		return err
 	}
 	// The log would bury what the operator has to read.
-	log, err := os.OpenFile(logFile, os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o600)
+	log, err := os.OpenFile(filepath.Join(j.Dir, logFile), os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o600)
 	if err != nil {
 		return err
 	}
 	defer log.Close()
-	go node.TuneCollector(ctx)
-	started := sync.OnceFunc(func() { beside.Go(func() { j.finishNode(ctx, id) }) })
-	config := node.Config{Files: setup.Files, Front: j.Front, Address: j.Address, Restored: restored, DataDir: DataFolder, PeerListen: j.PeerListen}
+	var started sync.Once
+	config := node.Config{Files: j.files(), Front: j.Listeners, Address: j.Address, Restored: j.takesOver, DataDir: filepath.Join(j.Dir, DataFolder), PeerListen: j.PeerListen}
 	err = config.Run(ctx, id.Self.Role, func(ctx context.Context, n *node.Node) error {
 		n.Log = slog.New(slog.NewJSONHandler(log, nil)).With("node", id.Self.String())
-		started()
+		started.Do(func() {
+			beside.Go(func() { j.finishNode(ctx, n, stages) })
+		})
 		return nodeRuns[id.Self.Role](ctx, n)
 	})
-	if refused, ok := errors.AsType[*net.OpError](err); ok && errors.Is(refused, fs.ErrPermission) && j.progress.Done {
+	if refused, ok := errors.AsType[*net.OpError](err); ok && errors.Is(refused, fs.ErrPermission) && j.progress.Done && len(j.Seats) == 1 {
 		return fmt.Errorf("%w\nOnly root may listen on that port. This node has no other step left, so run 'sudo hustings service' here", err)
+	} else if ok && errors.Is(refused, fs.ErrPermission) {
+		return fmt.Errorf("%w\nOnly root may listen on that port: give the same command with sudo", err)
 	}
 	return err
 }
 
 // finishNode shows a mixer's backup. If that fails the node goes on, since it also witnesses the log.
-func (j *joining) finishNode(ctx context.Context, id *node.Identity) {
-	j.say("The node is running, and its log is %s.", logFile)
-	err := j.once(ctx, id, func(ctx context.Context, _ *node.Identity) error {
-		restored, err := setup.Files.LoadWith(j.restored, election.Mixer)
+func (j *joining) finishNode(ctx context.Context, n *node.Node, stages *stages) {
+	j.say("The %s node is running, and its log is %s.", j.Role, filepath.Join(j.Dir, logFile))
+	// The next node must not ask the authority for the same certificate at the same time.
+	if j.Listeners.ACME {
+		if err := n.CheckCertificate(ctx); err != nil && ctx.Err() == nil {
+			j.Warn(err)
+		}
+	}
+	close(stages.listening)
+	err := j.once(ctx, n.Identity, func(ctx context.Context, _ *node.Identity) error {
+		restored, err := j.files().LoadWith(j.restored, election.Mixer)
 		if err != nil {
 			return err
 		}
 		return mixer.ShowBackup(ctx, restored)
 	})
-	if err == nil {
-		j.say("This node is set up. Leave it running, or stop it and run 'sudo hustings service' here.")
-	} else if ctx.Err() == nil {
-		j.Warn(fmt.Errorf("the backup was not shown, so give this command again: %w", err))
+	if err != nil {
+		err = fmt.Errorf("the backup was not shown, so give this command again: %w", err)
 	}
+	stages.setUp <- err
 }
 
 // once takes a party's one step on the board, unless it has been taken.

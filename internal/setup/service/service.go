@@ -1,6 +1,6 @@
-// Package service hands a node that has joined in the working folder over to systemd.
+// Package service hands the nodes that have joined in the working folder over to systemd.
 //
-// The node is moved, not copied: its old key is destroyed before the service starts, so that
+// A node is moved, not copied: its old key is destroyed before the service starts, so that
 // no two nodes can run with it, and so that a mixer's erasure leaves no copy behind.
 package service
 
@@ -8,7 +8,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"maps"
 	"os"
@@ -18,7 +17,6 @@ import (
 	"strings"
 	"time"
 
-	"hustings/internal/protocol/election"
 	"hustings/internal/server/node"
 	"hustings/internal/server/partykey"
 	"hustings/internal/setup"
@@ -27,8 +25,14 @@ import (
 	"hustings/internal/util/wait"
 )
 
+// acmeCache is the flag that names the folder of certificates which a group's nodes share.
+const acmeCache = "acme-cache"
+
 // Systemd is a machine on which the unit hustings@.service can run.
 type Systemd struct {
+	// LeaveRunning keeps Install from restarting a unit that is running already.
+	LeaveRunning bool
+
 	// state holds a folder for each role, and config a file of its flags.
 	state, config string
 	// run runs one of the system's programs.
@@ -37,14 +41,14 @@ type Systemd struct {
 	settle time.Duration
 }
 
-// ThisMachine fails unless systemd is running, and this process may install a service.
-func ThisMachine() (*Systemd, error) {
-	if _, err := os.Stat("/run/systemd/system"); err != nil {
-		return nil, errors.New("systemd is not running on this machine: have its own service manager run the node's command, such as 'hustings board', in this folder")
-	} else if os.Geteuid() != 0 {
-		return nil, errors.New("only root can install a service: run 'sudo hustings service'")
+// ThisMachine fails unless systemd is running, and this process may install a service. Outside tests, root is "/".
+func ThisMachine(root string) (*Systemd, error) {
+	if _, err := os.Stat(filepath.Join(root, "run/systemd/system")); err != nil {
+		return nil, errors.New("systemd is not running on this machine: have its own service manager run each node's command, such as 'hustings board', in that node's folder")
+	} else if os.Geteuid() != 0 && root == "/" {
+		return nil, errors.New("only root can install a service: give the command with sudo")
 	}
-	return &Systemd{state: "/var/lib/hustings", config: "/etc/hustings", run: runProgram, settle: 3 * time.Second}, nil
+	return &Systemd{state: filepath.Join(root, "var/lib/hustings"), config: filepath.Join(root, "etc/hustings"), run: runProgram, settle: 3 * time.Second}, nil
 }
 
 func runProgram(ctx context.Context, name string, args ...string) error {
@@ -54,31 +58,57 @@ func runProgram(ctx context.Context, name string, args ...string) error {
 	return nil
 }
 
-// Install moves the node and starts its unit. It returns the unit's name and the node's new folder, and can be repeated.
-func (s *Systemd) Install(ctx context.Context) (unit, home string, err error) {
-	if _, err := os.Stat(join.Folder); err != nil {
-		return "", "", errors.New("no party has joined in this folder: run this where you ran 'hustings join'")
+// A Unit is an installed node or front.
+type Unit struct{ Name, Home string }
+
+func (s *Systemd) unit(name string) Unit {
+	return Unit{Name: "hustings@" + name, Home: filepath.Join(s.state, name)}
+}
+
+// Install moves every node, and any front that was restored beside them, and starts their units. It can be repeated.
+func (s *Systemd) Install(ctx context.Context) (units []Unit, err error) {
+	joined, errJoined := join.FindJoined()
+	front, errFront := join.ReadSteps(join.FrontFolder)
+	if err := errors.Join(errJoined, errFront); err != nil {
+		return nil, err
 	}
-	progress, err := join.OpenProgress()
+	nodes := slices.DeleteFunc(slices.Clone(joined), func(j join.Joined) bool { return !node.IsOnline(j.Role) || j.Left })
+	switch {
+	case slices.ContainsFunc(nodes, func(j join.Joined) bool { return !j.Done }):
+		return nil, errors.New("this party has steps left: run 'hustings join' until it says that the node is set up")
+	case front.Done:
+	case len(joined) == 0:
+		return nil, errors.New("no party has joined in this folder: run this where you ran 'hustings join'")
+	case len(nodes) == 0:
+		return nil, fmt.Errorf("the role %s runs no server here", joined[0].Role)
+	}
+	for _, j := range nodes {
+		unit := s.unit(string(j.Role))
+		if err := s.installNode(ctx, j.Dir, unit); err != nil {
+			return nil, err
+		}
+		units = append(units, unit)
+	}
+	if front.Done {
+		unit, err := s.copyFront(ctx, join.FrontFolder, front.Options)
+		if err != nil {
+			return nil, err
+		}
+		units = append(units, unit)
+	}
+	return units, s.start(ctx, units...)
+}
+
+func (s *Systemd) installNode(ctx context.Context, dir string, unit Unit) error {
+	progress, err := join.OpenProgress(dir)
 	if err != nil {
-		return "", "", fmt.Errorf("%w\nStop 'hustings join' first", err)
+		return fmt.Errorf("%w\nStop 'hustings join' first", err)
 	}
 	defer progress.Close()
-	switch {
-	case progress.Role == election.Registrar || progress.Role == election.Custodian:
-		return "", "", fmt.Errorf("the role %s runs no server", progress.Role)
-	case !progress.Done:
-		return "", "", errors.New("this party has steps left: run 'hustings join' until it says that the node is set up")
+	if err := s.prepare(ctx, unit.Name); err != nil {
+		return err
 	}
-	unit = "hustings@" + string(progress.Role)
-	home = filepath.Join(s.state, string(progress.Role))
-	if err := s.prepare(ctx, unit); err != nil {
-		return "", "", err
-	}
-	if err := s.move(ctx, progress, home); err != nil {
-		return "", "", err
-	}
-	return unit, home, s.start(ctx, unit)
+	return s.move(ctx, dir, progress, unit.Home)
 }
 
 // prepare makes sure of the unit and its user.
@@ -93,8 +123,9 @@ func (s *Systemd) writeOptions(name, options string) error {
 	return durable.WriteFile(filepath.Join(s.config, name+".env"), []byte("OPTIONS="+options+"\n"), 0o644)
 }
 
-func (s *Systemd) move(ctx context.Context, progress *join.Progress, home string) error {
-	lock, err := durable.Lock(join.DataFolder) // A node that was started by its own command holds this.
+func (s *Systemd) move(ctx context.Context, dir string, progress *join.Progress, home string) error {
+	keys, data := setup.FilesIn(dir).KeyDir, filepath.Join(dir, join.DataFolder)
+	lock, err := durable.Lock(data) // A node that was started by its own command holds this.
 	if err != nil {
 		return err
 	}
@@ -103,7 +134,7 @@ func (s *Systemd) move(ctx context.Context, progress *join.Progress, home string
 	if err != nil {
 		return err
 	}
-	copied, err := holdsNode(home, progress)
+	copied, err := holdsNode(home, keys, progress)
 	if err != nil {
 		return err
 	}
@@ -113,30 +144,50 @@ func (s *Systemd) move(ctx context.Context, progress *join.Progress, home string
 		return err
 	}
 	if !copied {
-		if err := copyNode(home, local); err != nil {
+		if err := errors.Join(s.shareCertificates(ctx, progress.Options), copyNode(home, dir, local)); err != nil {
 			return err
 		}
 	}
 	// The operator may have edited the flags since an earlier run finished.
-	if _, err := partykey.Load(setup.Files.KeyDir); err == nil {
+	if _, err := partykey.Load(keys); err == nil {
 		if err := s.writeOptions(string(progress.Role), options); err != nil {
 			return err
 		}
+		if err := s.run(ctx, "chown", "-R", "hustings:", home); err != nil {
+			return err
+		}
 	}
-	if err := s.run(ctx, "chown", "-R", "hustings:", home); err != nil {
-		return err
-	}
-	return errors.Join(eachFile(setup.Files.KeyDir, durable.Shred), os.RemoveAll(join.DataFolder))
+	return errors.Join(eachFile(keys, durable.Shred), os.RemoveAll(data))
 }
 
-func (s *Systemd) start(ctx context.Context, unit string) error {
-	if err := errors.Join(s.run(ctx, "systemctl", "enable", unit), s.run(ctx, "systemctl", "restart", unit)); err != nil {
+// shareCertificates gives the services the certificates that a group's nodes have got so far.
+func (s *Systemd) shareCertificates(ctx context.Context, flags map[string]string) error {
+	if flags[acmeCache] == "" {
+		return nil
+	}
+	shared := filepath.Join(s.state, join.ACMEFolder)
+	if err := errors.Join(durable.MkdirAll(s.state, 0o755), durable.MkdirAll(shared, 0o700), copyAll(shared, flags[acmeCache], ".")); err != nil {
 		return err
+	}
+	return s.run(ctx, "chown", "-R", "hustings:", shared)
+}
+
+func (s *Systemd) start(ctx context.Context, units ...Unit) error {
+	verb := "restart"
+	if s.LeaveRunning {
+		verb = "start"
+	}
+	for _, unit := range units {
+		if err := errors.Join(s.run(ctx, "systemctl", "enable", unit.Name), s.run(ctx, "systemctl", verb, unit.Name)); err != nil {
+			return err
+		}
 	}
 	for range 10 { // A node that fails is active for a moment after each restart.
 		wait.Sleep(ctx, s.settle/10)
-		if err := s.run(ctx, "systemctl", "is-active", unit); err != nil {
-			return fmt.Errorf("%w\n'journalctl -u %s' says why. The user hustings must be able to read any certificate outside the node's folder", err, unit)
+		for _, unit := range units {
+			if err := s.run(ctx, "systemctl", "is-active", unit.Name); err != nil {
+				return fmt.Errorf("%w\n'journalctl -u %s' says why. The user hustings must be able to read any certificate outside the node's folder", err, unit.Name)
+			}
 		}
 	}
 	return nil
@@ -147,6 +198,9 @@ func unitOptions(flags map[string]string) (options string, local []string, err e
 	var words []string
 	for _, name := range slices.Sorted(maps.Keys(flags)) {
 		value := flags[name]
+		if name == acmeCache {
+			value = filepath.Join("..", join.ACMEFolder) // The unit lets a node write there.
+		}
 		if name == "tls-cert" || name == "tls-key" {
 			if filepath.IsLocal(value) {
 				local = append(local, value)
@@ -163,13 +217,13 @@ func unitOptions(flags map[string]string) (options string, local []string, err e
 }
 
 // holdsNode reports whether an earlier run has copied the node to home. It refuses a home that holds anything else.
-func holdsNode(home string, progress *join.Progress) (bool, error) {
+func holdsNode(home, keys string, progress *join.Progress) (bool, error) {
 	if entries, _ := os.ReadDir(home); len(entries) == 0 { // The copy fails on one that cannot be read.
 		return false, nil
 	}
 	e, err := node.Files{Manifest: filepath.Join(home, setup.Files.Manifest)}.Election()
 	key, keyErr := partykey.Load(filepath.Join(home, setup.Files.KeyDir))
-	own, ownErr := partykey.Load(setup.Files.KeyDir)
+	own, ownErr := partykey.Load(keys)
 	if progress.Service != home || err != nil || keyErr != nil || e.ID != progress.Election || ownErr == nil && own.Card() != key.Card() {
 		return false, fmt.Errorf("%s holds another node: once its election is over, stop its service and move that folder away", home)
 	}
@@ -177,18 +231,16 @@ func holdsNode(home string, progress *join.Progress) (bool, error) {
 }
 
 // copyNode makes home a whole copy of the node, with some more files, or leaves it empty.
-func copyNode(home string, more []string) error {
+func copyNode(home, dir string, more []string) error {
 	staged := home + ".new"
 	if err := errors.Join(eachFile(staged, durable.Shred), os.RemoveAll(staged), durable.MkdirAll(filepath.Dir(home), 0o755)); err != nil {
 		return err
 	}
-	if _, err := partykey.Load(setup.Files.KeyDir); err != nil {
+	if _, err := partykey.Load(setup.FilesIn(dir).KeyDir); err != nil {
 		return err
 	}
-	for _, root := range append([]string{setup.Files.KeyDir, setup.Files.Manifest, setup.Files.Network, join.DataFolder}, more...) {
-		if err := eachFile(root, func(path string) error { return copyFile(filepath.Join(staged, path), path) }); err != nil {
-			return err
-		}
+	if err := errors.Join(copyAll(staged, dir, setup.Files.KeyDir, setup.Files.Manifest, setup.Files.Network, join.DataFolder), copyAll(staged, ".", more...)); err != nil {
+		return err
 	}
 	if err := os.Remove(home); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
@@ -197,32 +249,4 @@ func copyNode(home string, more []string) error {
 		return err
 	}
 	return durable.SyncDir(filepath.Dir(home))
-}
-
-// eachFile visits the file root, or the files under the folder root, if there is one.
-func eachFile(root string, visit func(path string) error) error {
-	if _, err := os.Lstat(root); errors.Is(err, fs.ErrNotExist) {
-		return nil
-	}
-	return filepath.WalkDir(root, func(path string, entry fs.DirEntry, err error) error {
-		if err != nil || entry.IsDir() {
-			return err
-		}
-		return visit(path)
-	})
-}
-
-func copyFile(to, from string) error {
-	source, err := durable.Open(from, os.O_RDONLY)
-	if err != nil {
-		return err
-	}
-	defer source.Close()
-	if err := durable.MkdirAll(filepath.Dir(to), 0o700); err != nil {
-		return err
-	}
-	return durable.WriteStream(to, 0o600, func(w io.Writer) error {
-		_, err := io.Copy(w, source)
-		return err
-	})
 }

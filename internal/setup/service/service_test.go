@@ -46,7 +46,7 @@ func newMachine(t *testing.T, change func(*join.Steps)) *machine {
 	for _, name := range []string{setup.Files.Network, "data/raft/1.wal", "cert.pem", "backup"} {
 		m.check(os.WriteFile(name, []byte(name), 0o600))
 	}
-	progress, err := join.OpenProgress()
+	progress, err := join.OpenProgress(".")
 	m.check(err)
 	progress.Steps = join.Steps{Role: election.Board, Election: e.ID, Done: true, Options: map[string]string{"tls-cert": "cert.pem", "listen": ":8443"}}
 	change(&progress.Steps)
@@ -62,7 +62,7 @@ func (m *machine) check(err error) {
 }
 
 func (m *machine) install() error {
-	_, _, err := m.Install(m.Context())
+	_, err := m.Install(m.Context())
 	return err
 }
 
@@ -91,7 +91,7 @@ func TestTheNodeMovesWholeWhicheverStepFailedFirst(t *testing.T) {
 		if flags := m.read(m.config, "board.env"); flags != "OPTIONS=--listen=:8443 --tls-cert=cert.pem\n" || !slices.Contains(m.calls, "systemctl enable hustings@board") {
 			t.Errorf("the flags are %q, after the calls %q", flags, m.calls)
 		}
-		if err := new(join.Config).Run(t.Context()); err == nil || !strings.Contains(err.Error(), "now a service") {
+		if err := (&join.Config{Seats: []join.Seat{{Dir: "."}}}).Run(t.Context()); err == nil || !strings.Contains(err.Error(), "now a service") {
 			t.Errorf("joining again gives %v", err)
 		}
 	}
@@ -135,17 +135,17 @@ func TestARefusalLeavesTheNodeWhereItWas(t *testing.T) {
 
 func TestAFrontIsInstalled(t *testing.T) {
 	m := newMachine(t, func(*join.Steps) {})
-	if _, _, err := m.InstallFront(t.Context(), nil); err == nil {
+	if _, err := m.InstallFront(t.Context(), nil); err == nil {
 		t.Error("a party's own folder was taken for a front's")
 	}
 	t.Chdir(t.TempDir())
 	issuer := clustertest.New(t, electiontest.Config{Suite: election.Production}).Identity(election.Party{Role: election.Issuer})
 	m.check(errors.Join(issuer.AddFront("a", setup.Files), os.WriteFile("cert.pem", []byte("chain"), 0o600)))
-	unit, home, err := m.InstallFront(t.Context(), map[string]string{"tls-cert": "cert.pem"})
+	unit, err := m.InstallFront(t.Context(), map[string]string{"tls-cert": "cert.pem"})
 	m.check(err)
-	t.Chdir(home)
+	t.Chdir(unit.Home)
 	_, err = setup.Files.LoadFront()
-	if err != nil || unit != "hustings@front" || m.read("cert.pem") != "chain" || m.read(m.config, "front.env") != "OPTIONS=--tls-cert=cert.pem\n" {
+	if err != nil || unit.Name != "hustings@front" || m.read("cert.pem") != "chain" || m.read(m.config, "front.env") != "OPTIONS=--tls-cert=cert.pem\n" {
 		t.Errorf("%s: %v, after %q", unit, err, m.calls)
 	}
 }

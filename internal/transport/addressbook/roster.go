@@ -38,6 +38,8 @@ type Front struct {
 	Name string `json:"name"`
 	// Key is the one that the front proves to other nodes.
 	Key election.PublicKey `json:"key"`
+	// Added tells the front from any earlier one of its name. The party derives Key from the two, so its backup restores the front.
+	Added int64 `json:"added"`
 }
 
 var frontName = regexp.MustCompile(`^[a-z0-9-]{1,32}$`)
@@ -45,7 +47,7 @@ var frontName = regexp.MustCompile(`^[a-z0-9-]{1,32}$`)
 func (r Roster) message(e *election.Election) []byte {
 	message := fmt.Appendf(nil, "hustings/v5/fronts\x00%s\x00%s\x00%d", e.ID, r.Party, r.Serial)
 	for _, front := range r.Fronts {
-		message = fmt.Appendf(message, "\x00%s\x00%x", front.Name, front.Key[:])
+		message = fmt.Appendf(message, "\x00%s\x00%x\x00%d", front.Name, front.Key[:], front.Added)
 	}
 	return message
 }

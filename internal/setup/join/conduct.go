@@ -1,0 +1,136 @@
+package join
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"golang.org/x/sync/errgroup"
+
+	"hustings/internal/server/node"
+	"hustings/internal/setup"
+	"hustings/internal/util/wait"
+)
+
+// A part is what a seat does under a confirmed manifest. That of a node reports its stages, and runs until ctx ends.
+type part func(j *joining, ctx context.Context, id *node.Identity, stages *stages) error
+
+type stages struct {
+	// listening closes when the node has its listeners, and has tried to get its certificate.
+	listening chan struct{}
+	// setUp takes the outcome of the node's last step.
+	setUp chan error
+}
+
+// A task is one seat's part.
+type task func(context.Context, *stages) error
+
+// conduct starts the nodes, and then takes the steps of the other seats, which need the board.
+func (c *Config) conduct(ctx context.Context, seats []*joining, take part) error {
+	var nodes, steps []task
+	for _, j := range seats {
+		id, err := j.files().Load(j.Role)
+		if err != nil {
+			return err
+		}
+		c.say("You are %s in the election %s.", id.Self, id.Election.Fingerprint())
+		// The folder is free as soon as the part is over, for a service or for the role's other commands.
+		own := func(ctx context.Context, s *stages) error {
+			return errors.Join(take(j, ctx, id, s), j.progress.Close())
+		}
+		if node.IsOnline(j.Role) {
+			nodes = append(nodes, own)
+		} else {
+			steps = append(steps, own)
+		}
+	}
+	if c.Install != nil {
+		if err := c.install(ctx, nodes); err != nil {
+			return err
+		}
+	} else if nodes != nil || c.Front != nil {
+		return c.serve(ctx, nodes, steps)
+	}
+	return takeSteps(ctx, steps)
+}
+
+func takeSteps(ctx context.Context, steps []task) (err error) {
+	for _, step := range steps {
+		err = errors.Join(err, step(ctx, nil))
+	}
+	return err
+}
+
+// install runs the nodes until they are set up, and then hands them over.
+func (c *Config) install(ctx context.Context, nodes []task) error {
+	forNow, stop := context.WithCancel(ctx)
+	defer stop()
+	running, forNow := errgroup.WithContext(forNow)
+	unfinished := awaitSetUp(forNow, start(forNow, running, nodes))
+	stop()
+	if err := running.Wait(); err != nil && !errors.Is(err, context.Canceled) {
+		return err
+	}
+	if unfinished != nil {
+		return unfinished
+	}
+	return c.Install(ctx)
+}
+
+// serve runs the nodes until ctx ends or one of them fails. They outlast a step that fails, since the other groups need them.
+func (c *Config) serve(ctx context.Context, nodes, steps []task) error {
+	running, ctx := errgroup.WithContext(ctx)
+	go node.TuneCollector(ctx)
+	started := start(ctx, running, nodes)
+	if c.Front != nil {
+		running.Go(func() error { return c.Front.Run(ctx, setup.FilesIn(FrontFolder)) })
+	}
+	running.Go(func() error {
+		err := awaitSetUp(ctx, started)
+		switch {
+		case ctx.Err() != nil:
+		case err != nil:
+			c.Warn(err)
+		case len(nodes) > 1:
+			c.say("These nodes are set up. Leave them running, or stop them and run 'sudo hustings service' here.")
+		default:
+			c.say("This node is set up. Leave it running, or stop it and run 'sudo hustings service' here.")
+		}
+		return nil
+	})
+	failed := takeSteps(ctx, steps)
+	if failed != nil && ctx.Err() == nil {
+		c.Warn(fmt.Errorf("%w\nThe nodes go on. Put that right, and give the same command again in another terminal", failed))
+	}
+	if err := running.Wait(); err != nil {
+		return err
+	}
+	return failed
+}
+
+// start starts each node once the one before it is listening.
+func start(ctx context.Context, running *errgroup.Group, nodes []task) (started []*stages) {
+	for _, run := range nodes {
+		s := &stages{listening: make(chan struct{}), setUp: make(chan error, 1)}
+		started = append(started, s)
+		running.Go(func() error { return run(ctx, s) })
+		if !wait.For(ctx, s.listening) {
+			break
+		}
+	}
+	return started
+}
+
+func awaitSetUp(ctx context.Context, started []*stages) error {
+	for _, s := range started {
+		select {
+		case err := <-s.setUp:
+			if err != nil {
+				return err
+			}
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+	}
+	return nil
+}
