@@ -88,6 +88,9 @@ func writeBackup(cmd *cobra.Command, ring partykey.Ring, path string, secret *pa
 	if err := createFile(path, backup, 0o600); err != nil {
 		return "", err
 	}
+	if roles := ring.Roles(); len(roles) > 0 {
+		fmt.Fprintf(cmd.ErrOrStderr(), "The backup holds the keys for the roles %v, and no others.\n", roles)
+	}
 	fmt.Fprintf(cmd.ErrOrStderr(), "Keep %s off this machine, and its passphrase somewhere else.\n", path)
 	return chosen, nil
 }

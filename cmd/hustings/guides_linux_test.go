@@ -52,7 +52,7 @@ func TestGuides(t *testing.T) {
 	g.checkLogs()
 	for _, guide := range []string{"officer", "operator", "registrar", "by-hand", "auditor", "runbook"} {
 		for heading := range g.sections(guide) {
-			if section := guide + ": " + heading; !g.followed[section] && !slices.Contains([]string{clubHeading, inviteHeading, joinHeading, restoreHeading, siteHeading, watchHeading}, heading) {
+			if section := guide + ": " + heading; !g.followed[section] && !slices.Contains([]string{inviteHeading, joinHeading, restoreHeading, siteHeading, watchHeading}, heading) {
 				t.Errorf("no test runs the commands in %s", section)
 			}
 		}
@@ -340,7 +340,7 @@ func (g *guided) checkLogs() {
 	}
 }
 
-const clubHeading = "A club on one machine"
+const clubHeading = "Hold the election"
 
 func TestGuidesClubSurvivesACrash(t *testing.T) {
 	t.Parallel()
@@ -350,7 +350,7 @@ func TestGuidesClubSurvivesACrash(t *testing.T) {
 	w.run("", "hustings init")
 	w.write("members.csv", memberList(3))
 	command := strings.NewReplacer("--acme", "--tls-cert cert.pem --tls-key key.pem", "/media/stick", "stick", "smtps://me@mail.club.example", mail.URL).
-		Replace(strings.TrimSpace(w.guide("officer", clubHeading, "club")))
+		Replace(strings.TrimSpace(w.guide("club", clubHeading, "club")))
 	refused := func(command, why string) {
 		out, err := w.try("", command)
 		w.contains(out, why)

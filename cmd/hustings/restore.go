@@ -69,8 +69,8 @@ func (r *restoring) arrange() (err error) {
 	var roles []election.Role
 	for _, name := range r.roles {
 		role := election.Role(name)
-		if !slices.Contains(startOrder, role) || slices.Contains(roles, role) {
-			return fmt.Errorf("--roles takes each of %v at most once, and not %.40q", startOrder, name)
+		if !slices.Contains(election.Roles[1:], role) || slices.Contains(roles, role) {
+			return fmt.Errorf("--roles takes each of %v at most once, and not %.40q", election.Roles[1:], name)
 		}
 		roles = append(roles, role)
 	}

@@ -25,7 +25,7 @@ import (
 const frontRole election.Role = "front"
 
 // startOrder puts first the node that members need most. That one gets port 443, and so answers a certificate authority for the others.
-var startOrder = []election.Role{election.Intake, election.Issuer, election.Board, election.Mixer, election.Registrar, election.Custodian}
+var startOrder = []election.Role{election.Intake, election.Issuer, election.Board, election.Mixer}
 
 // The ports that --host gives, beside the first node's public one.
 var (
@@ -164,7 +164,8 @@ func (m *machineFlags) seats(roles []election.Role, group bool) (seats []join.Se
 			seats = append(seats, seat)
 		}
 	}
-	slices.SortFunc(seats, func(a, b join.Seat) int { return slices.Index(startOrder, a.Role) - slices.Index(startOrder, b.Role) })
+	order := slices.Concat(startOrder, election.Roles)
+	slices.SortFunc(seats, func(a, b join.Seat) int { return slices.Index(order, a.Role) - slices.Index(order, b.Role) })
 	return seats, nil
 }
 

@@ -123,3 +123,19 @@ func TestACertificateForAnotherHostIsOfNoUse(t *testing.T) {
 		t.Errorf("got %v", err)
 	}
 }
+
+// The authority reaches only the first node, which answers for the second, though that has another name.
+func TestNodesShareACMEPort(t *testing.T) {
+	p := newPlace(t)
+	cache, reached := t.TempDir(), p.freeAddress()
+	directory, root := p.startPebble(reached)
+	for _, at := range [][2]string{{"cast.club.example", reached}, {acmeHost, "127.0.0.1:0"}} {
+		n := p.node(election.Issuer, "https://"+at[0])
+		n.KeyDir = t.TempDir()
+		p.serve(n, Front{Listen: at[1], ACME: true, ACMEDirectory: directory, ACMECache: cache})
+		if err := n.CheckCertificate(t.Context()); err != nil {
+			t.Fatal(err)
+		}
+		must(handshake(n.PublicListener, trusting(root, at[0])))
+	}
+}

@@ -3,8 +3,12 @@ package partykey
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"regexp"
+	"strings"
 	"testing"
+
+	"hustings/internal/protocol/election"
 
 	"filippo.io/age"
 	"filippo.io/age/armor"
@@ -46,6 +50,29 @@ func FuzzBackup(f *testing.F) {
 		}
 		if err != nil && bytes.Contains([]byte(err.Error()), []byte(key.stored.Seed.String())) {
 			t.Fatal("the error quotes the secret")
+		}
+	})
+}
+
+// FuzzRing shows that a group's keys come back under their roles, and that no error quotes one.
+func FuzzRing(f *testing.F) {
+	ring := Ring{election.Board: Generate("a"), election.Mixer: Generate("a")}
+	stored, err := ring.bytes()
+	if err != nil {
+		f.Fatal(err)
+	}
+	f.Add(stored)
+	f.Add(bytes.Replace(stored, []byte("mixer"), nil, 1))
+	f.Add([]byte(`{"version": 2}`))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		got, err := parseRing(data)
+		if (len(got) == 0) == (err == nil) || len(got) > 1 && got[AnyRole] != nil {
+			t.Fatalf("got %v and %v", got, err)
+		}
+		for role, key := range ring {
+			if strings.Contains(fmt.Sprint(err), key.stored.Seed.String()) || bytes.Equal(data, stored) && got[role].Card() != key.Card() {
+				t.Fatalf("the %s's key is quoted or changed", role)
+			}
 		}
 	})
 }

@@ -12,7 +12,10 @@ import (
 )
 
 // A group's folder may also hold one of its fronts, and the certificates that its nodes share.
-const FrontFolder, ACMEFolder = "front", "acme"
+const (
+	FrontFolder = "front"
+	ACMEFolder  = "acme"
+)
 
 // A Seat is one of the roles that a command takes.
 type Seat struct {
