@@ -26,6 +26,9 @@ export const LAST_CALL_MS = 30_000;
 export const readyHedge = (roundTripMs = Infinity) =>
   Math.min(Math.max(3 * roundTripMs, LEAST_HEDGE_MS), FIRST_HEDGE_MS);
 
+/** The first wait for `start`, once the site's files have taken one round trip. A new connection takes three. */
+export const startHedge = (filesMs: number) => readyHedge(3 * filesMs);
+
 /** How long a device that has queued for some time stays away from a line that has not called it. It loses no place by that. */
 export const lineRest = (queuedMs: number) => Math.min(Math.max(queuedMs, LINE_PACE_MS), LONGEST_GAP_MS);
 

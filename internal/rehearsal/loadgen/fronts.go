@@ -30,12 +30,17 @@ func (d *device) arriveAtFront() error {
 	keys := d.static(site.KeysPath(e, d.Class), d.checkReceipts)
 	query := fmt.Sprint("slot=", d.Slot)
 	if !slices.Contains(d.Issuers, d.home) {
+		began := time.Now()
 		if err := d.together(manifest, network); err != nil {
 			return err
 		}
-		return d.together(keys, d.start(fmt.Sprintf("%s&election=%s", query, e.ID)))
+		return d.together(keys, d.start(fmt.Sprintf("%s&election=%s", query, e.ID), hedge.StartHedge(time.Since(began))))
 	}
-	if err := d.together(d.start(query)); err != nil {
+	firstWait := hedge.FirstHedge
+	if d.PageElsewhere { // The content network is taken to answer at once.
+		firstWait = hedge.StartHedge(0)
+	}
+	if err := d.together(d.start(query, firstWait)); err != nil {
 		return err
 	}
 	d.mu.Lock()
@@ -51,9 +56,9 @@ func (d *device) arriveAtFront() error {
 }
 
 // start returns the step that asks a front for that.
-func (d *device) start(query string) func() error {
+func (d *device) start(query string, firstWait time.Duration) func() error {
 	return func() error {
-		return d.ask(d.order(&d.issuers), func(ctx context.Context, front string) error {
+		return d.askHedging(firstWait, d.order(&d.issuers), func(ctx context.Context, front string) error {
 			began := time.Now()
 			body, err := d.get(ctx, front+"/start?"+query, d.checkStart)
 			if err != nil {

@@ -49,6 +49,9 @@ func ReadyHedge(roundTrip time.Duration) time.Duration {
 	return min(max(3*roundTrip, LeastHedge), FirstHedge)
 }
 
+// StartHedge is the first wait for start, once the site's files have taken one round trip. A new connection takes three.
+func StartHedge(files time.Duration) time.Duration { return ReadyHedge(3 * files) }
+
 // ClaimHedge is the first wait for a claim, at a front that says how long claims take. When all fronts are
 // slow, every device would otherwise send its claim twice.
 func ClaimHedge(roundTrip, usual time.Duration) time.Duration {

@@ -50,10 +50,11 @@ func TestTimingsAreThePages(t *testing.T) {
 		}
 	}
 	for _, h := range file.Hedges {
+		start := StartHedge(h["round_trip"] * ms)
 		ready := ReadyHedge(h["round_trip"] * ms)
 		claim := ClaimHedge(h["round_trip"]*ms, h["usual"]*ms)
-		if ready != h["ready"]*ms || claim != h["claim"]*ms {
-			t.Errorf("%v gives %v and %v", h, ready, claim)
+		if start != h["start"]*ms || ready != h["ready"]*ms || claim != h["claim"]*ms {
+			t.Errorf("%v gives %v, %v and %v", h, start, ready, claim)
 		}
 	}
 }
