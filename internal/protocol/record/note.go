@@ -16,6 +16,7 @@ import (
 
 	"golang.org/x/mod/sumdb/tlog"
 
+	"hustings/internal/crypto/knownkey"
 	"hustings/internal/protocol/election"
 )
 
@@ -202,7 +203,7 @@ type ManifestKeys struct{ Election *election.Election }
 
 // Signed reports whether a replica's signature holds.
 func (k ManifestKeys) Signed(replica int, h Head, signature []byte) bool {
-	return ed25519.Verify(k.Election.Replicas[replica].SigningKey[:], h.Body(k.Election), signature)
+	return knownkey.Verify(k.Election.Replicas[replica].SigningKey, h.Body(k.Election), signature)
 }
 
 // Cosigned reports whether a witness's cosignature holds.
@@ -212,7 +213,7 @@ func (k ManifestKeys) Cosigned(witness int, h Head, cosignature []byte) bool {
 	}
 	timestamp := binary.BigEndian.Uint64(cosignature)
 	return timestamp <= math.MaxInt64 &&
-		ed25519.Verify(k.Election.Mixers[witness].SigningKey[:], cosignedText(k.Election, h, timestamp), cosignature[timestampSize:])
+		knownkey.Verify(k.Election.Mixers[witness].SigningKey, cosignedText(k.Election, h, timestamp), cosignature[timestampSize:])
 }
 
 // Verify fails unless every signature and cosignature that is present holds.

@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/mod/sumdb/tlog"
 
+	"hustings/internal/crypto/knownkey"
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
 	"hustings/internal/server/hotstuff/core"
@@ -47,9 +48,9 @@ func (k keys) Verify(member int, c core.Claim, s core.Signature) bool {
 	case c.Kind == core.Checkpoint:
 		return record.ManifestKeys{Election: k.e}.Signed(member, head, []byte(s))
 	case mixer >= 0:
-		return ed25519.Verify(k.e.Mixers[mixer].SigningKey[:], k.message(c), []byte(s))
+		return knownkey.Verify(k.e.Mixers[mixer].SigningKey, k.message(c), []byte(s))
 	}
-	return ed25519.Verify(k.e.Replicas[member].SigningKey[:], k.message(c), []byte(s))
+	return knownkey.Verify(k.e.Replicas[member].SigningKey, k.message(c), []byte(s))
 }
 
 func (keys) Consistent(long, short tlog.Tree, proof tlog.TreeProof) bool {
