@@ -85,6 +85,7 @@ lint: bin/golangci-lint $(WEB_PACKAGES)
 
 pages: $(WEB_PACKAGES)
 	cd web && npm run --silent build
+	$(TUNED) go run ./packaging/compress web/dist
 
 # Checks the record in the folder or at the URL $(RECORD) with the TypeScript checker.
 # make turns any failure into status 2, except that in question mode it hands on

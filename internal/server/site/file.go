@@ -1,19 +1,16 @@
 package site
 
 import (
-	"bytes"
-	"compress/gzip"
 	"crypto/sha256"
 	"fmt"
-	"io"
 	"net/http"
 	"slices"
 	"strings"
 	"sync"
 
-	"github.com/andybalholm/brotli"
-
 	"hustings/internal/server/node"
+	"hustings/internal/util/squeeze"
+	"hustings/web"
 )
 
 const (
@@ -56,17 +53,11 @@ func newPicture(data []byte) *file {
 }
 
 func compress(data []byte, hardest bool) []form {
-	level := brotli.DefaultCompression
-	if hardest {
-		level = brotli.BestCompression
+	br, unbuilt := web.File(squeeze.Name(data)) // The build has compressed this release's pages.
+	if unbuilt != nil {
+		br = squeeze.Brotli(data, hardest)
 	}
-	var br, gz bytes.Buffer
-	gzipper, _ := gzip.NewWriterLevel(&gz, gzip.BestCompression) // The level is valid.
-	for _, compressor := range []io.WriteCloser{brotli.NewWriterLevel(&br, level), gzipper} {
-		_, _ = compressor.Write(data) // A buffer cannot fail.
-		_ = compressor.Close()
-	}
-	return []form{{"br", ".br", br.Bytes()}, {"gzip", ".gz", gz.Bytes()}}
+	return []form{{"br", ".br", br}, {"gzip", ".gz", squeeze.Gzip(data)}}
 }
 
 // serve answers with the file, and returns the size of the answer's body.

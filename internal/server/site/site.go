@@ -53,7 +53,7 @@ type Site struct {
 	page  *file // nil if there is none
 }
 
-// CompressPage takes about a second, for which the page's first reader would otherwise wait.
+// CompressPage takes about a second for another release's page. Its first reader would otherwise wait for that.
 func (s *Site) CompressPage() {
 	if s.page != nil {
 		s.page.compressed()
