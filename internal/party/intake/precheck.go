@@ -9,11 +9,11 @@ import (
 )
 
 const (
-	// forgeryCost is the number of saved ballots that make up for one forged ballot. A forgery
-	// that reaches the board costs the replicas about as much as checking that many ballots here.
-	forgeryCost = 400
-	// The credit stays between these bounds, so the node soon forgets both a quiet time and an attack.
-	maxCredit, minCredit = 5 * forgeryCost, -250 * forgeryCost
+	// forgeryGap is the time that makes up for one forged ballot. A forgery that reaches the board takes a replica
+	// about 5 ms to find, so a node that passes one on in each such time takes a twentieth of one core there.
+	forgeryGap = 100 * time.Millisecond
+	// The node checks while more than spareDebt is still to be made up for. It owes at most maxDebt, so that it soon forgets an attack.
+	spareDebt, maxDebt = 10 * forgeryGap, time.Minute
 	// The unchecked ballots on their way to the board bound the forgeries that a sudden attack can get past this node. A quiet node
 	// allows leastUnchecked. A busy one allows as many more as it saved in the last roundTrip, or it would check most ballots.
 	leastUnchecked, mostUnchecked = 192, 4096
@@ -23,12 +23,13 @@ const (
 // A precheck decides whether an intake node checks a ballot before it submits it.
 //
 // The replicas check every ballot anyway. The node's own check only protects them
-// from a stream of forgeries, and it is half of the node's work. So each saved ballot
-// earns one point of credit, each forged ballot costs forgeryCost, and the node skips
-// its check while the credit could pay for a forgery. It is safe for concurrent use.
+// from a stream of forgeries, and in small batches it is a sixth of the node's work. So the node skips
+// its check while forgeries are rare. It is safe for concurrent use.
 type precheck struct {
-	mu                sync.Mutex
-	credit, unchecked int
+	mu        sync.Mutex
+	unchecked int
+	// paid is when the forgeries so far will have been made up for.
+	paid time.Time
 	// saving counts the ballots saved in the roundTrip that began at since, and saved those of the one before.
 	saving, saved int
 	since         time.Time
@@ -49,7 +50,7 @@ func (p *precheck) allowance() int {
 func (p *precheck) trySkip() bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.credit < forgeryCost || p.unchecked >= p.allowance() {
+	if time.Until(p.paid) > spareDebt || p.unchecked >= p.allowance() {
 		return false
 	}
 	p.unchecked++
@@ -67,9 +68,9 @@ func (p *precheck) record(outcome error) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if refusal, ok := errors.AsType[*election.Refusal](outcome); ok && refusal.Reason == election.Forged {
-		p.credit = max(p.credit-forgeryCost, minCredit)
+		debt := max(time.Until(p.paid), 0) + forgeryGap
+		p.paid = time.Now().Add(min(debt, maxDebt))
 	} else if outcome == nil {
-		p.credit = min(p.credit+1, maxCredit)
 		p.saving++
 	}
 }
