@@ -23,7 +23,7 @@ function startFronts(t: TestContext, turnAt: (front: number) => string) {
   async function read(url: string, path: string, _limit: number, signal: AbortSignal) {
     const front = urls.indexOf(url);
     asked.push(front);
-    if (turnAt(front) === "wait" && path.includes("waited")) await sleep(HOLD_MS, signal);
+    if (turnAt(front) === "wait" && path.includes("waited")) await sleep(HOLD_MS, signal).finally(settle);
     return utf8(JSON.stringify({ turn: turnAt(front) }));
   }
   const nodes = () => ({ urls: new Map(urls.entries()), belief: 3 });
@@ -59,6 +59,12 @@ test("two fronts that say shut cost no time, and get no claim", async (t) => {
 test("two fronts that say wait cost 9 s", async (t) => {
   const fronts = startFronts(t, (front) => (front < 2 ? "wait" : "go"));
   assert.equal(await Promise.race([fronts.ask(), fronts.pass(9000)]), true);
+});
+
+// A browser ends the requests that lost a race only in a later task, and the claim does not wait for that.
+test("the claim goes to the line that called", async (t) => {
+  const fronts = startFronts(t, (front) => (front < 2 ? "wait" : "go"));
+  assert.equal(await Promise.race([fronts.ask().then(fronts.preferred), fronts.pass(9000)]), 2);
 });
 
 test("a queued page keeps to three fronts, seldom asks, and is back within a minute", async (t) => {
