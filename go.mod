@@ -5,6 +5,7 @@ go 1.26.8
 require (
 	filippo.io/age v1.4.0 // backups of keys, in a format that other tools open
 	filippo.io/edwards25519 v1.2.0 // the field and curve under the portable ristretto255
+	github.com/KimMachineGun/automemlimit v1.0.2 // the memory of a container or machine, which bounds members' connections
 	github.com/andybalholm/brotli v1.3.0 // compresses the voting page and its files
 	github.com/cloudflare/circl v1.6.5 // BLS12-381 in constant time, for secret scalars
 	github.com/consensys/gnark-crypto v0.22.0 // BLS12-381 pairings and hashing to the curve
@@ -46,6 +47,7 @@ require (
 	github.com/munnerz/goautoneg v0.0.0-20191010083416-a7dc8b61c822 // indirect
 	github.com/ncruces/go-sqlite3-wasm/v6 v6.9.35500 // indirect
 	github.com/ncruces/julianday v1.0.0 // indirect
+	github.com/pbnjay/memory v0.0.0-20210728143218-7b4eea64cf58 // indirect
 	github.com/prometheus/client_model v0.6.3 // indirect
 	github.com/prometheus/common v0.72.0 // indirect
 	github.com/richardlehane/mscfb v1.0.9 // indirect

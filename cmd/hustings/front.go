@@ -37,7 +37,7 @@ func newFrontCommand() *cobra.Command {
 			if readMiB < 1 || readMiB > 1<<12 {
 				return cli.Usagef("--read-rate must be from 1 to 4096")
 			}
-			go node.TuneFrontCollector(cmd.Context())
+			go node.TuneCollector(cmd.Context())
 			return runFront(cmd.Context(), config, issuer, readMiB<<20)
 		},
 	}

@@ -1,12 +1,15 @@
 package node
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"net"
 	"time"
 
 	"golang.org/x/time/rate"
 
+	"hustings/internal/transport/hedge"
 	"hustings/internal/util/wait"
 )
 
@@ -16,8 +19,9 @@ import (
 const (
 	// A crowd stands once the gate has been full for standTime, with no break longer than breakTime.
 	standTime, breakTime = 400 * time.Millisecond, 200 * time.Millisecond
-	// The kernel then holds only shortBacklog connections, since those in a longer queue would give up before their turn.
-	// Otherwise it holds as many as it may, so that a burst loses none.
+	// The kernel then holds only what the node accepts in backlogTime, since those in a longer queue would ask another node before their turn.
+	backlogTime = hedge.BallotHedge / 2
+	// That is at least shortBacklog. At other times it holds as many as it may, so that a burst loses none.
 	shortBacklog, longBacklog = 16, 1<<16 - 1
 )
 
@@ -25,13 +29,18 @@ const (
 type gatedListener struct {
 	net.Listener
 	gate *gate
-	// The gate has been full, with only short breaks, from fullSince to fullUntil.
-	fullSince, fullUntil time.Time
-	short                bool
+	// The gate has been full, with only short breaks, until fullUntil. So many have been accepted since the moment counted.
+	fullUntil, counted time.Time
+	accepted           int
+	// backlog is the length of the kernel's queue while a crowd stands, and otherwise 0.
+	backlog int
 }
 
-// A backlogger is a listener whose queue in the kernel can be given another length.
-type backlogger interface{ setBacklog(length int) error }
+// A backlogger is a listener whose queue in the kernel can be seen, and given another length.
+type backlogger interface {
+	setBacklog(length int) error
+	backlogIsFull() (bool, error)
+}
 
 func (l *gatedListener) Accept() (net.Conn, error) {
 	if err := l.awaitPlace(); err != nil {
@@ -46,26 +55,44 @@ func (l *gatedListener) Accept() (net.Conn, error) {
 
 // awaitPlace needs no way to be stopped, since a gate's lines always move.
 func (l *gatedListener) awaitPlace() error {
+	backlog := l.backlog
 	if time.Since(l.fullUntil) > breakTime {
-		l.fullSince = time.Now()
+		backlog = 0
+		l.countAfresh()
 	}
 	for l.gate.isFull() {
 		time.Sleep(gateTick)
 		l.fullUntil = time.Now()
 	}
-	standing := l.fullUntil.Sub(l.fullSince) > standTime
-	if standing {
+	l.accepted++
+	stood := l.fullUntil.Sub(l.counted)
+	if stood > standTime {
+		backlog = max(int(time.Duration(l.accepted)*backlogTime/stood), shortBacklog)
+		l.countAfresh()
+	}
+	return l.holdBack(backlog)
+}
+
+func (l *gatedListener) countAfresh() {
+	l.counted = time.Now()
+	l.accepted = 0
+}
+
+// holdBack sets the kernel's queue, and tells the gate if that may be keeping anyone out.
+func (l *gatedListener) holdBack(backlog int) (err error) {
+	kernel, known := l.Listener.(backlogger)
+	keptOut := backlog > 0
+	if known && keptOut {
+		keptOut, err = kernel.backlogIsFull()
+	}
+	if keptOut {
 		l.gate.noteRefusal()
 	}
-	kernel, ok := l.Listener.(backlogger)
-	if !ok || standing == l.short {
-		return nil
+	if known && backlog != l.backlog {
+		err = errors.Join(err, kernel.setBacklog(cmp.Or(backlog, longBacklog)))
 	}
-	l.short = standing
-	if standing {
-		return kernel.setBacklog(shortBacklog)
-	}
-	return kernel.setBacklog(longBacklog)
+	l.backlog = backlog
+	return err
 }
 
 const (

@@ -139,6 +139,30 @@ func (l *steadyListener) setBacklog(length int) error {
 	return nil
 }
 
+func (l *steadyListener) backlogIsFull() (bool, error) { return l.backlog < 100, nil }
+
+// The gate is full now and then, as at any node near its limit. A queue of 16 would lose connections in each pause.
+func TestAFastNodeKeepsALongerBacklog(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		began := time.Now()
+		g := &gate{room: func(int) int { return 1 }}
+		for !g.isFull() {
+			g.lines[handshakeLine].PushBack(&waiter{began, make(chan struct{})})
+		}
+		kernel := &steadyListener{backlog: longBacklog}
+		l := &gatedListener{Listener: kernel, gate: g}
+		for time.Since(began) < 2*time.Second {
+			go g.pass(t.Context(), handshakeLine)
+			synctest.Wait()
+			must(0, l.awaitPlace())
+		}
+		if kernel.backlog < 250 || kernel.backlog > 350 || g.health() != nil {
+			t.Errorf("at 1,000 a second the backlog is %d, and the gate says: %v", kernel.backlog, g.health())
+		}
+		time.Sleep(time.Minute)
+	})
+}
+
 // A burst waits in the kernel's long queue. Only a crowd that stands is left outside, and the node then says so.
 func TestAFullGateStopsAccepting(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
@@ -163,7 +187,7 @@ func TestAFullGateStopsAccepting(t *testing.T) {
 			accept(1, longBacklog, true)
 		}
 		accept(10, longBacklog, true)
-		accept(100, shortBacklog, false)
+		accept(100, int(backlogTime/(trickleTicks*gateTick)), false)
 		time.Sleep(time.Minute)
 		accept(1, longBacklog, true)
 		time.Sleep(time.Second)

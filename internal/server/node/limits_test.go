@@ -237,3 +237,31 @@ func TestAConnectionWhoseManyRequestsStallGivesWayLongBeforeMemoryRunsOut(t *tes
 		}
 	})
 }
+
+func TestMembersRoomFollowsTheMachine(t *testing.T) {
+	for _, c := range []struct{ gib, files, thinkers int }{{0, 15_000, 8192}, {2, 750_000, 8192}, {32, 750_000, 32768}, {512, 15_000, 20625}} {
+		got := memberMemory(uint64(c.gib)<<30, c.files) / connectionMemory
+		if got != c.thinkers {
+			t.Errorf("%d GiB and %d files give memory for %d connections, want %d", c.gib, c.files, got, c.thinkers)
+		}
+	}
+}
+
+// An issuer's window is far above a connection's charge, so each request pays for the body that it may leave unread.
+func TestUnreadBodiesAreCounted(t *testing.T) {
+	l := newLimiter(publicMemory, 1)
+	l.window = issuerWindow
+	held := 0
+	server := &http.Server{Handler: http.HandlerFunc(func(http.ResponseWriter, *http.Request) { held = l.memory })}
+	l.limit(server)
+	conn, _ := net.Pipe()
+	request := httptest.NewRequestWithContext(l.accept(t.Context(), conn), http.MethodPost, "/", nil)
+	request.ProtoMajor = 2
+	for length, want := range map[int64]int{-1: maxUnread, 0: 0, 300: 300, 1 << 30: maxUnread} {
+		request.ContentLength = length
+		server.Handler.ServeHTTP(httptest.NewRecorder(), request)
+		if held != connectionMemory+requestMemory+want {
+			t.Errorf("with a body of length %d, the listener counts %d bytes", length, held)
+		}
+	}
+}

@@ -54,9 +54,15 @@ func TestAShortBacklogIgnoresTheRest(t *testing.T) {
 	if err := errors.Join(l.(backlogger).setBacklog(shortBacklog), setOption(l.(syscall.Conn), syscall.TCP_DEFER_ACCEPT, 0)); err != nil {
 		t.Fatal(err)
 	}
+	if must(l.(backlogger).backlogIsFull()) {
+		t.Error("an empty queue counts as full")
+	}
 	for range 4 * shortBacklog {
 		conn, err := net.DialTimeout("tcp", l.Addr().String(), 500*time.Millisecond)
 		if os.IsTimeout(err) {
+			if !must(l.(backlogger).backlogIsFull()) {
+				t.Error("the listener does not see that the kernel keeps a connection out")
+			}
 			return
 		}
 		defer must(conn, err).Close()
