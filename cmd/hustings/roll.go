@@ -29,8 +29,7 @@ func newRollCommand() *cobra.Command {
 		Long: "A registrar checks and imports a member list, publishes the roll, and then sends the codes\n" +
 			"by mail or letter. Every command can be repeated, and goes on where it stopped. Only reissue\n" +
 			"acts afresh each time.",
-		// Nearly all of the heap is the members, so there is no need to let it double.
-		PersistentPreRun: func(*cobra.Command, []string) { debug.SetGCPercent(25) },
+		PersistentPreRun: func(*cobra.Command, []string) { limitRollMemory() },
 	}
 	cmd.AddCommand(
 		newRollCheckCommand(), newRollImportCommand(), newRollCorrectCommand(), newRollSlotsCommand(), newRollPublishCommand(),
@@ -39,6 +38,9 @@ func newRollCommand() *cobra.Command {
 	)
 	return cmd
 }
+
+// limitRollMemory has the collector work harder, and not let the heap double, as a registrar's command nears 4 GiB.
+func limitRollMemory() { debug.SetMemoryLimit(min(3<<30, debug.SetMemoryLimit(-1))) }
 
 // withBook makes cmd open the registrar's book, and run with it.
 func withBook(cmd *cobra.Command, run func(*registrar.Book, []string) error) *cobra.Command {
@@ -63,11 +65,8 @@ func newRollSlotsCommand() *cobra.Command {
 	path := cmd.Flags().String("out", "", "the `file` to write")
 	cli.Require(cmd, "out")
 	return withBook(cmd, func(book *registrar.Book, _ []string) error {
-		slots, err := book.SlotFile()
-		if err == nil {
-			err = writeInPlace(*path, slots)
-		}
-		if err != nil {
+		out := &fileInPlace{path: *path}
+		if err := errors.Join(book.WriteSlots(out), out.close()); err != nil {
 			return err
 		}
 		fmt.Fprintf(cmd.ErrOrStderr(), "Wrote %d slots to %s. Give it to the other registrars only: with it, the board shows who has voted.\n"+
@@ -76,17 +75,31 @@ func newRollSlotsCommand() *cobra.Command {
 	})
 }
 
-// writeInPlace uses no temporary file, which a crash would leave hidden with the secret in it. An import refuses a part of a slot file.
-func writeInPlace(path string, data []byte) error {
-	if err := durable.WriteFile(path, nil, 0o600); err != nil {
-		return err
+// fileInPlace uses no temporary file, which a crash would leave hidden with the secret in it. An import refuses a part of a slot file.
+// An earlier file stays until there is something to write.
+type fileInPlace struct {
+	path string
+	file *os.File
+}
+
+func (f *fileInPlace) Write(data []byte) (n int, err error) {
+	if f.file == nil {
+		if err := durable.WriteFile(f.path, nil, 0o600); err != nil {
+			return 0, err
+		}
+		f.file, err = durable.Open(f.path, os.O_WRONLY)
+		if err != nil {
+			return 0, err
+		}
 	}
-	file, err := durable.Open(path, os.O_WRONLY)
-	if err != nil {
-		return err
+	return f.file.Write(data)
+}
+
+func (f *fileInPlace) close() error {
+	if f.file == nil {
+		return nil
 	}
-	_, err = file.Write(data)
-	return errors.Join(err, durable.Sync(file), file.Close())
+	return errors.Join(durable.Sync(f.file), f.file.Close())
 }
 
 func newRollPublishCommand() *cobra.Command {

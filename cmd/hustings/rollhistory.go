@@ -34,15 +34,15 @@ func newRollListCommand() *cobra.Command {
 		case *only != "" && !slices.Contains(registrar.States, registrar.State(*only)):
 			return cli.Usagef("--state must be one of %v", registrar.States)
 		}
-		list, err := book.List(cmd.Context(), func(s registrar.State) bool {
+		keep := func(s registrar.State) bool {
 			return (!*undelivered || s.Undelivered()) && (*only == "" || *only == string(s))
+		}
+		rows := sheet.NewWriter(cmd.OutOrStdout(), members.ListingHeadings...)
+		err := book.List(cmd.Context(), keep, func(s registrar.Standing) {
+			rows.InertRow(s.ID, s.Name, s.Email, s.Address, string(s.State), s.Reason)
 		})
 		if err != nil {
 			return err
-		}
-		rows := sheet.NewWriter(cmd.OutOrStdout(), members.ListingHeadings...)
-		for s := range list {
-			rows.InertRow(s.ID, s.Name, s.Email, s.Address, string(s.State), s.Reason)
 		}
 		return rows.Flush()
 	})

@@ -34,6 +34,7 @@ func newRollImportCommand() *cobra.Command {
 	confirm := yesFlag(cmd)
 	waitFlag(cmd, rollWait)
 	return withBook(cmd, func(book *registrar.Book, args []string) error {
+		im.reading.Scratch = book.Dir()
 		if err := im.read(cmd, args[0]); err != nil {
 			return err
 		}
@@ -44,6 +45,7 @@ func newRollImportCommand() *cobra.Command {
 			return confirm("Change the roll?")
 		}
 		d, err := im.into(cmd.Context(), cmd, book, im.ImportOptions)
+		im.list.Drop()
 		if err != nil {
 			return err
 		}
@@ -104,6 +106,7 @@ func newRollCorrectCommand() *cobra.Command {
 	decide, confirm := numberFlags(cmd, "replace"), yesFlag(cmd)
 	waitFlag(cmd, rollWait)
 	return withBook(cmd, func(book *registrar.Book, args []string) error {
+		reading.Scratch = book.Dir()
 		list, err := members.ReadFile(args[0], reading)
 		if err != nil {
 			return err
@@ -146,7 +149,8 @@ func (im *importer) addFlags(cmd *cobra.Command) {
 
 func (im *importer) read(cmd *cobra.Command, path string) (err error) {
 	if im.slotFile != "" {
-		if im.Slots, err = record.ReadFile(im.slotFile, registrar.MaxSlotsSize); err != nil {
+		im.Slots, err = registrar.SlotsAt(im.slotFile)
+		if err != nil {
 			return err
 		}
 	}

@@ -83,8 +83,11 @@ func newRollCheckCommand() *cobra.Command {
 		var tooLong error
 		if e, err := files.Election(); err == nil {
 			tooLong = registrar.CheckLimit(list.Len(), &e.Manifest)
-			if problems, ok := errors.AsType[members.Problems](registrar.FitClasses(list, &e.Manifest, true)); ok {
+			unfit := registrar.FitClasses(list, &e.Manifest, true)
+			if problems, ok := errors.AsType[members.Problems](unfit); ok {
 				list.Problems = append(list.Problems, problems...)
+			} else if unfit != nil {
+				return unfit
 			}
 		} else if cmd.Flags().Changed("manifest") {
 			return err
@@ -95,11 +98,11 @@ func newRollCheckCommand() *cobra.Command {
 		out := bufio.NewWriter(cmd.OutOrStdout())
 		if *asJSON {
 			fmt.Fprint(cmd.ErrOrStderr(), list.Describe(someWarnings))
-			writeListJSON(out, list)
+			err = writeListJSON(out, list)
 		} else {
-			writeListText(out, list)
+			err = writeListText(out, list)
 		}
-		if err := out.Flush(); err != nil || refusal == nil {
+		if err := errors.Join(err, out.Flush()); err != nil || refusal == nil {
 			return errors.Join(err, tooLong)
 		}
 		return fmt.Errorf("%s has problems, the first on %s", args[0], list.Problems[0])
@@ -108,14 +111,17 @@ func newRollCheckCommand() *cobra.Command {
 }
 
 // writeListJSON streams the object, which may hold millions of members.
-func writeListJSON(out *bufio.Writer, list *members.List) {
+func writeListJSON(out *bufio.Writer, list *members.List) error {
 	fmt.Fprint(out, `{"members":[`)
-	for i, row := range list.Rows {
-		if i > 0 {
-			fmt.Fprint(out, ",")
-		}
-		member, _ := json.Marshal(row.Member()) // Every field can be marshalled.
-		_, _ = out.Write(member)                // Flush reports any failure.
+	separator := ""
+	err := list.InFileOrder(func(m members.Listed) error {
+		member, _ := json.Marshal(m.Member()) // Every field can be marshalled.
+		_, err := fmt.Fprintf(out, "%s%s", separator, member)
+		separator = ","
+		return err
+	})
+	if err != nil {
+		return err
 	}
 	rest := struct {
 		Problems members.Problems  `json:"problems"`
@@ -128,19 +134,25 @@ func writeListJSON(out *bufio.Writer, list *members.List) {
 		}
 	}
 	object, _ := json.Marshal(rest)
-	fmt.Fprintf(out, "],%s\n", object[1:])
+	_, err = fmt.Fprintf(out, "],%s\n", object[1:])
+	return err
 }
 
-func writeListText(out io.Writer, list *members.List) {
+func writeListText(out io.Writer, list *members.List) error {
 	fmt.Fprint(out, list.Describe(len(list.Warnings)))
 	for _, problem := range list.Problems.Grouped() {
 		fmt.Fprintln(out, problem)
 	}
 	byMail := 0
-	for _, row := range list.Rows {
-		if row.Member().Mailbox() != "" {
+	err := list.Each(func(m members.Listed) error {
+		if m.Member().Mailbox() != "" {
 			byMail++
 		}
+		return nil
+	})
+	if err != nil {
+		return err
 	}
-	fmt.Fprintf(out, "Members: %d (%d with an email address, %d without). Problems: %d.\n", list.Len(), byMail, list.Len()-byMail, len(list.Problems))
+	_, err = fmt.Fprintf(out, "Members: %d (%d with an email address, %d without). Problems: %d.\n", list.Len(), byMail, list.Len()-byMail, len(list.Problems))
+	return err
 }

@@ -259,8 +259,13 @@ func (c *club) create(manifest string) error {
 		return err
 	}
 	sizes := map[string]int{}
-	for _, row := range list.Rows {
-		sizes[row.Member().Class]++
+	err = list.Each(func(m members.Listed) error {
+		sizes[m.Class()]++
+		return nil
+	})
+	list.Drop()
+	if err != nil {
+		return err
 	}
 	if err := draft.CheckRoll(c.e, sizes); err != nil {
 		return err

@@ -61,6 +61,7 @@ func (c *club) enrol(ctx context.Context, phase election.Phase) error {
 	if err != nil {
 		return err
 	}
+	defer list.Drop()
 	return c.withBook(func(book *registrar.Book) error {
 		c.describe(list)
 		o := registrar.ImportOptions{SkipProblems: c.Reading.Lenient}
@@ -143,6 +144,7 @@ func (c *club) compareMembers(ctx context.Context) {
 	var d *registrar.Difference
 	list, err := c.readMembers(&c.e.Manifest)
 	if err == nil {
+		defer list.Drop()
 		err = c.withBook(func(book *registrar.Book) (err error) {
 			d, err = book.Import(ctx, list, registrar.ImportOptions{SkipProblems: c.Reading.Lenient, DryRun: true})
 			return err

@@ -57,16 +57,25 @@ func (c *Client) RoundTrip(r *http.Request) (*http.Response, error) {
 	return c.transport.RoundTrip(r)
 }
 
-func (c *Client) call(ctx context.Context, path string, body []byte, limit int64, timeout time.Duration) ([]byte, error) {
+func (c *Client) call(ctx context.Context, path string, body []byte, limit int64, timeout time.Duration) (data []byte, err error) {
+	err = c.persist(ctx, func() (err error) {
+		data, err = c.callOnce(ctx, path, body, limit, timeout)
+		return err
+	})
+	return data, err
+}
+
+// persist repeats a request for as long as the server is away, or is not ready.
+func (c *Client) persist(ctx context.Context, request func() error) error {
 	told := map[bool]bool{}
 	for {
-		data, err := c.callOnce(ctx, path, body, limit, timeout)
+		err := request()
 		problem, answered := errors.AsType[*remote.Problem](err)
 		switch {
 		case errors.Is(err, ErrImpostor):
-			return nil, ErrImpostor
+			return ErrImpostor
 		case err == nil || answered && problem.Code != remote.Busy && problem.Code != remote.NotFound:
-			return data, err
+			return err
 		case !answered:
 			err = fmt.Errorf("the officer's set-up server does not answer (%w)", err)
 		}
@@ -75,14 +84,20 @@ func (c *Client) call(ctx context.Context, path string, body []byte, limit int64
 			c.Waiting(err)
 		}
 		if !wait.Sleep(ctx, askEvery) {
-			return nil, context.Cause(ctx)
+			return context.Cause(ctx)
 		}
 	}
 }
 
 func (c *Client) callOnce(ctx context.Context, path string, body []byte, limit int64, timeout time.Duration) ([]byte, error) {
-	return remote.Call(ctx, &http.Client{Transport: c, CheckRedirect: remote.NoRedirect}, "https://"+c.invitation.Address+path, body, limit, timeout)
+	return remote.Call(ctx, c.http(), c.url(path), body, limit, timeout)
 }
+
+func (c *Client) http() *http.Client {
+	return &http.Client{Transport: c, CheckRedirect: remote.NoRedirect}
+}
+
+func (c *Client) url(path string) string { return "https://" + c.invitation.Address + path }
 
 // Name returns the name under which the party was invited. Any key may ask.
 func (c *Client) Name(ctx context.Context) (string, error) {

@@ -20,6 +20,7 @@ import (
 	"time"
 
 	"hustings/internal/party/officer"
+	"hustings/internal/party/registrar"
 	"hustings/internal/protocol/election"
 	"hustings/internal/server/node"
 	"hustings/internal/server/partykey"
@@ -206,7 +207,7 @@ func TestRequestsAreLimitedInSizeAndRate(t *testing.T) {
 
 	huge := httptest.NewRequest(http.MethodPost, "/", nil)
 	huge.SetPathValue("to", "registrar:2")
-	for _, huge.ContentLength = range []int64{-1, maxSealed + 1} {
+	for _, huge.ContentLength = range []int64{-1, registrar.MaxSlotsSize(&d.fixed.Election.Manifest) + 1} {
 		wantError(t, d.takeSlots(httptest.NewRecorder(), huge, guest{Party: firstRegistrar}, d.fixed), "must state its length")
 	}
 
@@ -319,18 +320,26 @@ func TestTheServerCanNeitherReadNorForgeASlotFile(t *testing.T) {
 	wantError(t, second.ask(ctx, "/slots", nil), "has yet to send")
 	wantError(t, second.ask(ctx, "/slots/registrar:2", slots[:99]), "only the first registrar")
 	wantError(t, first.ask(ctx, "/slots/mixer:1", slots[:99]), "only to another registrar")
-	check(t, first.SendSlots(ctx, ids[registrar1], slots))
+	check(t, first.SendSlots(ctx, ids[registrar1], registrar.SlotsIn(slots)))
 	wantError(t, d.parties[mixer].ask(ctx, "/slots", nil), "has yet to send")
 
 	path := d.slotsPath(d.fixed, ids[registrar2].Self)
 	sealed := must(os.ReadFile(path))
-	if _, err := must(d.fixed.Channel(firstRegistrar)).Open(sealed, nil); err == nil || bytes.Contains(sealed, []byte("member")) {
+	const piece = pieceSize + node.ChannelOverhead
+	seal := func(channel node.Channel) []byte {
+		var file bytes.Buffer
+		check(t, SealSlots(&file, channel, registrar.SlotsIn(slots)))
+		return file.Bytes()
+	}
+	another := seal(must(ids[registrar1].Channel(ids[registrar2].Self)))
+	if _, err := must(d.fixed.Channel(firstRegistrar)).Open(sealed[:piece], nil); err == nil || bytes.Contains(sealed, []byte("member")) {
 		t.Error("the officer can read the slot file")
 	}
 	for _, forged := range [][]byte{
 		nil, sealed[:len(sealed)-1], slots,
-		must(d.fixed.Channel(ids[registrar2].Self)).Seal(nil, slots, nil),
-		must(ids[registrar2].Channel(firstRegistrar)).Seal(nil, slots, nil),
+		sealed[:piece], sealed[piece:], slices.Concat(sealed[:piece], sealed), slices.Concat(sealed[:piece], another[piece:]),
+		seal(must(d.fixed.Channel(ids[registrar2].Self))),
+		seal(must(ids[registrar2].Channel(firstRegistrar))),
 	} {
 		check(t, os.WriteFile(path, forged, 0o600))
 		wantError(t, second.ReceiveSlots(ctx, ids[registrar2], nil), "is not one that registrar:1 sealed")
@@ -338,11 +347,13 @@ func TestTheServerCanNeitherReadNorForgeASlotFile(t *testing.T) {
 
 	// The file stays until it has been imported, and one that has replaced it meanwhile stays too.
 	check(t, os.WriteFile(path, sealed, 0o600))
-	wantError(t, second.ReceiveSlots(ctx, ids[registrar2], func([]byte) error { return errors.New("refused") }), "refused")
+	wantError(t, second.ReceiveSlots(ctx, ids[registrar2], func(registrar.SlotFile, int) error { return errors.New("refused") }), "refused")
 	var got [][]byte
-	for _, then := range []func() error{func() error { return first.SendSlots(ctx, ids[registrar1], []byte("later")) }, func() error { return nil }} {
-		check(t, second.ReceiveSlots(ctx, ids[registrar2], func(data []byte) error {
-			got = append(got, data)
+	for _, then := range []func() error{func() error { return first.SendSlots(ctx, ids[registrar1], registrar.SlotsIn([]byte("later"))) }, func() error { return nil }} {
+		check(t, second.ReceiveSlots(ctx, ids[registrar2], func(file registrar.SlotFile, _ int) error {
+			var data bytes.Buffer
+			check(t, file(&data))
+			got = append(got, data.Bytes())
 			return then()
 		}))
 	}

@@ -18,11 +18,12 @@ import (
 	"hustings/internal/server/node"
 	"hustings/internal/transport/remote"
 	"hustings/internal/util/durable"
+	"hustings/internal/util/spill"
 )
 
 const (
-	maxSealed    = registrar.MaxSlotsSize + node.ChannelOverhead
-	slotsTimeout = time.Hour
+	// slotsTimeout allows the file of 60 million members a link of 1 Mbit/s.
+	slotsTimeout = 5 * time.Hour
 	// A sealed file begins with a nonce, so its first nameSize bytes tell it from any other.
 	nameSize = 16
 )
@@ -30,66 +31,125 @@ const (
 var firstRegistrar = election.Party{Role: election.Registrar}
 
 // SendSlots leaves the first registrar's slot file at the server, sealed for each other registrar but those whose indexes are in done.
-func (c *Client) SendSlots(ctx context.Context, id *node.Identity, slots []byte, done ...int) error {
+func (c *Client) SendSlots(ctx context.Context, id *node.Identity, slots registrar.SlotFile, done ...int) error {
 	for _, to := range counterparts(id) {
 		if slices.Contains(done, to.Index) {
 			continue
 		}
-		channel, err := id.Channel(to)
-		if err != nil {
-			return err
-		}
-		if _, err := c.call(ctx, "/slots/"+to.String(), channel.Seal(nil, slots, nil), 0, slotsTimeout); err != nil {
+		if err := c.sendSlotsTo(ctx, id, to, slots); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// ReceiveSlots waits for the first registrar's slot file. Once use has accepted it, the server is asked to delete its copy.
-func (c *Client) ReceiveSlots(ctx context.Context, id *node.Identity, use func(slots []byte) error) error {
-	sealed, err := c.call(ctx, "/slots", nil, maxSealed, slotsTimeout)
+func (c *Client) sendSlotsTo(ctx context.Context, id *node.Identity, to election.Party, slots registrar.SlotFile) error {
+	channel, err := id.Channel(to)
 	if err != nil {
 		return err
 	}
-	return c.useSlots(ctx, id, sealed, use)
+	sealed, err := spill.NewScratch("")
+	if err != nil {
+		return err
+	}
+	defer sealed.Close()
+	if err := SealSlots(sealed, channel, slots); err != nil {
+		return err
+	}
+	size, err := sealed.Seek(0, io.SeekCurrent)
+	if err != nil {
+		return err
+	}
+	return c.persist(ctx, func() error {
+		_, err := c.transfer(ctx, "/slots/"+to.String(), io.NewSectionReader(sealed, 0, size), io.Discard, 0)
+		return err
+	})
+}
+
+// transfer is callOnce for a body, which may be nil, or an answer that is too large for the memory. It cuts the answer at the limit, and returns its size.
+func (c *Client) transfer(ctx context.Context, path string, body *io.SectionReader, answer io.Writer, limit int64) (int64, error) {
+	ctx, cancel := context.WithTimeout(ctx, slotsTimeout)
+	defer cancel()
+	request, err := remote.NewRequest(ctx, c.url(path), nil)
+	if err != nil {
+		return 0, err
+	}
+	if body != nil {
+		request.Method = http.MethodPost
+		request.Body = io.NopCloser(body)
+		request.ContentLength = body.Size()
+	}
+	response, err := c.http().Do(request)
+	if err != nil {
+		return 0, err
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		return 0, remote.Refusal(response)
+	}
+	return io.Copy(answer, io.LimitReader(response.Body, limit))
+}
+
+// ReceiveSlots waits for the first registrar's slot file. Once use has accepted it, the server is asked to delete its copy.
+func (c *Client) ReceiveSlots(ctx context.Context, id *node.Identity, use func(file registrar.SlotFile, slots int) error) error {
+	return c.useSlots(ctx, id, c.persist, use)
 }
 
 // DropSpentSlots has the server delete this registrar's slot file, unless it has more than the slots that are settled.
 // The first registrar sends one on every run, and one that nobody needs would outlast every registrar's erasure.
 func (c *Client) DropSpentSlots(ctx context.Context, id *node.Identity, settled int) error {
-	sealed, err := c.callOnce(ctx, "/slots", nil, maxSealed, slotsTimeout)
-	if problem, answered := errors.AsType[*remote.Problem](err); answered && problem.Code == remote.NotFound {
-		return nil
-	} else if err != nil {
+	errNone := errors.New("there is no spent file")
+	once := func(_ context.Context, request func() error) error {
+		err := request()
+		if problem, answered := errors.AsType[*remote.Problem](err); answered && problem.Code == remote.NotFound {
+			return errNone
+		}
 		return err
 	}
-	errLater := errors.New("the file is for a later list")
-	err = c.useSlots(ctx, id, sealed, func(slots []byte) error {
-		if registrar.CountSlots(slots) > settled {
-			return errLater
+	err := c.useSlots(ctx, id, once, func(_ registrar.SlotFile, slots int) error {
+		if slots > settled {
+			return errNone
 		}
 		return nil
 	})
-	if errors.Is(err, errLater) {
+	if errors.Is(err, errNone) {
 		return nil
 	}
 	return err
 }
 
-func (c *Client) useSlots(ctx context.Context, id *node.Identity, sealed []byte, use func(slots []byte) error) error {
+// useSlots fetches the slot file through ask, and checks all of it before use sees any.
+func (c *Client) useSlots(ctx context.Context, id *node.Identity, ask func(context.Context, func() error) error, use func(registrar.SlotFile, int) error) error {
 	channel, err := id.Channel(firstRegistrar)
 	if err != nil {
 		return err
 	}
-	slots, err := channel.Open(sealed, nil)
+	sealed, err := spill.NewScratch("")
+	if err != nil {
+		return err
+	}
+	defer sealed.Close()
+	var size int64
+	err = ask(ctx, func() (err error) {
+		size, err = c.transfer(ctx, "/slots", nil, io.NewOffsetWriter(sealed, 0), registrar.MaxSlotsSize(&id.Election.Manifest))
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	file := registrar.SlotFile(func(w io.Writer) error { return OpenSlots(w, channel, io.NewSectionReader(sealed, 0, size)) })
+	slots, err := file.Count()
 	if err != nil {
 		return fmt.Errorf("the slot file from the set-up server is not one that %s sealed for this registrar: %w", firstRegistrar, err)
 	}
-	if err := use(slots); err != nil {
+	if err := use(file, slots); err != nil {
 		return err
 	}
-	_, err = c.call(ctx, "/slots-taken/"+hex.EncodeToString(sealed[:nameSize]), []byte{}, 0, askTimeout)
+	name := make([]byte, nameSize)
+	if _, err := sealed.ReadAt(name, 0); err != nil {
+		return err
+	}
+	_, err = c.call(ctx, "/slots-taken/"+hex.EncodeToString(name), []byte{}, 0, askTimeout)
 	return err
 }
 
@@ -99,11 +159,12 @@ func (s *Server) slotsPath(id *node.Identity, to election.Party) string {
 
 func (s *Server) takeSlots(w http.ResponseWriter, r *http.Request, from guest, id *node.Identity) error {
 	to, err := election.ParseParty(r.PathValue("to"))
+	limit := registrar.MaxSlotsSize(&id.Election.Manifest)
 	switch _, known := id.Election.Card(to); {
 	case from.Party != firstRegistrar || err != nil || !known || to.Role != election.Registrar:
 		return remote.Problemf(election.Forged, "only the first registrar sends a slot file, and only to another registrar")
-	case r.ContentLength < 0 || r.ContentLength > maxSealed:
-		return remote.Problemf(election.TooLarge, "a slot file must state its length, which is at most %d bytes", registrar.MaxSlotsSize)
+	case r.ContentLength < 0 || r.ContentLength > limit:
+		return remote.Problemf(election.TooLarge, "a slot file must state its length, which is at most %d bytes", limit)
 	case !s.uploading.TryLock():
 		return remote.Problemf(remote.Busy, "another slot file is arriving")
 	}

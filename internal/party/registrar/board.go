@@ -228,9 +228,10 @@ const (
 func (b *Book) Follow(ctx context.Context) {
 	b.following.Store(true)
 	defer b.following.Store(false)
-	var reporter sync.WaitGroup
-	defer reporter.Wait()
-	reporter.Go(func() { b.reportWhenDue(ctx) })
+	var chores sync.WaitGroup
+	defer chores.Wait()
+	chores.Go(func() { b.reportWhenDue(ctx) })
+	chores.Go(func() { b.keepIndex(ctx) })
 	moves := rate.Sometimes{Interval: time.Minute}
 	b.keepUp(ctx, followEvery, func() { moves.Do(func() { b.learnMoves(ctx) }) })
 }

@@ -32,7 +32,7 @@ func TestARegistrarsListNamesAMemberWhoseClassIsDisputed(t *testing.T) {
 	p := disputeLateMember(t, "also,Other Person,a\n")
 	p.Amend()
 	byID := map[string]registrar.Standing{}
-	for s := range must(p.first.List(t.Context(), func(registrar.State) bool { return true })) {
+	for _, s := range p.first.listed(anyState) {
 		byID[s.ID] = s
 	}
 	if late, other := byID["late"], byID["also"]; late.State == other.State && late.Reason == other.Reason {
@@ -77,7 +77,7 @@ func disputeLateMember(t *testing.T, others string) *poll {
 	const heading = "id,name,class\n"
 	load := func(rows string) {
 		must(p.first.Import(listOf(heading+rows), registrar.ImportOptions{}))
-		must(p.second.Import(listOf(heading+rows), registrar.ImportOptions{Slots: p.first.slotFile()}))
+		must(p.second.Import(listOf(heading+rows), registrar.ImportOptions{Slots: p.first.WriteSlots}))
 	}
 	publish := func() {
 		check(errors.Join(p.first.PublishAgreed(t.Context()), p.second.PublishAgreed(t.Context())))

@@ -147,6 +147,9 @@ func (b *Book) Close() (err error) {
 	return errors.Join(err, b.lock.Close())
 }
 
+// Dir is the book's folder.
+func (b *Book) Dir() string { return b.dir }
+
 // Identity is the book's registrar.
 func (b *Book) Identity() *node.Identity { return b.id }
 
@@ -196,24 +199,50 @@ func (b *Book) heading(name string) string {
 	return fmt.Sprintf("hustings-%s %d %s\n", name, formatVersion, b.owner())
 }
 
-// rows returns each slot's member.
-func (b *Book) rows() ([]members.Row, error) {
-	if b.db == nil {
-		return nil, errEmpty
-	}
-	rows := make([]members.Row, 0, b.Len())
-	place := func(e store.Entry) {
-		if e.Slot >= len(rows) {
-			rows = slices.Grow(rows, e.Slot+1-len(rows))[:e.Slot+1]
-		}
-		rows[e.Slot] = e.Row
-	}
+// A holding is the slots of one id.
+type holding struct {
+	key     members.Key
+	present store.Entry
+	// earlier holds those that it has superseded, in order.
+	earlier []store.Entry
+	// filings holds those that a slot file gives the id.
+	filings []filing
+}
+
+// eachID gives each id's slots to use, in the order of their keys, until that fails. file may be nil.
+func (b *Book) eachID(file *slotIndex, use func(holding) error) error {
 	superseded, err := b.db.Superseded()
-	for _, e := range superseded {
-		place(e)
+	if err != nil {
+		return err
 	}
-	err = errors.Join(err, b.db.Members(place))
-	return rows, err
+	earlier := map[members.Key][]store.Entry{}
+	for _, e := range superseded {
+		key := members.KeyOf(e.ID())
+		earlier[key] = append(earlier[key], e)
+	}
+	var filed *filingCursor
+	if file != nil {
+		filed, err = file.cursor()
+		if err != nil {
+			return err
+		}
+	}
+	return b.db.MembersInBatches(func(batch []store.Entry) (err error) {
+		for _, e := range batch {
+			key := members.KeyOf(e.ID())
+			id := holding{key: key, present: e, earlier: earlier[key]}
+			if filed != nil {
+				id.filings, err = filed.take(key)
+				if err != nil {
+					return err
+				}
+			}
+			if err := use(id); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
 }
 
 // Members returns the members with the given ids, each once, as they stood when the board was last read.

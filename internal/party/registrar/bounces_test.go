@@ -238,7 +238,7 @@ func TestALetterWithNoAddressStaysInSight(t *testing.T) {
 	if status := must(o.Status(t.Context())); status.Stranded != 1 || status.Members[registrar.Printed] != 2 {
 		t.Errorf("got %+v", status)
 	}
-	for s := range must(o.List(t.Context(), func(registrar.State) bool { return true })) {
+	for _, s := range o.listed(anyState) {
 		if strings.Contains(s.Reason, "no postal address") != (s.ID == "b") {
 			t.Errorf("member %s has the reason %q", s.ID, s.Reason)
 		}

@@ -55,10 +55,10 @@ func (b *Book) publishAfter(ctx context.Context, earlier ...*record.Receipt) err
 	if v.LastCall || v.Fixed && !b.id.Election.Has(election.KindAmend) {
 		return fmt.Errorf("it is too late to add to the roll: %d imported members stay off it", size-first)
 	}
-	classes := make([]int, size)
+	classes := make([]uint8, size)
 	if len(b.id.Election.Classes) > 1 {
 		superseded, err := b.db.Superseded()
-		note := func(e store.Entry) { classes[e.Slot] = b.classOf(e.Row) }
+		note := func(e store.Entry) { classes[e.Slot] = uint8(b.classOf(e.Row)) }
 		if err := errors.Join(err, b.db.Members(note)); err != nil {
 			return err
 		}
@@ -77,7 +77,7 @@ func (b *Book) publishAfter(ctx context.Context, earlier ...*record.Receipt) err
 	if err := b.db.Write(change); err != nil {
 		return err
 	}
-	receipt, err := publish(ctx, b.id, first, size-first, func(slot int) int { return classes[slot] }, draw)
+	receipt, err := publish(ctx, b.id, first, size-first, func(slot int) int { return int(classes[slot]) }, draw)
 	// An interrupted run may have landed fewer slots since the board was read.
 	if taken, raced := errors.AsType[*boardapi.TakenError](err); raced {
 		return b.publishAfter(ctx, taken.Earlier)

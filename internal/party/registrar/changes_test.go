@@ -24,7 +24,7 @@ func TestChangesDuringThePollTakeEveryRegistrarAndTheOfficer(t *testing.T) {
 		t.Helper()
 		o.reopen()
 		var got []registrar.State
-		for s := range must(o.List(ctx, func(registrar.State) bool { return true })) {
+		for _, s := range o.listed(anyState) {
 			got = append(got, s.State)
 		}
 		if !slices.Equal(got, want) {

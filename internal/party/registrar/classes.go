@@ -29,28 +29,39 @@ func FitClasses(list *members.List, m *election.Manifest, needed bool) error {
 		classes[id] = class
 		shared[id] = false
 	}
-	var problems, refused members.Problems
+	var problems members.Problems
 	known := fmt.Sprintf("%.300s", strings.Join(ids, ", "))
 	switch {
 	case ids == nil:
 	case list.Has(members.Class):
-		for i, row := range list.Rows {
-			member := row.Member()
-			key := members.KeyOf(member.Class)
-			switch class, ok := classes[key]; {
-			case !ok || member.Class == "":
-				refused.Add(list.Line(i), "the class %.40q is not one of the election's: %s", member.Class, known)
+		fitted := map[string]string{}
+		err := list.Each(func(m members.Listed) error {
+			written := m.Class()
+			if fitted[written] != "" {
+				return nil
+			}
+			key := members.KeyOf(written)
+			class, ok := classes[key]
+			switch {
+			case !ok || written == "":
+				return list.Refuse(m, "the class %.40q is not one of the election's: %s", written, known)
 			case shared[key]:
-				refused.Add(list.Line(i), "several classes have the title %.40q, so give the id of one: %s", member.Class, known)
-			case member.Class != class.ID:
-				member.Class = class.ID
-				list.Rows[i] = member.Row()
+				return list.Refuse(m, "several classes have the title %.40q, so give the id of one: %s", written, known)
+			}
+			fitted[written] = class.ID
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+		for written, id := range fitted {
+			if written != id {
+				list.SpellClass(written, id)
 			}
 		}
 	case needed && list.Len() > 0:
-		problems.Add(list.Line(0), `the election has classes, so the list needs a column headed "class", or --column "class=HEADING", with one of: %s`, known)
+		problems.Add(list.FirstLine(), `the election has classes, so the list needs a column headed "class", or --column "class=HEADING", with one of: %s`, known)
 	}
-	list.Refuse(refused)
 	for given, line := range list.Weights {
 		class, ok := classes[members.KeyOf(given.Class)]
 		if weight := cmp.Or(class.Weight, 1); given.Votes != float64(weight) && (ok || ids == nil) {
@@ -65,7 +76,7 @@ func (b *Book) classOf(row members.Row) int {
 	if len(b.id.Election.Classes) == 1 {
 		return 0
 	}
-	return b.classes[row.Member().Class]
+	return b.classes[row.Class()]
 }
 
 // slotClass is the class that registrars must agree on. In an election without
@@ -74,5 +85,5 @@ func (b *Book) slotClass(row members.Row) string {
 	if len(b.id.Election.ClassList) == 0 {
 		return ""
 	}
-	return row.Member().Class
+	return row.Class()
 }

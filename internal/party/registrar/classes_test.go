@@ -41,7 +41,7 @@ func TestRegistrarsMustAgreeOnEachMembersClass(t *testing.T) {
 	check(load(first, "id,name,class\n1,Ann,north\n2,Quay,\n3,Cy,\n", registrar.ImportOptions{SkipProblems: true}))
 	first.reopen()
 
-	slots := registrar.ImportOptions{Slots: first.slotFile()}
+	slots := registrar.ImportOptions{Slots: first.WriteSlots}
 	wantError(t, load(second, "id,name,class\n1,Ann,north\n2,Quay,north\n", slots), `"2" is in the class "societies" on the first registrar's list, but in "north" on yours`)
 	check(load(second, "id,name,class\n1,Ann,north\n2,Quay,societies\n", slots))
 	wantError(t, load(second, "id,name,class\n1,Ann,north\n2,Quay,north\n", registrar.ImportOptions{}), "--slots")
@@ -57,8 +57,13 @@ func TestATitleThatTwoClassesShareNamesNeither(t *testing.T) {
 	wantError(t, list.Err(), `line 3: several classes have the title "Societies"`)
 	list = listOf("id,name,class\n1,Ann,Staff\n")
 	check(registrar.FitClasses(list, m, true))
-	if list.Rows[0].Member().Class != "staff" {
-		t.Errorf("a class's id was read as %q", list.Rows[0].Member().Class)
+	var classes []string
+	check(list.Each(func(m members.Listed) error {
+		classes = append(classes, m.Member().Class)
+		return nil
+	}))
+	if !slices.Equal(classes, []string{"staff"}) {
+		t.Errorf("a class's id was read as %q", classes)
 	}
 }
 
@@ -83,7 +88,7 @@ func TestAFolderAndASlotFileOfVersion1StillOpen(t *testing.T) {
 	if got := string(first.slotFile()); !strings.HasPrefix(got, fmt.Sprintf("hustings-slots 3 %s 2\n", p.ID)) || !slices.Equal(first.slots(), []string{"m1", "m0"}) {
 		t.Errorf("the slot file is %q", got)
 	}
-	must(newOffice(t, offlineIdentity(p, 1)).Import(list(numbered(0, 2)), registrar.ImportOptions{Slots: fmt.Appendf(nil, "hustings-slots 1 %s\nm1\nm0\n", p.ID)}))
+	must(newOffice(t, offlineIdentity(p, 1)).Import(list(numbered(0, 2)), registrar.ImportOptions{Slots: registrar.SlotsIn(fmt.Appendf(nil, "hustings-slots 1 %s\nm1\nm0\n", p.ID))}))
 	check(first.Close())
 }
 

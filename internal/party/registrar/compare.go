@@ -9,17 +9,25 @@ import (
 	"hustings/internal/party/registrar/store"
 )
 
-// comparison works out what a list does to the book. The book's members stream past it, and it keeps only those who differ.
+// comparison works out what a list does to the book. The book, the list and any slot file stream past it together,
+// in the order of their keys. It keeps a few bytes for each member, and the details only of those who differ.
 type comparison struct {
 	*edit
 	list *members.List
 	// file is nil if there is no slot file.
-	file *slotFile
+	file *slotIndex
 	// misfits holds the ways in which the slot file does not fit the list.
 	misfits []string
+	// usurped holds the id of each published slot that the slot file gives to another.
+	usurped    map[int]string
+	nameChecks []nameCheck
 	// needsSlot says which of the list's members have no slot that they can keep.
 	needsSlot []bool
-	// rows holds the members whose details are not simply the list's, by their index in it.
+	// seats holds their new slots, or noSlot, by the same index.
+	seats []int32
+	// leavers holds the other new slots.
+	leavers []store.Entry
+	// rows holds the members who need a slot and whose details are not simply the list's, by the same index.
 	rows map[int]members.Row
 	// histories holds the events of the members whose slots are dropped, by the same index.
 	histories map[int][]store.Event
@@ -31,24 +39,21 @@ type comparison struct {
 	reinstated map[members.Key]store.Entry
 	// struck holds the ids that Strike counts.
 	struck map[members.Key]bool
-	// filed holds where the slot file puts each of the list's members, beyond the book's published slots.
-	filed []filing
 	// voters holds the members who have claimed, and whose id the list lacks or gives to another name.
 	voters members.Lookalikes
-	// awaitCodes holds the indexes of the members who keep their slot and are due a new code.
-	awaitCodes []int32
+	// awaitCodes holds the members who keep their slot and are due a new code, with their new details.
+	awaitCodes []members.Listed
 	// mustRedraw says that the unpublished slots cannot stay as they are.
 	mustRedraw bool
 	// reclassed says that an unpublished slot changes its class, so that earlier slot files are out of date.
 	reclassed bool
 }
 
+// errRedraw ends a comparison that had left the unpublished slots as they are.
+var errRedraw = errors.New("the unpublished slots must be drawn again")
+
 // compare leaves the unpublished slots as they are if it can. A published one can be struck, but those have to be drawn again.
-func (b *Book) compare(ctx context.Context, list *members.List, o ImportOptions) (*comparison, error) {
-	file, err := b.readSlotFile(o)
-	if err != nil {
-		return nil, err
-	}
+func (b *Book) compare(ctx context.Context, list *members.List, file *slotIndex) (*comparison, error) {
 	if err := b.keepDerivedIDs(list, file); err != nil {
 		return nil, err
 	}
@@ -58,19 +63,25 @@ func (b *Book) compare(ctx context.Context, list *members.List, o ImportOptions)
 			return nil, err
 		}
 		e.Redraws = redraws
-		c := &comparison{edit: e, list: list, file: file, voters: members.Lookalikes{}, movers: map[int]bool{}, struck: map[members.Key]bool{},
-			rows: map[int]members.Row{}, histories: map[int][]store.Event{}, superseded: map[members.Key][]store.Entry{}, reinstated: map[members.Key]store.Entry{}}
-		if err := c.run(); err != nil || redraws || !c.mustRedraw {
+		c := &comparison{
+			edit: e, list: list, file: file, voters: members.Lookalikes{}, movers: map[int]bool{}, struck: map[members.Key]bool{}, usurped: map[int]string{},
+			rows: map[int]members.Row{}, histories: map[int][]store.Event{}, superseded: map[members.Key][]store.Entry{}, reinstated: map[members.Key]store.Entry{},
+		}
+		if err := c.run(); !errors.Is(err, errRedraw) {
 			return c, err
 		}
 	}
 }
 
-// A pair is a slot's member, and their index in the list or -1.
+// A pair is a slot's member, and the list's with the same id.
 type pair struct {
 	store.Entry
-	index int
+	listed members.Listed
+	// isMovedOn says that the first registrar has published a later slot for a listed member.
+	isMovedOn bool
 }
+
+func (p pair) isListed() bool { return p.listed.Index >= 0 }
 
 func (c *comparison) run() error {
 	c.Difference.list = c.list
@@ -79,92 +90,107 @@ func (c *comparison) run() error {
 		c.change.First = c.facts.Owned
 		c.change.Dropped = c.facts.Size - c.facts.Owned
 	}
-	c.needsSlot = make([]bool, c.list.Len())
-	known := make([]bool, c.list.Len())
-	if c.book.db != nil {
-		c.findFilings()
-		differing, err := c.scan(known)
+	c.Added = c.list.Len()
+	c.isAdded = slices.Repeat([]bool{true}, c.list.Len())
+	c.needsSlot = slices.Clone(c.isAdded)
+	if c.book.db == nil {
+		return nil
+	}
+	return c.scan()
+}
+
+// scan reads the book once, and judges each of its slots.
+func (c *comparison) scan() error {
+	dropped, err := c.droppedEvents()
+	if err != nil {
+		return err
+	}
+	finder, err := c.list.Finder()
+	if err != nil {
+		return err
+	}
+	return c.book.eachID(c.file, func(id holding) error {
+		listed, err := finder.Find(id.key)
 		if err != nil {
 			return err
 		}
-		for _, p := range differing {
-			if err := c.judge(p); err != nil {
-				return err
-			}
+		if err := c.compareID(id, listed, dropped); err != nil {
+			return err
 		}
-		for _, slots := range c.superseded {
-			for _, e := range slots {
-				if err := c.leave(e); err != nil {
-					return err
-				}
-			}
+		if c.mustRedraw && !c.Redraws {
+			return errRedraw
+		}
+		return c.checkSize()
+	})
+}
+
+// checkSize stops a comparison before it outgrows the memory.
+func (c *comparison) checkSize() error {
+	if len(c.misfits)+len(c.usurped) > maxDiffering {
+		return errOtherList
+	}
+	return checkDiffering(max(len(c.lines), len(c.rows), len(c.leavers)))
+}
+
+// droppedEvents returns the events of each slot that is drawn again.
+func (c *comparison) droppedEvents() (map[int][]store.Event, error) {
+	dropped := map[int][]store.Event{}
+	if !c.Redraws {
+		return dropped, nil
+	}
+	err := c.book.db.EventsAfter(0, func(e store.Event) {
+		c.change.LastSeen = e.N
+		if e.Slot >= c.change.First {
+			dropped[e.Slot] = append(dropped[e.Slot], e)
+		}
+	})
+	return dropped, err
+}
+
+func (c *comparison) compareID(id holding, listed members.Listed, dropped map[int][]store.Event) error {
+	for _, e := range id.earlier {
+		c.checkSlot(pair{Entry: e, listed: members.Listed{Index: -1}}, id.filings)
+		if e.Slot < c.change.First {
+			c.superseded[id.key] = append(c.superseded[id.key], e)
 		}
 	}
-	for i, isKnown := range known {
-		if !isKnown {
-			c.needsSlot[i] = true
-			c.added = append(c.added, int32(i))
+	p := pair{Entry: id.present, listed: listed}
+	c.checkSlot(p, id.filings)
+	if p.Slot >= c.change.First {
+		p.Entry = c.reinstate(id.key, p.Entry)
+	}
+	if p.isListed() {
+		p.isMovedOn = c.isMovedOn(p.Slot, id.filings)
+		c.Added--
+		c.isAdded[listed.Index] = false
+		c.needsSlot[listed.Index] = p.Slot >= c.change.First
+		if history := dropped[p.Slot]; history != nil {
+			c.histories[listed.Index] = history
 		}
 	}
-	c.Added = len(c.added)
+	if p.isListed() && c.list.Over(listed.Row, p.Row) == p.Row && !c.isUnusual(p.Entry) && !p.isMovedOn {
+		c.Unchanged++
+		c.keepRow(listed, p.Row)
+	} else if err := c.judge(p); err != nil {
+		return err
+	}
+	for _, e := range c.superseded[id.key] {
+		if err := c.leave(e, p.isListed()); err != nil {
+			return err
+		}
+	}
 	return nil
 }
 
-// scan reads the book once. It marks the list's members who are there, and returns the pairs that need a closer look.
-func (c *comparison) scan(known []bool) (differing []pair, err error) {
-	superseded, err := c.book.db.Superseded()
-	if err != nil {
-		return nil, err
+// keepRow notes the details with which a member gets a new slot, if they need one.
+func (c *comparison) keepRow(listed members.Listed, row members.Row) {
+	if c.needsSlot[listed.Index] && row != listed.Row {
+		c.rows[listed.Index] = row
 	}
-	for _, e := range superseded {
-		c.checkSlot(e, -1)
-		if key := members.KeyOf(e.ID()); e.Slot < c.change.First {
-			c.superseded[key] = append(c.superseded[key], e)
-		}
-	}
-	dropped := map[int][]store.Event{}
-	if c.Redraws {
-		err := c.book.db.EventsAfter(0, func(e store.Event) {
-			c.change.LastSeen = e.N
-			if e.Slot >= c.change.First {
-				dropped[e.Slot] = append(dropped[e.Slot], e)
-			}
-		})
-		if err != nil {
-			return nil, err
-		}
-	}
-	err = c.book.db.Members(func(e store.Entry) {
-		i, listed := c.list.Find(e.ID())
-		if !listed {
-			i = -1
-		}
-		c.checkSlot(e, i)
-		if e.Slot >= c.change.First {
-			e = c.reinstate(e)
-		}
-		if listed {
-			known[i] = true
-			c.needsSlot[i] = e.Slot >= c.change.First
-			if history := dropped[e.Slot]; history != nil {
-				c.histories[i] = history
-			}
-		}
-		if listed && c.list.Over(i, e.Row) == e.Row && !c.isUnusual(e) && !c.isMovedOn(pair{e, i}) {
-			c.Unchanged++
-			if c.needsSlot[i] && c.list.Rows[i] != e.Row {
-				c.rows[i] = e.Row
-			}
-		} else {
-			differing = append(differing, pair{e, i})
-		}
-	})
-	return differing, err
 }
 
 // reinstate returns the last slot that a dropped slot's id had before, if there is one.
-func (c *comparison) reinstate(e store.Entry) store.Entry {
-	key := members.KeyOf(e.ID())
+func (c *comparison) reinstate(key members.Key, e store.Entry) store.Entry {
 	earlier := c.superseded[key]
 	if len(earlier) == 0 {
 		return e
@@ -208,27 +234,27 @@ func (c *comparison) hasVoted(e store.Entry) bool {
 	return false
 }
 
-func (c *comparison) rowOf(i int) members.Row {
-	if row, found := c.rows[i]; found {
+func (c *comparison) rowOf(listed members.Listed) members.Row {
+	if row, found := c.rows[listed.Index]; found {
 		return row
 	}
-	return c.list.Rows[i]
+	return listed.Row
 }
 
 // judge decides what becomes of one slot.
 func (c *comparison) judge(p pair) error {
 	published := p.Slot < c.facts.Owned
-	hasVoted := c.hasVoted(p.Entry) || c.view.claimed(p.Slot) && c.isMovedOn(p)
-	switch gone := p.index < 0 && !c.list.Skips(p.ID()) || hasVoted; {
+	hasVoted := c.hasVoted(p.Entry) || c.view.claimed(p.Slot) && p.isMovedOn
+	switch gone := !p.isListed() && !c.list.Skips(p.ID()) || hasVoted; {
 	case gone && published:
-		return c.leave(p.Entry)
+		return c.leave(p.Entry, p.isListed())
 	case gone:
 		c.mustRedraw = true
 		c.countStrike(lineDropped, p.Row, "")
 		return nil
-	case p.index < 0 && p.Slot >= c.change.First:
+	case !p.isListed() && p.Slot >= c.change.First:
 		return errors.New("the members who are not yet published must be drawn again, so none of their rows can be skipped: mend the list's problems")
-	case p.index < 0:
+	case !p.isListed():
 		c.Unchanged++
 		return nil
 	}
@@ -236,7 +262,7 @@ func (c *comparison) judge(p pair) error {
 	if err != nil {
 		return err
 	}
-	listed := c.list.Over(p.index, p.Row)
+	listed := c.list.Over(p.listed.Row, p.Row)
 	row, undoes := keepCorrections(listed, p.Row, history)
 	if undoes {
 		c.Undo++
@@ -246,25 +272,25 @@ func (c *comparison) judge(p pair) error {
 		c.Kept++
 		c.note(lineKept, listed, row)
 	}
-	c.rows[p.index] = row
+	c.keepRow(p.listed, row)
 	moves := c.book.slotClass(row) != c.book.slotClass(p.Row)
 	switch {
 	case p.Slot >= c.change.First:
-		c.histories[p.index] = append(c.histories[p.index], c.book.corrections(noSlot, p.Row, row, byList)...)
+		c.histories[p.listed.Index] = append(c.histories[p.listed.Index], c.book.corrections(noSlot, p.Row, row, byList)...)
 		c.countChange(lineChanged, p.Row, row)
 	case !published:
 		c.reclassed = c.reclassed || moves
-		c.mustRedraw = c.mustRedraw || moves && (c.book.id.Self.Index > 0 || c.isNeedless(p.Entry, row)) || c.isMovedOn(p)
+		c.mustRedraw = c.mustRedraw || moves && (c.book.id.Self.Index > 0 || c.isNeedless(p.Entry, row)) || p.isMovedOn
 		c.update(p.Entry, row, history)
 	case c.view.claimed(p.Slot):
 		c.keepVoter(p.Entry, row, history)
 	case c.view.isLost(p.Slot):
 		c.Readmit++
 		c.note(lineReadmitted, p.Row, row)
-		c.supersede(p, history)
-	case moves || c.isMovedOn(p):
+		c.supersede(p, row, history)
+	case moves || p.isMovedOn:
 		c.countStrike(lineMoved, p.Row, row)
-		c.supersede(p, history)
+		c.supersede(p, row, history)
 	default:
 		c.stay(p, row, history)
 	}
@@ -272,11 +298,12 @@ func (c *comparison) judge(p pair) error {
 }
 
 // supersede gives a member a new slot, whose code waits until the old one is struck. Their corrections go with them.
-func (c *comparison) supersede(p pair, history []store.Event) {
+func (c *comparison) supersede(p pair, row members.Row, history []store.Event) {
 	corrections := slices.DeleteFunc(history, func(e store.Event) bool { return State(e.Kind) != readdressed && State(e.Kind) != corrected })
-	c.histories[p.index] = append(corrections, c.book.corrections(noSlot, p.Row, c.rowOf(p.index), byList)...)
-	c.needsSlot[p.index] = true
-	c.movers[p.index] = true
+	c.histories[p.listed.Index] = append(corrections, c.book.corrections(noSlot, p.Row, row, byList)...)
+	c.needsSlot[p.listed.Index] = true
+	c.keepRow(p.listed, row)
+	c.movers[p.listed.Index] = true
 	c.change.Superseded = append(c.change.Superseded, p.Entry)
 	c.change.Expected = append(c.change.Expected, p.Row)
 	if !c.view.isStruck(p.Slot) {
@@ -302,12 +329,13 @@ func (c *comparison) stay(p pair, row members.Row, history []store.Event) {
 		c.note(lineAsked, p.Row, "")
 	}
 	if c.update(p.Entry, row, history) || c.view.holds.covers(p.Slot) {
-		c.awaitCodes = append(c.awaitCodes, int32(p.index))
+		p.listed.Row = row
+		c.awaitCodes = append(c.awaitCodes, p.listed)
 	}
 }
 
 // leave is for a published slot that must not vote.
-func (c *comparison) leave(e store.Entry) error {
+func (c *comparison) leave(e store.Entry, isListed bool) error {
 	if c.view.isStruck(e.Slot) {
 		return nil
 	}
@@ -319,7 +347,7 @@ func (c *comparison) leave(e store.Entry) error {
 	case c.view.claimed(e.Slot):
 		e.Row = c.holder(e, history)
 		c.voters.Add(e.Row)
-		if _, listed := c.list.Find(e.ID()); !listed {
+		if !isListed {
 			c.VotedAndLeft++
 		}
 		if !wasDecided(history, "") || c.isBlocking(e.Slot) {

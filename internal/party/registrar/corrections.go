@@ -27,19 +27,23 @@ func (b *Book) CorrectAll(ctx context.Context, list *members.List, c Confirmer) 
 	if err != nil {
 		return nil, err
 	}
-	for i, listed := range list.Rows {
+	err = list.Each(func(listed members.Listed) error {
 		m, history, err := b.find(listed.ID())
 		if errors.Is(err, ErrNoMember) {
-			e.problems.Add(list.Line(i), "%v: only 'hustings roll import' adds members", err)
-			continue
+			e.problems.Add(listed.Line, "%v: only 'hustings roll import' adds members", err)
+			return checkDiffering(len(e.problems))
 		} else if err != nil {
-			return nil, err
+			return err
 		}
-		row := list.Over(i, m.Row)
+		row := list.Over(listed.Row, m.Row)
 		if b.slotClass(row) != b.slotClass(m.Row) {
-			e.problems.Add(list.Line(i), "member %q is in the class %q, which only 'hustings roll import' can change", m.ID(), m.Member().Class)
+			e.problems.Add(listed.Line, "member %q is in the class %q, which only 'hustings roll import' can change", m.ID(), m.Member().Class)
 		}
 		e.update(m.Entry, row, history)
+		return checkDiffering(len(e.lines))
+	})
+	if err != nil {
+		return nil, err
 	}
 	if err := e.problems.Err(); err != nil {
 		return nil, err

@@ -2,7 +2,6 @@ package registrar
 
 import (
 	"bufio"
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -94,7 +93,7 @@ var ErrBeingReplaced = errors.New("the board has not confirmed the replacement o
 // A run is the members who are to get something. Others may use the book while it lasts.
 type run struct {
 	form    *letter.Form
-	members []member
+	members roster
 	// wants says whether a member, as they now stand, is still one of them.
 	wants func(member) bool
 	// last is the number of the last event that members account for, and 0 if they were named.
@@ -108,6 +107,7 @@ type run struct {
 }
 
 func (r *run) end() {
+	r.members.drop()
 	if r.turn != nil {
 		_ = r.turn.Close() // The lock ends with the process in any case.
 	}
@@ -133,31 +133,31 @@ func (b *Book) begin(ctx context.Context, job string, ids []string, o letter.Opt
 				return nil, fmt.Errorf("member %q: %w", m.ID(), ErrBeingReplaced)
 			}
 		}
-		return &run{form: form, members: list, wants: func(m member) bool { return m.state.canVote() }}, err
+		return &run{form: form, members: rosterOf(list), wants: func(m member) bool { return m.state.canVote() }}, err
 	}
 	turn, err := b.takeTurn(job)
 	if err != nil {
 		return nil, err
 	}
-	list, l, err := b.where(wants)
+	r := &run{form: form, wants: func(m member) bool { return wants(m) && !m.inDoubt() }, turn: turn}
+	var doubtful []member
+	keep := func(m member) bool {
+		if m.inDoubt() && wants(m) {
+			doubtful = append(doubtful, m)
+		}
+		return r.wants(m)
+	}
+	list, l, err := b.gather(keep, func(m member) uint8 { return m.sent.deferrals })
 	if err != nil {
 		return nil, errors.Join(err, turn.Close())
 	}
-	r := &run{form: form, members: list[:0], wants: func(m member) bool { return wants(m) && !m.inDoubt() }, last: l.last, repeated: l.repeated, turn: turn}
-	var later []member
-	for _, m := range list {
-		switch {
-		case m.inDoubt():
-			r.held++
-			b.warn(fmt.Errorf("member %q (%s) is left out, since %s: confirm them, and then name the member with --member", m.ID(), m.Member().Describe(), doubt))
-		case m.sent.deferrals > 0:
-			later = append(later, m)
-		default:
-			r.members = append(r.members, m)
-		}
+	for _, m := range inOrder(doubtful) {
+		b.warn(fmt.Errorf("member %q (%s) is left out, since %s: confirm them, and then name the member with --member", m.ID(), m.Member().Describe(), doubt))
 	}
-	slices.SortStableFunc(later, func(x, y member) int { return cmp.Compare(x.sent.deferrals, y.sent.deferrals) })
-	r.members = append(r.members, later...)
+	r.members = list
+	r.last = l.last
+	r.repeated = l.repeated
+	r.held = len(doubtful)
 	return r, nil
 }
 
@@ -219,57 +219,64 @@ func (b *Book) writeFiles(ctx context.Context, dir string, s Selection, o letter
 		return nil, 0, err
 	}
 	defer r.end()
-	if len(r.members) == 0 {
+	if r.members.len() == 0 {
 		return nil, 0, nil
 	}
 	if err := durable.MkdirAll(dir, 0o700); err != nil {
 		return nil, 0, err
 	}
-	defer b.reportAfter(ctx, len(r.members))
-	b.warnOfUnreachable(r.members)
-	began, touched := time.Now(), map[int]bool{}
-	for part := range slices.Chunk(r.members, out.perFile) {
-		if part, err = b.refresh(ctx, r, part, touched); err != nil {
-			return files, n, err
-		} else if len(part) == 0 {
-			continue
+	defer b.reportAfter(ctx, r.members.len())
+	if err := b.warnOfUnreachable(r.members); err != nil {
+		return nil, 0, err
+	}
+	began, touched := time.Now(), make([]bool, b.view().Size)
+	err = r.members.inParts(out.perFile, func(part []member) error {
+		part, err := b.refresh(ctx, r, part, touched)
+		if err != nil || len(part) == 0 {
+			return err
 		}
 		path, err := b.writeFile(ctx, dir, &out, r.form, part)
 		if err != nil {
-			return files, n, err
+			return err
 		}
 		files = append(files, path)
 		n += len(part)
 		if b.Progress != nil {
-			b.Progress(Tally{Total: len(r.members), Sent: n, Began: began})
+			b.Progress(Tally{Total: r.members.len(), Sent: n, Began: began})
 		}
-	}
-	return files, n, nil
+		return nil
+	})
+	return files, n, err
 }
 
 // warnOfUnreachable tells of the members whose mail has failed, and to whom no letter can be posted.
-func (b *Book) warnOfUnreachable(list []member) {
+func (b *Book) warnOfUnreachable(list roster) error {
 	var ids []string
-	for _, m := range list {
+	unreachable := 0
+	err := list.each(func(m member) error {
 		if (m.state == Failed || m.sent.deferrals > 0) && m.Member().Address == "" {
-			ids = append(ids, m.ID())
+			unreachable++
+			if len(ids) < maxTroubles {
+				ids = append(ids, m.ID())
+			}
 		}
+		return nil
+	})
+	if unreachable > 0 {
+		b.warn(fmt.Errorf("mail has not reached %d members who have no postal address, such as %q: hand them their codes, or correct their addresses", unreachable, ids))
 	}
-	if len(ids) > 0 {
-		b.warn(fmt.Errorf("mail has not reached %d members who have no postal address, such as %q: hand them their codes, or correct their addresses", len(ids), ids[:min(len(ids), maxTroubles)]))
-	}
+	return err
 }
 
 // refresh reads again those of a run's next members for whom anything was done since it began.
 // touched keeps their slots between calls.
-func (b *Book) refresh(ctx context.Context, r *run, part []member, touched map[int]bool) (fresh []member, err error) {
+func (b *Book) refresh(ctx context.Context, r *run, part []member, touched []bool) (fresh []member, err error) {
 	if r.turn == nil {
 		return part, nil
 	}
 	err = b.db.EventsAfter(r.last, func(e store.Event) {
-		// An export's own events would be millions.
 		r.last = e.N
-		if State(e.Kind) != Exported {
+		if e.Slot != noSlot && e.Slot < len(touched) {
 			touched[e.Slot] = true
 		}
 	})

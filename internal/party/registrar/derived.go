@@ -6,27 +6,39 @@ import (
 )
 
 // keepDerivedIDs gives the members of a list without ids those that they have in a slot file, or else in the book. file may be nil.
-func (b *Book) keepDerivedIDs(list *members.List, file *slotFile) error {
+func (b *Book) keepDerivedIDs(list *members.List, file *slotIndex) error {
 	if list.Has(members.ID) {
 		return nil
+	}
+	possible, err := list.PossibleIDs()
+	if err != nil {
+		return err
 	}
 	salt := b.id.Election.ID[:]
 	holders := map[members.Key]members.Marks{}
 	if b.db != nil {
-		err := b.db.Members(func(e store.Entry) { holders[members.KeyOf(e.ID())] = e.Member().Marks(salt) })
+		err := b.db.Members(func(e store.Entry) {
+			if key := members.KeyOf(e.ID()); possible[key] {
+				holders[key] = e.Member().Marks(salt)
+			}
+		})
 		if err != nil {
 			return err
 		}
 	}
 	if file != nil {
-		for slot := range file.lines {
-			id, _, marks, _ := file.slot(slot) // readSlotFile has checked the marks.
-			holders[members.KeyOf(id)] = marks
+		err := file.each(func(key members.Key, filings []filing) error {
+			if possible[key] {
+				holders[key] = filings[len(filings)-1].marks
+			}
+			return nil
+		})
+		if err != nil {
+			return err
 		}
 	}
-	list.KeepIDs(func(m members.Member, id string) bool {
+	return list.KeepIDs(func(m members.Member, id string) bool {
 		marks, found := holders[members.KeyOf(id)]
 		return found && m.Fits(salt, marks)
 	})
-	return nil
 }

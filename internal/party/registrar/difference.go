@@ -36,8 +36,21 @@ type Difference struct {
 
 	lines []line
 	list  *members.List
-	// added holds the index in the list of each new id.
-	added []int32
+	// isAdded says which of the list's members have a new id.
+	isAdded []bool
+	// unshown is why Lines ended early.
+	unshown error
+}
+
+// maxDiffering is the most members of the roll that one list can change or strike, since a difference is kept in memory.
+const maxDiffering = 3_000_000
+
+func checkDiffering(members int) error {
+	if members > maxDiffering {
+		return fmt.Errorf("the file would change or strike more than %d of the roll's members: make sure that it is whole, and is the right one. "+
+			"If so, give the changed details to 'hustings roll correct' in parts first, or strike with several lists in turn", maxDiffering)
+	}
+	return nil
 }
 
 // Changes reports whether the difference changes anything.
@@ -150,10 +163,9 @@ func (d *Difference) countChange(kind lineKind, was, now members.Row) {
 func (d *Difference) Lines() iter.Seq[string] {
 	slices.SortFunc(d.lines, func(a, b line) int { return cmp.Or(cmp.Compare(a.kind, b.kind), cmp.Compare(a.was, b.was)) })
 	return func(yield func(string) bool) {
-		for _, i := range d.added {
-			if row := d.list.Rows[i]; d.Earlier > 0 && !yield(fmt.Sprintf("add      %q (%s)", row.ID(), details(row))) {
-				return
-			}
+		if err := d.yieldAdded(yield); err != nil {
+			d.unshown = unlessEnough(err)
+			return
 		}
 		for _, l := range d.lines {
 			if !yield(fmt.Sprintf(lineFormats[l.kind], l.was.ID(), details(l.was), details(l.now))) {
@@ -166,6 +178,18 @@ func (d *Difference) Lines() iter.Seq[string] {
 			}
 		}
 	}
+}
+
+func (d *Difference) yieldAdded(yield func(string) bool) error {
+	if d.Earlier == 0 || d.Added == 0 {
+		return nil
+	}
+	return d.list.SomeInFileOrder(func(i int) bool { return d.isAdded[i] }, func(m members.Listed) error {
+		if !yield(fmt.Sprintf("add      %q (%s)", m.ID(), details(m.Row))) {
+			return errEnough
+		}
+		return nil
+	})
 }
 
 func (d *Difference) summary() []string {

@@ -16,7 +16,7 @@ import (
 
 // noteDraw records the name of the order of the slots as they now are.
 func (c *comparison) noteDraw(draw election.Draw) {
-	c.change.Events = append(c.change.Events, c.book.event(drawn, noSlot, c.change.First+len(c.change.Added), hex.EncodeToString(draw[:])))
+	c.change.Events = append(c.change.Events, c.book.event(drawn, noSlot, c.change.First+c.change.Added.Count, hex.EncodeToString(draw[:])))
 }
 
 // drawOf returns the name of the order of the book's first slots, or zero if it has none.

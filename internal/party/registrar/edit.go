@@ -4,11 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"slices"
 
 	"hustings/internal/party/registrar/members"
 	"hustings/internal/party/registrar/store"
 	"hustings/internal/protocol/election"
+	"hustings/internal/util/durable"
 )
 
 // An edit gathers one change to the book's members, from a list, a file of corrections or the help desk.
@@ -204,7 +206,7 @@ func (e *edit) apply(ctx context.Context, c Confirmer) error {
 	b := e.book
 	var err error
 	if b.db == nil {
-		err = store.Create(b.path(databaseFile), b.owner(), e.change)
+		err = b.create(e.change)
 	} else {
 		err = b.db.Write(e.change)
 	}
@@ -212,6 +214,23 @@ func (e *edit) apply(ctx context.Context, c Confirmer) error {
 		_, err = b.facts()
 	}
 	return err
+}
+
+// create makes the database. It first destroys what an import that was killed has left, which may be nearly as large.
+func (b *Book) create(first store.Change) error {
+	files, err := os.ReadDir(b.dir)
+	if err != nil {
+		return err
+	}
+	for _, f := range files {
+		if !durable.IsTemp(f.Name()) {
+			continue
+		}
+		if err := durable.Shred(b.path(f.Name())); err != nil {
+			return err
+		}
+	}
+	return store.Create(b.path(databaseFile), b.owner(), first)
 }
 
 // checkInTime refuses to owe the board an entry that it would not take.

@@ -200,7 +200,7 @@ func (s *society) load() {
 	if s.random.IntN(2) == 0 {
 		check(s.first.Publish(s.t.Context()))
 	}
-	o.Slots = s.first.slotFile()
+	o.Slots = s.first.WriteSlots
 	d, err := s.second.Import(listOf(s.rows()), o)
 	if errors.Is(err, errMended) || err != nil && s.mend() {
 		s.load()

@@ -1,6 +1,7 @@
 package registrar_test
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"os"
@@ -75,7 +76,9 @@ func (o *office) Import(list *members.List, options registrar.ImportOptions) (*r
 
 // confirmed returns the options of a registrar who confirms every number.
 func confirmed(slots []byte) (o registrar.ImportOptions) {
-	o.Slots = slots
+	if slots != nil {
+		o.Slots = registrar.SlotsIn(slots)
+	}
 	o.Decide = func([]registrar.Decision) error { return nil }
 	return o
 }
@@ -114,7 +117,18 @@ func (o *office) send(s registrar.Selection) registrar.Tally {
 
 func (o *office) clerks() *registrar.Clerks { return must(o.Clerks(o.keys)) }
 
-func (o *office) slotFile() []byte { return must(o.SlotFile()) }
+func (o *office) slotFile() []byte {
+	var file bytes.Buffer
+	check(o.WriteSlots(&file))
+	return file.Bytes()
+}
+
+func anyState(registrar.State) bool { return true }
+
+func (o *office) listed(keep func(registrar.State) bool) (list []registrar.Standing) {
+	check(o.List(o.t.Context(), keep, func(s registrar.Standing) { list = append(list, s) }))
+	return list
+}
 
 // code returns the last code that was mailed to a member.
 func (o *office) code(id string) (code election.Code) {
@@ -128,7 +142,7 @@ func (o *office) code(id string) (code election.Code) {
 
 // undelivered describes the members who have no code.
 func (o *office) undelivered() (lines []string) {
-	for s := range must(o.List(o.t.Context(), registrar.State.Undelivered)) {
+	for _, s := range o.listed(registrar.State.Undelivered) {
 		lines = append(lines, strings.TrimSpace(fmt.Sprint(s.ID, " ", s.State, " ", s.Reason)))
 	}
 	return lines
@@ -159,7 +173,7 @@ func startPoll(t testing.TB, rows string) *poll {
 func (p *poll) add(rows string) {
 	p.rows += rows
 	must(p.first.Import(list(p.rows), registrar.ImportOptions{}))
-	must(p.second.Import(list(p.rows), registrar.ImportOptions{Slots: p.first.slotFile()}))
+	must(p.second.Import(list(p.rows), registrar.ImportOptions{Slots: p.first.WriteSlots}))
 	check(errors.Join(p.first.Publish(p.t.Context()), p.second.Publish(p.t.Context())))
 }
 

@@ -9,6 +9,7 @@ import (
 	"hustings/internal/party/registrar/letter"
 	"hustings/internal/party/registrar/members"
 	"hustings/internal/party/registrar/store"
+	"hustings/internal/util/wait"
 )
 
 // As returns the same book, which names a clerk in what it records.
@@ -19,12 +20,22 @@ func (b *Book) As(clerk string) *Book {
 }
 
 // Index reads the board, and prepares the book for Search. The first time, it calls begin
-// and takes a while, during which nothing else can be recorded.
+// and takes a while.
 func (b *Book) Index(ctx context.Context, begin func()) error {
 	if err := b.sync(ctx); err != nil {
 		return err
 	}
 	return b.db.Index(begin)
+}
+
+// keepIndex adds to any index the members whom other commands change, until ctx ends, so that no clerk waits for that.
+func (b *Book) keepIndex(ctx context.Context) {
+	for wait.Sleep(ctx, followEvery) {
+		if err := b.db.CatchUp(); err != nil {
+			b.warn(err) // The next search tries again.
+			return
+		}
+	}
 }
 
 // Title names the election and this registrar.
@@ -38,7 +49,8 @@ func (b *Book) Print(ctx context.Context, id string, o letter.Options) error {
 	if err != nil {
 		return err
 	}
-	if err := b.record(Printed, r.members[0].Slot, r.members[0].version, ""); err != nil {
+	err = r.members.each(func(m member) error { return b.record(Printed, m.Slot, m.version, "") })
+	if err != nil {
 		return err
 	}
 	b.reportAfter(ctx, 1)

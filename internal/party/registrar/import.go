@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 
 	"hustings/internal/party/registrar/letter"
 	"hustings/internal/party/registrar/members"
@@ -28,8 +29,8 @@ var ErrNeedsSlots = errors.New("must give members the same slots as the first re
 
 // ImportOptions changes how a list is imported.
 type ImportOptions struct {
-	// Slots, if not nil, is the content of a slot file. Every registrar but the first needs one to add members.
-	Slots []byte
+	// Slots, if not nil, gives the members' slots. Every registrar but the first needs it to add members.
+	Slots SlotFile
 	// OwnSlots says that this registrar wrote the slot file, so that its marks show where the codes have gone.
 	OwnSlots bool
 	// TrustSlots takes the slot file's order for the published one, even if it was written before that.
@@ -56,6 +57,9 @@ func (c Confirmer) confirm(d *Difference) error {
 	if c.Show != nil {
 		c.Show(d)
 	}
+	if d.unshown != nil {
+		return d.unshown
+	}
 	if decisions := d.Decisions(); len(decisions) > 0 {
 		if c.Decide == nil {
 			return Undecided(decisions)
@@ -79,19 +83,36 @@ func (b *Book) Import(ctx context.Context, list *members.List, o ImportOptions) 
 	if err := list.Err(); err != nil && (!o.SkipProblems || list.Partial || list.Len() == 0) {
 		return nil, err
 	}
+	if err := CheckLimit(list.Len(), &b.id.Election.Manifest); err != nil {
+		return nil, err
+	}
 	turn, err := b.takeTurn(changingSlots)
 	if err != nil {
 		return nil, err
 	}
 	defer turn.Close()
-	c, err := b.compare(ctx, list, o)
+	var file *slotIndex
+	if o.Slots != nil {
+		file, err = b.readSlotFile(o.Slots)
+		if err != nil {
+			return nil, err
+		}
+		defer file.drop()
+		file.isOwn = o.OwnSlots
+		if o.TrustSlots {
+			file.published = file.len()
+		}
+	}
+	c, err := b.compare(ctx, list, file)
 	if err != nil {
 		return nil, err
 	}
 	if err := c.place(ctx); err != nil {
 		return nil, err
 	}
-	c.countLanguages(letter.NewLanguages(b.id.Election))
+	if err := c.countLanguages(letter.NewLanguages(b.id.Election)); err != nil {
+		return nil, err
+	}
 	if o.DryRun {
 		return &c.Difference, nil
 	}
@@ -101,13 +122,9 @@ func (b *Book) Import(ctx context.Context, list *members.List, o ImportOptions) 
 // place gives slots to the members who need them.
 func (c *comparison) place(ctx context.Context) error {
 	e := c.book.id.Election
-	var newcomers []int32
-	for i, needs := range c.needsSlot {
-		if needs {
-			newcomers = append(newcomers, int32(i))
-		}
-	}
-	if len(c.added) > 0 && !c.list.Has(members.Class) {
+	c.seats = slices.Repeat([]int32{noSlot}, c.list.Len())
+	c.change.Added.Each = c.eachAdded
+	if c.Added > 0 && !c.list.Has(members.Class) {
 		if err := FitClasses(c.list, &e.Manifest, true); err != nil {
 			return err
 		}
@@ -117,19 +134,21 @@ func (c *comparison) place(ctx context.Context) error {
 		if err := c.follow(ctx); err != nil {
 			return err
 		}
-	case c.book.id.Self.Index > 0 && len(newcomers) > 0:
+	case c.book.id.Self.Index > 0 && slices.Contains(c.needsSlot, true):
 		return fmt.Errorf("%s %w: ask %s to run 'hustings roll slots', and name that file with --slots", c.book.id.Self, ErrNeedsSlots, e.Registrars[0].Name)
 	default:
-		c.draw(newcomers)
+		c.draw()
 	}
-	c.Slots = c.change.First + len(c.change.Added)
+	c.Slots = c.change.First + c.change.Added.Count
 	if err := CheckLimit(c.Slots, &e.Manifest); err != nil {
 		return err
 	}
 	if err := c.checkKnown(ctx); err != nil {
 		return err
 	}
-	c.checkVoters(newcomers)
+	if err := c.checkVoters(); err != nil {
+		return err
+	}
 	return c.problems.Err()
 }
 
@@ -156,13 +175,18 @@ func (c *comparison) checkKnown(ctx context.Context) error {
 }
 
 // draw gives the newcomers the next slots in a secret order, so that knowing the list tells nobody whose a slot is.
-func (c *comparison) draw(newcomers []int32) {
+func (c *comparison) draw() {
+	newcomers := make([]int32, 0, c.Added)
+	for i, needs := range c.needsSlot {
+		if needs {
+			newcomers = append(newcomers, int32(i))
+		}
+	}
 	var seed [32]byte
 	crand.Read(seed[:])
 	rand.New(rand.NewChaCha8(seed)).Shuffle(len(newcomers), func(i, j int) { newcomers[i], newcomers[j] = newcomers[j], newcomers[i] })
-	c.change.Added = make([]members.Row, 0, len(newcomers))
-	for _, i := range newcomers {
-		c.seat(int(i))
+	for n, i := range newcomers {
+		c.seat(int(i), c.change.First+n)
 	}
 	if len(newcomers) > 0 || c.reclassed {
 		var name election.Draw
@@ -171,22 +195,34 @@ func (c *comparison) draw(newcomers []int32) {
 	}
 }
 
-// seat gives the next slot to the list's member at an index, with any history that they bring from a slot that is dropped.
-func (c *comparison) seat(i int) store.Entry {
-	e := store.Entry{Slot: c.change.First + len(c.change.Added), Row: c.rowOf(i)}
-	c.change.Added = append(c.change.Added, e.Row)
+// seat gives a slot to the list's member at an index, with any history that they bring from a slot that is dropped.
+func (c *comparison) seat(i, slot int) {
+	c.seats[i] = int32(slot)
+	c.change.Added.Count++
 	for _, event := range c.histories[i] {
-		event.Slot = e.Slot
+		event.Slot = slot
 		c.change.Events = append(c.change.Events, event)
 	}
-	return e
+}
+
+func (c *comparison) isSeated(i int) bool { return c.seats[i] != noSlot }
+
+// eachAdded gives put the member of each new slot.
+func (c *comparison) eachAdded(put func(store.Entry) error) error {
+	err := c.list.Some(c.isSeated, func(m members.Listed) error {
+		return put(store.Entry{Slot: int(c.seats[m.Index]), Row: c.rowOf(m)})
+	})
+	for i := 0; i < len(c.leavers) && err == nil; i++ {
+		err = put(c.leavers[i])
+	}
+	return err
 }
 
 // checkVoters treats a row as a duplicate if its code is still to come, and it has the name and address of someone who has claimed under another id.
 // In a list without ids a new address makes a new id, so there the name is enough.
-func (c *comparison) checkVoters(newcomers []int32) {
+func (c *comparison) checkVoters() error {
 	if len(c.voters) == 0 {
-		return
+		return nil
 	}
 	find, likeness, remedy := c.voters.Find, "name and address", "give this member that id"
 	if !c.list.Has(members.ID) {
@@ -194,19 +230,30 @@ func (c *comparison) checkVoters(newcomers []int32) {
 		likeness = "name"
 		remedy = "put back the email address that this member had, or leave them out"
 	}
-	for _, i := range append(newcomers, c.awaitCodes...) {
-		row := c.rowOf(int(i))
-		if voter, found := find(row); found && !c.list.IsDistinct(int(i)) {
-			c.problems.Add(c.list.Line(int(i)), `%q has the %s of %q, who has used their code: %s; or if they are two people, write yes for this one in a column headed "distinct"`,
-				row.ID(), likeness, voter.ID(), remedy)
+	check := func(m members.Listed) {
+		if voter, found := find(m.Row); found && !m.IsDistinct {
+			c.problems.Add(m.Line, `%q has the %s of %q, who has used their code: %s; or if they are two people, write yes for this one in a column headed "distinct"`,
+				m.ID(), likeness, voter.ID(), remedy)
 		}
 	}
+	for _, m := range c.awaitCodes {
+		check(m)
+	}
+	return c.list.Some(c.isSeated, func(m members.Listed) error {
+		m.Row = c.rowOf(m)
+		check(m)
+		return nil
+	})
 }
 
-func (c *comparison) countLanguages(languages *letter.Languages) {
-	for i := 0; i < c.list.Len() && c.list.Has(members.Language); i++ {
-		if _, found := languages.Find(c.list.Rows[i].Member().Language); !found {
+func (c *comparison) countLanguages(languages *letter.Languages) error {
+	if !c.list.Has(members.Language) {
+		return nil
+	}
+	return c.list.Each(func(m members.Listed) error {
+		if _, found := languages.Find(m.Member().Language); !found {
 			c.OtherLanguage++
 		}
-	}
+		return nil
+	})
 }

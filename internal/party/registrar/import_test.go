@@ -78,7 +78,7 @@ func TestASlotFileIsTrustedForOrderAlone(t *testing.T) {
 	must(first.Import(list(numbered(0, 3)), registrar.ImportOptions{}))
 	heading, _, _ := strings.Cut(string(first.slotFile()), "\n")
 	follow := func(text string) error {
-		_, err := second.Import(list(numbered(0, 3)), registrar.ImportOptions{Slots: []byte(text)})
+		_, err := second.Import(list(numbered(0, 3)), registrar.ImportOptions{Slots: registrar.SlotsIn([]byte(text))})
 		return err
 	}
 	_, err := second.Import(list(numbered(0, 3)), registrar.ImportOptions{})
@@ -123,7 +123,7 @@ func TestASlotFileMayGainBlankLinesOnItsWay(t *testing.T) {
 	first, second := offline(t)
 	must(first.Import(list(numbered(0, 3)), registrar.ImportOptions{}))
 	mailed := strings.ReplaceAll(string(first.slotFile()), "\n", "\r\n \r\n") + "\r\n"
-	if _, err := second.Import(list(numbered(0, 3)), registrar.ImportOptions{Slots: []byte(mailed)}); err != nil || !slices.Equal(first.slots(), second.slots()) {
+	if _, err := second.Import(list(numbered(0, 3)), registrar.ImportOptions{Slots: registrar.SlotsIn([]byte(mailed))}); err != nil || !slices.Equal(first.slots(), second.slots()) {
 		t.Errorf("got %v", err)
 	}
 }
@@ -131,7 +131,7 @@ func TestASlotFileMayGainBlankLinesOnItsWay(t *testing.T) {
 func TestANewDrawKeepsTheCorrectionsOfTheMembersWhoStay(t *testing.T) {
 	p := newPoll(t, numbered(0, 2))
 	must(p.first.Import(list(numbered(0, 30)), registrar.ImportOptions{}))
-	must(p.second.Import(list(numbered(0, 30)), registrar.ImportOptions{Slots: p.first.slotFile()}))
+	must(p.second.Import(list(numbered(0, 30)), registrar.ImportOptions{Slots: p.first.WriteSlots}))
 	var slots []byte
 	for _, o := range []*office{p.first, p.second} {
 		o.correct("id,email\nm4,new@example.org\n")

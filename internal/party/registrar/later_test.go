@@ -94,7 +94,7 @@ func TestALeaversID(t *testing.T) {
 
 	// A folder that is rebuilt from the slot file and the last list has the same slots, and owes nothing.
 	rebuilt := newOffice(t, p.first.id)
-	must(rebuilt.Import(list("m0,Zoe Hart,zoe@example.org\n"+numbered(1, 2)+"m2,Yan Wu,yan@example.org\n"), registrar.ImportOptions{Slots: p.first.slotFile(), OwnSlots: true}))
+	must(rebuilt.Import(list("m0,Zoe Hart,zoe@example.org\n"+numbered(1, 2)+"m2,Yan Wu,yan@example.org\n"), registrar.ImportOptions{Slots: p.first.WriteSlots, OwnSlots: true}))
 	if must(rebuilt.SlotsDigest()) != must(p.first.SlotsDigest()) || must(rebuilt.Status(t.Context())).Owed != 0 {
 		t.Errorf("the rebuilt folder has the slots %v", rebuilt.slots())
 	}
@@ -235,7 +235,7 @@ func TestRegistrarsMustAgreeOnNames(t *testing.T) {
 	} {
 		first, second := offline(t)
 		must(first.Import(listOf(lists[0]), registrar.ImportOptions{}))
-		if _, err := second.Import(listOf(lists[1]), registrar.ImportOptions{Slots: first.slotFile()}); want > 0 {
+		if _, err := second.Import(listOf(lists[1]), registrar.ImportOptions{Slots: first.WriteSlots}); want > 0 {
 			wantError(t, err, fmt.Sprint("--differ ", want))
 		} else {
 			check(err)

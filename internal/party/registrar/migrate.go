@@ -52,9 +52,10 @@ func (b *Book) migrate() error {
 }
 
 func (b *Book) readMembers(into *store.Change) error {
+	var rows []members.Row
 	sum, sealed := sha256.New(), false
 	err := b.readFile(membersFile, func(heading string, line []byte) error {
-		if len(into.Added) == 0 {
+		if len(rows) == 0 {
 			fmt.Fprintln(sum, heading)
 		}
 		// Every row has tabs, and the checksum has none.
@@ -63,13 +64,14 @@ func (b *Book) readMembers(into *store.Change) error {
 		if !sealed {
 			sum.Write(line)
 			sum.Write([]byte{'\n'})
-			into.Added = append(into.Added, members.Row(row))
+			rows = append(rows, members.Row(row))
 		}
 		return nil
 	})
 	if err == nil && !sealed {
 		return fmt.Errorf("%s is damaged or was edited: restore it from a backup", b.path(membersFile))
 	}
+	into.Added = store.InSlots(0, rows...)
 	return err
 }
 

@@ -190,7 +190,7 @@ func TestRebuiltAfterAStrikeWasTakenBack(t *testing.T) {
 	p.first.publishAlone(classed + boRow)
 	p.first.publishAlone(annInA)
 	rebuilt := newOffice(t, p.first.id)
-	_, err := rebuilt.Import(listOf(annInA), registrar.ImportOptions{Slots: p.second.slotFile()})
+	_, err := rebuilt.Import(listOf(annInA), registrar.ImportOptions{Slots: p.second.WriteSlots})
 	wantError(t, err, "--readmit 1")
 	must(rebuilt.Import(listOf(annInA), confirmed(p.second.slotFile())))
 	wantTally(t, rebuilt.send(everyone), 2, 0)

@@ -201,7 +201,7 @@ func TestALostFolderCannotSendWrongCodes(t *testing.T) {
 	wantError(t, err, "wrong members")
 
 	rebuilt := newOffice(t, p.first.id)
-	must(rebuilt.Import(list(numbered(0, 20)), registrar.ImportOptions{Slots: p.second.slotFile()}))
+	must(rebuilt.Import(list(numbered(0, 20)), registrar.ImportOptions{Slots: p.second.WriteSlots}))
 	wantTally(t, rebuilt.send(everyone), 20, 0)
 	if rebuilt.code("m7") != p.first.code("m7") {
 		t.Error("a rebuilt folder gives a member another code")

@@ -86,11 +86,7 @@ func TestASlotFileFromAFolderThatDidNotPublishSendsNobodyAnothersCode(t *testing
 	_, err := fresh.Send(t.Context(), fresh.server(), everyone, letter.Options{})
 	wantError(t, err, "wrong members")
 
-	slots, err := fresh.SlotFile()
-	if err != nil {
-		return
-	}
-	_, _ = rebuilt.Import(list(numbered(0, 20)), registrar.ImportOptions{Slots: slots}) // Either step may refuse.
+	_, _ = rebuilt.Import(list(numbered(0, 20)), registrar.ImportOptions{Slots: fresh.WriteSlots}) // Either step may refuse.
 	_, _ = rebuilt.Send(t.Context(), rebuilt.server(), everyone, letter.Options{})
 	wrong := 0
 	for _, m := range rebuilt.smtp.Messages() {
@@ -108,13 +104,13 @@ func TestOnlyTheSlotFileOfABookThatPublishedRestoresARoll(t *testing.T) {
 	fresh, rebuilt := newOffice(t, p.first.id), newOffice(t, p.first.id)
 	must(fresh.Import(list(numbered(0, 20)), registrar.ImportOptions{}))
 	// This folder has never read the board.
-	must(rebuilt.Import(list(numbered(0, 20)), registrar.ImportOptions{Slots: fresh.slotFile()}))
+	must(rebuilt.Import(list(numbered(0, 20)), registrar.ImportOptions{Slots: fresh.WriteSlots}))
 	_, err := rebuilt.Send(t.Context(), rebuilt.server(), everyone, letter.Options{})
 	wantError(t, err, "wrong members")
 
 	_, order, _ := strings.Cut(string(p.first.slotFile()), "\n")
 	early, old := fmt.Appendf(nil, "hustings-slots 3 %s 0\n%s", p.ID, order), fmt.Appendf(nil, "hustings-slots 2 %s\n%s", p.ID, order)
-	for _, options := range []registrar.ImportOptions{{Slots: early, TrustSlots: true}, {Slots: old, TrustSlots: true}, {Slots: registrar.AsPublished(old)}} {
+	for _, options := range []registrar.ImportOptions{{Slots: registrar.SlotsIn(early), TrustSlots: true}, {Slots: registrar.SlotsIn(old), TrustSlots: true}, {Slots: registrar.SlotsIn(registrar.AsPublished(old))}} {
 		o := newOffice(t, p.first.id)
 		must(o.Import(list(numbered(0, 20)), options))
 		wantTally(t, o.send(everyone), 20, 0)
@@ -190,7 +186,7 @@ func TestARegistrarDoesNotPublishAnotherDrawThanTheFirst(t *testing.T) {
 	for _, sizes := range [][2]int{{20, 20}, {30, 35}, {50, 45}} {
 		before, wrong, right := p.first.Len(), list(numbered(0, sizes[0]-1)+"ghost,Ghost,\n"), list(numbered(0, sizes[1]))
 		must(p.first.Import(wrong, registrar.ImportOptions{}))
-		must(p.second.Import(wrong, registrar.ImportOptions{Slots: p.first.slotFile()}))
+		must(p.second.Import(wrong, registrar.ImportOptions{Slots: p.first.WriteSlots}))
 		must(p.first.Import(right, confirmed(nil)))
 		early := p.first.slotFile()
 		check(p.first.Publish(t.Context()))
@@ -212,7 +208,7 @@ func TestARegistrarDoesNotPublishAnotherDrawThanTheFirst(t *testing.T) {
 func TestARegistrarPublishesOnlyAfterTheFirst(t *testing.T) {
 	p := newPoll(t, numbered(0, 2))
 	must(p.first.Import(list(numbered(0, 5)), registrar.ImportOptions{}))
-	must(p.second.Import(list(numbered(0, 5)), registrar.ImportOptions{Slots: p.first.slotFile()}))
+	must(p.second.Import(list(numbered(0, 5)), registrar.ImportOptions{Slots: p.first.WriteSlots}))
 	waited := false
 	p.second.Warn = func(error) {
 		waited = true
@@ -230,7 +226,7 @@ func TestARegistrarPublishesOnlyAfterTheFirst(t *testing.T) {
 func TestASlotFileOfAnEarlierReleaseIsNotTakenForThePublishedOne(t *testing.T) {
 	p := newPoll(t, numbered(0, 2))
 	o := newOffice(t, p.first.id)
-	must(o.Import(list(numbered(0, 2)), registrar.ImportOptions{Slots: fmt.Appendf(nil, "hustings-slots 2 %s\nm0\nm1\n", p.ID)}))
+	must(o.Import(list(numbered(0, 2)), registrar.ImportOptions{Slots: registrar.SlotsIn(fmt.Appendf(nil, "hustings-slots 2 %s\nm0\nm1\n", p.ID))}))
 	_, err := o.Send(t.Context(), o.server(), everyone, letter.Options{})
 	wantError(t, err, "wrong members")
 }

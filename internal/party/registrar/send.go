@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"math"
 	"regexp"
-	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -108,17 +107,17 @@ func (b *Book) Send(ctx context.Context, server *mailer.Server, s Selection, o l
 		}
 	}
 	if s.Limit > 0 && len(s.Members) == 0 {
-		r.members = r.members[:min(len(r.members), s.Limit)]
+		r.members = r.members.first(s.Limit)
 	}
-	for _, m := range r.members {
-		if !m.hasEmail() {
-			return Tally{}, fmt.Errorf("member %q has no email address, or wants no email, so they need a letter", m.ID())
+	if len(s.Members) > 0 {
+		if err := r.members.each(checkHasEmail); err != nil {
+			return Tally{}, err
 		}
 	}
 	if err := b.plan(r); err != nil {
 		return Tally{}, err
 	}
-	if len(r.members) > 0 {
+	if r.members.len() > 0 {
 		if err := b.testFirst(ctx, server, o); err != nil {
 			return Tally{}, err
 		}
@@ -131,23 +130,36 @@ func (b *Book) Send(ctx context.Context, server *mailer.Server, s Selection, o l
 	})
 }
 
+func checkHasEmail(m member) error {
+	if !m.hasEmail() {
+		return fmt.Errorf("member %q has no email address, or wants no email, so they need a letter", m.ID())
+	}
+	return nil
+}
+
 // isOwedMail reports whether a member got a letter because their mail was put off. Mail is quicker, and the letter may have nowhere to go.
 func (m member) isOwedMail() bool {
 	return (m.state == Printed || m.state == Exported) && m.sent.deferrals > 0 && m.sent.deferrals < maxDeferrals
 }
 
 // resume leaves in a run only the members whom the last mailing to everyone again has yet to reach. If it has left none, the run is the next.
-func (b *Book) resume(r *run) error {
+func (b *Book) resume(r *run) (err error) {
 	isDone := func(m member) bool { return int64(m.sent.at) > r.repeated && m.state != Waiting }
 	// A member who has never been tried may have joined since, and a mailbox may stay full for good.
-	r.resumed = r.repeated > 0 && slices.ContainsFunc(r.members, func(m member) bool {
+	isLeft := func(m member) bool {
 		return !isDone(m) && (m.state != Waiting || m.sent.deferrals > 0) && m.sent.deferrals < maxDeferrals
-	})
+	}
+	if r.repeated > 0 {
+		_, r.resumed, err = r.members.find(isLeft)
+		if err != nil {
+			return err
+		}
+	}
 	if !r.resumed {
 		return b.record(repeated, noSlot, 0, "")
 	}
-	r.members = slices.DeleteFunc(r.members, isDone)
-	return nil
+	r.members, err = r.members.without(isDone)
+	return err
 }
 
 // Remind mails the members whose code has gone out and who, by the verified log,
@@ -186,10 +198,10 @@ type posting struct {
 }
 
 func (b *Book) plan(r *run) error {
-	if b.Planned == nil || r.turn == nil || len(r.members) == 0 {
+	if b.Planned == nil || r.turn == nil || r.members.len() == 0 {
 		return nil
 	}
-	return b.Planned(Plan{Mails: len(r.members), Resumed: r.resumed, Opens: time.Unix(b.id.Election.Opens, 0), Closes: time.Unix(b.view().Deadline, 0)})
+	return b.Planned(Plan{Mails: r.members.len(), Resumed: r.resumed, Opens: time.Unix(b.id.Election.Opens, 0), Closes: time.Unix(b.view().Deadline, 0)})
 }
 
 // mail sends what compose gives for each member of a run, and records what becomes of it.
@@ -223,7 +235,7 @@ func (b *Book) mail(ctx context.Context, server *mailer.Server, r *run, compose 
 		}
 	}
 	var mu sync.Mutex
-	tally := Tally{Total: len(r.members), Held: r.held, Began: time.Now()}
+	tally := Tally{Total: r.members.len(), Held: r.held, Began: time.Now()}
 	err := mailer.Send(sending, server, mails, func(p posting, failure *mailer.Failure) error {
 		kind, detail := p.outcome(failure)
 		if err := b.record(kind, p.Slot, p.number, detail); err != nil {
@@ -247,20 +259,20 @@ func (b *Book) mail(ctx context.Context, server *mailer.Server, r *run, compose 
 	}
 	stop(nil)
 	watchers.Wait()
-	b.reportAfter(ctx, len(r.members))
+	b.reportAfter(ctx, r.members.len())
 	return tally, err
 }
 
 // eachDue gives use each member of a run who, as they stand when their turn comes, is still to get a mail.
 func (b *Book) eachDue(ctx context.Context, r *run, use func(member) bool) error {
 	var seen *boardView
-	for _, listed := range r.members {
+	return unlessEnough(r.members.each(func(listed member) error {
 		m, err := b.lookAgain(ctx, listed)
 		if err != nil {
 			return err
 		}
 		if !r.wants(m) || !m.hasEmail() {
-			continue
+			return nil
 		}
 		v := b.view()
 		if err := v.tooLate(); err != nil {
@@ -276,10 +288,10 @@ func (b *Book) eachDue(ctx context.Context, r *run, use func(member) bool) error
 			}
 		}
 		if !use(m) {
-			return nil
+			return errEnough
 		}
-	}
-	return nil
+		return nil
+	}))
 }
 
 // outcome returns the kind and the detail of the event that records what became of a posting.

@@ -1,17 +1,68 @@
 package registrar
 
 import (
+	"bufio"
 	"bytes"
 	"crypto/sha256"
+	"encoding/binary"
 	"errors"
 	"fmt"
+	"io"
+	"os"
+	"slices"
 	"strconv"
 	"strings"
 
 	"hustings/internal/party/registrar/members"
+	"hustings/internal/party/registrar/store"
 	"hustings/internal/protocol/election"
 	"hustings/internal/util/parallel"
+	"hustings/internal/util/spill"
 )
+
+// A SlotFile writes out a slot file, which may be larger than the memory. That has a heading, which ends in the number of slots that
+// its writer has published and the name of their draw, and then a line for each slot: the member's id, their class if the election has classes,
+// and their marks, with tabs between them. Earlier releases wrote no marks.
+// It lets nobody vote, but with the board it shows who has claimed.
+type SlotFile func(io.Writer) error
+
+// SlotsIn returns the slot file with some content.
+func SlotsIn(content []byte) SlotFile {
+	return func(w io.Writer) error {
+		_, err := w.Write(content)
+		return err
+	}
+}
+
+// SlotsAt returns the slot file at a path.
+func SlotsAt(path string) (SlotFile, error) {
+	if _, err := os.Stat(path); err != nil {
+		return nil, err
+	}
+	return func(w io.Writer) error {
+		file, err := os.Open(path)
+		if err != nil {
+			return err
+		}
+		defer file.Close()
+		_, err = io.Copy(w, file)
+		return err
+	}, nil
+}
+
+// Count returns the number of slots in a file as a book wrote it.
+func (f SlotFile) Count() (int, error) {
+	var lines lineCounter
+	err := f(&lines)
+	return int(lines) - 1, err
+}
+
+type lineCounter int
+
+func (c *lineCounter) Write(text []byte) (int, error) {
+	*c += lineCounter(bytes.Count(text, []byte("\n")))
+	return len(text), nil
+}
 
 // slotsVersion is the version of a slot file. Versions 1 and 2 are also read.
 const slotsVersion = 3
@@ -43,80 +94,126 @@ func readHeading(heading string) (published int, draw election.Draw, err error) 
 func AsPublished(file []byte) []byte {
 	heading, order, _ := bytes.Cut(file, []byte("\n"))
 	if fields := strings.Fields(string(heading)); len(fields) == 3 && fields[1] < strconv.Itoa(slotsVersion) {
-		return fmt.Appendf(nil, "%s %d %s %d\n%s", fields[0], slotsVersion, fields[2], CountSlots(file), order)
+		return fmt.Appendf(nil, "%s %d %s %d\n%s", fields[0], slotsVersion, fields[2], bytes.Count(order, []byte("\n")), order)
 	}
 	return file
 }
 
-// MaxSlotsSize allows a slot file ten million members with ids of 80 bytes.
-const MaxSlotsSize = 1 << 30
+// MaxSlotsSize is more than the size of any slot file of an election, with the longest ids and classes, even when it is sealed.
+func MaxSlotsSize(m *election.Manifest) int64 { return 512 * int64(m.MaxSlots()+1) }
 
-// SlotFile returns the slot file for the other registrars: a heading that ends in the number of slots that
-// the book has published and the name of their draw, then a line for each slot. That has the member's id, their class if the election has classes,
-// and their marks, with tabs between them. Earlier releases wrote no marks.
-// It lets nobody vote, but with the board it shows who has claimed.
-func (b *Book) SlotFile() ([]byte, error) { return b.slotFile(false) }
+// WriteSlots is the book's SlotFile, for the other registrars.
+func (b *Book) WriteSlots(w io.Writer) error { return b.writeSlots(w, false) }
 
-// PublishedSlotFile is SlotFile without the slots that may yet be drawn again.
-func (b *Book) PublishedSlotFile() ([]byte, error) { return b.slotFile(true) }
+// WritePublishedSlots is WriteSlots without the slots that may yet be drawn again.
+func (b *Book) WritePublishedSlots(w io.Writer) error { return b.writeSlots(w, true) }
 
-func (b *Book) slotFile(onlyPublished bool) ([]byte, error) {
+func (b *Book) writeSlots(w io.Writer, onlyPublished bool) error {
 	facts, err := b.facts()
 	if err != nil {
-		return nil, err
+		return err
 	}
-	rows, err := b.rows()
+	slots := facts.Size
 	if onlyPublished {
-		rows = rows[:min(len(rows), facts.Owned)]
+		slots = min(slots, facts.Owned)
 	}
-	draw, errDraw := b.drawOf(len(rows))
-	file := fmt.Appendf(nil, "%s %d", b.slotsHeading(), facts.Owned)
+	draw, err := b.drawOf(slots)
+	if err != nil {
+		return err
+	}
+	out := bufio.NewWriterSize(w, 1<<20)
+	fmt.Fprintf(out, "%s %d", b.slotsHeading(), facts.Owned)
 	if draw != (election.Draw{}) {
-		file = fmt.Appendf(file, " %x", draw)
+		fmt.Fprintf(out, " %x", draw)
 	}
-	file = append(file, '\n')
-	marks := make([]members.Marks, len(rows))
-	parallel.Do(len(rows), 1<<10, func(lo, hi int) {
-		for slot := lo; slot < hi; slot++ {
-			marks[slot] = rows[slot].Member().Marks(b.id.Election.ID[:])
-		}
+	fmt.Fprintln(out)
+	err = b.writeBySlot(out, slots, func(e store.Entry) string {
+		return e.ID() + "\t" + b.slotClass(e.Row) + "\t" + e.Member().Marks(b.id.Election.ID[:]).String() + "\n"
 	})
-	for slot, row := range rows {
-		file = append(file, row.ID()+"\t"+b.slotClass(row)+"\t"+marks[slot].String()+"\n"...)
+	if err != nil {
+		return err
 	}
-	return file, errors.Join(err, errDraw)
+	return out.Flush()
+}
+
+// writeBySlot writes a text for each of the book's first slots, in their order. It calls describe on all cores.
+func (b *Book) writeBySlot(w io.Writer, slots int, describe func(store.Entry) string) error {
+	const slotSize = 4
+	records := spill.NewSorter(b.dir)
+	defer records.Drop()
+	var record []byte
+	add := func(batch []store.Entry) error {
+		batch = slices.DeleteFunc(batch, func(e store.Entry) bool { return e.Slot >= slots })
+		texts := make([]string, len(batch))
+		parallel.Do(len(batch), 1<<9, func(lo, hi int) {
+			for i := lo; i < hi; i++ {
+				texts[i] = describe(batch[i])
+			}
+		})
+		for i, e := range batch {
+			record = binary.BigEndian.AppendUint32(record[:0], uint32(e.Slot))
+			record = append(record, texts[i]...)
+			if err := records.Add(record); err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+	before, errBefore := b.drawOf(slots)
+	superseded, err := b.db.Superseded()
+	if err := errors.Join(errBefore, err); err != nil {
+		return err
+	}
+	if err := errors.Join(add(superseded), b.db.MembersInBatches(add)); err != nil {
+		return err
+	}
+	after, err := b.drawOf(slots)
+	if err != nil {
+		return err
+	}
+	if records.Len() != slots || after != before {
+		return errors.New("a list was imported while the slots were read: try again")
+	}
+	return records.Each(func(record []byte) error {
+		_, err := w.Write(record[slotSize:])
+		return err
+	})
 }
 
 // Contradicts reports whether a slot file gives any of the book's slots to another member.
-func (b *Book) Contradicts(file []byte) (differs bool, err error) {
-	rows, err := b.rows()
+func (b *Book) Contradicts(file SlotFile) (differs bool, err error) {
+	if b.db == nil {
+		return false, errEmpty
+	}
+	index, err := b.readSlotFile(file)
 	if err != nil {
 		return false, err
 	}
-	err = readLines("the slot file", bytes.NewReader(file), b.slotsHeading(), func(_ string, line []byte) error {
-		if id, _, _ := strings.Cut(string(line), "\t"); len(rows) > 0 {
-			differs = differs || members.KeyOf(id) != members.KeyOf(rows[0].ID())
-			rows = rows[1:]
+	defer index.drop()
+	err = b.eachID(index, func(id holding) error {
+		for _, e := range append(id.earlier, id.present) {
+			_, found := filingAt(id.filings, e.Slot)
+			differs = differs || !found && e.Slot < index.len()
 		}
 		return nil
 	})
 	return differs, err
 }
 
-// CountSlots returns the number of slots in what SlotFile returned.
-func CountSlots(file []byte) int { return bytes.Count(file, []byte("\n")) - 1 }
-
 // SlotsDigest is the same at two registrars who give every member the same slot and class.
 // It leaves out the classes that the last reading of the board found disputed.
 func (b *Book) SlotsDigest() (election.Hash, error) {
-	rows, err := b.rows()
-	sum := sha256.New()
-	for slot, row := range rows {
-		key, class := members.KeyOf(row.ID()), b.slotClass(row)
-		if b.view().Disputed[slot] {
+	facts, err := b.facts()
+	if err != nil {
+		return election.Hash{}, err
+	}
+	sum, disputed := sha256.New(), b.view().Disputed
+	err = b.writeBySlot(sum, facts.Size, func(e store.Entry) string {
+		key, class := members.KeyOf(e.ID()), b.slotClass(e.Row)
+		if disputed[e.Slot] {
 			class = ""
 		}
-		sum.Write(append(key[:], class+"\n"...))
-	}
+		return string(key[:]) + class + "\n"
+	})
 	return election.Hash(sum.Sum(nil)), err
 }

@@ -265,7 +265,7 @@ type ledger struct {
 }
 
 func (b *Book) readLedger() (*ledger, error) {
-	l := &ledger{reasons: map[int]string{}}
+	l := &ledger{slots: make([]sending, 0, b.Len()), reasons: map[int]string{}}
 	return l, b.db.EventsAfter(0, func(e store.Event) {
 		l.last = e.N
 		if State(e.Kind) == repeated {
@@ -306,7 +306,7 @@ func (b *Book) each(use func(member)) (*ledger, error) {
 	return l, b.db.Members(func(e store.Entry) { use(v.member(e, l.of(e.Slot))) })
 }
 
-// where returns the members who pass keep, in the order of their ids.
+// where returns the members who pass keep, in the order of their ids. They must be few enough for the memory, or else need gather.
 func (b *Book) where(keep func(member) bool) (kept []member, l *ledger, err error) {
 	l, err = b.each(func(m member) {
 		if keep(m) {

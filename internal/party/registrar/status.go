@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"iter"
 	"slices"
 
 	"hustings/internal/party/registrar/members"
@@ -90,32 +89,36 @@ type Standing struct {
 	Reason string
 }
 
-// List reads the board, and returns the members whose state passes keep, in
-// the order of their ids.
-func (b *Book) List(ctx context.Context, keep func(State) bool) (iter.Seq[Standing], error) {
+// List reads the board, and gives use the members whose state passes keep, in the order of their ids.
+func (b *Book) List(ctx context.Context, keep func(State) bool, use func(Standing)) error {
 	if err := b.sync(ctx); err != nil {
-		return nil, err
+		return err
 	}
-	list, l, err := b.where(func(m member) bool { return keep(m.state) })
-	return func(yield func(Standing) bool) {
-		for _, m := range list {
-			s := Standing{Member: m.Member(), State: m.state}
-			if m.inDoubt() {
-				s.Reason = doubt
-			} else if m.state == Held {
-				s.Reason = whyHeld
-			} else if m.isDisputed {
-				s.Reason = dispute
-			} else if m.isStranded() {
-				s.Reason = whyStranded
-			} else if s.State.Undelivered() {
-				s.Reason = l.reasons[m.Slot]
-			}
-			if !yield(s) {
-				return
-			}
-		}
-	}, err
+	list, l, err := b.gather(func(m member) bool { return keep(m.state) }, oneRank)
+	if err != nil {
+		return err
+	}
+	defer list.drop()
+	return list.each(func(m member) error {
+		use(Standing{Member: m.Member(), State: m.state, Reason: l.reasonFor(m)})
+		return nil
+	})
+}
+
+func (l *ledger) reasonFor(m member) string {
+	switch {
+	case m.inDoubt():
+		return doubt
+	case m.state == Held:
+		return whyHeld
+	case m.isDisputed:
+		return dispute
+	case m.isStranded():
+		return whyStranded
+	case m.state.Undelivered():
+		return l.reasons[m.Slot]
+	}
+	return ""
 }
 
 // Search returns the member whose id is text, and then others who have each of its words in their

@@ -40,7 +40,7 @@ type Config struct {
 	// Import imports a registrar's member list, if one was given, with the slot file and the approval that the options give.
 	// Slots is the slot file that the operator has named, if any.
 	Import   func(context.Context, *registrar.Book, registrar.ImportOptions) error
-	Slots    []byte
+	Slots    registrar.SlotFile
 	Confirm  func(question string) error
 	ReadLine func(context.Context) (string, error)
 	Warn     func(error)

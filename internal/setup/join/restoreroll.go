@@ -1,9 +1,11 @@
 package join
 
 import (
+	"bufio"
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -79,7 +81,6 @@ func BackUpSlots(book *registrar.Book) error {
 		return nil
 	}
 	own, errChannel := id.Channel(id.Self)
-	slots, err := book.PublishedSlotFile()
 	backups := slices.DeleteFunc(steps.Backups, func(path string) bool {
 		_, err := os.Stat(path)
 		gone := errors.Is(err, fs.ErrNotExist)
@@ -88,17 +89,18 @@ func BackUpSlots(book *registrar.Book) error {
 		}
 		return gone
 	})
-	if err = errors.Join(errSteps, errChannel, err); err == nil && len(backups) == 0 {
+	err := errors.Join(errSteps, errChannel)
+	if err == nil && len(backups) == 0 {
 		err = errors.New("this folder knows of none that exists")
 	} else if err == nil {
 		for _, backup := range backups {
 			path := slotsPath(id, backup)
-			if held, errHeld := backedUpSlots(id, backup); errHeld == nil && registrar.CountSlots(held) > registrar.CountSlots(slots) {
+			if held, errHeld := backedUpSlots(id, backup).Count(); errHeld == nil && held > min(book.Owned(), book.Len()) {
 				return fmt.Errorf("%s has more slots than the folder %s, and is kept: restore from that backup, with --members", path, rollFolder)
 			} else if errHeld != nil && !errors.Is(errHeld, fs.ErrNotExist) {
 				path = electionsSlotsPath(id, backup)
 			}
-			err = errors.Join(err, durable.WriteFile(path, own.Seal(nil, slots, nil), 0o600))
+			err = errors.Join(err, writeSlots(path, own, book.WritePublishedSlots))
 		}
 	}
 	if err != nil {
@@ -126,12 +128,9 @@ func (j *joining) restoreRoll(ctx context.Context, id *node.Identity) (err error
 	book.Warn = j.Warn
 	o := registrar.ImportOptions{Slots: j.Slots, OwnSlots: j.Slots == nil}
 	if o.OwnSlots {
-		o.Slots, err = backedUpSlots(id, j.Backup)
+		o.Slots = backedUpSlots(id, j.Backup)
 	}
-	if err == nil {
-		err = j.Import(ctx, book, o)
-	}
-	if err != nil {
+	if err := j.Import(ctx, book, o); err != nil {
 		return fmt.Errorf("%w\nGive the member list that you last imported. Any other registrar can also write a slot file for --slots, with 'hustings roll slots'", err)
 	}
 	if err := book.Publish(ctx); err != nil {
@@ -156,17 +155,57 @@ func slotsPath(id *node.Identity, backup string) string {
 	return backup + slotsSuffix
 }
 
-func backedUpSlots(id *node.Identity, backup string) ([]byte, error) {
-	path := slotsPath(id, backup)
-	own, errChannel := id.Channel(id.Self)
-	sealed, err := durable.ReadFile(path, registrar.MaxSlotsSize+node.ChannelOverhead)
-	if err := errors.Join(errChannel, err); err != nil {
-		return nil, err
+// sealedHeading begins a backup's slots. Version 1 had none, and was one sealed message of at most maxFirstVersion bytes.
+const (
+	sealedHeading   = "hustings-sealed-slots 2\n"
+	maxFirstVersion = 1<<30 + node.ChannelOverhead
+)
+
+func writeSlots(path string, own node.Channel, slots registrar.SlotFile) error {
+	return durable.WriteStream(path, 0o600, func(w io.Writer) error {
+		if _, err := io.WriteString(w, sealedHeading); err != nil {
+			return err
+		}
+		return setup.SealSlots(w, own, slots)
+	})
+}
+
+func backedUpSlots(id *node.Identity, backup string) registrar.SlotFile {
+	return func(w io.Writer) error {
+		own, err := id.Channel(id.Self)
+		if err != nil {
+			return err
+		}
+		file, err := durable.Open(slotsPath(id, backup), os.O_RDONLY)
+		if err != nil {
+			return err
+		}
+		defer file.Close()
+		if err := openSlots(w, own, bufio.NewReader(file)); err != nil {
+			return fmt.Errorf("%s is damaged, or is of another election: %w", file.Name(), err)
+		}
+		return nil
+	}
+}
+
+func openSlots(w io.Writer, own node.Channel, file *bufio.Reader) error {
+	heading, err := file.Peek(len(sealedHeading))
+	if err != nil {
+		return err
+	}
+	if string(heading) == sealedHeading {
+		_, _ = file.Discard(len(heading)) // Those bytes are in the buffer.
+		return setup.OpenSlots(w, own, file)
+	}
+	sealed, err := io.ReadAll(io.LimitReader(file, maxFirstVersion))
+	if err != nil {
+		return err
 	}
 	slots, err := own.Open(sealed, nil)
 	if err != nil {
-		return nil, fmt.Errorf("%s is damaged, or is of another election: %w", path, err)
+		return err
 	}
 	// Every release has written this file only after it had published.
-	return registrar.AsPublished(slots), nil
+	_, err = w.Write(registrar.AsPublished(slots))
+	return err
 }

@@ -33,7 +33,7 @@ func TestALongerFileWithFewerSlotsDoesNotReplaceTheBackups(t *testing.T) {
 	own, errChannel := id.Channel(id.Self)
 	check(errBook, errList, errProgress, errChannel)
 	defer func() { check(book.Close(), progress.Close()) }()
-	_, err := book.Import(t.Context(), list, registrar.ImportOptions{Slots: fmt.Appendf(nil, "hustings-slots 3 %s 1 %x\n1\n", p.ID, election.Draw{1})})
+	_, err := book.Import(t.Context(), list, registrar.ImportOptions{Slots: registrar.SlotsIn(fmt.Appendf(nil, "hustings-slots 3 %s 1 %x\n1\n", p.ID, election.Draw{1}))})
 	held := fmt.Appendf(nil, "hustings-slots 3 %s 2\n1\n2\n", p.ID)
 	progress.Role = election.Registrar
 	progress.Election = p.ID
@@ -61,14 +61,14 @@ func TestASecondElectionLeavesTheSlotsOfTheFirstBesideTheBackup(t *testing.T) {
 		list, errList := members.Read(strings.NewReader("id,name\n1,Ann\n"), members.Options{})
 		progress, errProgress := OpenProgress(".")
 		check(errBook, errList, errProgress)
-		_, err := book.Import(t.Context(), list, registrar.ImportOptions{Slots: fmt.Appendf(nil, "hustings-slots 3 %s 1\n1\n", p.ID)})
+		_, err := book.Import(t.Context(), list, registrar.ImportOptions{Slots: registrar.SlotsIn(fmt.Appendf(nil, "hustings-slots 3 %s 1\n1\n", p.ID))})
 		progress.Role = election.Registrar
 		progress.Election = p.ID
 		check(err, progress.noteBackup(backup), BackUpSlots(book), BackUpSlots(book), book.Close(), progress.Close())
 		ids = append(ids, id)
 	}
 	for i, id := range ids {
-		if slots, err := backedUpSlots(id, backup); err != nil || registrar.CountSlots(slots) != 1 {
+		if slots, err := backedUpSlots(id, backup).Count(); err != nil || slots != 1 {
 			t.Errorf("election %d: %v", i, err)
 		}
 	}

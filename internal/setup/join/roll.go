@@ -59,7 +59,7 @@ type rolling struct {
 }
 
 // importList asks before the list changes anything.
-func (r *rolling) importList(ctx context.Context, slots []byte) error {
+func (r *rolling) importList(ctx context.Context, slots registrar.SlotFile) error {
 	o := registrar.ImportOptions{Slots: slots}
 	o.Approve = func(d *registrar.Difference) error {
 		r.dropped = r.dropped || d.Redraws
@@ -104,14 +104,10 @@ func (r *rolling) lead(ctx context.Context) error {
 	// The digest goes first, since a registrar who finds another digest than its own waits for new slots.
 	var done []int
 	offer := sync.OnceValue(func() error {
-		slots, err := r.book.SlotFile()
-		if err == nil {
-			err = r.client.ShowRoll(ctx, r.id, digest, false)
-		}
-		if err != nil {
+		if err := r.client.ShowRoll(ctx, r.id, digest, false); err != nil {
 			return err
 		}
-		return r.client.SendSlots(ctx, r.id, slots, done...)
+		return r.client.SendSlots(ctx, r.id, r.book.WriteSlots, done...)
 	})
 	// The others can compare their lists before the board runs.
 	if r.dropped || r.book.Owned() < r.book.Len() {
@@ -148,11 +144,7 @@ func (r *rolling) follow(ctx context.Context) error {
 	needsSlots := errors.Is(err, registrar.ErrNeedsSlots)
 	if needsSlots && r.book.Owned() < r.book.Len() {
 		// The server no longer has the slot file that this book took, so its differences from the list are shown from the book.
-		taken, err := r.book.SlotFile()
-		if err == nil {
-			err = r.importList(ctx, taken)
-		}
-		if err != nil {
+		if err := r.importList(ctx, r.book.WriteSlots); err != nil {
 			r.say("This list does not fit the slots that the first registrar sent before, so it must join again with the same members: %v", err)
 		}
 	}
@@ -178,9 +170,9 @@ func (r *rolling) follow(ctx context.Context) error {
 
 func (r *rolling) receiveSlots(ctx context.Context) (err error) {
 	for imported := false; !imported && err == nil; {
-		err = r.client.ReceiveSlots(ctx, r.id, func(slots []byte) error {
+		err = r.client.ReceiveSlots(ctx, r.id, func(slots registrar.SlotFile, count int) error {
 			// A file that adds nothing was sent twice for an earlier list.
-			imported = registrar.CountSlots(slots) > r.book.Owned()
+			imported = count > r.book.Owned()
 			if imported {
 				return r.importList(ctx, slots)
 			}

@@ -67,13 +67,23 @@ func call(ctx context.Context, client *http.Client, url string, body []byte, lim
 		return nil, err
 	}
 	defer response.Body.Close()
+	return readAnswer(response, url, limit, through)
+}
+
+// Refusal reads the error from an answer whose status is not OK.
+func Refusal(response *http.Response) error {
+	_, err := readAnswer(response, response.Request.URL.String(), 0, func(answer io.Reader) io.Reader { return answer })
+	return err
+}
+
+func readAnswer(response *http.Response, url string, limit int64, through func(io.Reader) io.Reader) ([]byte, error) {
 	if response.StatusCode != http.StatusOK {
 		limit = 2 * record.MaxReceiptSize
 	}
 	// Allocating the stated length at once saves growing the buffer. The server may lie
 	// about that length, so it is capped.
 	buffer := bytes.NewBuffer(make([]byte, 0, min(max(response.ContentLength, 0), limit, 2<<20)+bytes.MinRead))
-	_, err = buffer.ReadFrom(io.LimitReader(through(response.Body), limit+1))
+	_, err := buffer.ReadFrom(io.LimitReader(through(response.Body), limit+1))
 	data := buffer.Bytes()
 	switch {
 	case err != nil:

@@ -11,7 +11,6 @@ import (
 	"slices"
 	"strings"
 	"time"
-	"unicode"
 )
 
 const (
@@ -87,7 +86,7 @@ func (c *connection) writeEnvelope(m Mail) (stage, error) {
 	}
 	sender := "MAIL FROM:<" + c.from.Address + ">"
 	recipient := "RCPT TO:<" + m.To + ">"
-	if strings.ContainsFunc(c.from.Address+m.To, func(r rune) bool { return r > unicode.MaxASCII }) {
+	if !isASCII(c.from.Address + m.To) {
 		if !c.has("SMTPUTF8") {
 			return addressing, errNoUTF8
 		}

@@ -13,6 +13,7 @@ import (
 	"slices"
 	"strings"
 	"time"
+	"unicode"
 
 	"golang.org/x/net/idna"
 )
@@ -42,10 +43,17 @@ func domain(a *mail.Address) string { return a.Address[strings.LastIndexByte(a.A
 // A domain that has no such form stays as it is, for the server to refuse.
 func withASCIIDomain(address string) string {
 	at := strings.LastIndexByte(address, '@') + 1
+	if isASCII(address[at:]) {
+		return address
+	}
 	if ascii, err := idna.Lookup.ToASCII(address[at:]); err == nil && !strings.EqualFold(ascii, address[at:]) {
 		return address[:at] + ascii
 	}
 	return address
+}
+
+func isASCII(text string) bool {
+	return !strings.ContainsFunc(text, func(r rune) bool { return r > unicode.MaxASCII })
 }
 
 // NormalAddress is what two addresses share if they differ only in case, or in how they spell an accented domain.

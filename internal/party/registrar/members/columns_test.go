@@ -32,8 +32,8 @@ func TestHeadingsOfMembershipSystems(t *testing.T) {
 			{Field: Address, Heading: "Stryd"}, {Field: Address, Heading: "Tref"}, {Field: Address, Heading: "Cod"},
 		}},
 	} {
-		if l := readWith(t, text, o); l.Err() != nil || l.Rows[0].Member() != want {
-			t.Errorf("%q: got %q, %v", text, l.Rows, l.Err())
+		if l := readWith(t, text, o); l.Err() != nil || l.inOrder()[0].Member() != want {
+			t.Errorf("%q: got %q, %v", text, l.inOrder(), l.Err())
 		}
 	}
 }
@@ -80,7 +80,7 @@ warning: line 5: column 8, "Other Email", holds email addresses that are not use
 	if got := l.Describe(9); got != want || l.Err() != nil {
 		t.Errorf("got %v and\n%s", l.Err(), got)
 	}
-	if m := l.Rows[1].Member(); m.Mailbox() != "" || m.Language != "cy" || l.Rows[0].Member().Mailbox() == "" {
+	if m := l.inOrder()[1].Member(); m.Mailbox() != "" || m.Language != "cy" || l.inOrder()[0].Member().Mailbox() == "" {
 		t.Errorf("got %+v", m)
 	}
 }
@@ -88,8 +88,8 @@ warning: line 5: column 8, "Other Email", holds email addresses that are not use
 func TestSkippingProblemsNeverGuessesWhoMayVote(t *testing.T) {
 	const text = "id,name,email,status,no email\n1,Ann,ann@example,Active,\n2,Bo,bo@example.org,Lapsed,\n3,Cy,cy@example.org,Active,perhaps\n"
 	l := readWith(t, text, Options{Lenient: true})
-	if l.Partial || len(l.Problems) != 1 || len(l.Warnings) != 2 || l.Len() != 2 || l.Rows[0].Member().Mailbox()+l.Rows[1].Member().Mailbox() != "" {
-		t.Errorf("got %q, %v, %v", l.Rows, l.Problems, l.Warnings)
+	if l.Partial || len(l.Problems) != 1 || len(l.Warnings) != 2 || l.Len() != 2 || l.inOrder()[0].Member().Mailbox()+l.inOrder()[1].Member().Mailbox() != "" {
+		t.Errorf("got %q, %v, %v", l.inOrder(), l.Problems, l.Warnings)
 	}
 	for _, status := range []string{"Pending", "", "#N/A"} {
 		if l := readWith(t, text+"4,Di,di@example.org,"+status+",\n", Options{Lenient: true}); !l.Partial {
@@ -117,11 +117,11 @@ func TestAListingOfTheRollIsReadAsItWasWritten(t *testing.T) {
 		if err := rows.Flush(); err != nil {
 			t.Fatal(err)
 		}
-		if got := readWith(t, text.String(), Options{Corrections: true}).Rows[0].Member(); got != want {
+		if got := readWith(t, text.String(), Options{Corrections: true}).inOrder()[0].Member(); got != want {
 			t.Errorf("got %+v, want %+v", got, want)
 		}
 	}
-	if got := readWith(t, "id,name,email,address,state\n1,Bo,,2 Oak St,Ohio\n", Options{}).Rows[0].Member().Address; got != "2 Oak St\nOhio" {
+	if got := readWith(t, "id,name,email,address,state\n1,Bo,,2 Oak St,Ohio\n", Options{}).inOrder()[0].Member().Address; got != "2 Oak St\nOhio" {
 		t.Errorf("another list gave the address %q", got)
 	}
 }

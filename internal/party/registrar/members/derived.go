@@ -4,6 +4,8 @@ import (
 	"slices"
 	"strings"
 	"unicode"
+
+	"hustings/internal/util/spill"
 )
 
 // This file gives ids to the members of a list that has none.
@@ -34,23 +36,48 @@ func (m Member) longID() string { return trim(m.Name + " <" + m.Email + ">") }
 
 // KeepIDs gives each member of a list without ids the one that they already hold, if holds says that they do.
 // Their id would otherwise change whenever another member comes to share their email address, or ceases to.
-func (l *List) KeepIDs(holds func(m Member, id string) bool) {
-	numbers := &l.earlier.ids
-	for i, row := range l.Rows {
-		m := row.Member()
+func (l *List) KeepIDs(holds func(m Member, id string) bool) error {
+	taken := map[Key]bool{}
+	err := l.Each(func(m Listed) error {
+		taken[KeyOf(m.ID())] = true
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	renamed := spill.NewSorter(l.scratch)
+	err = l.InFileOrder(func(listed Listed) error {
+		m := listed.Member()
 		choices := []string{m.longID(), m.Email}
 		held := slices.IndexFunc(choices, func(id string) bool { return holds(m, id) })
-		if m.Email == "" || held < 0 {
-			continue
+		if m.Email != "" && held >= 0 && !taken[KeyOf(choices[held])] {
+			delete(taken, KeyOf(m.ID))
+			m.ID = choices[held]
+			taken[KeyOf(m.ID)] = true
 		}
-		if _, taken := l.Find(choices[held]); taken {
-			continue
-		}
-		was, now := KeyOf(m.ID), KeyOf(choices[held])
-		numbers[now[0]%shards][now] = numbers[was[0]%shards][was]
-		m.ID = choices[held]
-		l.Rows[i] = m.Row()
+		listed.Row = m.Row()
+		return renamed.Add(appendRecord(nil, KeyOf(m.ID), listed, ""))
+	})
+	if err != nil {
+		return err
 	}
+	l.Drop()
+	l.rows = renamed
+	clear(l.refused)
+	clear(l.classes)
+	return nil
+}
+
+// PossibleIDs returns the keys of all the ids that KeepIDs may ask about.
+func (l *List) PossibleIDs() (map[Key]bool, error) {
+	keys := map[Key]bool{}
+	err := l.Each(func(listed Listed) error {
+		m := listed.Member()
+		keys[KeyOf(m.longID())] = true
+		keys[KeyOf(m.Email)] = true
+		return nil
+	})
+	return keys, err
 }
 
 // isOnlyAName reports whether a row has neither an id nor an address, like a footer.

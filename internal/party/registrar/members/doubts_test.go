@@ -9,7 +9,7 @@ import (
 )
 
 func ids(l *List) (found []string) {
-	for _, row := range l.Rows {
+	for _, row := range l.inOrder() {
 		found = append(found, row.ID())
 	}
 	return found
@@ -81,8 +81,8 @@ func TestAListWithoutIDs(t *testing.T) {
 	id, email := Column{Field: ID, Heading: "Email"}, Column{Field: Email, Heading: "Email"}
 	for _, columns := range [][]Column{{id}, {id, email}, {email, id}} {
 		l := readWith(t, "Name,Email\nBo,bo@x.org\n", Options{Columns: columns})
-		if l.Err() != nil || l.Rows[0].Member() != (Member{ID: "bo@x.org", Name: "Bo", Email: "bo@x.org"}) {
-			t.Errorf("%v: got %q, %v", columns, l.Rows, l.Err())
+		if l.Err() != nil || l.inOrder()[0].Member() != (Member{ID: "bo@x.org", Name: "Bo", Email: "bo@x.org"}) {
+			t.Errorf("%v: got %q, %v", columns, l.inOrder(), l.Err())
 		}
 	}
 }
@@ -98,6 +98,6 @@ func TestProblemsAreGrouped(t *testing.T) {
 func TestAFooterIsNoMember(t *testing.T) {
 	l := readWith(t, "Name,Email\nAnn,a@example.org\nTotal Fitness Ltd,\nTotal: 2,\n---\nExported 8 May\n", Options{})
 	if l.Len() != 3 || len(l.Problems) != 2 || len(l.Warnings) != 1 || l.Warnings[0].Line != 6 {
-		t.Errorf("got %q, %v and %v", l.Rows, l.Problems, l.Warnings)
+		t.Errorf("got %q, %v and %v", l.inOrder(), l.Problems, l.Warnings)
 	}
 }

@@ -1,10 +1,11 @@
 package members
 
 import (
+	"encoding/binary"
 	"hash/maphash"
+	"maps"
+	"slices"
 	"strings"
-
-	"hustings/internal/util/parallel"
 )
 
 // A likeness is a hash that two rows share if they have the same name, and the
@@ -41,74 +42,141 @@ func (m Member) likenesses() []likeness {
 // unpadded is an id as a spreadsheet leaves it after reading it as a number.
 func unpadded(id string) string { return strings.TrimLeft(id, "0") }
 
-// shards is the number of parts in the tables of ids and likenesses. Millions of rows
-// make tables far larger than a processor's cache, so each part is searched on its own core.
-const shards = 16
-
-// earlierRows numbers the rows of a file from 1, and finds those that are like another.
-type earlierRows struct {
-	// ids holds the first row with each key, and alike the latest with each likeness.
-	ids   [shards]map[Key]int32
-	alike [shards]map[likeness]int32
-	// loadedAs holds the index in the list of each row's member, or of the one whom it repeats, or -1.
-	loadedAs []int32
-}
-
-func newEarlierRows() (e earlierRows) {
-	for s := range shards {
-		e.ids[s] = map[Key]int32{}
-		e.alike[s] = map[likeness]int32{}
-	}
-	e.loadedAs = []int32{-1}
-	return e
-}
-
-// note numbers the next rows, and tells each of the earlier ones that it is like.
-func (e *earlierRows) note(batch []parsedRow) {
-	first := int32(len(e.loadedAs))
-	for i := range batch {
-		batch[i].number = first + int32(i)
-		e.loadedAs = append(e.loadedAs, -1)
-	}
-	parallel.Do(shards, 1, func(s, _ int) {
-		for i := range batch {
-			r := &batch[i]
-			if r.problem != nil {
-				continue
-			}
-			if int(r.key[0])%shards == s {
-				if earlier, taken := e.ids[s][r.key]; taken {
-					r.sameID = earlier
-				} else {
-					e.ids[s][r.key] = r.number
-				}
-			}
-			for j, hash := range r.likenesses {
-				if int(hash%shards) == s {
-					if earlier, seen := e.alike[s][hash]; seen {
-						r.alike[j] = earlier
-					}
-					e.alike[s][hash] = r.number
-				}
-			}
+// addLikenesses sorts each of a row's likenesses, followed by its line, so that rows which are alike come together.
+func (l *List) addLikenesses(r *parsedRow) error {
+	for _, hash := range r.likenesses {
+		var entry [12]byte
+		binary.BigEndian.PutUint64(entry[:], uint64(hash))
+		binary.BigEndian.PutUint32(entry[8:], uint32(r.line))
+		if err := l.likenesses.Add(entry[:]); err != nil {
+			return err
 		}
+	}
+	return nil
+}
+
+// A suspect is a row that shares its id or a likeness with another.
+type suspect struct {
+	line       int
+	id, status string
+	isDistinct bool
+	// sameID is the first row with its key, if that is another. alike holds the latest earlier row with each of its likenesses.
+	sameID *suspect
+	alike  []*suspect
+	// loadedAs is the row itself, or the one that it repeats.
+	loadedAs *suspect
+}
+
+// suspects holds them by their lines.
+type suspects map[int]*suspect
+
+func (all suspects) at(line int) *suspect {
+	if all[line] == nil {
+		all[line] = &suspect{line: line}
+	}
+	return all[line]
+}
+
+func (all suspects) checkNumber() error {
+	if len(all) > maxTroubles {
+		return errTroubles
+	}
+	return nil
+}
+
+func (l *List) findAlike(all suspects) error {
+	var lastHash uint64
+	lastLine := 0
+	return l.likenesses.Each(func(entry []byte) error {
+		hash, line := binary.BigEndian.Uint64(entry), int(binary.BigEndian.Uint32(entry[8:]))
+		if lastLine != 0 && hash == lastHash && line != lastLine {
+			s := all.at(line)
+			s.alike = append(s.alike, all.at(lastLine))
+		}
+		lastHash = hash
+		lastLine = line
+		return all.checkNumber()
 	})
 }
 
-// isDuplicate refuses a row that may be the same person as an earlier one, who would then have two votes.
+// findSameIDs also fills in what each suspect's row says.
+func (l *List) findSameIDs(all suspects) error {
+	describe := func(r record) *suspect {
+		m, status := r.unpack()
+		s := all.at(m.Line)
+		s.id = strings.Clone(m.ID())
+		s.status = string(status)
+		s.isDistinct = m.IsDistinct
+		return s
+	}
+	var first record
+	return l.rows.Each(func(data []byte) error {
+		r := record(data)
+		if first != nil && r.key() == first.key() {
+			describe(r).sameID = describe(first)
+			return all.checkNumber()
+		}
+		if all[r.line()] != nil {
+			describe(r)
+		}
+		first = append(first[:0], r...)
+		return nil
+	})
+}
+
+// refuseRepeats refuses each row whose member an earlier row has, or may have.
+func (l *List) refuseRepeats() error {
+	all := suspects{}
+	if err := l.findAlike(all); err != nil {
+		return err
+	}
+	if err := l.findSameIDs(all); err != nil {
+		return err
+	}
+	for _, line := range slices.Sorted(maps.Keys(all)) {
+		s := all[line]
+		s.loadedAs = l.judgeSuspect(s)
+		if s.loadedAs != s {
+			l.refused[line] = true
+			l.voting.remove(s.status)
+		}
+	}
+	l.Warnings = slices.DeleteFunc(l.Warnings, func(w Problem) bool { return l.refused[w.Line] })
+	return nil
+}
+
+// judgeSuspect returns the row that a suspect repeats, and notes the problem. If there is none, it returns the suspect.
+func (l *List) judgeSuspect(s *suspect) *suspect {
+	if s.sameID == nil {
+		return l.judgeAlike(s)
+	}
+	earlier := s.sameID.loadedAs
+	switch {
+	case earlier.id == s.id:
+		l.Problems.Add(s.line, "the id %q is already on line %d", s.id, earlier.line)
+	case earlier != s.sameID:
+		l.Problems.Add(s.line, "the id %q is already on an earlier line, which repeats line %d", s.id, earlier.line)
+	default:
+		l.Problems.Add(s.line, "the id %q differs only in case or spaces from %q on line %d", s.id, earlier.id, earlier.line)
+	}
+	return earlier
+}
+
+// judgeAlike refuses a row that may be the same person as an earlier one, who would then have two votes.
 // A parent and child may share a name and an address, so the list can say that they are two.
-func (l *List) isDuplicate(r *parsedRow) bool {
-	for _, earlier := range r.alike {
-		i := l.earlier.loadedAs[earlier]
-		if i < 0 || l.header.options.Corrections || l.distinct[r.line] && l.IsDistinct(int(i)) {
+func (l *List) judgeAlike(s *suspect) *suspect {
+	// The order of the hashes differs in each run, and a message should not.
+	slices.SortFunc(s.alike, func(a, b *suspect) int { return a.line - b.line })
+	for _, other := range s.alike {
+		earlier := other.loadedAs
+		if s.isDistinct && earlier.isDistinct {
 			continue
 		}
-		l.earlier.loadedAs[r.number] = i
-		l.spoil(r.line, `%q is likely a duplicate of %q on line %d, with the same name and address: delete one, `+
-			`or if they are two people, write yes for both in a column headed "distinct"`, r.member.ID, l.Rows[i].ID(), l.lines[i])
-		return true
+		l.spoil(s.line, `%q is likely a duplicate of %q on line %d, with the same name and address: delete one, `+
+			`or if they are two people, write yes for both in a column headed "distinct"`, s.id, earlier.id, earlier.line)
+		return earlier
 	}
-	return false
+	return s
 }
 
 // Lookalikes finds members by the same test as a list's duplicates.

@@ -16,6 +16,8 @@ import (
 
 	"golang.org/x/text/cases"
 	"golang.org/x/text/unicode/norm"
+
+	"hustings/internal/util/spill"
 )
 
 // Member is one row of a list. Only ID is never empty. No field holds a control
@@ -84,6 +86,13 @@ func (r Row) Member() (m Member) {
 func (r Row) ID() string {
 	id, _, _ := strings.Cut(string(r), "\t")
 	return id
+}
+
+// Class returns the member's class.
+func (r Row) Class() string {
+	_, rest, _ := strings.Cut(string(r), unitSeparator)
+	class, _, _ := strings.Cut(rest, unitSeparator)
+	return class
 }
 
 // Key is what two ids share if they differ only in case, spaces, or the way
@@ -181,9 +190,8 @@ func (ps Problems) Err() error {
 	return ps
 }
 
-// List is the members that a file holds, in its order.
+// List is the members that a file holds. Only its problems and warnings stay in memory.
 type List struct {
-	Rows     []Row
 	Problems Problems
 	// Partial says that a problem cannot be skipped, since nobody can tell who the members are without it.
 	Partial bool
@@ -194,14 +202,19 @@ type List struct {
 	// Weights holds the first line of each pair of a class and a number of votes.
 	Weights map[Weight]int
 
-	header  *header
-	lines   []int32
-	earlier earlierRows
-	strays  strayEmails
+	header *header
+	strays strayEmails
 	// skipped holds the ids of the rows that were refused for how they are written.
 	skipped map[Key]bool
-	// distinct holds the lines that say yes under Distinct.
-	distinct map[int]bool
+	// rows holds a record for each row that is sound by itself, and refused the lines of those that are no members after all.
+	rows    *spill.Sorter
+	refused map[int]bool
+	// likenesses holds those of the rows, until the duplicates have been found.
+	likenesses *spill.Sorter
+	scratch    string
+	firstLine  int
+	// classes holds what SpellClass was given.
+	classes map[string]string
 	// vetoed counts the rows that Options.LeaveOut has left out.
 	vetoed int
 
@@ -220,62 +233,34 @@ type Weight struct {
 func (l *List) Has(f Field) bool { return l.header != nil && l.header.has(f) }
 
 // Len is the number of members.
-func (l *List) Len() int { return len(l.Rows) }
+func (l *List) Len() int { return l.rows.Len() - len(l.refused) }
 
-// Line returns the line on which the member at an index starts.
-func (l *List) Line(i int) int { return int(l.lines[i]) }
-
-// Find returns the index of the member whose id has the same key as id.
-func (l *List) Find(id string) (int, bool) {
-	key := KeyOf(id)
-	i := int(l.earlier.loadedAs[l.earlier.ids[key[0]%shards][key]])
-	return i, i >= 0 && (l.Rows[i].ID() == id || KeyOf(l.Rows[i].ID()) == key)
-}
+// FirstLine returns the line on which the first member starts.
+func (l *List) FirstLine() int { return l.firstLine }
 
 // Skips reports whether the file has a row with an id, which was refused for how it is written.
 func (l *List) Skips(id string) bool { return len(l.skipped) > 0 && l.skipped[KeyOf(id)] }
 
-// IsDistinct reports whether the member at an index is marked as another person than their namesakes.
-func (l *List) IsDistinct(i int) bool { return l.distinct[l.Line(i)] }
-
-// Refuse takes out the members whose lines have some problems, and adds those to the list's.
-func (l *List) Refuse(problems Problems) {
-	if len(problems) == 0 {
-		return
+// Refuse takes out a member for how their row is written. That changes the indexes of those who follow.
+// It fails once the list has too many problems.
+func (l *List) Refuse(m Listed, format string, args ...any) error {
+	l.refused[m.Line] = true
+	l.skipped[KeyOf(m.ID())] = true
+	l.Problems.Add(m.Line, format, args...)
+	if len(l.Problems) > maxTroubles {
+		l.spoil(1, "%v", errTroubles)
+		return l.Err()
 	}
-	refused := map[int]bool{}
-	for _, p := range problems {
-		refused[p.Line] = true
-	}
-	moved, kept := make([]int32, l.Len()), 0
-	for i, row := range l.Rows {
-		if refused[l.Line(i)] {
-			l.skipped[KeyOf(row.ID())] = true
-			moved[i] = -1
-			continue
-		}
-		moved[i] = int32(kept)
-		l.Rows[kept] = row
-		l.lines[kept] = l.lines[i]
-		kept++
-	}
-	l.Rows = l.Rows[:kept]
-	l.lines = l.lines[:kept]
-	for number, i := range l.earlier.loadedAs {
-		if i >= 0 {
-			l.earlier.loadedAs[number] = moved[i]
-		}
-	}
-	l.Problems = append(l.Problems, problems...)
+	return nil
 }
 
-// Over returns the member at an index. For each column that the file lacks, it keeps
+// Over returns one of the list's rows. For each column that the file lacks, it keeps
 // the value from the member's earlier row.
-func (l *List) Over(i int, earlier Row) Row {
-	if l.Rows[i] == earlier {
+func (l *List) Over(listed, earlier Row) Row {
+	if listed == earlier {
 		return earlier
 	}
-	m, was, h := l.Rows[i].Member(), earlier.Member(), l.header
+	m, was, h := listed.Member(), earlier.Member(), l.header
 	if !h.has(Name, FirstName, LastName) {
 		m.Name = was.Name
 	}
@@ -300,28 +285,15 @@ func (l *List) Over(i int, earlier Row) Row {
 // Err returns the list's problems, or nil if there are none.
 func (l *List) Err() error { return l.Problems.Err() }
 
-// add loads a row's member and reports true, unless an earlier row has the same member.
-func (l *List) add(r *parsedRow) bool {
-	i, taken := l.earlier.loadedAs[r.sameID], r.sameID != 0
-	l.earlier.loadedAs[r.number] = i
-	if l.Has(Distinct) && slices.Contains(yeses, simplify(l.header.cell(r.cells, Distinct))) {
-		l.distinct[r.line] = true
+// add keeps a row that is sound by itself. Whether it repeats another shows only at the end.
+func (l *List) add(r *parsedRow) error {
+	l.firstLine = cmp.Or(l.firstLine, r.line)
+	if !l.header.options.Corrections {
+		if err := l.addLikenesses(r); err != nil {
+			return err
+		}
 	}
-	switch id := r.member.ID; {
-	case !taken && l.isDuplicate(r):
-	case !taken:
-		l.earlier.loadedAs[r.number] = int32(len(l.Rows))
-		l.Rows = append(l.Rows, r.packed)
-		l.lines = append(l.lines, int32(r.line))
-		return true
-	case l.Rows[i].ID() == id:
-		l.Problems.Add(r.line, "the id %q is already on line %d", id, l.lines[i])
-	case KeyOf(l.Rows[i].ID()) != r.key:
-		l.Problems.Add(r.line, "the id %q is already on an earlier line, which repeats line %d", id, l.lines[i])
-	default:
-		l.Problems.Add(r.line, "the id %q differs only in case or spaces from %q on line %d", id, l.Rows[i].ID(), l.lines[i])
-	}
-	return false
+	return l.rows.Add(r.record)
 }
 
 // spoil notes a problem that may hide other rows.

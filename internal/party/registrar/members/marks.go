@@ -7,7 +7,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"iter"
-	"slices"
 	"strings"
 )
 
@@ -52,11 +51,11 @@ func (m Member) Persons(salt []byte) iter.Seq[Person] {
 }
 
 func markOf(salt []byte, text string) uint64 {
-	words := sortedWords(text)
-	if words == "" {
+	salted := appendSortedWords(append(make([]byte, 0, 128), salt...), text)
+	if len(salted) == len(salt) {
 		return 0
 	}
-	sum := sha256.Sum256(append(slices.Clip(salt), words...))
+	sum := sha256.Sum256(salted)
 	return binary.BigEndian.Uint64(sum[:])
 }
 

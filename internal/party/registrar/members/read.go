@@ -8,17 +8,19 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"os"
 	"slices"
 	"strings"
-	"sync"
 	"unicode/utf8"
 
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/text/encoding"
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
 
 	"hustings/internal/util/parallel"
+	"hustings/internal/util/spill"
 )
 
 const (
@@ -28,6 +30,8 @@ const (
 	maxRowSize = 1 << 20
 	// batchSize is the most rows that are parsed together. A batch also ends after maxRowSize bytes.
 	batchSize = 16384
+	// maxTroubles is the most rows with a problem, a warning or a lookalike, since those are kept in memory.
+	maxTroubles = 3_000_000
 
 	saveAs = `save it from the spreadsheet as "CSV UTF-8"`
 )
@@ -35,6 +39,8 @@ const (
 var (
 	errLongRow  = fmt.Errorf("a row from here on is longer than %d MiB: look for a quotation mark that is never closed", maxRowSize>>20)
 	errNeedsIDs = fmt.Errorf("a list of more than %d rows needs ids: %s, or add a column headed id", maxDerivedIDs, nameIt(ID))
+	errTroubles = fmt.Errorf("more than %d rows have a problem, a warning or a likely duplicate, so the rest were not checked", maxTroubles)
+	errLongFile = fmt.Errorf("a list has at most %d lines", math.MaxInt32)
 	errQuote    = errors.New(`a quotation mark is out of place: put the whole cell in quotes and double each one inside, as in "Ann ""Nan"" Lee"`)
 	errEncoding = errors.New("the text is not UTF-8 or marked UTF-16, or has lost a character: give its encoding, " +
 		"as in --encoding windows-1252 for Excel's plain CSV in western Europe and the Americas, or " + saveAs)
@@ -60,6 +66,8 @@ type Options struct {
 	// Lenient loads a member whose only fault is in how to reach them, with a warning
 	// and without the faulty cell. They then get a letter.
 	Lenient bool
+	// Scratch is the folder on whose disk a long list is kept, sealed and with no name. The default is the working folder.
+	Scratch string
 }
 
 // ReadFile is Read for the file at path.
@@ -72,11 +80,17 @@ func ReadFile(path string, o Options) (*List, error) {
 	return Read(f, o)
 }
 
-// Read reads a member list in CSV or .xlsx. It fails only if r does: whatever is
+// Read reads a member list in CSV or .xlsx. It fails only if r or the disk does: whatever is
 // wrong with the content is among the list's problems.
 func Read(r io.Reader, o Options) (*List, error) {
-	l := &List{earlier: newEarlierRows(), voting: statuses{}, notVoting: statuses{}, Weights: map[Weight]int{}, skipped: map[Key]bool{}, distinct: map[int]bool{}}
-	defer func() { clear(l.earlier.alike[:]) }()
+	l := &List{
+		rows: spill.NewSorter(o.Scratch), likenesses: spill.NewSorter(o.Scratch), scratch: o.Scratch, refused: map[int]bool{}, classes: map[string]string{},
+		voting: statuses{}, notVoting: statuses{}, Weights: map[Weight]int{}, skipped: map[Key]bool{},
+	}
+	defer func() {
+		l.likenesses.Drop()
+		l.likenesses = nil
+	}()
 	file := bufio.NewReader(r)
 	if magic, err := file.Peek(len(zipMagic)); err != nil && !errors.Is(err, io.EOF) {
 		return nil, err
@@ -119,7 +133,14 @@ func (l *List) readCSV(r io.Reader, stored map[int][]storedCell, o *Options) (*L
 	if _, err := text.Discard(len(strings.Join(lines[:h.above], ""))); err != nil {
 		return nil, err
 	}
-	if err := l.readRows(source, h); err != nil {
+	err = l.readRows(source, h)
+	if err == nil {
+		err = l.refuseRepeats()
+	}
+	if errors.Is(err, errTroubles) {
+		l.spoil(h.above+1, "%v", err)
+		return l, nil
+	} else if err != nil {
 		return nil, err
 	}
 	l.judgeStrayEmails()
@@ -189,56 +210,73 @@ type parsedRow struct {
 	flaw error
 
 	member     Member
-	packed     Row
-	key        Key
+	record     record
 	likenesses []likeness
-	// number is the row's among earlierRows. sameID and alike are those of rows that it is like, or 0.
-	number, sameID int32
-	alike          [maxLikenesses]int32
 	// strayEmail is the unread column that holds the row's only email address, or -1.
 	strayEmail int
 }
 
-// readRows reads the header again, and then each row. It parses each batch of rows on
-// all cores, while the batch before it is added to the list in the file's order.
+// readRows adds the rows to the list in the file's order. While one batch is added, the next is parsed on all cores, and a third is read.
 func (l *List) readRows(source *rowSource, h *header) error {
+	var parsing, adding errgroup.Group
+	err := h.splitRows(source, func(batch []parsedRow) error {
+		if err := parsing.Wait(); err != nil {
+			return err
+		}
+		parsing.Go(func() error {
+			h.parseAll(batch)
+			if err := adding.Wait(); err != nil {
+				return err
+			}
+			adding.Go(func() error { return l.addRows(batch) })
+			return nil
+		})
+		return nil
+	})
+	return cmp.Or(err, parsing.Wait(), adding.Wait())
+}
+
+func (h *header) parseAll(batch []parsedRow) {
+	if !h.has(ID) {
+		h.noteSharedEmails(batch)
+	}
+	parallel.Do(len(batch), batchSize/16, func(lo, hi int) {
+		for i := lo; i < hi; i++ {
+			h.parse(&batch[i])
+		}
+	})
+}
+
+func (l *List) addRows(batch []parsedRow) error {
+	for i := range batch {
+		if err := l.addRow(&batch[i]); err != nil {
+			return err
+		}
+	}
+	if len(l.Problems)+len(l.Warnings) > maxTroubles {
+		return errTroubles
+	}
+	return nil
+}
+
+// splitRows reads the header again, and then gives the rows' cells to use, in batches.
+func (h *header) splitRows(source *rowSource, use func([]parsedRow) error) error {
 	// The CSV reader takes this buffer for its own, and counts only the lines that it reads itself.
 	text, above := bufio.NewReader(source), h.above
 	rows := newCSV(text, h.separator)
 	if _, err := rows.Read(); err != nil {
 		return err
 	}
-	var adding sync.WaitGroup
-	defer adding.Wait()
-	var batch, previous []parsedRow
-	flush := func() {
-		if !h.has(ID) {
-			h.noteSharedEmails(batch)
-		}
-		parallel.Do(len(batch), batchSize/16, func(lo, hi int) {
-			for i := lo; i < hi; i++ {
-				h.parse(&batch[i])
-			}
-		})
-		adding.Wait()
-		parsed := batch
-		batch = previous[:0]
-		previous = parsed
-		adding.Go(func() {
-			l.earlier.note(parsed)
-			for i := range parsed {
-				l.addRow(&parsed[i])
-			}
-		})
-	}
-	defer flush()
+	var batch []parsedRow
 	for line, size := above+1, 0; ; size += source.used {
 		if h.has(ID) && (len(batch) == batchSize || size > maxRowSize) {
-			flush()
+			if err := use(batch); err != nil {
+				return err
+			}
+			batch = make([]parsedRow, 0, batchSize)
 			size = 0
 		} else if len(batch) > maxDerivedIDs {
-			batch = []parsedRow{{line: line, problem: errNeedsIDs, hidesRows: true}}
-			return nil
+			return use([]parsedRow{{line: line, problem: errNeedsIDs, hidesRows: true}})
 		}
 		empty, err := source.skipEmptyLines(text)
 		if err != nil {
@@ -250,10 +288,9 @@ func (l *List) readRows(source *rowSource, h *header) error {
 		syntax, broken := errors.AsType[*csv.ParseError](err)
 		switch {
 		case errors.Is(err, io.EOF):
-			return nil
+			return use(batch)
 		case errors.Is(err, errLongRow):
-			batch = append(batch, parsedRow{line: line + 1, problem: errLongRow, hidesRows: true})
-			return nil
+			return use(append(batch, parsedRow{line: line + 1, problem: errLongRow, hidesRows: true}))
 		case broken:
 			line = above + syntax.Line
 			batch = append(batch, strayQuote(above+syntax.StartLine, line))
@@ -264,8 +301,10 @@ func (l *List) readRows(source *rowSource, h *header) error {
 		line, _ = rows.FieldPos(0)
 		line += above
 		if slices.ContainsFunc(cells, isGarbled) {
-			batch = append(batch, parsedRow{line: line, problem: errEncoding, hidesRows: true})
-			return nil
+			return use(append(batch, parsedRow{line: line, problem: errEncoding, hidesRows: true}))
+		}
+		if line >= math.MaxInt32 {
+			return use(append(batch, parsedRow{line: line, problem: errLongFile, hidesRows: true}))
 		}
 		if slices.ContainsFunc(cells, isFilled) {
 			batch = append(batch, parsedRow{line: line, cells: cells})
@@ -297,14 +336,17 @@ func (h *header) parse(r *parsedRow) {
 		r.problem = errors.New("the header is repeated here: delete this row")
 		r.hidesRows = false
 	case r.problem == nil:
-		r.packed, r.key, r.likenesses = r.member.Row(), KeyOf(r.member.ID), r.member.likenesses()
+		m := Listed{Row: r.member.Row(), Line: r.line, IsDistinct: h.has(Distinct) && slices.Contains(yeses, simplify(h.cell(r.cells, Distinct)))}
+		status := h.cell(r.cells, Status)
+		r.record = appendRecord(make([]byte, 0, rowAt+len(m.Row)+1+len(status)), KeyOf(r.member.ID), m, status)
+		r.likenesses = r.member.likenesses()
 	}
 	if r.member.Email == "" && r.flaw == nil {
 		r.strayEmail = h.strayEmail(r.cells)
 	}
 }
 
-func (l *List) addRow(r *parsedRow) {
+func (l *List) addRow(r *parsedRow) error {
 	switch {
 	case errors.Is(r.problem, errLeftOut):
 		l.notVoting.add(l.header.cell(r.cells, Status))
@@ -319,7 +361,10 @@ func (l *List) addRow(r *parsedRow) {
 		if status := l.header.cell(r.cells, Status); slices.Contains(departures, simplify(status)) {
 			l.notVoting.add(status)
 		}
-	case l.add(r):
+	default:
+		if err := l.add(r); err != nil {
+			return err
+		}
 		l.noteRights(r.line, r.member, r.cells)
 		if r.flaw != nil {
 			l.Warnings.Add(r.line, "%v: member %q stays without that cell, and gets a letter if they have no email address left", r.flaw, r.member.ID)
@@ -337,6 +382,7 @@ func (l *List) addRow(r *parsedRow) {
 			l.strays.column = r.strayEmail
 		}
 	}
+	return nil
 }
 
 // strayEmails tells of the rows whose only email address is in a column that is not read.

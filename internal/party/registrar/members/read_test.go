@@ -34,10 +34,41 @@ func read(t interface{ Fatal(...any) }, text string) (*List, []Member) {
 		t.Fatal(err)
 	}
 	var got []Member
-	for _, row := range l.Rows {
+	for _, row := range l.inOrder() {
 		got = append(got, row.Member())
 	}
 	return l, got
+}
+
+// all returns the members in the order of the file.
+func (l *List) all() (all []Listed) {
+	err := l.InFileOrder(func(m Listed) error {
+		all = append(all, m)
+		return nil
+	})
+	if err != nil {
+		panic(err)
+	}
+	return all
+}
+
+func (l *List) inOrder() (rows []Row) {
+	for _, m := range l.all() {
+		rows = append(rows, m.Row)
+	}
+	return rows
+}
+
+func (l *List) lineOf(i int) int { return l.all()[i].Line }
+
+// finds reports whether a Finder gives a member just as Each does.
+func (l *List) finds(m Listed) bool {
+	finder, err := l.Finder()
+	if err != nil {
+		return false
+	}
+	found, err := finder.Find(KeyOf(m.ID()))
+	return err == nil && found == m
 }
 
 func utf16(order unicode.Endianness, mark unicode.BOMPolicy, text string) string {
@@ -75,7 +106,7 @@ func TestSpreadsheetFormsReadAlike(t *testing.T) {
 }
 
 func TestPostalAddress(t *testing.T) {
-	got := readWith(t, "postcode,id,name,address,town\nAB1 2CD,1,Ann,\"Flat 2\r\n1 Quay St\",Leith\n", Options{Multiline: []string{"Address"}, Members: 1}).Rows
+	got := readWith(t, "postcode,id,name,address,town\nAB1 2CD,1,Ann,\"Flat 2\r\n1 Quay St\",Leith\n", Options{Multiline: []string{"Address"}, Members: 1}).inOrder()
 	if want := "Flat 2\n1 Quay St\nLeith\nAB1 2CD"; len(got) != 1 || got[0].Member().Address != want {
 		t.Errorf("got %v", got)
 	}
@@ -112,7 +143,7 @@ func TestEachRowIsLoadedOnceOrRefusedByLine(t *testing.T) {
 	l, _ := read(t, text)
 	outcomes := map[int][]string{}
 	for i := range l.Len() {
-		outcomes[l.Line(i)] = append(outcomes[l.Line(i)], "")
+		outcomes[l.lineOf(i)] = append(outcomes[l.lineOf(i)], "")
 	}
 	for _, p := range l.Problems {
 		outcomes[p.Line] = append(outcomes[p.Line], p.Message)
@@ -201,11 +232,11 @@ func FuzzRead(f *testing.F) {
 			t.Fatal("no members, and no problem")
 		}
 		for i, m := range got {
-			if found, ok := l.Find(m.ID); !ok || found != i || m.check() != nil || m.Row() != l.Rows[i] || strings.ContainsAny(string(l.Rows[i]), "\r\n") {
+			if !l.finds(l.all()[i]) || m.check() != nil || m.Row() != l.inOrder()[i] || strings.ContainsAny(string(l.inOrder()[i]), "\r\n") {
 				t.Fatalf("member %d is %v", i, m)
 			}
-			if i > 0 && l.Line(i) <= l.Line(i-1) || slices.ContainsFunc(l.Problems, func(p Problem) bool { return p.Line == l.Line(i) && !l.Partial }) {
-				t.Fatalf("line %d has two outcomes", l.Line(i))
+			if i > 0 && l.lineOf(i) <= l.lineOf(i-1) || slices.ContainsFunc(l.Problems, func(p Problem) bool { return p.Line == l.lineOf(i) && !l.Partial }) {
+				t.Fatalf("line %d has two outcomes", l.lineOf(i))
 			}
 		}
 	})
@@ -219,8 +250,8 @@ func TestACorrectionKeepsWhatItHasNoColumnFor(t *testing.T) {
 		"id,name,address\n1,Nan,2 Low Rd\n":      {"1", "Nan", was.Email, "2 Low Rd", "north", "cy", true},
 		"id,name,email\n1,Ann,\n":                {"1", "Ann", "", was.Address, "north", "cy", true},
 	} {
-		if l, _ := read(t, text); l.Over(0, was.Row()).Member() != want {
-			t.Errorf("%q: got %q", text, l.Over(0, was.Row()))
+		if l, _ := read(t, text); l.Over(l.inOrder()[0], was.Row()).Member() != want {
+			t.Errorf("%q: got %q", text, l.Over(l.inOrder()[0], was.Row()))
 		}
 	}
 }
@@ -257,7 +288,7 @@ func TestManyEmptyLinesAreNoLongRow(t *testing.T) {
 	for _, end := range []string{"\n", "\r\n", "\r"} {
 		gap := strings.Repeat(end, empty)
 		l, err := Read(strings.NewReader("id,name"+end+"1,Ann"+end+gap+"2,Bo"+end+"2,Cy"+gap), Options{})
-		if err != nil || l.Len() != 2 || l.Line(1) != empty+3 || len(l.Problems) != 1 || l.Problems[0].Line != empty+4 {
+		if err != nil || l.Len() != 2 || l.lineOf(1) != empty+3 || len(l.Problems) != 1 || l.Problems[0].Line != empty+4 {
 			t.Errorf("with %q, there are %d members and the problems %v: %v", end, l.Len(), l.Problems, err)
 		}
 	}

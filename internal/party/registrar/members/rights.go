@@ -109,13 +109,26 @@ func (l *List) judgeStatuses() {
 // statuses counts members by their status.
 type statuses map[string]int
 
+const otherStatuses = "…"
+
 // add counts a member. Beyond the first few kinds, all count as one.
 func (s statuses) add(status string) {
 	const most = 30
 	if s[status] == 0 && len(s) >= most {
-		status = "…"
+		status = otherStatuses
 	}
 	s[status]++
+}
+
+// remove takes back an add.
+func (s statuses) remove(status string) {
+	if s[status] == 0 {
+		status = otherStatuses
+	}
+	s[status]--
+	if s[status] <= 0 {
+		delete(s, status)
+	}
 }
 
 func (s statuses) String() string {

@@ -70,8 +70,8 @@ func TestAWorkbookReadsAsItIsShown(t *testing.T) {
 		Member{ID: "417000000001234", Name: "Bo"}.Row(),
 	}
 	for _, l := range []*List{readWith(t, workbook(t, nil), Options{}), readWith(t, workbook(t, addSheet), Options{Sheet: "Sheet1"})} {
-		if l.Err() != nil || !slices.Equal(l.Rows, want) || l.Line(1) != 5 {
-			t.Errorf("got %q, %v", l.Rows, l.Err())
+		if l.Err() != nil || !slices.Equal(l.inOrder(), want) || l.lineOf(1) != 5 {
+			t.Errorf("got %q, %v", l.inOrder(), l.Err())
 		}
 	}
 }
@@ -134,9 +134,9 @@ func TestAWorkbooksCellsAreReadAsTheyAreStored(t *testing.T) {
 		"a failed formula":    {file: cell(`<c r="D5" t="e"><f>X(1)</f><v>#NAME?</v></c>`), problem: "spreadsheet's error"},
 	} {
 		l := readWith(t, c.file, Options{})
-		if c.problem == "" && (l.Err() != nil || l.Rows[1].ID() != c.id) ||
+		if c.problem == "" && (l.Err() != nil || l.inOrder()[1].ID() != c.id) ||
 			c.problem != "" && (l.Len() != 1 || l.Problems[0].Line != 5 || !strings.Contains(l.Problems[0].Message, c.problem)) {
-			t.Errorf("%s: got %q, %v", name, l.Rows, l.Err())
+			t.Errorf("%s: got %q, %v", name, l.inOrder(), l.Err())
 		}
 	}
 }
@@ -145,6 +145,6 @@ func TestAWorkbooksCellsAreReadAsTheyAreStored(t *testing.T) {
 func TestATextFormulaWithNoSavedValueIsRefused(t *testing.T) {
 	file := workbook(t, func(b *excelize.File) error { return b.SetCellFormula("Sheet1", "C5", `LOWER(B5)&"@example.org"`) })
 	if l := readWith(t, file, Options{}); l.Err() == nil || !strings.Contains(l.Err().Error(), "no saved value") {
-		t.Errorf("got %q, %v", l.Rows, l.Err())
+		t.Errorf("got %q, %v", l.inOrder(), l.Err())
 	}
 }

@@ -33,9 +33,7 @@ END;`
 // released returns a database of version 3 or 4, whose members have a name.
 func released(t *testing.T, version, size int, name string) string {
 	path, first := filepath.Join(t.TempDir(), "members.db"), Change{Owned: 20, Tested: true, Events: []Event{oldEvent}}
-	for i := range size {
-		first.Added = append(first.Added, row(i, name))
-	}
+	first.Added = namesakes(size, name)
 	back := "ALTER TABLE events DROP was; DROP TABLE commits; DROP TABLE superseded; DROP TABLE duties;" + releasedIndex
 	if version == 3 {
 		back += "DROP TRIGGER index_dropped; ALTER TABLE book DROP sum; ALTER TABLE members DROP sum; ALTER TABLE events DROP sum;"

@@ -2,6 +2,9 @@ package store
 
 import (
 	"encoding/binary"
+	"fmt"
+
+	"github.com/ncruces/go-sqlite3"
 
 	"hustings/internal/party/registrar/members"
 )
@@ -35,20 +38,39 @@ func keyOf(id string) int64 {
 	return int64(binary.BigEndian.Uint64(key[:]) >> 1)
 }
 
-func (d *DB) entries(where string, args []any, each func(Entry)) error {
-	var e Entry
-	var key, sum int64
-	return d.scan("SELECT key, slot, row, sum FROM members "+where, args, []any{&key, &e.Slot, (*string)(&e.Row), &sum}, func() error {
-		if sum != int64(e.Slot)+checksum(key, string(e.Row)) {
-			return errSum
+func (d *DB) entries(where string, args []int64, each func(Entry) error) error {
+	return d.step("SELECT key, slot, row, sum FROM members "+where, args, func(s *sqlite3.Stmt) error {
+		e, err := entryAt(s)
+		if err != nil {
+			return err
 		}
-		each(e)
+		return each(e)
+	})
+}
+
+// entryAt reads a whole row of the table of members.
+func entryAt(s *sqlite3.Stmt) (Entry, error) {
+	e := Entry{s.ColumnInt(1), members.Row(s.ColumnText(2))}
+	if s.ColumnInt64(3) != int64(e.Slot)+checksum(s.ColumnInt64(0), string(e.Row)) {
+		return Entry{}, errSum
+	}
+	return e, nil
+}
+
+// Members gives each member to each, in the order of their keys, which says nothing of their slots.
+func (d *DB) Members(each func(Entry)) error {
+	return d.MembersInBatches(func(batch []Entry) error {
+		for _, e := range batch {
+			each(e)
+		}
 		return nil
 	})
 }
 
-// Members gives each member to each, in an order that says nothing of their slots.
-func (d *DB) Members(each func(Entry)) error { return d.entries("", nil, each) }
+// MembersInBatches is Members for many at a time, until use fails.
+func (d *DB) MembersInBatches(use func([]Entry) error) error {
+	return inBatches(func(put func(Entry) error) error { return d.entries("ORDER BY key", nil, put) }, use)
+}
 
 // Superseded returns the slots whose ids have since been given later ones, in order. Members and Find leave them out.
 func (d *DB) Superseded() (found []Entry, err error) {
@@ -68,15 +90,18 @@ func (e Entry) supersededSum() int64 { return checksum(int64(e.Slot), string(e.R
 
 // Find returns the member with an id. As in an import, case and spaces make no difference.
 func (d *DB) Find(id string) (found Entry, ok bool, err error) {
-	err = d.entries("WHERE key = ?", []any{keyOf(id)}, func(e Entry) { found, ok = e, members.KeyOf(e.ID()) == members.KeyOf(id) })
+	err = d.entries("WHERE key = ?", []int64{keyOf(id)}, func(e Entry) error {
+		found = e
+		ok = members.KeyOf(e.ID()) == members.KeyOf(id)
+		return nil
+	})
 	return found, ok, err
 }
 
-func (d *DB) events(where string, arg any, each func(Event)) error {
-	var e Event
-	var sum int64
-	return d.scan("SELECT n, slot, time, kind, number, detail, clerk, was, sum FROM events WHERE "+where+" ORDER BY n", []any{arg}, []any{&e.N, &e.Slot, &e.Time, &e.Kind, &e.Number, &e.Detail, &e.Clerk, (*string)(&e.Was), &sum}, func() error {
-		if sum != e.sum() {
+func (d *DB) events(where string, arg int64, each func(Event)) error {
+	return d.step("SELECT n, slot, time, kind, number, detail, clerk, was, sum FROM events WHERE "+where, []int64{arg}, func(s *sqlite3.Stmt) error {
+		e := Event{s.ColumnInt64(0), s.ColumnInt(1), s.ColumnInt64(2), s.ColumnText(3), s.ColumnInt(4), s.ColumnText(5), s.ColumnText(6), members.Row(s.ColumnText(7))}
+		if s.ColumnInt64(8) != e.sum() {
 			return errSum
 		}
 		each(e)
@@ -84,8 +109,25 @@ func (d *DB) events(where string, arg any, each func(Event)) error {
 	})
 }
 
-// EventsAfter gives each event after the nth to each, in order.
-func (d *DB) EventsAfter(n int64, each func(Event)) error { return d.events("n > ?", n, each) }
+// EventsAfter gives each event after the nth to each, in order. It reads them in parts,
+// since the write-ahead log of a mailing grows for as long as any one reading lasts.
+func (d *DB) EventsAfter(n int64, each func(Event)) error {
+	const part = 100_000
+	for read := part; read == part; {
+		read = 0
+		err := d.events(fmt.Sprint("n > ? ORDER BY n LIMIT ", part), n, func(e Event) {
+			read++
+			n = e.N
+			each(e)
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
 
 // EventsOf gives each of a slot's events to each, in order.
-func (d *DB) EventsOf(slot int, each func(Event)) error { return d.events("slot = ?", slot, each) }
+func (d *DB) EventsOf(slot int, each func(Event)) error {
+	return d.events("slot = ? ORDER BY n", int64(slot), each)
+}

@@ -2,8 +2,14 @@ package store
 
 import (
 	"errors"
+	"fmt"
+	"math/rand/v2"
+	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
+
+	"github.com/ncruces/go-sqlite3"
 
 	"hustings/internal/party/registrar/members"
 )
@@ -21,7 +27,7 @@ func TestSearch(t *testing.T) {
 	} {
 		rows = append(rows, m.Row())
 	}
-	if err := errors.Join(d.Write(Change{First: 20, Added: rows}), d.Index(func() {}), d.Index(func() { t.Error("the index is made twice") })); err != nil {
+	if err := errors.Join(d.Write(Change{First: 20, Added: InSlots(20, rows...)}), d.Index(func() {}), d.Index(func() { t.Error("the index is made twice") })); err != nil {
 		t.Fatal(err)
 	}
 	for text, want := range map[string][]string{
@@ -38,5 +44,61 @@ func TestSearch(t *testing.T) {
 		if !slices.Equal(got, want) {
 			t.Errorf("%q finds %v", text, got)
 		}
+	}
+}
+
+// The index is begun by one process and finished by another, and members change before, between and after. Each search must give what reading everyone would.
+func TestSearchFindsEveryone(t *testing.T) {
+	t.Parallel()
+	random := rand.New(rand.NewPCG(1, 2))
+	uneven := rand.NewZipf(random, 1.1, 4, 200)
+	word := func() string { return fmt.Sprintf("name%02x", uneven.Uint64()) }
+	anyone := func(slot int) members.Row {
+		return members.Member{ID: fmt.Sprint(slot), Name: word() + " " + word(), Email: word() + "@" + word() + ".org"}.Row()
+	}
+	rows := make([]members.Row, 21_000)
+	for slot := range rows {
+		rows[slot] = anyone(slot)
+	}
+	path := filepath.Join(t.TempDir(), "members.db")
+	errCreate := Create(path, "owner", Change{Added: InSlots(0, rows...)})
+	stopped, d := must(openBeside(path)), must(openBeside(path))
+	defer d.Close()
+	change := func(n int) error {
+		var c Change
+		for range n {
+			slot := random.IntN(len(rows))
+			rows[slot] = anyone(slot)
+			c.Updated = append(c.Updated, rows[slot])
+		}
+		return d.Write(c)
+	}
+	err := errors.Join(errCreate,
+		stopped.transact(func(c *sqlite3.Conn) error { return c.Exec(indexSchema) }), stopped.addSegment(1), stopped.Close(),
+		change(500), d.Index(func() {}), change(500), d.CatchUp(), change(mostUnindexed))
+	if err != nil {
+		t.Fatal(err)
+	}
+	want := func(text string, found []Entry, fits func(members.Member) bool) {
+		t.Helper()
+		var wanted []Entry
+		for slot, row := range rows {
+			if fits(row.Member()) {
+				wanted = append(wanted, Entry{slot, row})
+			}
+		}
+		slices.SortFunc(found, func(a, b Entry) int { return a.Slot - b.Slot })
+		if !slices.Equal(found, wanted) {
+			t.Errorf("%q finds %d members, and %d fit", text, len(found), len(wanted))
+		}
+	}
+	for range 100 {
+		words := []string{word(), word(), word()}[random.IntN(2):]
+		text := strings.Join(words, " ")
+		want(text, must(d.Search(text, len(rows))), func(m members.Member) bool {
+			return !slices.ContainsFunc(words, func(w string) bool { return !strings.Contains(m.Name, w) && !strings.Contains(m.Email, w) })
+		})
+		address := words[0] + "@" + words[1] + ".org"
+		want(address, must(d.WithEmail(strings.ToUpper(address), len(rows))), func(m members.Member) bool { return m.Email == address })
 	}
 }

@@ -10,6 +10,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"database/sql"
 	"errors"
@@ -19,6 +20,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 
 	"github.com/ncruces/go-sqlite3"
 	"github.com/ncruces/go-sqlite3/driver"
@@ -58,6 +60,8 @@ type DB struct {
 	db     *sql.DB
 	count  countFile
 	writes *batch.Queue[Change, error]
+	// indexing lets one goroutine at a time add to the index.
+	indexing sync.Mutex
 }
 
 // Open opens the database that Create made for an owner, and counts its commits in the folder counts.
@@ -116,9 +120,10 @@ func open(ctx context.Context, path, owner, counts string, accept *Change) (*DB,
 	return d, nil
 }
 
+// prepare needs FTS5 only for an earlier release's index.
 func prepare(c *sqlite3.Conn) error {
 	_, err := c.FileControl("main", sqlite3.FCNTL_PERSIST_WAL, true)
-	return errors.Join(err, c.Exec(settings), fts5.Register(c), registerSearch(c), c.CreateFunction("checksum", -1, sqlite3.DIRECTONLY, sqlChecksum))
+	return errors.Join(err, c.Exec(settings), fts5.Register(c), c.CreateFunction("checksum", -1, sqlite3.DIRECTONLY, sqlChecksum))
 }
 
 // admit checks the owner and the version, and migrates an earlier one.
@@ -162,22 +167,55 @@ func (d *DB) scan(query string, args, into []any, each func() error) error {
 	return d.explain(rows.Err())
 }
 
-// transact runs write in a transaction, and returns once that is on the disk.
-func (d *DB) transact(write func(*sqlite3.Conn) error) error {
+// step is scan for a query that may have millions of rows, which package sql would take twice as long over.
+func (d *DB) step(query string, args []int64, each func(*sqlite3.Stmt) error) error {
+	return d.connected(func(c *sqlite3.Conn) error {
+		s, _, err := c.Prepare(query)
+		if err != nil {
+			return err
+		}
+		return cmp.Or(eachRow(s, args, each), s.Close())
+	})
+}
+
+// eachRow runs a prepared query, until each fails.
+func eachRow(s *sqlite3.Stmt, args []int64, each func(*sqlite3.Stmt) error) error {
+	if err := s.Reset(); err != nil {
+		return err
+	}
+	for i, arg := range args {
+		if err := s.BindInt64(i+1, arg); err != nil {
+			return err
+		}
+	}
+	for s.Step() {
+		if err := each(s); err != nil {
+			return err
+		}
+	}
+	return s.Err()
+}
+
+// connected lends use a connection.
+func (d *DB) connected(use func(*sqlite3.Conn) error) error {
 	conn, err := d.db.Conn(context.Background())
 	if err != nil {
 		return d.explain(err)
 	}
 	defer conn.Close()
-	return d.explain(conn.Raw(func(raw any) (err error) {
-		c := raw.(driver.Conn).Raw()
+	return d.explain(conn.Raw(func(raw any) error { return use(raw.(driver.Conn).Raw()) }))
+}
+
+// transact runs write in a transaction, and returns once that is on the disk.
+func (d *DB) transact(write func(*sqlite3.Conn) error) error {
+	return d.connected(func(c *sqlite3.Conn) (err error) {
 		tx, err := c.BeginImmediate()
 		if err != nil {
 			return err
 		}
 		defer tx.End(&err)
 		return write(c)
-	}))
+	})
 }
 
 func (d *DB) explain(err error) error {

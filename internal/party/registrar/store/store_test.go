@@ -26,11 +26,17 @@ func row(i int, name string) members.Row {
 	return members.Member{ID: fmt.Sprint("m", i), Name: name}.Row()
 }
 
-func create(t testing.TB, dir string, n int) string {
-	var first Change
+// namesakes returns the first members of a book.
+func namesakes(n int, name string) Additions {
+	var rows []members.Row
 	for i := range n {
-		first.Added = append(first.Added, row(i, "Ann Lee"))
+		rows = append(rows, row(i, name))
 	}
+	return InSlots(0, rows...)
+}
+
+func create(t testing.TB, dir string, n int) string {
+	first := Change{Added: namesakes(n, "Ann Lee")}
 	path := filepath.Join(dir, "a #1?.db")
 	if err := Create(path, "owner", first); err != nil {
 		t.Fatal(err)
@@ -115,7 +121,7 @@ func TestDamageGivesAnErrorAndNotAnotherMember(t *testing.T) {
 func TestMembersGoOnlyIntoTheNextSlots(t *testing.T) {
 	d := must(openBeside(create(t, t.TempDir(), 2)))
 	defer d.Close()
-	for _, c := range []Change{{First: 1, Added: []members.Row{row(5, "")}}, {First: 2, Added: []members.Row{row(5, ""), row(1, "")}}} {
+	for _, c := range []Change{{First: 1, Added: InSlots(1, row(5, ""))}, {First: 2, Added: InSlots(2, row(5, ""), row(1, ""))}} {
 		if err := d.Write(c); err == nil || must(d.Facts()).Size != 2 {
 			t.Errorf("%+v was taken", c)
 		}
@@ -125,7 +131,7 @@ func TestMembersGoOnlyIntoTheNextSlots(t *testing.T) {
 func FuzzSearch(f *testing.F) {
 	d := must(openBeside(create(f, f.TempDir(), 30)))
 	defer d.Close()
-	if err := errors.Join(d.Index(func() {}), d.Write(Change{First: 30, Added: []members.Row{row(30, "Zoë O'Lee")}})); err != nil {
+	if err := errors.Join(d.Index(func() {}), d.Write(Change{First: 30, Added: InSlots(30, row(30, "Zoë O'Lee"))})); err != nil {
 		f.Fatal(err)
 	}
 	for text, want := range map[string]int{"LEE ann": 20, "o'lee zoe": 1, "m7": 1, `ann" OR "zoe`: 0, "row:ann": 0, "": 0, "\x00-": 0} {
@@ -183,7 +189,7 @@ func TestOnlySlotsThatAreNotOwnedCanBeDropped(t *testing.T) {
 		t.Fatal("an owned slot was dropped")
 	}
 	events := 0
-	err := errors.Join(d.Write(Change{First: 2, Dropped: 2, LastSeen: 2, Added: []members.Row{row(3, "Bo")}}), d.EventsAfter(0, func(Event) { events++ }))
+	err := errors.Join(d.Write(Change{First: 2, Dropped: 2, LastSeen: 2, Added: InSlots(2, row(3, "Bo"))}), d.EventsAfter(0, func(Event) { events++ }))
 	if found, _, _ := d.Find("m3"); err != nil || found.Slot != 2 || events != 1 || must(d.Facts()).Size != 3 || len(must(d.Search("ann", 9))) != 2 {
 		t.Errorf("got %v and %d events: %v", found, events, err)
 	}

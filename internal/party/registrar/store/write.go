@@ -9,14 +9,12 @@ import (
 	"io"
 	"os"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/ncruces/go-sqlite3"
 
 	"hustings/internal/party/registrar/members"
 	"hustings/internal/util/durable"
-	"hustings/internal/util/parallel"
 )
 
 // writePause is the least time between the starts of one process's transactions.
@@ -30,7 +28,7 @@ type Change struct {
 	// The change fails with ErrChanged if any of those events is later than LastSeen.
 	First, Dropped int
 	LastSeen       int64
-	Added          []members.Row
+	Added          Additions
 	// Superseded holds the slots whose ids get later ones in Added. Any of them may be in Added itself.
 	// Reinstated holds those that were superseded by a slot which is dropped.
 	Superseded, Reinstated []Entry
@@ -50,7 +48,7 @@ var ErrChanged = errors.New("someone else has changed the member meanwhile")
 
 // Write makes a change. Several goroutines' changes share one sync, and fail together, unless they expect something.
 func (d *DB) Write(c Change) error {
-	if len(c.Expected)+len(c.Added)+c.Dropped > 0 {
+	if len(c.Expected)+c.Added.Count+c.Dropped > 0 {
 		return d.commit([]Change{c})
 	}
 	failure, err := d.writes.Do(context.Background(), c)
@@ -123,7 +121,7 @@ func createNamed(path, owner, name string, first Change) error {
 }
 
 func (change Change) apply(c *sqlite3.Conn) error {
-	if len(change.Added)+change.Dropped > 0 {
+	if change.Added.Count+change.Dropped > 0 {
 		if err := change.resize(c); err != nil {
 			return err
 		}
@@ -131,7 +129,7 @@ func (change Change) apply(c *sqlite3.Conn) error {
 	if err := expect(c, change.Expected); err != nil {
 		return err
 	}
-	if len(change.Added) > 0 {
+	if change.Added.Count > 0 {
 		if err := change.add(c); err != nil {
 			return err
 		}
@@ -180,7 +178,7 @@ func expect(c *sqlite3.Conn, rows []members.Row) (err error) {
 // resize notes the book's new size, and drops the slots that are drawn again.
 func (change Change) resize(c *sqlite3.Conn) error {
 	resize := "UPDATE book SET size = size + %d, sum = sum + %[1]d WHERE size = %d AND owned <= %d"
-	if err := c.Exec(fmt.Sprintf(resize, len(change.Added)-change.Dropped, change.First+change.Dropped, change.First)); err != nil {
+	if err := c.Exec(fmt.Sprintf(resize, change.Added.Count-change.Dropped, change.First+change.Dropped, change.First)); err != nil {
 		return err
 	} else if c.Changes() != 1 {
 		return errors.New("other members were imported meanwhile")
@@ -189,37 +187,6 @@ func (change Change) resize(c *sqlite3.Conn) error {
 		return nil
 	}
 	return change.drop(c)
-}
-
-// add inserts members in the order of their keys, and many to a statement, which is several times faster.
-func (change Change) add(c *sqlite3.Conn) error {
-	if err := change.supersede(c); err != nil {
-		return err
-	}
-	superseded := map[int]bool{}
-	for _, e := range change.Superseded {
-		superseded[e.Slot] = true
-	}
-	ctx, stop := context.WithCancel(context.Background())
-	defer stop()
-	for bucket := range inKeyOrder(ctx, change.Added) {
-		bucket = slices.DeleteFunc(bucket, func(k keyedRow) bool { return superseded[change.First+k.index] })
-		const most = 100
-		rest := len(bucket) - len(bucket)%most
-		for _, part := range [][]keyedRow{bucket[:rest], bucket[rest:]} {
-			n := max(1, min(most, len(part)))
-			err := execute(c, "INSERT INTO members VALUES "+strings.Repeat(", (?, ?, ?, ?)", n)[2:], part, n, func(s *sqlite3.Stmt, i int, k keyedRow) error {
-				slot := int64(change.First + k.index)
-				return errors.Join(s.BindInt64(4*i+1, k.key), s.BindInt64(4*i+2, slot), s.BindText(4*i+3, k.row), s.BindInt64(4*i+4, slot+checksum(k.key, k.row)))
-			})
-			if errors.Is(err, sqlite3.CONSTRAINT_PRIMARYKEY) {
-				return fmt.Errorf("two ids have the same 63-bit hash, so one of them must change: %w", err)
-			} else if err != nil {
-				return err
-			}
-		}
-	}
-	return nil
 }
 
 func (change Change) drop(c *sqlite3.Conn) error {
@@ -251,46 +218,6 @@ func (change Change) supersede(c *sqlite3.Conn) error {
 	return execute(c, "INSERT INTO superseded VALUES (?, ?, ?)", change.Superseded, 1, func(s *sqlite3.Stmt, _ int, e Entry) error {
 		return errors.Join(s.BindInt(1, e.Slot), s.BindText(2, string(e.Row)), s.BindInt64(3, e.supersededSum()))
 	})
-}
-
-type keyedRow struct {
-	key   int64
-	index int
-	row   string
-}
-
-// inKeyOrder yields rows in buckets. SQLite uses one core, so others sort each bucket
-// ahead of it, and copy its rows together from all over the memory.
-func inKeyOrder(ctx context.Context, rows []members.Row) <-chan []keyedRow {
-	keys := make([]int64, len(rows))
-	parallel.Do(len(rows), 4096, func(lo, hi int) {
-		for i := lo; i < hi; i++ {
-			keys[i] = keyOf(rows[i].ID())
-		}
-	})
-	var buckets [128][]int32
-	for i, key := range keys {
-		buckets[key>>56] = append(buckets[key>>56], int32(i))
-	}
-	ready := make(chan []keyedRow, 2)
-	go func() {
-		defer close(ready)
-		for _, indexes := range buckets {
-			bucket := make([]keyedRow, len(indexes))
-			parallel.Do(len(bucket), 4096, func(lo, hi int) {
-				for j := lo; j < hi; j++ {
-					bucket[j] = keyedRow{keys[indexes[j]], int(indexes[j]), strings.Clone(string(rows[indexes[j]]))}
-				}
-			})
-			slices.SortFunc(bucket, func(a, b keyedRow) int { return cmp.Compare(a.key, b.key) })
-			select {
-			case ready <- bucket:
-			case <-ctx.Done():
-				return
-			}
-		}
-	}()
-	return ready
 }
 
 // execute runs a statement once for each n items, which bind numbers from 0.
