@@ -23,8 +23,11 @@ const (
 // peerShare is the most of each second that the core spends on one lane of one peer.
 const peerShare = 200 * time.Millisecond
 
-// statusesPerAnswer is half of the statuses that may be on their way between two replicas.
-const statusesPerAnswer = 3
+// These are well below what may be on its way between two replicas.
+const (
+	statusesPerAnswer   = 3
+	batchBytesPerAnswer = core.MinFlow / 4
+)
 
 // A link is the two streams, out and in, of one lane and one peer.
 type link struct {
@@ -128,8 +131,11 @@ func (m *Member) Accept(peer int, conn net.Conn) error {
 }
 
 func (m *Member) receive(l *link, conn net.Conn, in *stream.Receiver) error {
-	if l.lane == statusLane && max(l.peer, m.cfg.Self) < m.quorum.Replicas {
-		in.AnswerEvery(statusesPerAnswer)
+	switch {
+	case l.lane == batchLane:
+		in.AnswerEvery(core.ShareBatches, batchBytesPerAnswer)
+	case max(l.peer, m.cfg.Self) < m.quorum.Replicas:
+		in.AnswerEvery(statusesPerAnswer, wire.MaxStatus)
 	}
 	var decoder wire.Stream
 	next := func() error {

@@ -140,7 +140,7 @@ func (m *Member) Load() {
 	}
 	disk := core.Disk{Save: save}
 	config := core.Config{
-		Quorum: m.quorum, Self: cfg.Self, Crypto: keys{cfg.Election, cfg.Key, cfg.Self >= m.quorum.Replicas},
+		Quorum: m.quorum, Self: cfg.Self, Crypto: remember(Keys(cfg.Election, cfg.Key, cfg.Self), cfg.Self),
 		Nonce: rand.Uint64() | 1, Without: cfg.Without, AcceptRisk: cfg.AcceptRisk,
 	}
 	if cfg.Board != nil {

@@ -5,9 +5,9 @@ import "time"
 const (
 	// statusWindow is how many statuses may be on their way between two replicas. To or from a mixer it is one.
 	statusWindow = 6
-	// The batches on their way are what the stream has carried in the last flowTime, or else minFlow bytes.
+	// The batches on their way are what the stream has carried in the last flowTime, or else MinFlow bytes.
 	flowTime = 200 * time.Millisecond
-	minFlow  = 32 << 10
+	MinFlow  = 32 << 10
 )
 
 // A Flow says when a stream has room for another message. What is held back may be replaced or no longer wanted,
@@ -41,7 +41,7 @@ func (f *Flow) HasRoom(now time.Duration) bool {
 	if f.window > 0 {
 		return len(f.inFlight) < f.window
 	}
-	return f.bytes < max(minFlow, f.recently(now))
+	return f.bytes < max(MinFlow, f.recently(now))
 }
 
 // Sent notes a message of some size.

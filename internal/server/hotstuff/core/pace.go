@@ -13,6 +13,7 @@ const (
 	viewTime = 500 * time.Millisecond
 	lockWait = 100 * time.Millisecond // for the others' locks after a failed view
 	pace     = 20 * time.Millisecond  // the least time between two proposals
+	gather   = 10 * time.Millisecond  // the longest wait after that for batches which are expected
 	idle     = 200 * time.Millisecond // after which a leader proposes an empty block
 	overdue  = 100 * time.Millisecond // after which the replicas alone seem not to be enough
 	maxLag   = 2 * time.Second
@@ -21,7 +22,8 @@ const (
 // A pacemaker says when to propose, and when to give a view up.
 type pacemaker struct {
 	enteredAt, proposalAt time.Duration
-	proposal              *Proposal // the first of this view
+	offeredAt             time.Duration // of the first batch since the last proposal
+	proposal              *Proposal     // the first of this view
 
 	// unproven is the view of its own last proposal, and failures counts its proposals since one was certified.
 	unproven uint64
@@ -148,7 +150,7 @@ func (n *Node) short() bool {
 // mayPropose reports whether the replica leads, and has waited long enough.
 func (n *Node) mayPropose() bool {
 	m := &n.mem
-	if n.Leader(m.View) != n.Self || n.proposal != nil || !n.joined || m.High.Number == m.View || n.now-n.proposalAt < pace {
+	if n.Leader(m.View) != n.Self || n.proposal != nil || !n.joined || m.High.Number == m.View || n.now < n.due() {
 		return false
 	}
 	if n.now-n.enteredAt >= lockWait<<n.doublings()+n.lag {

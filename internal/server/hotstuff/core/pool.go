@@ -188,7 +188,7 @@ func (n *Node) Submit(data []byte) (Ref, bool) {
 	b := NewBatch(n.Self, number, data)
 	b.Epoch = n.epoch
 	b.Signature = n.Crypto.Sign(b.Claim())
-	n.waiting[n.Self] = append(n.waiting[n.Self], b)
+	n.offer(b)
 	for !hasRoom(n.outbox, b.Ref, maxWaiting) {
 		n.outbox = n.outbox[1:]
 	}
@@ -220,7 +220,7 @@ func (n *Node) Take(from int, b *Batch) error {
 		s.batch = b
 	}
 	if waits {
-		n.waiting[b.Author] = append(waiting, b)
+		n.offer(b)
 	}
 	return nil
 }

@@ -3,6 +3,8 @@ package core
 import (
 	"slices"
 	"time"
+
+	"golang.org/x/mod/sumdb/tlog"
 )
 
 // The longest that a member keeps silent towards another.
@@ -66,6 +68,9 @@ func (n *Node) StatusFor(to int) *Status {
 		return nil
 	}
 	s := n.statusFor(to)
+	if !due && n.canWait(to, &s) {
+		return nil
+	}
 	s.Shown = n.show(to, eager)
 	same := s.Summary == p.told.Summary && slices.Equal(s.Trees, p.told.Trees) && slices.Equal(s.Wants, p.told.Wants) && len(s.Proof) == len(p.told.Proof)
 	if same && s.Shown == (Shown{}) && !due {
@@ -76,6 +81,39 @@ func (n *Node) StatusFor(to int) *Status {
 	p.spoken = true
 	p.synced = n.synced
 	return new(s)
+}
+
+// canWait reports whether a status between two joined replicas has nothing new that only its sender can say.
+// Each makes the certificates for itself, so news of those goes with the next signature or heartbeat.
+func (n *Node) canWait(to int, s *Status) bool {
+	p := &n.peers[to]
+	if max(to, n.Self) >= n.Replicas || !n.joined || !p.Joined {
+		return false
+	}
+	told := &p.told
+	proposes := n.Leader(s.View) == n.Self && s.Proposal > told.Proposal
+	// The lag is timed by the news of a synced view. A checkpoint's signature soon brings that, if one is to come.
+	synced := s.Stored > told.Stored && len(n.blockEnds) == 0
+	return !proposes && !synced && !s.signsMore(told) && s.condition() == told.condition() && slices.Equal(s.Wants, told.Wants)
+}
+
+// signsMore reports whether a status has a signature that an earlier one lacks.
+func (s *Status) signsMore(earlier *Status) bool {
+	for kind, vote := range s.Votes {
+		if vote.Signature != "" && vote != earlier.Votes[kind] {
+			return true
+		}
+	}
+	return slices.ContainsFunc(s.Trees, func(t SignedTree) bool { return !slices.Contains(earlier.Trees, t) })
+}
+
+// condition returns a summary without what changes in every view.
+func (s Summary) condition() Summary {
+	s.Has = Has{Epoch: s.Epoch}
+	s.Stored = 0
+	s.Votes = [Proposed]Signed{}
+	s.Ask = tlog.Tree{}
+	return s
 }
 
 // statusFor leaves out what the receiver has no use for, so that no status is sent when only that changes.

@@ -129,16 +129,18 @@ type Receiver struct {
 // A source answers the sender whenever more must be read, so that messages which come together share one answer.
 type source struct {
 	conn     net.Conn
-	owed     int
-	patience int // how many answers may be owed without one being sent
+	owed     amount
+	patience amount // how much may be taken without an answer
 	answered time.Time
 }
 
+type amount struct{ messages, bytes int }
+
 func (s *source) Read(b []byte) (int, error) {
 	now := time.Now()
-	if s.owed > s.patience || now.Sub(s.answered) >= pingEvery/2 {
-		answers := append(bytes.Repeat([]byte{taken}, s.owed), reading)
-		s.owed = 0
+	if s.owed.messages > s.patience.messages || s.owed.bytes > s.patience.bytes || now.Sub(s.answered) >= pingEvery/2 {
+		answers := append(bytes.Repeat([]byte{taken}, s.owed.messages), reading)
+		s.owed = amount{}
 		s.answered = now
 		err := s.conn.SetDeadline(now.Add(deadAfter))
 		if err == nil {
@@ -165,9 +167,11 @@ func Accept(conn net.Conn) (*Receiver, byte, error) {
 	return r, hello[len(greeting)], nil
 }
 
-// AnswerEvery makes so many messages share one answer, which saves both ends a system call for each of the others.
+// AnswerEvery makes so many messages or bytes share one answer, which saves both ends a system call for each of the others.
 // The sender must allow more than that on their way.
-func (r *Receiver) AnswerEvery(messages int) { r.source.patience = messages - 1 }
+func (r *Receiver) AnswerEvery(messages, bytes int) {
+	r.source.patience = amount{messages - 1, bytes - 1}
+}
 
 func (r *Receiver) read(size int) ([]byte, error) {
 	b := make([]byte, size)
@@ -191,7 +195,8 @@ func (r *Receiver) Next(limit int) ([]byte, error) {
 		}
 		if length > 0 {
 			message, err := r.read(int(length))
-			r.source.owed++
+			r.source.owed.messages++
+			r.source.owed.bytes += len(message)
 			return message, err
 		}
 	}
