@@ -11,7 +11,7 @@ import (
 	"syscall"
 )
 
-var syncFile = (*os.File).Sync //nolint:forbidigo // This is the one place.
+var syncFile = syncData
 
 // Sync makes durable what has been written to an open file. Every sync in the
 // program goes through here, so that tests can see what a power cut would keep.

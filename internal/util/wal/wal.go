@@ -11,10 +11,12 @@
 // Numbers are big-endian. A segment's first frame names the format's version,
 // and each other is a record. A segment is cut off at its first bad frame,
 // whether a crash tore it or the disk damaged it. So the caller must be able to
-// start from whichever records survive.
+// start from whichever records survive. Zeros may follow the last frame of a
+// segment that was not closed.
 package wal
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -31,6 +33,9 @@ const (
 	version     = "hustings write-ahead log 1"
 	frameHeader = 16
 	segmentSize = 16 << 20
+	// padding is how many zeros are written ahead. A sync of bytes that only replace those changes
+	// nothing else in the file system, and takes a third of the time.
+	padding = 64 << 10
 	// maxSegment is far above segmentSize and the one append that may pass it.
 	maxSegment = 1 << 30
 )
@@ -48,7 +53,8 @@ type Log struct {
 	dir      string
 	segments []segment // oldest first
 	file     *os.File  // the last segment, or nil if the next append starts one
-	size     int       // of file
+	size     int       // of file's frames
+	padded   int       // the size of file
 	buffer   []byte
 	err      error
 }
@@ -124,7 +130,7 @@ func (l *Log) load(number uint64, contents *Contents) error {
 	l.segments = append(l.segments, segment{number: number})
 	l.note(records)
 	contents.Records = append(contents.Records, records...)
-	if good < len(data) {
+	if len(bytes.TrimLeft(data[good:], "\x00")) > 0 {
 		contents.Cuts = append(contents.Cuts, Cut{Path: path, Offset: good, Bytes: len(data) - good})
 	}
 	// A killed process may have left bytes that are readable but not yet synced.
@@ -199,8 +205,14 @@ func (l *Log) write(records []Record) error {
 		l.buffer = appendFrame(l.buffer, record)
 	}
 	l.note(records)
+	offset := l.size
 	l.size += len(l.buffer)
-	if _, err := l.file.Write(l.buffer); err != nil {
+	if l.size > l.padded {
+		l.buffer = append(l.buffer, make([]byte, padding)...)
+		l.padded = l.size + padding
+	}
+	_, err := l.file.WriteAt(l.buffer, int64(offset))
+	if err != nil {
 		return err
 	}
 	return durable.Sync(l.file)
@@ -220,6 +232,7 @@ func (l *Log) startSegment() error {
 	}
 	l.file = file
 	l.size = 0
+	l.padded = 0
 	l.segments = append(l.segments, segment{number: number})
 	return durable.SyncDir(l.dir)
 }
@@ -231,7 +244,10 @@ func (l *Log) Close() error {
 		return nil
 	}
 	l.file = nil
-	return file.Close()
+	if l.err != nil {
+		return file.Close()
+	}
+	return errors.Join(file.Truncate(int64(l.size)), file.Close())
 }
 
 // Retire makes every later Open of dir fail, in this release and all earlier ones, with an error that quotes
