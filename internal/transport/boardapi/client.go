@@ -53,6 +53,7 @@ type Client struct {
 	pool     *hedge.Pool
 	// queues[i] batches the claims and ballots for which replica i is asked first.
 	queues []*batch.Queue[[]byte, reply]
+	rhythm rhythm
 }
 
 // reply is one replica's checked answer for one entry.
@@ -70,13 +71,13 @@ func NewClient(e *election.Election, replicas []remote.Peer) *Client {
 	largest := 96 + e.MaxVoterEntrySize()
 	options := batch.Options{
 		Size:    min(MaxSubmissionEntries, MaxSubmissionSize/largest),
-		Pace:    20 * time.Millisecond,
-		Linger:  500 * time.Microsecond,
+		Delay:   c.rhythm.untilBeat,
 		Workers: 16,    // Each holds a connection. Under a slow board, batches grow instead.
 		Limit:   32768, // A node works on no more at once.
 	}
 	for i := range replicas {
 		c.queues = append(c.queues, batch.New(options, func(entries [][]byte) []reply {
+			c.rhythm.woke()
 			return c.send(context.Background(), i, entries, hedge.SubmitTime)
 		}))
 	}
@@ -205,6 +206,7 @@ func (c *Client) checkAnswers(replica int, entries [][]byte, data []byte) ([]rep
 		if checkpoint, err = c.Checkpoint(note); err != nil {
 			return nil, err
 		}
+		c.rhythm.saw(checkpoint.N)
 	}
 	replies := make([]reply, len(entries))
 	for i, a := range answers {

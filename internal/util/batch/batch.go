@@ -31,6 +31,8 @@ type Options struct {
 	// Linger is how long a batch that is not full waits after its first request,
 	// so that requests which come in a burst share it.
 	Linger time.Duration
+	// Delay, if set, gives the Linger of each batch, when its first request comes.
+	Delay func() time.Duration
 	// Workers is the most batches that run at once. Zero means one for each core.
 	Workers int
 	// Limit is the most requests that wait for a batch. Zero means no limit.
@@ -54,14 +56,17 @@ type group[In, Out any] struct {
 	in   []In
 	out  []Out
 	done chan struct{}
-	// opened is when its first request came.
-	opened time.Time
+	// due is when it has lingered for long enough.
+	due time.Time
 }
 
 // New returns a queue that calls run, which must return one result for each request.
 func New[In, Out any](options Options, run func([]In) []Out) *Queue[In, Out] {
 	if options.Workers == 0 {
 		options.Workers = runtime.GOMAXPROCS(0)
+	}
+	if options.Delay == nil {
+		options.Delay = func() time.Duration { return options.Linger }
 	}
 	return &Queue[In, Out]{options: options, run: run}
 }
@@ -112,7 +117,7 @@ func (q *Queue[In, Out]) join(ins []In) (parts []part[In, Out], err error) {
 	}
 	for len(ins) > 0 {
 		if q.count%q.options.Size == 0 {
-			q.waiting = append(q.waiting, &group[In, Out]{done: make(chan struct{}), opened: time.Now()})
+			q.waiting = append(q.waiting, &group[In, Out]{done: make(chan struct{}), due: time.Now().Add(q.options.Delay())})
 		}
 		g := q.waiting[len(q.waiting)-1]
 		n := min(len(ins), q.options.Size-len(g.in))
@@ -136,7 +141,7 @@ func (q *Queue[In, Out]) Len() int {
 func (q *Queue[In, Out]) dispatch() {
 	for len(q.waiting) > 0 && q.running < q.options.Workers {
 		g := q.waiting[0]
-		early := max(q.options.Pace-time.Since(q.lastStart), q.options.Linger-time.Since(g.opened))
+		early := max(q.options.Pace-time.Since(q.lastStart), time.Until(g.due))
 		if early > 0 && len(g.in) < q.options.Size {
 			if !q.timerSet {
 				q.timerSet = true

@@ -18,6 +18,8 @@ import (
 const (
 	// batchPace is the least time between two batches of voters' entries.
 	batchPace = 10 * time.Millisecond
+	// linger is how long a batch waits for the other clients that have sent on the same beat.
+	linger = 2 * time.Millisecond
 	// sweepGap is how often tickets are looked at for their age.
 	sweepGap = 200 * time.Millisecond
 )
@@ -33,6 +35,7 @@ func (q *Queue) Run(ctx context.Context) error {
 	g.Go(func() error { return q.sweep(ctx) })
 	for wait.For(ctx, q.tickets.news) {
 		started := time.Now()
+		wait.Sleep(ctx, linger)
 		var voters flight
 		var notices []*ticket
 		for _, t := range q.dropDecided(q.tickets.take(ledger.MaxEntries)) {

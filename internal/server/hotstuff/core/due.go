@@ -24,13 +24,18 @@ func (n *Node) due() time.Duration {
 	return due
 }
 
-// expectsBatch reports whether some author of the last block's batches has sent none since.
+// expectsBatch reports whether the board is busy, and some replica has sent no batch since the last block.
 func (n *Node) expectsBatch() bool {
-	last := n.mem.High.Block.Batches
-	return slices.ContainsFunc(last, func(r Ref) bool {
-		waiting := n.waiting[r.Author]
-		return len(waiting) == 0 || slices.Contains(last, waiting[len(waiting)-1].Ref)
-	})
+	if n.now >= n.busyUntil {
+		return false
+	}
+	for author, waiting := range n.waiting[:n.Replicas] {
+		sent := len(waiting) > 0 && !slices.Contains(n.mem.High.Block.Batches, waiting[len(waiting)-1].Ref)
+		if !sent && n.present(&n.peers[author]) {
+			return true
+		}
+	}
+	return false
 }
 
 // offer makes a batch wait for a block.

@@ -23,6 +23,7 @@ const (
 type pacemaker struct {
 	enteredAt, proposalAt time.Duration
 	offeredAt             time.Duration // of the first batch since the last proposal
+	busyUntil             time.Duration // is put off by each block that adds several batches
 	proposal              *Proposal     // the first of this view
 
 	// unproven is the view of its own last proposal, and failures counts its proposals since one was certified.
@@ -52,6 +53,9 @@ func (n *Node) setProposal(p *Proposal) {
 	if p != nil && n.isReplica() {
 		n.proposalAt = n.now
 		n.proposed = n.name(p.Block.Batches)
+		if p.Block.End() > p.Parent.Block.End()+1 {
+			n.busyUntil = n.now + idle
+		}
 	}
 	n.sweep()
 }
