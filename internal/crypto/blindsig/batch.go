@@ -101,18 +101,7 @@ func (s scheme[P, T]) findOutsiders(b *batch[P]) {
 // gives that of the second. Finding one forgery among n members costs log₂ n checks,
 // and finding n costs n.
 func (s scheme[P, T]) markForged(b *batch[P], hashed []P, keys []preparedKey, weights []weight, sum *P) {
-	gapOf := func(lo, hi int, sum *P) *T {
-		var bases []P // one for each run of members with the same key
-		var baseKeys []preparedKey
-		for end := lo + 1; end <= hi; end++ {
-			if end == hi || keys[end] != keys[lo] {
-				bases, baseKeys = append(bases, s.weighHashed(hashed[lo:end], weights[lo:end])), append(baseKeys, keys[lo])
-				lo = end
-			}
-		}
-		s.clear(bases)
-		return new(s.gap(sum, bases, baseKeys))
-	}
+	gapOf := func(lo, hi int, sum *P) *T { return s.gapOf(hashed[lo:hi], keys[lo:hi], weights[lo:hi], sum) }
 	var search func(lo, hi int, gap *T)
 	search = func(lo, hi int, gap *T) {
 		switch {
@@ -129,4 +118,28 @@ func (s scheme[P, T]) markForged(b *batch[P], hashed []P, keys []preparedKey, we
 	if n := len(b.points); n > 0 {
 		search(0, n, gapOf(0, n, sum))
 	}
+}
+
+// markAllIfForged refuses every point of b, if markForged would refuse any.
+func (s scheme[P, T]) markAllIfForged(b *batch[P], hashed []P, keys []preparedKey, weights []weight, sum *P) {
+	if len(b.points) == 0 || s.isOne(s.gapOf(hashed, keys, weights, sum)) {
+		return
+	}
+	for _, place := range b.places {
+		b.errs[place] = ErrSignature
+	}
+}
+
+func (s scheme[P, T]) gapOf(hashed []P, keys []preparedKey, weights []weight, sum *P) *T {
+	var bases []P // one for each run of members with the same key
+	var baseKeys []preparedKey
+	for lo, end := 0, 1; end <= len(keys); end++ {
+		if end == len(keys) || keys[end] != keys[lo] {
+			bases = append(bases, s.weighHashed(hashed[lo:end], weights[lo:end]))
+			baseKeys = append(baseKeys, keys[lo])
+			lo = end
+		}
+	}
+	s.clear(bases)
+	return new(s.gap(sum, bases, baseKeys))
 }

@@ -86,6 +86,8 @@ type Suite interface {
 	// made. It is fastest if the members that share a verifier are next to each other. If roots
 	// are given, each must be its signature's.
 	VerifyMixed(verifiers []Verifier, messages [][32]byte, sigs []Signature, roots ...Root) []error
+	// VerifyTogether is VerifyMixed without the search for culprits, which costs a pairing for each. One false signature fails them all.
+	VerifyTogether(verifiers []Verifier, messages [][32]byte, sigs []Signature, roots ...Root) []error
 }
 
 // Verifier checks signatures under one election's joint key.

@@ -384,8 +384,10 @@ func TestASignatureInAMixedBatchCountsOnlyUnderItsOwnKey(t *testing.T) {
 	eachSuite(t, func(t *testing.T, is *issuers) {
 		verifiers, messages, sigs := manyKeys(t, is.Suite, 15, 3)
 		wantRefused(t, is.VerifyMixed(verifiers, messages, sigs))
+		wantRefused(t, is.VerifyTogether(verifiers, messages, sigs))
 		// Swapping two signatures leaves their unweighted sum as it was.
 		sigs[1], sigs[7] = sigs[7], sigs[1]
+		wantRefused(t, is.VerifyTogether(verifiers[:8], messages[:8], sigs[:8]), 0, 1, 2, 3, 4, 5, 6, 7)
 		verifiers[13] = verifiers[0]
 		sigs[3] = Signature{}
 		wantRefused(t, is.VerifyMixed(verifiers, messages, sigs), 1, 3, 7, 13)

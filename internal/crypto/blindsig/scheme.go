@@ -136,6 +136,14 @@ func (v *verifier[P, T]) Verify(message [32]byte, sig Signature) error {
 }
 
 func (s scheme[P, T]) VerifyMixed(verifiers []Verifier, messages [][32]byte, sigs []Signature, roots ...Root) []error {
+	return s.verify(s.markForged, verifiers, messages, sigs, roots)
+}
+
+func (s scheme[P, T]) VerifyTogether(verifiers []Verifier, messages [][32]byte, sigs []Signature, roots ...Root) []error {
+	return s.verify(s.markAllIfForged, verifiers, messages, sigs, roots)
+}
+
+func (s scheme[P, T]) verify(mark func(*batch[P], []P, []preparedKey, []weight, *P), verifiers []Verifier, messages [][32]byte, sigs []Signature, roots []Root) []error {
 	if len(messages) != len(sigs) || len(verifiers) != len(sigs) {
 		panic("blindsig: verifiers, messages and signatures differ in number")
 	}
@@ -149,7 +157,7 @@ func (s scheme[P, T]) VerifyMixed(verifiers []Verifier, messages [][32]byte, sig
 		}
 		inputs[i], keys[i] = hashInput(&v.election, &messages[place]), v.joint
 	}
-	s.markForged(b, s.hash(inputs), keys, weights, &sum)
+	mark(b, s.hash(inputs), keys, weights, &sum)
 	return b.errs
 }
 

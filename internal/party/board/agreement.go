@@ -41,7 +41,7 @@ func (r *replica) openAgreement() error {
 		}
 	}
 	r.ledger = ledger.New(ledger.Config{
-		State: r.state, Store: r.store, Dir: r.node.DataDir, Peers: peers, Check: r.checkIn,
+		State: r.state, Store: r.store, Dir: r.node.DataDir, Peers: peers, Check: r.checkIn, CheckTogether: r.checkTogether,
 		Chunks: r.blobs.Swarm, FetchBlobs: r.blobs.Fetch, Certifies: blobs.Certifies, Reached: r.applied.Set,
 		Decided: func(batch core.Ref, outcomes []election.Outcome) { r.pending.Decided(batch, outcomes) },
 		Installed: func() {

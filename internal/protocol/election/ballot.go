@@ -57,11 +57,18 @@ func (k *ClassKeys) ballotStatement(b *Ballot) schnorr.Statement {
 // goroutine, and returns nil for each good one. The cheap checks come first, so that a
 // malformed ballot never costs a pairing.
 func (k *Keys) CheckBallots(ballots []*Ballot) []*Refusal {
+	return k.checkBallots(ballots, k.e.Blind.VerifyMixed)
+}
+
+// A credentialCheck is blindsig.Suite's VerifyMixed or VerifyTogether.
+type credentialCheck func([]blindsig.Verifier, [][32]byte, []blindsig.Signature, ...blindsig.Root) []error
+
+func (k *Keys) checkBallots(ballots []*Ballot, verify credentialCheck) []*Refusal {
 	verdicts := make(verdicts, len(ballots))
 	verdicts.note(k.checkCiphertexts(ballots), "the ballot's ciphertext")
 	statements := survivors(verdicts, ballots, func(b *Ballot) schnorr.Statement { return k.classes[b.Class].ballotStatement(b) })
 	verdicts.note(schnorr.VerifyBatch(k.e.Group, statements), "the ballot's proof")
-	verdicts.note(k.checkCredentials(survivors(verdicts, ballots, func(b *Ballot) *Ballot { return b })), "the ballot's credential")
+	verdicts.note(k.checkCredentials(survivors(verdicts, ballots, func(b *Ballot) *Ballot { return b }), verify), "the ballot's credential")
 	return verdicts
 }
 
@@ -87,7 +94,7 @@ func (k *Keys) checkCiphertexts(ballots []*Ballot) []error {
 }
 
 // checkCredentials verifies each ballot's credential under the key of its class.
-func (k *Keys) checkCredentials(ballots []*Ballot) []error {
+func (k *Keys) checkCredentials(ballots []*Ballot, verify credentialCheck) []error {
 	order := make([]int, len(ballots))
 	for i := range order {
 		order[i] = i
@@ -103,7 +110,7 @@ func (k *Keys) checkCredentials(ballots []*Ballot) []error {
 		signatures[j] = ballots[i].Signature
 	}
 	errs := make([]error, len(ballots))
-	for j, err := range k.e.Blind.VerifyMixed(verifiers, messages, signatures, k.e.given(roots)...) {
+	for j, err := range verify(verifiers, messages, signatures, k.e.given(roots)...) {
 		errs[order[j]] = err
 	}
 	return errs

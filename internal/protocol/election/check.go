@@ -41,7 +41,15 @@ const minBatch = 200
 // cores. It may run ahead of Apply, and at the same time, since the keys that it reads
 // never change. If the keys for a claim or ballot have not been applied yet, Apply
 // checks that entry later by itself, which is slow.
-func (s *State) Check(entries [][]byte) []Checked {
+func (s *State) Check(entries [][]byte) []Checked { return s.check(entries, s.e.Blind.VerifyMixed) }
+
+// CheckTogether is Check for a caller that needs all the entries or none. It does not search for false
+// credentials, which is slow if there are many, so it may refuse good ballots along with a forged one.
+func (s *State) CheckTogether(entries [][]byte) []Checked {
+	return s.check(entries, s.e.Blind.VerifyTogether)
+}
+
+func (s *State) check(entries [][]byte, verify credentialCheck) []Checked {
 	checked := make([]Checked, len(entries))
 	// Only ballots need pairings, so they get batches of their own.
 	var ballots, rest []*Checked
@@ -58,7 +66,7 @@ func (s *State) Check(entries [][]byte) []Checked {
 		slices.SortFunc(ballots, func(a, b *Checked) int { return bytes.Compare(a.Raw[:min(2, len(a.Raw))], b.Raw[:min(2, len(b.Raw))]) })
 	}
 	batches := append(evenBatches(ballots), evenBatches(rest)...)
-	parallel.Do(len(batches), 1, func(i, _ int) { s.checkBatch(batches[i]) })
+	parallel.Do(len(batches), 1, func(i, _ int) { s.checkBatch(batches[i], verify) })
 	return checked
 }
 
@@ -69,7 +77,7 @@ func evenBatches(entries []*Checked) [][]*Checked {
 	return slices.Collect(slices.Chunk(entries, max(1, size)))
 }
 
-func (s *State) checkBatch(checked []*Checked) {
+func (s *State) checkBatch(checked []*Checked, verify credentialCheck) {
 	for _, c := range checked {
 		c.Entry, c.Refusal = s.e.authenticate(c.Raw)
 		c.signed = true
@@ -114,7 +122,7 @@ func (s *State) checkBatch(checked []*Checked) {
 		settle(claimAt, s.judgeClaims(keys, claims, places))
 	}
 	if len(ballots) > 0 {
-		settle(ballotAt, keys.CheckBallots(ballots))
+		settle(ballotAt, keys.checkBallots(ballots, verify))
 	}
 }
 

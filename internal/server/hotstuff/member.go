@@ -80,6 +80,8 @@ type Member struct {
 	// The core gives out one save and two tasks at a time, so sending on these never waits.
 	saves chan *core.Save
 	tasks chan *core.Task
+	// foreseen has no buffer.
+	foreseen chan []*core.Batch
 
 	state         wait.Value[core.State]
 	candidates    wait.Value[[core.MaxReplicas + 1]tlog.Tree]
@@ -124,7 +126,7 @@ func New(cfg Config) (*Member, error) {
 	m := &Member{
 		wal: log, found: save,
 		cfg: cfg, quorum: q, bind: func() error { return nil }, started: time.Now(), links: newLinks(q, cfg.Self), pace: time.NewTimer(0),
-		saves: make(chan *core.Save, 1), tasks: make(chan *core.Task, core.MaxTasks), finishedPeers: wait.NewSignal(),
+		saves: make(chan *core.Save, 1), tasks: make(chan *core.Task, core.MaxTasks), foreseen: make(chan []*core.Batch), finishedPeers: wait.NewSignal(),
 	}
 	m.ctx, m.stop = context.WithCancelCause(context.Background())
 	return m, nil
@@ -202,12 +204,13 @@ func (m *Member) step(call func(), statusesMayWait bool) {
 		m.stop(ErrNewEpoch)
 		return
 	}
-	if out.Save != nil {
-		m.saving = true
-		m.saves <- out.Save
-	}
 	if out.Task != nil {
 		m.tasks <- out.Task
+	}
+	if out.Save != nil {
+		m.foresee(out.Save.Batches)
+		m.saving = true
+		m.saves <- out.Save
 	}
 	state := m.node.State()
 	hold := statusesMayWait && m.saving && m.cfg.Board != nil && m.quorum.Leader(state.View) != m.cfg.Self

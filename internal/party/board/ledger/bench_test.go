@@ -9,7 +9,7 @@ import (
 	"hustings/internal/testkit/electiontest"
 )
 
-// BenchmarkForgeries applies a batch of 1,000 forged ballots. The first from an author costs a search for each, and later ones do not.
+// BenchmarkForgeries applies a batch of 1,000 forged ballots. The first from an author costs a check of each, and later ones do not.
 func BenchmarkForgeries(b *testing.B) {
 	p, setUp := openPoll(b, electiontest.Config{Suite: election.Production}, 1000)
 	var forged [][]byte
