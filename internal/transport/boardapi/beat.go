@@ -27,6 +27,9 @@ const (
 // and an entry waits for no other pace. A client whose clock is wrong loses only that. See journal/one-beat.md.
 type rhythm struct {
 	mu sync.Mutex
+	// latest is the log's size at the last answer. alone says that it had grown by one voter's entries at most.
+	latest int64
+	alone  bool
 	// The log had size entries at sizeAt. Before that, it was busy if it filled the shortest beats.
 	size   int64
 	sizeAt time.Time
@@ -51,6 +54,10 @@ func (r *rhythm) beat() time.Duration {
 func (r *rhythm) untilBeat() time.Duration {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	if r.alone {
+		r.alone = false
+		return 0 // There is nobody to wait for.
+	}
 	now, beat := time.Now(), r.beat()
 	wait := beat - time.Duration(now.UnixNano())%beat
 	r.due = now.Add(wait)
@@ -74,6 +81,8 @@ func (r *rhythm) woke() {
 func (r *rhythm) saw(size int64) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	r.alone = size > r.latest && size <= r.latest+2
+	r.latest = max(r.latest, size)
 	passed := time.Since(r.sizeAt)
 	if passed < growthTime {
 		return

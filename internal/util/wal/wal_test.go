@@ -57,6 +57,29 @@ func TestRecordsSurviveReopening(t *testing.T) {
 	}
 }
 
+// The zeros that are written ahead are no damage, though a torn frame among them is. A closed segment has none.
+func TestPadding(t *testing.T) {
+	data, records, _ := sample()
+	l, _ := open(t, t.TempDir())
+	add(t, l, 0, records...)
+	padded, err := os.ReadFile(l.path(1))
+	if err != nil || len(padded) <= len(data) || l.Close() != nil {
+		t.Fatalf("the open segment has %d bytes: %v", len(padded), err)
+	}
+	closed, err := os.ReadFile(l.path(1))
+	if err != nil || !bytes.Equal(closed, data) {
+		t.Errorf("the closed segment has %d bytes: %v", len(closed), err)
+	}
+	for cuts := range 2 {
+		padded[len(data)+100] = byte(cuts)
+		err = os.WriteFile(l.path(1), padded, 0o600)
+		_, got := open(t, l.dir)
+		if err != nil || len(got.Records) != len(records) || len(got.Cuts) != cuts {
+			t.Errorf("got %v, %v; want %d cuts", got, err, cuts)
+		}
+	}
+}
+
 func TestEveryFlippedBitAndTornTailIsCutOff(t *testing.T) {
 	data, records, ends := sample()
 	for bit := range 8 * len(data) {

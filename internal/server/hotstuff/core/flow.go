@@ -7,7 +7,8 @@ const (
 	statusWindow = 6
 	// The batches on their way are what the stream has carried in the last flowTime, or else MinFlow bytes.
 	flowTime = 200 * time.Millisecond
-	MinFlow  = 32 << 10
+	// MinFlow is always allowed.
+	MinFlow = 32 << 10
 )
 
 // A Flow says when a stream has room for another message. What is held back may be replaced or no longer wanted,

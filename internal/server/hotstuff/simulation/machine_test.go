@@ -48,6 +48,7 @@ type machine struct {
 
 	lastVote  core.Claim     // its last first vote, whatever its disk has forgotten
 	told      core.Summary   // the last that it sent to a replica
+	statuses  int            // that it has sent to replicas
 	proposal  *core.Proposal // the last that it sent or was sent
 	serves    bool
 	owes      int64 // the size of the log that had receipts at its start

@@ -114,6 +114,7 @@ func (s *stream) sendStatus(status *core.Status) {
 	w, c := s.from.w, s.connection
 	if s.to.isReplica() {
 		s.from.told = status.Summary
+		s.from.statuses++
 	}
 	status, delay := w.tell(s.from, s.to, status)
 	if status == nil {

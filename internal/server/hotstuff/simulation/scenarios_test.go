@@ -140,6 +140,20 @@ func TestThinStatuses(t *testing.T) {
 	}
 }
 
+// A view takes three statuses from one replica to another, for its two votes and its checkpoint, and a fourth from the leader.
+func TestStatusesOfAView(t *testing.T) {
+	w := running(1, strict, lan)
+	w.runFor(time.Second)
+	m := w.machines[0]
+	statuses, view := m.statuses, m.told.View
+	w.runFor(2 * time.Second)
+	w.mustHold(t)
+	each := float64(m.statuses-statuses) / float64(m.told.View-view) / float64(w.q.Replicas-1)
+	if each > 3.5 {
+		t.Errorf("a replica sends each other %.1f statuses in a view", each)
+	}
+}
+
 // Who must be there after a power cut, and who may be missing.
 func TestPowerCut(t *testing.T) {
 	for name, c := range map[string]struct {

@@ -1,0 +1,36 @@
+package boardapi
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+// A client sends for 5 s. Its batches are due at the multiples of a beat, which depends on the log's growth and on how late they start.
+func TestBeat(t *testing.T) {
+	const ms = time.Millisecond
+	for name, c := range map[string]struct {
+		perSecond  int64
+		late, beat time.Duration
+	}{
+		"quiet":          {1000, ms, 50 * ms},
+		"busy":           {6000, ms, 25 * ms},
+		"short of cores": {6000, 8 * ms, 100 * ms},
+		"starved":        {1000, 70 * ms, 200 * ms},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			var r rhythm
+			var due, before time.Time
+			for began := time.Now(); time.Since(began) < 5*time.Second; {
+				before = due
+				due = time.Now().Add(r.untilBeat())
+				time.Sleep(time.Until(due) + c.late)
+				r.woke()
+				r.saw(time.Since(began).Milliseconds() * c.perSecond / 1000)
+			}
+			if due.Sub(before) != c.beat || time.Duration(due.UnixNano())%c.beat != 0 {
+				t.Errorf("%s: batches are due at %v and %v", name, before, due)
+			}
+		})
+	}
+}
