@@ -52,7 +52,7 @@ func Erase(ctx context.Context, id *node.Identity, published *record.Log, keys, 
 	}
 	defer lock.Close()
 	// The party's key goes last, so that a failed run can be repeated.
-	if err := errors.Join(durable.Shred(sealingPath(keys, id.Election.ID)), os.RemoveAll(stepsRoot(data)), spill.Clear(filepath.Join(data, keyholder.SharesFolder)), os.RemoveAll(filepath.Join(data, keyholder.SavedLogFile))); err != nil {
+	if err := errors.Join(durable.Shred(sealingPath(keys, id.Election.ID)), clearSteps(data), spill.Clear(filepath.Join(data, keyholder.SharesFolder)), os.RemoveAll(filepath.Join(data, keyholder.SavedLogFile))); err != nil {
 		return err
 	}
 	if err := errors.Join(durable.SyncDir(keys), checkUnused(keys)); err != nil {

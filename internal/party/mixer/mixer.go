@@ -31,7 +31,6 @@ import (
 	"fmt"
 	"math"
 	"net"
-	"os"
 	"time"
 
 	"hustings/internal/crypto/shuffle/lists"
@@ -228,7 +227,7 @@ func (m *mixer) finish(ctx context.Context) error {
 	}
 	m.report.progress(math.MaxInt, done, 1)
 	m.report.note("the result is final: the secrets can now be erased", time.Time{})
-	if err := os.RemoveAll(stepsRoot(m.node.DataDir)); err != nil {
+	if err := clearSteps(m.node.DataDir); err != nil {
 		m.node.Log.Warn("stored steps could not be deleted", "error", err)
 	}
 	return nil

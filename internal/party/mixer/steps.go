@@ -1,9 +1,13 @@
 package mixer
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
+	"regexp"
+	"slices"
 	"sync/atomic"
+	"syscall"
 
 	"hustings/internal/crypto/shuffle/lists"
 	"hustings/internal/protocol/election"
@@ -34,6 +38,43 @@ func (s steps) Put(name string, data []byte) {
 	path := filepath.Join(string(s), name)
 	_ = os.Remove(path) // What is there may be no plain file.
 	_ = os.WriteFile(path, data, 0o600)
+}
+
+// The names that any release has given to the folders of steps, and to the steps in them.
+var (
+	stepsFolder = regexp.MustCompile(`^(box-\d+-)?(attempt|decryption)(-\d+)+$`)
+	stepFile    = regexp.MustCompile(`^(output|(shuffle|shares|proof-(a|b|b0|e|ends|f|sums|v|z))(-\d+)+)$`)
+)
+
+// clear deletes the steps, and their folder unless someone keeps other files there.
+func (s steps) clear() error {
+	return clearFolder(string(s), func(path string, entry os.DirEntry) error {
+		if entry.IsDir() || !stepFile.MatchString(entry.Name()) {
+			return nil
+		}
+		return os.Remove(path)
+	})
+}
+
+// clearSteps deletes all the steps in a data folder, and nothing else.
+func clearSteps(dataDir string) error {
+	return clearFolder(stepsRoot(dataDir), func(path string, entry os.DirEntry) error {
+		if !entry.IsDir() || !stepsFolder.MatchString(entry.Name()) {
+			return nil
+		}
+		return steps(path).clear()
+	})
+}
+
+// clearFolder calls remove for each entry of a folder, and then deletes the folder if it is empty.
+func clearFolder(dir string, remove func(path string, entry os.DirEntry) error) error {
+	entries, err := os.ReadDir(dir)
+	failures := []error{err}
+	for _, entry := range entries {
+		failures = append(failures, remove(filepath.Join(dir, entry.Name()), entry))
+	}
+	_ = syscall.Rmdir(dir) // It stays if it holds other files, or is a link to another disk.
+	return errors.Join(slices.DeleteFunc(failures, os.IsNotExist)...)
 }
 
 // counted is a lists.Store that counts the steps which had to be made.
