@@ -99,7 +99,7 @@ func TestMulVarTimeMeetsNoKey(t *testing.T) {
 		if strings.HasPrefix(name, "internal/crypto/group/") || strings.HasSuffix(name, "_test.go") || slices.Contains(allowed, name) {
 			return
 		}
-		if method, ok := node.(*ast.SelectorExpr); ok && method.Sel.Name == "MulVarTime" {
+		if method, ok := node.(*ast.SelectorExpr); ok && (method.Sel.Name == "MulVarTime" || method.Sel.Name == "TranslateVarTime") {
 			t.Errorf("%s: use Mul, which takes constant time", at)
 		}
 	})

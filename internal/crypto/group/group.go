@@ -88,6 +88,10 @@ type Group interface {
 	// EncodeMul writes to each dst[c] the encoding of each k[c]·src[i]. It is faster than Mul and
 	// then Encode, and several scalars together are faster than each alone.
 	EncodeMul(dst [][]byte, k []Scalar, src Points)
+	// TranslateVarTime writes to dst the encoding of each element of src plus k[i] times the table's base. It
+	// takes roots and fails as DecodeWithRoots does. If it comes by the roots that decode dst at no cost, it
+	// writes them to dstRoots, and says so.
+	TranslateVarTime(dst, dstRoots, src, roots []byte, table Table, k []Scalar) (rooted bool, err error)
 	// MultiMulVarTime sets the one element of dst to the sum of k[i]·p[i]. Its
 	// cost is in proportion to the length of the longest scalar.
 	MultiMulVarTime(dst Points, k []Scalar, p Points)
@@ -108,4 +112,17 @@ func runSingly(g Group, slots []Points, steps []Step) {
 		}
 		apply(slots[step.Dst], slots[step.A], slots[step.B])
 	}
+}
+
+// translateSingly is TranslateVarTime, one operation after another.
+func translateSingly(g Group, dst, src, roots []byte, table Table, k []Scalar) error {
+	points, multiples := g.NewPoints(len(k)), g.NewPoints(len(k))
+	err := g.DecodeWithRoots(points, src, roots)
+	if err != nil {
+		return err
+	}
+	table.MulVarTime(multiples, k)
+	g.Add(points, points, multiples)
+	g.Encode(dst, points)
+	return nil
 }

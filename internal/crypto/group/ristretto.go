@@ -144,6 +144,20 @@ func (g *ristretto) EncodeMul(dst [][]byte, k []Scalar, src Points) {
 	g.arithmetic.EncodeMul(dst, k, src.(curvePoints))
 }
 
+func (g *ristretto) TranslateVarTime(dst, dstRoots, src, roots []byte, table Table, k []Scalar) (bool, error) {
+	sameLength(len(k)*ElementSize, len(dst), len(dstRoots), len(src))
+	if len(roots) != len(src) {
+		roots = nil
+	}
+	fused, ok := table.(curveTable).table.(interface {
+		TranslateVarTime(dst, dstRoots, src, srcRoots []byte, k []Scalar) bool
+	})
+	if ok && fused.TranslateVarTime(dst, dstRoots, src, roots, k) {
+		return true, nil
+	}
+	return false, translateSingly(g, dst, src, roots, table, k)
+}
+
 func (g *ristretto) MultiMulVarTime(dst Points, k []Scalar, p Points) {
 	sameLength(dst.Len(), 1)
 	sameLength(len(k), p.Len())

@@ -95,6 +95,10 @@ func (g small) EncodeMul(dst [][]byte, k []Scalar, src Points) {
 	}
 }
 
+func (g small) TranslateVarTime(dst, _, src, _ []byte, table Table, k []Scalar) (bool, error) {
+	return false, translateSingly(g, dst, src, nil, table, k)
+}
+
 func (small) MultiMulVarTime(dst Points, k []Scalar, p Points) {
 	sameLength(dst.Len(), 1)
 	dst.(smallPoints)[0] = InnerProduct(k, p.(smallPoints))

@@ -69,6 +69,12 @@ type Checked struct {
 // Bytes returns the chunk's bytes, which must not be changed.
 func (c Checked) Bytes() []byte { return c.data }
 
+// Hash returns the chunk's name.
+func (c Checked) Hash() election.Hash { return c.hash }
+
+// Name makes a chunk of data.
+func Name(data []byte) Checked { return Checked{sha256.Sum256(data), data} }
+
 // Check fails with ErrDamaged unless data is the chunk h.
 func Check(h election.Hash, data []byte) (Checked, error) {
 	if sha256.Sum256(data) != h {

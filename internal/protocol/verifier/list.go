@@ -18,6 +18,13 @@ func (m *Mix) OpenList(ctx context.Context, src chunk.Source, b election.Blob) (
 	return blobList{r, m}, nil
 }
 
+// KeepRoots takes the roots that decode a chunk of a list, from whoever made it. They may be nil.
+func (m *Mix) KeepRoots(h election.Hash, roots []byte) {
+	if m.roots != nil && roots != nil {
+		m.roots.store(h, roots, rootsInMemory)
+	}
+}
+
 type blobList struct {
 	*chunk.Reader
 	mix *Mix

@@ -17,8 +17,8 @@ import (
 )
 
 const (
-	// rootsInMemory bounds the roots that are not in files. It holds a mixer's input at 6 million ballots.
-	rootsInMemory = 384 << 20
+	// rootsInMemory bounds the roots that are not in files. It holds a mixer's input and output at 6 million ballots.
+	rootsInMemory = 768 << 20
 	// leastRooted is the size of the smallest chunk whose roots repay a file.
 	leastRooted = 64 << 10
 )

@@ -89,6 +89,13 @@ func (g countingGroup) DecodeWithRoots(dst group.Points, src, roots []byte) erro
 	return g.Group.DecodeWithRoots(dst, src, roots)
 }
 
+func (g countingGroup) TranslateVarTime(dst, dstRoots, src, roots []byte, table group.Table, k []group.Scalar) (bool, error) {
+	if !bytes.Equal(roots, g.Group.Roots(src)) {
+		g.taken.Add(int64(len(k)))
+	}
+	return g.Group.TranslateVarTime(dst, dstRoots, src, roots, table, k)
+}
+
 // The last mixer shuffles, proves, checks both its lists and decrypts.
 func TestAMixerTakesEachRootOnce(t *testing.T) {
 	const count, width = 100, 2

@@ -199,7 +199,7 @@ func (b *bench) shuffle() error {
 	b.shuffler = shuffler.New(b.mixer, randomSeed(), b.statement.Count)
 	b.output = make(lists.Chunks, len(b.input))
 	index := make([]byte, len(b.output)*sha256.Size)
-	err := b.shuffler.ShuffleTo(b.ctx, b.input, b.statement.Count, func(i int, data []byte) error {
+	err := b.shuffler.ShuffleTo(b.ctx, b.input, b.statement.Count, func(i int, data, _ []byte) error {
 		b.output[i] = bytes.Clone(data)
 		hash := sha256.Sum256(data)
 		copy(index[i*sha256.Size:], hash[:])

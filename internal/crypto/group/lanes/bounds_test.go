@@ -78,10 +78,11 @@ func TestFormulasKeepToTheLimbBounds(t *testing.T) {
 		m.EncodeMul([][]byte{b[:32*n], b[32*n:]}, k[:2], p)
 		m.NewTable(p[0], n).Mul(p, k)
 		m.NewTable(p[0], indexedUses).MulVarTime(p, k)
+		m.NewTable(p[0], n).(*table[int]).TranslateVarTime(b[:32*n], b[:32*n], b[:32*n], nil, k)
 		m.MultiMulVarTime(p[:1], k[:20], p[:20])
 		m.MultiMulVarTime(p[:1], k, p)
 	}
-	if largest != 12 {
-		t.Errorf("the largest product of sizes is %d, but a doubling has one of 12", largest)
+	if largest != 16 {
+		t.Errorf("the largest product of sizes is %d, but a translation has one of 16", largest)
 	}
 }

@@ -52,9 +52,8 @@ func (m *Arithmetic[E]) EncodeMul(dst [][]byte, k []scalar.Scalar, src []portabl
 	}
 }
 
-// startEncodingDouble sets d to 2p, and then p to (eg, fh, efgh). Since e is 0 if 2p
-// stands for the identity, those lanes get (0, 0, 1) instead, which leads to s = 0.
-func (w *workspace[E]) startEncodingDouble(p *Point[E], d *doubled[E]) {
+// double sets d to 2p, and overwrites p.
+func (w *workspace[E]) double(d *doubled[E], p *Point[E]) {
 	w.Mul(&d.e, &p.X, &p.Y)
 	w.Add(&d.e, &d.e, &d.e) // size 2
 	w.Square(&p.X, &p.X)
@@ -62,6 +61,12 @@ func (w *workspace[E]) startEncodingDouble(p *Point[E], d *doubled[E]) {
 	w.Square(&p.Z, &p.Z)
 	w.AddSub(&d.g, &d.f, &p.Y, &p.X)      // size 2
 	w.TwiceAddSub(&p.T, &d.h, &p.Z, &d.f) // size 4; the sum is not used
+}
+
+// startEncodingDouble sets d to 2p, and then p to (eg, fh, efgh). Since e is 0 if 2p
+// stands for the identity, those lanes get (0, 0, 1) instead, which leads to s = 0.
+func (w *workspace[E]) startEncodingDouble(p *Point[E], d *doubled[E]) {
+	w.double(d, p)
 	w.Mul(&p.X, &d.e, &d.g)
 	w.Mul(&p.Y, &d.f, &d.h)
 	w.Mul(&p.Z, &p.X, &p.Y)

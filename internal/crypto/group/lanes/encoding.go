@@ -23,17 +23,10 @@ func (m *Arithmetic[E]) Decode(dst []portable.Point, src, roots []byte) int {
 	defer m.release(w)
 	for start := 0; start < len(dst); start += blockPoints {
 		n := min(vectors(len(dst)-start), blockVectors)
-		var wellFormed [blockVectors]Set
-		for j := range n {
-			wellFormed[j] = w.startDecoding(j, src[32*(start+j*Count):])
-		}
-		wasSquare := [blockVectors]Set{All, All, All, All}
-		if roots == nil || !w.guessRoots(n, roots[32*start:]) {
-			wasSquare = w.sqrtRatio(n)
-		}
+		rooted := w.findRoots(n, src, roots, start)
 		for j := range n {
 			i, x, y := start+j*Count, &w.g, &w.h
-			valid := wellFormed[j] & wasSquare[j] & w.finishDecoding(j, x, y)
+			valid := rooted[j] & w.finishDecoding(j, x, y)
 			good := min(bits.TrailingZeros8(^valid), len(dst)-i)
 			if good > 0 {
 				w.StorePoints(dst[i:i+good], x, y)
@@ -46,23 +39,33 @@ func (m *Arithmetic[E]) Decode(dst []portable.Point, src, roots []byte) int {
 	return len(dst)
 }
 
+// findRoots starts to decode n vectors of src, from element start on, and sets w.root. It returns the
+// lanes that are well formed and have a root.
+func (w *workspace[E]) findRoots(n int, src, roots []byte, start int) (rooted [blockVectors]Set) {
+	for j := range n {
+		rooted[j] = w.startDecoding(j, src[32*(start+j*Count):])
+	}
+	if roots == nil || !w.guessRoots(n, roots[32*start:]) {
+		for j, wasSquare := range w.sqrtRatio(n) {
+			rooted[j] &= wasSquare
+		}
+	}
+	return rooted
+}
+
 // Roots writes the inverse square root that decoding takes, for each 32 bytes of
 // src. It reports false if one has none.
 func (m *Arithmetic[E]) Roots(dst, src []byte) bool {
 	w := m.acquire()
 	defer m.release(w)
 	for start := 0; start < len(src)/32; start += blockPoints {
-		n, good := min(vectors(len(src)/32-start), blockVectors), All
+		n := min(vectors(len(src)/32-start), blockVectors)
+		rooted := w.findRoots(n, src, nil, start)
 		for j := range n {
-			good &= w.startDecoding(j, src[32*(start+j*Count):])
-		}
-		wasSquare := w.sqrtRatio(n)
-		for j := range n {
-			good &= wasSquare[j]
+			if rooted[j] != All {
+				return false
+			}
 			w.Store(dst[32*(start+j*Count):], &w.root[j])
-		}
-		if good != All {
-			return false
 		}
 	}
 	return true
@@ -142,7 +145,8 @@ func (m *Arithmetic[E]) Encode(dst []byte, src []portable.Point) {
 		}
 		w.sqrtRatio(n)
 		for j := range n {
-			w.Store(dst[32*(start+j*Count):], w.finishEncoding(j))
+			s, _ := w.finishEncoding(&w.batch[j], &w.kept[0][j], &w.root[j])
+			w.Store(dst[32*(start+j*Count):], s)
 		}
 	}
 }
@@ -158,11 +162,12 @@ func (w *workspace[E]) startEncoding(j int, src []portable.Point) {
 	w.Set(&w.u[j], &w.one)
 }
 
-// finishEncoding returns s.
-func (w *workspace[E]) finishEncoding(j int) *E {
-	p, den1, den2, zInv, s, rotated := &w.batch[j], &w.e, &w.f, &w.g, &w.h, &w.scratch[0]
-	w.Mul(den1, &w.root[j], &w.kept[0][j])
-	w.Mul(den2, &w.root[j], &p.T)
+// finishEncoding takes an affine point, 1 − y² and the root. It moves p to the point that s decodes
+// to, up to the sign of x. It returns s, and the factor that makes s from 1 − y.
+func (w *workspace[E]) finishEncoding(p *Point[E], u1, root *E) (s, factor *E) {
+	den1, den2, zInv, s, rotated := &w.e, &w.f, &w.g, &w.h, &w.scratch[0]
+	w.Mul(den1, root, u1)
+	w.Mul(den2, root, &p.T)
 	w.Mul(&rotated.X, &p.Y, &w.sqrtM1)
 	w.Mul(zInv, den1, den2)
 	w.Mul(&rotated.Y, &p.X, &w.sqrtM1)
@@ -178,7 +183,7 @@ func (w *workspace[E]) finishEncoding(j int) *E {
 	w.Sub(s, &w.one, &p.Y) // size 2
 	w.Mul(s, s, den2)
 	w.absolute(s, s)
-	return s
+	return s, den2
 }
 
 // FromUniform derives each of dst from 64 bytes, by RFC 9496, section 4.3.4.

@@ -1,8 +1,6 @@
 package lanes
 
 import (
-	"slices"
-
 	"hustings/internal/crypto/group/portable"
 	"hustings/internal/crypto/group/scalar"
 	"hustings/internal/util/pages"
@@ -47,19 +45,20 @@ func (m *Arithmetic[E]) newIndexed(base *portable.Point, width int) *indexedTabl
 
 // MulVarTime reads the table at addresses that depend on k.
 func (t *table[E]) MulVarTime(dst []portable.Point, k []scalar.Scalar) {
-	if t.indexed == nil || len(dst) < indexedLeast {
-		t.Mul(dst, k)
-		return
+	t.mulBy(t.quickest(len(k)), dst, k)
+}
+
+// quickest returns the best way to take n multiples in variable time.
+func (t *table[E]) quickest(n int) multiplier[E] {
+	if t.indexed == nil || n < indexedLeast {
+		return t.constantTime()
 	}
-	m, indexed := t.arithmetic, t.indexed()
-	w := m.acquire()
-	defer m.release(w)
-	w.produceBatches(dst, func(batch []Point[E], start int) {
-		for part := range slices.Chunk(batch, len(w.scalars)) {
-			w.mulIndexed(part, indexed, k[start:])
-			start += len(part) * Count
+	indexed := t.indexed()
+	return func(w *workspace[E], batch []Point[E], k []scalar.Scalar) {
+		for j := 0; j < len(batch); j += len(w.scalars) {
+			w.mulIndexed(batch[j:min(j+len(w.scalars), len(batch))], indexed, k[j*Count:])
 		}
-	})
+	}
 }
 
 // mulIndexed takes all of p through one window before the next.

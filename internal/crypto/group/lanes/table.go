@@ -1,7 +1,6 @@
 package lanes
 
 import (
-	"slices"
 	"sync"
 
 	"hustings/internal/crypto/group/portable"
@@ -56,16 +55,24 @@ func (m *Arithmetic[E]) newWindows(base *portable.Point) *[tableWindows]tableWin
 	return windows
 }
 
-func (t *table[E]) Mul(dst []portable.Point, k []scalar.Scalar) {
-	m, windows := t.arithmetic, t.windows()
-	w := m.acquire()
-	defer m.release(w)
-	w.produceBatches(dst, func(batch []Point[E], start int) {
-		for part := range slices.Chunk(batch, tableSharers) {
-			w.mulTable(part, windows, k[start:])
-			start += len(part) * Count
+// A multiplier sets a batch of points to the first of k times a table's base.
+type multiplier[E any] func(w *workspace[E], batch []Point[E], k []scalar.Scalar)
+
+func (t *table[E]) Mul(dst []portable.Point, k []scalar.Scalar) { t.mulBy(t.constantTime(), dst, k) }
+
+func (t *table[E]) mulBy(multiply multiplier[E], dst []portable.Point, k []scalar.Scalar) {
+	w := t.arithmetic.acquire()
+	defer t.arithmetic.release(w)
+	w.produceBatches(dst, func(batch []Point[E], start int) { multiply(w, batch, k[start:]) })
+}
+
+func (t *table[E]) constantTime() multiplier[E] {
+	windows := t.windows()
+	return func(w *workspace[E], batch []Point[E], k []scalar.Scalar) {
+		for j := 0; j < len(batch); j += tableSharers {
+			w.mulTable(batch[j:min(j+tableSharers, len(batch))], windows, k[j*Count:])
 		}
-	})
+	}
 }
 
 // mulTable takes all of p through one window before the next, while that window is in the nearest cache.

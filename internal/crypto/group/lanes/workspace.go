@@ -37,6 +37,7 @@ type workspace[E any] struct {
 	zero, one, d, twoD, sqrtM1         E
 	sqrtADMinusOne, invSqrtAMinusD     E
 	oneMinusDSquared, dMinusOneSquared E
+	oneQuarter                         E
 
 	e, f, g, h  E                  // for the point formulas
 	powers      [4][blockVectors]E // for raise
@@ -54,12 +55,15 @@ type workspace[E any] struct {
 	nextScalars [stagedTerms]scalar.Scalar
 }
 
+var oneQuarter = new(field.Element).Invert(new(field.Element).Mult32(new(field.Element).One(), 4))
+
 func newWorkspace[E any](f Field[E]) *workspace[E] {
 	w := &workspace[E]{Field: f, buckets: f.NewBuckets()}
 	for dst, c := range map[*E]*field.Element{
 		&w.one: new(field.Element).One(), &w.d: portable.D, &w.twoD: portable.TwoD, &w.sqrtM1: portable.SqrtM1,
 		&w.sqrtADMinusOne: portable.SqrtADMinusOne, &w.invSqrtAMinusD: portable.InvSqrtAMinusD,
 		&w.oneMinusDSquared: portable.OneMinusDSquared, &w.dMinusOneSquared: portable.DMinusOneSquared,
+		&w.oneQuarter: oneQuarter,
 	} {
 		w.Load(dst, c.Bytes(), 32)
 	}

@@ -130,6 +130,17 @@ func (s *Scalar) Subtract(x, y *Scalar) *Scalar {
 // Negate sets s = −x and returns s.
 func (s *Scalar) Negate(x *Scalar) *Scalar { return s.Subtract(&Scalar{}, x) }
 
+// Halve sets s = x/2 and returns s.
+func (s *Scalar) Halve(x *Scalar) *Scalar {
+	odd := -(x.w[0] & 1)
+	w0, c := bits.Add64(x.w[0], odd&order0, 0)
+	w1, c := bits.Add64(x.w[1], odd&order1, c)
+	w2, c := bits.Add64(x.w[2], 0, c)
+	w3, _ := bits.Add64(x.w[3], odd&order3, c)
+	s.w = [4]uint64{w0>>1 | w1<<63, w1>>1 | w2<<63, w2>>1 | w3<<63, w3 >> 1}
+	return s
+}
+
 // Multiply sets s = x·y and returns s.
 func (s *Scalar) Multiply(x, y *Scalar) *Scalar { return s.MultiplyAdd(x, y, &Scalar{}) }
 

@@ -118,6 +118,14 @@ func (s Span) Bytes() (rows []byte) {
 // Decode decodes so many elements, from element c on, of every step-th row. They must lie in the span's
 // column. The rest of dst is left alone.
 func (s Span) Decode(g group.Group, dst group.Points, step, c, elements int) error {
+	return s.Visit(step, c, elements, func(lo, hi int, encoded, roots []byte) error {
+		return g.DecodeWithRoots(dst.Slice(lo, hi), encoded, roots)
+	})
+}
+
+// Visit gives decode the encodings that Decode would read, some at a time, and whatever it has of their roots.
+// They are those of elements lo to hi-1. It turns a *group.DecodeError into a verdict.
+func (s Span) Visit(step, c, elements int, decode func(lo, hi int, encoded, roots []byte) error) error {
 	size, cell := elements*group.ElementSize, s.layout.CellSize()
 	offset := c*group.ElementSize - s.column*cell
 	var encoded, roots []byte
@@ -128,7 +136,6 @@ func (s Span) Decode(g group.Group, dst group.Points, step, c, elements int) err
 		if count <= 0 {
 			continue
 		}
-		points := dst.Slice(done*elements, (done+count)*elements)
 		pick := func(picked, rows []byte) []byte {
 			if size == step*cell {
 				return rows
@@ -140,7 +147,7 @@ func (s Span) Decode(g group.Group, dst group.Points, step, c, elements int) err
 			return picked
 		}
 		encoded, roots = pick(encoded, p.rows), pick(roots, p.roots)
-		err := g.DecodeWithRoots(points, encoded, roots)
+		err := decode(done*elements, (done+count)*elements, encoded, roots)
 		if bad, failed := errors.AsType[*group.DecodeError](err); failed {
 			return Failf(s.check, "row %d of the %s holds an invalid element", p.first+skip+bad.Index/elements*step+1, s.name)
 		} else if err != nil {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"sync/atomic"
 
 	"hustings/internal/crypto/group"
 	"hustings/internal/crypto/shuffle"
@@ -13,9 +14,9 @@ import (
 	"hustings/internal/util/parallel"
 )
 
-// Sink takes chunk i of an output. It is called from many goroutines,
-// and must not keep the chunk.
-type Sink func(i int, chunk []byte) error
+// Sink takes chunk i of an output, and the roots that decode it or nil. It is called from many
+// goroutines. It may keep the roots, and must not keep the chunk.
+type Sink func(i int, chunk, roots []byte) error
 
 // ShuffleTo gives put the shuffled list of count ciphertexts, one column after another, and
 // holds only one column at a time. It re-encrypts each chunk as it arrives and puts the rows
@@ -52,7 +53,7 @@ func (s *Shuffler) Shuffle(ctx context.Context, input lists.List, count int, wor
 		return nil, err
 	}
 	output := make(lists.Chunks, s.Layout(count).Chunks())
-	err := s.ShuffleTo(ctx, input, count, func(i int, chunk []byte) error {
+	err := s.ShuffleTo(ctx, input, count, func(i int, chunk, _ []byte) error {
 		output[i] = bytes.Clone(chunk)
 		return nil
 	}, work)
@@ -67,61 +68,94 @@ type run struct {
 	*Shuffler
 	in     *lists.Reader
 	layout lists.Layout
-	// output is the column that is being made.
-	output []byte
+	// output is the column that is being made, and roots lies as it does. rooted counts the rows that have theirs.
+	output, roots []byte
+	rooted        atomic.Int64
 }
 
 // shuffleColumn makes one column of the output. Each chunk of the input is a stored step.
 func (r *run) shuffleColumn(j *lists.Job, column int) error {
-	cell := r.layout.CellSize()
+	r.roots = pages.Make[byte](len(r.output))
+	r.rooted.Store(0)
 	return j.Each(1/float64(r.layout.Columns()), r.layout.Blocks(), func(block int) error {
 		i := r.layout.ChunkAt(block, column)
 		chunk, err := r.in.Chunk(j.Ctx, i)
 		if err != nil {
 			return err
 		}
-		rows := len(chunk) / cell
-		fresh, err := j.Step(r.secret, fmt.Sprint("shuffle-", i), chunk, func() ([]byte, error) {
-			return r.reencrypt(r.in.SpanOf(i, chunk), column, rows)
+		var roots []byte // A stored step has none.
+		fresh, err := j.Step(r.secret, fmt.Sprint("shuffle-", i), chunk, func() (fresh []byte, err error) {
+			fresh, roots, err = r.reencrypt(r.in.SpanOf(i, chunk), column, len(chunk)/r.layout.CellSize())
+			return fresh, err
 		})
 		if err != nil {
 			return err
 		}
-		for row, place := range r.places(r.layout.Rows)[block*r.layout.ChunkRows():][:rows] {
-			copy(r.output[int(place)*cell:], fresh[row*cell:][:cell])
-		}
+		r.scatter(r.output, fresh, block)
+		r.scatter(r.roots, roots, block)
+		r.rooted.Add(int64(len(roots) / r.layout.CellSize()))
 		return nil
 	})
+}
+
+// scatter puts the cells of one block of the input in their places in a column.
+func (r *run) scatter(column, cells []byte, block int) {
+	size := r.layout.CellSize()
+	places := r.places(r.layout.Rows)[block*r.layout.ChunkRows():][:len(cells)/size]
+	// Each write misses the cache. With no call in the loop, many of those misses overlap.
+	for at := 0; at < size; at += group.ElementSize {
+		for row, place := range places {
+			element := group.Element(cells[row*size+at:])
+			*(*group.Element)(column[int(place)*size+at:]) = element
+		}
+	}
 }
 
 // giveColumn gives put the chunks of a finished column, on every core.
 func (r *run) giveColumn(column int, put Sink) error {
 	stride := r.layout.ChunkRows() * r.layout.CellSize()
 	return parallel.Ranges(len(r.output), stride, func(lo, hi int) error {
-		return put(r.layout.ChunkAt(lo/stride, column), r.output[lo:hi])
+		var roots []byte
+		if r.rooted.Load() == int64(r.layout.Rows) {
+			roots = r.roots[lo:hi]
+		}
+		return put(r.layout.ChunkAt(lo/stride, column), r.output[lo:hi], roots)
 	})
 }
 
-// reencrypt adds Enc(0; r) to so many rows of one column of the input.
-func (r *run) reencrypt(in lists.Span, column, rows int) ([]byte, error) {
+// reencrypt adds Enc(0; r) to so many rows of one column of the input. It also returns their roots, or nil.
+func (r *run) reencrypt(in lists.Span, column, rows int) (fresh, roots []byte, err error) {
 	cell := r.layout.CellSize()
-	fresh := make([]byte, rows*cell)
-	return fresh, parallel.Ranges(rows, vec.PointBlock, func(lo, hi int) error {
-		n, part := hi-lo, in.Part(lo, hi)
-		scratch, giveBack := r.Borrow(2 * n)
-		defer giveBack()
-		randomness := r.randomness(part.First, part.First+n)
-		points, factors := scratch.Slice(0, n), scratch.Slice(n, 2*n)
-		encoded := make([]byte, n*group.ElementSize)
+	fresh = make([]byte, rows*cell)
+	roots = make([]byte, rows*cell)
+	var rootless atomic.Bool
+	err = parallel.Ranges(rows, vec.PointBlock, func(first, end int) error {
+		part := in.Part(first, end)
+		randomness := r.randomness(part.First, part.First+end-first)
 		for within, c := range r.layout.Elements(column) {
-			if err := part.Component(r.Group, points, c); err != nil {
+			err := part.Visit(1, c, 1, func(lo, hi int, encoded, known []byte) error {
+				from, to := (first+lo)*cell, (first+hi)*cell
+				sums, found := fresh[from:to], roots[from:to]
+				if !r.layout.ByColumn {
+					sums = make([]byte, len(encoded))
+					found = make([]byte, len(encoded))
+					defer lists.SetComponent(fresh[from:to], cell, within, sums)
+					defer lists.SetComponent(roots[from:to], cell, within, found)
+				}
+				rooted, err := r.Group.TranslateVarTime(sums, found, encoded, known, r.tables.Table(c), randomness[lo:hi])
+				if !rooted {
+					rootless.Store(true)
+				}
+				return err
+			})
+			if err != nil {
 				return err
 			}
-			r.tables.Table(c).MulVarTime(factors, randomness)
-			r.Group.Add(points, points, factors)
-			r.Group.Encode(encoded, points)
-			lists.SetComponent(fresh[lo*cell:hi*cell], cell, within, encoded)
 		}
 		return nil
 	})
+	if rootless.Load() {
+		return fresh, nil, err
+	}
+	return fresh, roots, err
 }

@@ -89,7 +89,7 @@ func TestNoPartOfAnUnfinishedColumnLeaves(t *testing.T) {
 		for _, input := range []lists.List{spoiled, withheld{p.list(p.ballots), last}} {
 			var mu sync.Mutex
 			var given []int
-			err := p.shuffler(0).ShuffleTo(t.Context(), input, p.count, func(i int, _ []byte) error {
+			err := p.shuffler(0).ShuffleTo(t.Context(), input, p.count, func(i int, _, _ []byte) error {
 				mu.Lock()
 				defer mu.Unlock()
 				given = append(given, i%layout.Columns())

@@ -37,9 +37,12 @@ func (p Prover) Shuffle(ctx context.Context, t Task, work lists.Work) (*Output, 
 	if !stored {
 		output = &Output{Store: p.Store, Blob: p.Input(t.Shuffling)}
 		output.Hashes = make([]election.Hash, output.Blob.Chunks())
-		err := p.shuffleTo(ctx, t, work, func(i int, data []byte) (err error) {
-			output.Hashes[i], err = p.Store.Put(data)
-			return err
+		mix := p.BoxStatus(t.Box).Mix
+		err := p.shuffleTo(ctx, t, work, func(i int, data, roots []byte) error {
+			made := chunk.Name(data)
+			output.Hashes[i] = made.Hash()
+			mix.KeepRoots(made.Hash(), roots) // Once the chunk is stored, the verifier would take them again.
+			return p.Store.Add(made)
 		})
 		if err != nil {
 			return nil, err
@@ -99,7 +102,7 @@ func (p Prover) Mend(ctx context.Context, t Task, output *Output, steps lists.St
 }
 
 func (p Prover) remake(ctx context.Context, t Task, output *Output, steps lists.Store) error {
-	err := p.shuffleTo(ctx, t, lists.Work{Store: steps}, func(i int, data []byte) error {
+	err := p.shuffleTo(ctx, t, lists.Work{Store: steps}, func(i int, data, _ []byte) error {
 		if sha256.Sum256(data) != output.Hashes[i] {
 			return errOtherOutput
 		}
