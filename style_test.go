@@ -93,7 +93,7 @@ func TestOnlyRulesCompareVersions(t *testing.T) {
 // Table.MulVarTime shows its scalars to a program on the same machine, through the cache. Only a shuffle, which
 // shows its permutation that way too, may give it secrets. The check of a Schnorr proof has none.
 func TestMulVarTimeMeetsNoKey(t *testing.T) {
-	allowed := []string{"internal/crypto/shuffle/shuffler/columns.go", "internal/crypto/schnorr/verify.go"}
+	allowed := []string{"internal/crypto/shuffle/shuffler/columns.go", "internal/crypto/shuffle/shuffler/shuffler.go", "internal/crypto/schnorr/verify.go"}
 	inspectSource(t, func(at token.Position, node ast.Node) {
 		name := filepath.ToSlash(at.Filename)
 		if strings.HasPrefix(name, "internal/crypto/group/") || strings.HasSuffix(name, "_test.go") || slices.Contains(allowed, name) {

@@ -10,9 +10,10 @@ import (
 	"hustings/cmd/cli"
 	"hustings/internal/crypto/elgamal"
 	"hustings/internal/rehearsal/mixbench"
+	"hustings/internal/server/node"
 )
 
-// maxBenchElements keeps a benchmark, which holds its lists in memory, to about 22 GiB.
+// maxBenchElements keeps a benchmark to about 10 GiB of memory, and as much in temporary files.
 const maxBenchElements = 1 << 27
 
 func newBenchCommand() *cobra.Command {
@@ -35,6 +36,7 @@ func newBenchMixCommand() *cobra.Command {
 			if most := maxBenchElements / (width + 1); ballots < 1 || ballots > most {
 				return cli.Usagef("--ballots must be from 1 to %d", most)
 			}
+			go node.TuneCollector(cmd.Context())
 			report, err := mixbench.Run(cmd.Context(), ballots, width, rows)
 			if err != nil {
 				return err

@@ -31,9 +31,11 @@ import (
 	"fmt"
 	"math"
 	"net"
+	"sync/atomic"
 	"time"
 
 	"hustings/internal/crypto/shuffle/lists"
+	"hustings/internal/crypto/shuffle/shuffler"
 	"hustings/internal/protocol/chunk"
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/verifier"
@@ -98,6 +100,8 @@ type box struct {
 	checks *verifier.Box
 	// begun is the sealed seed of the last attempt that this run began. Only shuffles uses it.
 	begun []byte
+	// tables is nil unless they have been prepared.
+	tables atomic.Pointer[shuffler.Tables]
 	// heard holds what each other mixer has announced.
 	heard wait.Value[announcements]
 	// shares holds the chunks of the mixer's shares so far, and last their index.
@@ -135,7 +139,7 @@ func RunWith(ctx context.Context, n *node.Node, options Options) error {
 	for i, checks := range view.Verifier.Boxes {
 		b := &box{mixer: m, index: i, checks: checks}
 		m.boxes = append(m.boxes, b)
-		tasks = append(tasks, b.shuffles, b.moves, b.decryptions, b.logMilestones, b.noteHeadway)
+		tasks = append(tasks, b.prepareTables, b.shuffles, b.moves, b.decryptions, b.logMilestones, b.noteHeadway)
 	}
 	n.WatchSwarm(view.Swarm, view.State.Summary)
 	n.WatchState(view.State.Summary)

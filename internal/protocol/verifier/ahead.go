@@ -17,7 +17,7 @@ const idleCheck = 10 * time.Millisecond
 
 // takeRoots takes the roots of stored chunks, on a core that would be idle. A busy node does better to
 // leave them to the check, which need not store them or read the chunk twice.
-func (v *Verifier) takeRoots(ctx context.Context, src chunk.Source, hashes []election.Hash) {
+func (v *Verifier) takeRoots(ctx context.Context, src chunk.Source, hashes []election.Hash, memory int64) {
 	if v.roots == nil {
 		return
 	}
@@ -35,7 +35,7 @@ func (v *Verifier) takeRoots(ctx context.Context, src chunk.Source, hashes []ele
 			continue
 		}
 		if data, err := src.Get(ctx, h); err == nil {
-			v.roots.take(h, data, 0)
+			v.roots.take(h, data, memory)
 		}
 	}
 }
@@ -47,10 +47,11 @@ func (v *Verifier) decodeAhead(ctx context.Context, src chunk.Source) error {
 	if err != nil {
 		return err
 	}
-	// A mixer falls behind while it proves. Others keep up, and need their disks for the record.
-	lists, limit := 3, int64(0)
+	// A mixer falls behind while it proves, and keeps the memory for its hop. Others keep up, and need their disks for the record.
+	lists, memory, limit := 2, int64(rootsInMemory), int64(0)
 	if v.config.Scope == ScopeChain {
 		lists = len(v.election.Mixers)
+		memory = 0
 	}
 	for _, input := range status.Inputs() {
 		limit += int64(lists) * input.Size()
@@ -63,7 +64,7 @@ func (v *Verifier) decodeAhead(ctx context.Context, src chunk.Source) error {
 		for h := range arrivals {
 			if v.roots.awaitRoom(ahead, limit) {
 				taking.Go(func() error {
-					v.takeRoots(ahead, src, []election.Hash{h})
+					v.takeRoots(ahead, src, []election.Hash{h}, memory)
 					return nil
 				})
 			}

@@ -7,11 +7,10 @@
 package mixbench
 
 import (
-	"bytes"
 	"context"
 	"crypto/ecdh"
 	"crypto/rand"
-	"crypto/sha256"
+	"errors"
 	"fmt"
 	"math"
 	"runtime"
@@ -25,7 +24,6 @@ import (
 	"hustings/internal/crypto/shuffle/shuffler"
 	"hustings/internal/protocol/chunk"
 	"hustings/internal/util/cputime"
-	"hustings/internal/util/parallel"
 )
 
 // Steps holds one figure for each step.
@@ -53,9 +51,18 @@ type Report struct {
 }
 
 // Run mixes and decrypts ballots of a width, with a proof of so many rows. With 0
-// rows it chooses as a mixer does.
+// rows it chooses as a mixer does. Long lists go to the folder for temporary files.
 func Run(ctx context.Context, ballots, width, rows int) (*Report, error) {
+	return run(ctx, ballots, width, rows, maxInMemory)
+}
+
+func run(ctx context.Context, ballots, width, rows int, inMemory int64) (_ *Report, err error) {
 	b, err := newBench(ctx, ballots, width, rows)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, b.input.discard(), b.output.discard(), b.shares.discard()) }()
+	err = b.makeBallots(inMemory)
 	if err != nil {
 		return nil, err
 	}
@@ -130,10 +137,10 @@ type bench struct {
 	secrets        []group.Scalar
 	shuffler       *shuffler.Shuffler
 
-	statement     shuffle.Statement
-	decryption    decryption.Part
-	input, output lists.Chunks
-	proof         []byte
+	statement             shuffle.Statement
+	decryption            decryption.Part
+	input, output, shares *shelf
+	proof                 []byte
 }
 
 func newBench(ctx context.Context, ballots, width, rows int) (b *bench, err error) {
@@ -158,30 +165,30 @@ func newBench(ctx context.Context, ballots, width, rows int) (b *bench, err erro
 	if _, err := b.mixer.ShapeOf(b.statement); err != nil {
 		return nil, err
 	}
-	// Uniform elements are exactly the encryptions of uniform messages.
-	input := make([]byte, ballots*b.mixer.RowSize())
-	err = parallel.Ranges(len(input)/group.ElementSize, 4096, func(lo, hi int) error {
-		uniform, points := make([]byte, (hi-lo)*64), g.NewPoints(hi-lo)
-		rand.Read(uniform)
-		g.FromUniform(points, uniform)
-		g.Encode(input[lo*group.ElementSize:hi*group.ElementSize], points)
-		return ctx.Err()
-	})
-	if err != nil {
-		return nil, err
-	}
-	b.input = b.mixer.Layout(ballots).Cut(input)
-	b.statement.Input, err = digest(input, b.mixer.RowSize())
-	return b, err
+	return b, nil
 }
 
-// digest names a list as the record does.
-func digest(rows []byte, rowSize int) ([32]byte, error) {
-	blob, err := chunk.Cut(rows, rowSize)
-	if err != nil {
-		return [32]byte{}, err
+// makeBallots makes room for the lists, and fills the input.
+func (b *bench) makeBallots(inMemory int64) (err error) {
+	g, layout := b.mixer.Group, b.mixer.Layout(b.statement.Count)
+	layouts := map[**shelf]lists.Layout{&b.input: layout, &b.output: layout, &b.shares: {Rows: layout.Rows, RowSize: b.mixer.ShareSize()}}
+	for list, layout := range layouts {
+		*list, err = newShelf(layout, inMemory)
+		if err != nil {
+			return err
+		}
 	}
-	return blob.Blob.Index, nil
+	// Uniform elements are exactly the encryptions of uniform messages.
+	err = lists.Work{}.Start(b.ctx).Each(1, layout.Chunks(), func(i int) error {
+		data := make([]byte, layout.ChunkLength(i))
+		uniform, points := make([]byte, 2*len(data)), g.NewPoints(len(data)/group.ElementSize)
+		rand.Read(uniform)
+		g.FromUniform(points, uniform)
+		g.Encode(data, points)
+		return b.input.put(i, data)
+	})
+	b.statement.Input = b.input.digest()
+	return err
 }
 
 func randomSeed() (seed [32]byte) {
@@ -197,22 +204,16 @@ func (b *bench) precompute() error {
 
 func (b *bench) shuffle() error {
 	b.shuffler = shuffler.New(b.mixer, randomSeed(), b.statement.Count)
-	b.output = make(lists.Chunks, len(b.input))
-	index := make([]byte, len(b.output)*sha256.Size)
-	err := b.shuffler.ShuffleTo(b.ctx, b.input, b.statement.Count, func(i int, data, _ []byte) error {
-		b.output[i] = bytes.Clone(data)
-		hash := sha256.Sum256(data)
-		copy(index[i*sha256.Size:], hash[:])
-		return nil
-	}, lists.Work{})
-	b.statement.Output = sha256.Sum256(index)
+	put := func(i int, data, _ []byte) error { return b.output.put(i, data) }
+	err := b.shuffler.ShuffleTo(b.ctx, b.input, b.statement.Count, put, lists.Work{})
+	b.statement.Output = b.output.digest()
 	return err
 }
 
 func (b *bench) prove() (err error) {
 	b.proof, err = b.shuffler.Prove(b.ctx, b.statement, b.output, lists.Work{})
 	if err == nil {
-		_, err = digest(b.proof, 1)
+		_, err = chunk.Cut(b.proof, 1)
 	}
 	return err
 }
@@ -230,19 +231,17 @@ func (b *bench) verify() error {
 
 func (b *bench) decrypt() error {
 	d, list := &b.decryption, b.output
-	shares := make([]byte, 0, d.Statement.Count*b.mixer.ShareSize())
-	err := decryption.Params{Box: b.mixer.Box}.Shares(b.ctx, b.secrets, list, d.Statement.Count, func(chunk []byte) error {
-		shares = append(shares, chunk...)
-		return nil
+	made := 0
+	err := decryption.Params{Box: b.mixer.Box}.Shares(b.ctx, b.secrets, list, d.Statement.Count, func(data []byte) error {
+		made++
+		return b.shares.put(made-1, data)
 	}, lists.Work{})
 	if err != nil {
 		return err
 	}
-	d.Shares = lists.Bytes(shares, b.mixer.ShareSize())
+	d.Shares = b.shares
 	d.Statement.List = b.statement.Output
-	if d.Statement.Shares, err = digest(shares, b.mixer.ShareSize()); err != nil {
-		return err
-	}
+	d.Statement.Shares = b.shares.digest()
 	d.Proof, err = decryption.Params{Box: b.mixer.Box}.Prove(b.ctx, d.Statement, b.secrets, list, lists.Work{})
 	return err
 }

@@ -1,6 +1,9 @@
 package mixbench
 
-import "testing"
+import (
+	"os"
+	"testing"
+)
 
 func TestRunReportsACheckedMix(t *testing.T) {
 	r, err := Run(t.Context(), 300, 2, 4)
@@ -13,5 +16,18 @@ func TestRunReportsACheckedMix(t *testing.T) {
 	}
 	if _, err := Run(t.Context(), 300, 1, 3); err == nil {
 		t.Error("ran with rows that make no whole band")
+	}
+}
+
+func TestListsInFiles(t *testing.T) {
+	dir := t.TempDir()
+	t.Setenv("TMPDIR", dir)
+	_, err := run(t.Context(), 300, 2, 4, 0)
+	if err != nil {
+		t.Fatal(err)
+	}
+	left, err := os.ReadDir(dir)
+	if err != nil || len(left) > 0 {
+		t.Errorf("it left %v: %v", left, err)
 	}
 }

@@ -12,8 +12,8 @@ const (
 	indexedUses = 1 << 15
 	// indexedLeast is the number of multiplications in one call for which that table is built and used.
 	indexedLeast = 512
-	// maxIndexedWidth gives 16 additions where the constant-time table has 43, and takes 34 MB.
-	maxIndexedWidth = 16
+	// maxIndexedWidth gives 15 additions where the constant-time table has 43, and takes 63 MB.
+	maxIndexedWidth = 17
 )
 
 // indexedTable is a table of wide digits, which is too large for the cache. Entry m·windows + i

@@ -30,7 +30,7 @@ func (s *Shuffler) ShuffleTo(ctx context.Context, input lists.List, count int, p
 	if err != nil {
 		return err
 	}
-	go s.places(count) // The permutation is drawn while the first chunk is on its way.
+	go s.Places(count) // The permutation is drawn while the first chunk is on its way.
 	layout := s.Layout(count)
 	r := &run{Shuffler: s, in: in, layout: layout, output: pages.Make[byte](count * layout.CellSize())}
 	j := work.Start(ctx)
@@ -101,7 +101,7 @@ func (r *run) shuffleColumn(j *lists.Job, column int) error {
 // scatter puts the cells of one block of the input in their places in a column.
 func (r *run) scatter(column, cells []byte, block int) {
 	size := r.layout.CellSize()
-	places := r.places(r.layout.Rows)[block*r.layout.ChunkRows():][:len(cells)/size]
+	places := r.Places(r.layout.Rows)[block*r.layout.ChunkRows():][:len(cells)/size]
 	// Each write misses the cache. With no call in the loop, many of those misses overlap.
 	for at := 0; at < size; at += group.ElementSize {
 		for row, place := range places {
@@ -131,7 +131,7 @@ func (r *run) reencrypt(in lists.Span, column, rows int) (fresh, roots []byte, e
 	var rootless atomic.Bool
 	err = parallel.Ranges(rows, vec.PointBlock, func(first, end int) error {
 		part := in.Part(first, end)
-		randomness := r.randomness(part.First, part.First+end-first)
+		randomness := r.Randomness(part.First, part.First+end-first)
 		for within, c := range r.layout.Elements(column) {
 			err := part.Visit(1, c, 1, func(lo, hi int, encoded, known []byte) error {
 				from, to := (first+lo)*cell, (first+hi)*cell
