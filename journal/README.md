@@ -17,6 +17,7 @@ Language models wrote the code and the journal. Every "tester", "review" and "se
 | the roll | [the latest list](the-roll-is-the-latest-list.md), [migrating in ranges](a-migration-in-ranges.md), [its limit](unbounded-entries.md#the-limit-is-in-the-manifest), [bounces](bounces.md), [a trial of lists and bounces](trial-of-lists-and-bounces.md), [the help desk](desk-search.md) |
 | operating | [three parties, and one command for a group](three-parties.md), [consent](silence-is-not-consent.md), [a club's anchor](club-anchor.md), [custodians](choosing-custodians.md), [a trial of these](trying-the-operators-fixes.md) |
 | counting | [a contest's own rules](a-contests-own-rules.md), [Meek](meek-by-routes.md), [ERS97](ers97-falling-quota.md), [the second checker](second-count.md) |
+| paper and the meeting | [one seal](the-seal.md), [paper ballots](paper-ballots.md) |
 | on real machines | [the board and the mix at 6 million](fifth-mix-on-separate-machines.md), [mixers called too soon](mixers-called-too-soon.md) |
 | the code | [rules, headers and the network's place](code-for-a-reader.md) |
 

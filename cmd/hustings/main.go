@@ -25,7 +25,7 @@ var commands = []func() *cobra.Command{
 	// Voting.
 	newVoteCommand, newReceiptCommand, newCheckCommand, newChallengeCommand,
 	// Checking and counting.
-	newVerifyCommand, newExportCommand, newResultsCommand, newCountCommand, newRecountCommand,
+	newPaperCommand, newChairCommand, newVerifyCommand, newExportCommand, newResultsCommand, newCountCommand, newRecountCommand,
 	// Testing and measuring.
 	labCommand("rehearse", "Hold a whole election with generated voters and real faults"),
 	labCommand("demo", "Run and verify a small whole election on this machine"),

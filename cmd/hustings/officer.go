@@ -27,7 +27,7 @@ func newOfficerCommand() *cobra.Command {
 		Long: "The officer's steps, in order: 'hustings init', then setup and open. By hand, manifest and start\n" +
 			"take the place of setup. The poll closes and is counted by itself. 'hustings results' writes the report.",
 	}
-	cmd.AddCommand(newManifestCommand(), newStartCommand(), newOpenCommand(), newExtendCommand(), newStopCommand(), newEndCommand())
+	cmd.AddCommand(newManifestCommand(), newStartCommand(), newOpenCommand(), newExtendCommand(), newStopCommand(), newEndCommand(), newOfficerPapersCommand())
 	cmd.AddCommand(newSetupCommand(), newReinviteCommand(), newWithdrawCommand(election.Officer), newCorrectCommand(election.Officer), newAmendCommand())
 	return cmd
 }

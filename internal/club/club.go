@@ -88,6 +88,14 @@ type Config struct {
 
 var roles = []election.Role{election.Officer, election.Registrar, election.Board, election.Issuer, election.Intake, election.Mixer}
 
+// rolesIn adds the chair to those, if an election needs one.
+func rolesIn(m *election.Manifest) []election.Role {
+	if m.NeedsChair() {
+		return append(slices.Clone(roles), election.Chair)
+	}
+	return roles
+}
+
 func (c *club) servers() map[election.Role]func(context.Context, *node.Node) error {
 	return map[election.Role]func(context.Context, *node.Node) error{
 		election.Board: func(ctx context.Context, n *node.Node) error {
@@ -206,7 +214,7 @@ func (c *club) load() (err error) {
 	} else if err != nil {
 		return err
 	}
-	for _, role := range roles {
+	for _, role := range rolesIn(&c.e.Manifest) {
 		if c.keys[role], err = partykey.Load(c.keyDir(role)); err != nil {
 			return err
 		}
@@ -246,7 +254,7 @@ func (c *club) create(manifest string) error {
 	}
 	c.describe(list)
 	var cards []officer.Card
-	for _, role := range roles {
+	for _, role := range rolesIn(&draft.Manifest) {
 		// A start that stopped halfway may have left some keys.
 		if c.keys[role], err = partykey.Load(c.keyDir(role)); errors.Is(err, fs.ErrNotExist) {
 			c.keys[role] = partykey.Generate(officer.ClubParty(role))
@@ -270,7 +278,7 @@ func (c *club) create(manifest string) error {
 	if err := draft.CheckRoll(c.e, sizes); err != nil {
 		return err
 	}
-	for _, role := range roles {
+	for _, role := range rolesIn(&draft.Manifest) {
 		if err := c.keys[role].Save(c.keyDir(role)); err != nil && !errors.Is(err, fs.ErrExist) {
 			return err
 		}

@@ -75,6 +75,7 @@ groups:
           max by (job) (hustings_phase) == 5 and max by (job) (hustings_phase offset 15m) == 5
           unless max by (job) (changes(hustings_board_applied_entries[15m])) > 0
           unless max by (job) (changes(hustings_mixer_progress[15m])) > 0
+          unless max by (job) (max_over_time(hustings_board_count_rests[15m])) > 0
         labels: {severity: critical}
         annotations:
           summary: The count has not moved for 15 minutes. 'hustings status' says whom it is waiting for.

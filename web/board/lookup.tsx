@@ -1,9 +1,10 @@
-/** Tells a member whether their slot has been claimed. One of their codes names it. */
+/** Tells a member whether their slot has been claimed, or marked for a paper ballot. One of their codes names it. */
 import { useState } from "preact/hooks";
 import type { Board } from "../client/board.ts";
 import { Refusal } from "../client/nodes.ts";
 import { isReplaced } from "../client/poll.ts";
 import type { Code } from "../protocol/code.ts";
+import { parseEntry, type Entry } from "../protocol/entry.ts";
 import { readCode } from "../ui/code.ts";
 import { Field, Form } from "../ui/forms.tsx";
 import { Busy, Notice, type Tone } from "../ui/parts.tsx";
@@ -11,14 +12,35 @@ import { useText, type Key } from "../ui/text.tsx";
 import { useTask } from "../ui/watch.ts";
 import { Panel } from "./panel.tsx";
 
+/** The most entries that a replica lists at once. */
+const MOST_LISTED = 1000;
+
+/** Tells whether every registrar has listed a slot's envelope. It reads all the marks, and so does not name the slot. */
+function isMarked(board: Board, slot: number, signal: AbortSignal): Promise<boolean> {
+  const { election } = board;
+  function read(all: Uint8Array[]) {
+    if (all.length === MOST_LISTED) throw new RangeError("there are too many marks for a page to read");
+    const listing = all.filter((bytes) => (parseEntry(election, bytes) as Entry<"marks">).slots.includes(slot));
+    return listing.length === election.cards.registrar.length;
+  }
+  return board.entries(["marks"], read, signal);
+}
+
 function Answer({ board, code }: { board: Board; code: Code }) {
   const { t } = useText();
   const [answer, setAnswer] = useState<readonly [Tone, Key, index?: number]>();
   useTask(
     async (signal) => {
       setAnswer(undefined);
+      const takesPaper = !!board.election.manifest.return_address;
+      if (takesPaper && (await isMarked(board, code.slot, signal))) {
+        setAnswer(["info", "slotOnPaper"]);
+        return;
+      }
       const claim = await board.claim([code], true, signal);
-      setAnswer(claim ? ["info", "slotClaimed", claim.receipt.index] : ["info", "slotFree"]);
+      setAnswer(
+        claim ? ["info", "slotClaimed", claim.receipt.index] : ["info", takesPaper ? "slotUnmarked" : "slotFree"],
+      );
     },
     (error) => {
       if (!(error instanceof Refusal)) setAnswer(["warn", "slotUnknown"]);

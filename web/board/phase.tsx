@@ -40,7 +40,7 @@ function Service({ status }: { status: Status }) {
 /** A `stale` status is the last that came, and says nothing of this moment. */
 export function PhasePanel({ election, status, stale }: { election: Election; status: Status; stale: boolean }) {
   const { t, time, duration, list } = useText();
-  const { opens, closes, grace_seconds } = election.manifest;
+  const { opens, closes, grace_seconds, held_until, return_address } = election.manifest;
   const { deadline } = status;
   const step = STEPS[PHASES.indexOf(status.phase) - PHASES.indexOf("approved")] ?? "phaseSetup";
   const awaited = new Set(status.waiting_for?.map(({ party }) => cardName(election, party)));
@@ -69,6 +69,8 @@ export function PhasePanel({ election, status, stale }: { election: Election; st
       </div>
       {step === "phaseClosing" && <p>{t("lastCallText", { time: duration(grace_seconds) })}</p>}
       {step === "phaseMixing" && <p>{t("mixingText")}</p>}
+      {status.sealed && held_until && <p>{t("resultHeld", { time: time(held_until) })}</p>}
+      {status.sealed && return_address && <p>{t("papersAwaited")}</p>}
       {deadline > closes && <p>{t("extendedText", { time: time(closes) })}</p>}
       {stopped && <p>{t("stoppedText", { time: time(closes) })}</p>}
       {(over || step === "phaseClosing") && !status.held_for && held && <p>{t("heldPastText")}</p>}

@@ -74,10 +74,16 @@ function explainWinners(text: Text, props: ContestProps): string[] {
   return sentences;
 }
 
+function explainChair({ t, option }: Text, { contest, result }: ContestProps): string[] {
+  if (!result.motion?.chair) return [];
+  const { votes: n, direction } = result.motion.chair;
+  return [direction ? t("chairDirected", { n, answer: option(contest, direction).text }) : t("chairSilent", { n })];
+}
+
 /** Returns a contest's explanation in paragraphs. `all` holds the election's contests. */
 export function explainContest(text: Text, props: ContestProps, all: readonly Contest[]): string[] {
   const { contest, result } = props;
-  if (contest.rule === "motion") return [explainMotion(text, result).join(" ")];
+  if (contest.rule === "motion") return [explainMotion(text, result).join(" "), ...explainChair(text, props)];
   const paragraphs = [
     [...explainSeats(text, contest, all), ...explainWinners(text, props)],
     isStv(contest.rule) ? explainQuota(text, result) : [],

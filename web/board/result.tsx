@@ -5,7 +5,7 @@ import { at, sum } from "../protocol/lists.ts";
 import type { Election } from "../protocol/manifest.ts";
 import { margins, type Margin } from "../protocol/margin.ts";
 import { isStv } from "../protocol/marks.ts";
-import { orderOfElection, type Result } from "../protocol/result.ts";
+import { orderOfElection, voted, type Result } from "../protocol/result.ts";
 import { Bar, Busy, Disclosure, Fact, Icon, Notice } from "../ui/parts.tsx";
 import { explainRule } from "../ui/rules.ts";
 import { OptionName, Own, useText } from "../ui/text.tsx";
@@ -13,6 +13,7 @@ import { useWatch } from "../ui/watch.ts";
 import { ContestText, Wording } from "../ui/wording.tsx";
 import type { ContestProps } from "./figures.ts";
 import { Panel } from "./panel.tsx";
+import { PaperNote } from "./paper.tsx";
 import { turnoutShare } from "./percent.ts";
 import { explainContest } from "./reasons.ts";
 import { readResult } from "./signed.ts";
@@ -122,6 +123,7 @@ function ContestPanel({ election, margin, unfinished, ...props }: ContestProps &
           ` ${t("contestClasses", { names: text.list(voters.map(({ title }) => text.own(title).text)) })}`}
         {voters.some(({ weight }) => weight > 1) && ` ${t("contestWeighted")}`}
       </p>
+      <PaperNote {...props} />
     </Panel>
   );
 }
@@ -133,7 +135,9 @@ function ClassTurnout({ election, result }: { election: Election; result: Result
     <section class="stack tight">
       <h3>{t("turnoutByClass")}</h3>
       <ul class="plain rows totals">
-        {result.classes?.map(({ members, ballots }, i) => {
+        {result.classes?.map((turnout, i) => {
+          const { members } = turnout;
+          const ballots = voted(turnout);
           const { title, weight } = at(election.classes, i);
           return (
             <li key={i}>
@@ -197,6 +201,7 @@ export function ResultPanels({ board, checking }: { board: Board; checking: Chec
             {election.rules.pairs && <MiddleLists ballots={result.ballots} checking={checking} />}
             <dl class="facts figures">
               <Fact label="ballots">{number(result.ballots)}</Fact>
+              {result.on_paper && <Fact label="onPaper">{number(result.on_paper)}</Fact>}
               {/* With several boxes these count papers and not members, so each contest gives its own. */}
               {election.boxes.length === 1 && (
                 <>

@@ -32,6 +32,9 @@ export interface Status {
   readonly members: number;
   readonly claims: number;
   readonly ballots: number;
+  readonly on_paper?: number;
+  /** Whether decryption waits for an unseal entry. */
+  readonly sealed?: boolean;
   /** The number of ballots beyond their class's claims, each of which proves that credentials were forged. */
   readonly excess?: number;
   readonly deadline: number;
@@ -72,7 +75,15 @@ export async function readStatus(board: Board, signal: AbortSignal): Promise<Sta
     const status = parseJson(body) as Status;
     const { size, members, claims, ballots, deadline, turnout, mixers, waiting_for, outage = [] } = status;
     const times = [deadline, status.last_call_at ?? 0, status.closed_at ?? 0];
-    const numbers = [size, members, claims, ballots, ...times, ...(turnout ?? []).flatMap((p) => [p.time, p.ballots])];
+    const numbers = [
+      size,
+      members,
+      claims,
+      ballots,
+      status.on_paper ?? 0,
+      ...times,
+      ...(turnout ?? []).flatMap((p) => [p.time, p.ballots]),
+    ];
     const texts = [...mixers.map(({ stage }) => stage), ...(waiting_for ?? []).map(({ party }) => party)];
     const sound = numbers.every(Number.isSafeInteger) && texts.every((text) => typeof text === "string");
     if (!status.joined || !sound || !Array.isArray(outage) || !PHASES.includes(status.phase))

@@ -1,4 +1,5 @@
 import { useRef } from "preact/hooks";
+import { voted } from "../protocol/result.ts";
 import { Fact } from "../ui/parts.tsx";
 import { useText } from "../ui/text.tsx";
 import { Chart } from "./chart.tsx";
@@ -23,7 +24,9 @@ function TurnoutChart({ points }: { points: readonly Turnout[] }) {
   );
 }
 
-export function TurnoutPanel({ status: { members, claims, ballots, turnout } }: { status: Status }) {
+export function TurnoutPanel({ status }: { status: Status }) {
+  const { members, claims, turnout } = status;
+  const ballots = voted(status);
   const { t, number, locale } = useText();
   // Replicas answer in turn, and one that was down or is new lacks the start of the chart.
   const points = useRef<readonly Turnout[]>([]);

@@ -40,6 +40,7 @@ for (const file of [
   "v3/checker",
   "v3/custodians",
   "v4/checker",
+  "v5/paper-record",
 ]) {
   const { cases, seed, result } = recordVectors(file);
   for (const { name, files, check, party, links_checked, ...expected } of cases) {

@@ -91,15 +91,31 @@ function summarize({ size, phase, poll }: Log): Report["log"] {
   return { entries: size, phase, claims, ballots, unusedCredentials: claims - ballots, repeatedRandomness };
 }
 
-function countPapers({ election, roll, poll, wording }: Log, opened: readonly Opened[], seed: Uint8Array): Result {
+function countPapers(
+  { election, roll, poll, wording, seal }: Log,
+  opened: readonly Opened[],
+  seed: Uint8Array,
+): Result {
   const { shapes } = election;
   const boxes = election.boxes.map((box) => {
     const rows = split(at(opened, box.index).papers, 32 * box.layout.width);
-    return { ...box, papers: rows.map((row) => box.layout.fromPlaintext(row)) };
+    const piles = seal.piles.filter((pile) => pile.box === box.index);
+    return { ...box, piles, papers: rows.map((row) => box.layout.fromPlaintext(row)) };
   });
-  const turnout = poll.turnout.map((each, index) => ({ members: at(roll.members, index), ...each }));
+  const turnout = poll.turnout.map((each, index) => ({
+    members: at(roll.members, index),
+    ...each,
+    on_paper: at(seal.marked, index),
+  }));
   const { changes } = wording;
-  return count({ shapes, boxes, turnout, withdrawn: shapes.map((_, index) => changes.withdrawn(index)), seed });
+  return count({
+    shapes,
+    boxes,
+    turnout,
+    withdrawn: shapes.map((_, index) => changes.withdrawn(index)),
+    directions: seal.directions,
+    seed,
+  });
 }
 
 async function run(record: RecordCopy, options: Options, report: Report): Promise<void> {

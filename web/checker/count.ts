@@ -3,18 +3,28 @@ import { hex } from "../protocol/bytes.ts";
 import type { Box } from "../protocol/classes.ts";
 import { at, generate, sum } from "../protocol/lists.ts";
 import { isShort, isStv, type Marks, type Rule, type Shape } from "../protocol/marks.ts";
-import type { ContestResult, LimitResult, MotionResult, Result, Stage, Turnout } from "../protocol/result.ts";
+import {
+  voted,
+  type ContestResult,
+  type LimitResult,
+  type MotionResult,
+  type Result,
+  type SetResult,
+  type Stage,
+  type Turnout,
+} from "../protocol/result.ts";
 import { readShare, type Share } from "../protocol/share.ts";
 import { Ers97Count } from "./ers97.ts";
 import { Limits } from "./limits.ts";
 import { contestSeed } from "./lot.ts";
 import { MeekCount } from "./meek.ts";
 import { ScottishCount } from "./scottish.ts";
+import { isSpoiled, type Pile } from "./seal.ts";
 import { levels, Seats, standing } from "./seats.ts";
-import { formatTotals, optional, rising, VOTE, votesOf, type Contest, type Outcome } from "./totals.ts";
+import { formatTotals, optional, rising, VOTE, votesOf, type Contest, type Outcome, type Paper } from "./totals.ts";
 
 /** Returns each option's votes. There are under 10¹⁴, so a number holds them exactly. */
-function tally({ options, papers, absent }: Contest): number[] {
+function tally({ options, papers, absent }: Pick<Contest, "options" | "papers" | "absent">): number[] {
   const totals = generate(options, () => 0);
   for (const { marks, weight } of papers) {
     for (const option of marks) totals[option - 1] = at(totals, option - 1) + Number(weight);
@@ -32,8 +42,11 @@ function portion(whole: number, { numerator, denominator }: Share): number {
 }
 
 function countMotion(contest: Contest): Outcome {
-  const { majority = "", quorum = "", papers, electorate } = contest;
-  const totals = tally(contest);
+  const { majority = "", quorum = "", papers, electorate, direction = 0 } = contest;
+  const marks = tally(contest);
+  const leftToChair = marks[3] ?? 0;
+  // Without a direction, those votes are abstentions.
+  const totals = marks.slice(0, 3).map((own, i) => (i + 1 === (direction || 3) ? own + leftToChair : own));
   const cast = at(totals, 0) + at(totals, 1);
   const [special, share] = [readShare(majority), readShare(quorum)];
   const votes = special ? Math.max(1, portion(cast, special)) : Math.floor(cast / 2) + 1;
@@ -45,6 +58,7 @@ function countMotion(contest: Contest): Outcome {
     ...optional({ quorum }),
     members_needed: members,
     quorum_met: papers.length >= members,
+    ...(contest.chair_decides && { chair: { votes: leftToChair, direction } }),
   };
   const winners = [motion.majority_met && motion.quorum_met ? 1 : 2];
   return { winners, motion, stages: [{ stage: 1, votes: formatVotes(totals) }] };
@@ -101,11 +115,14 @@ export interface Poll {
   readonly boxes: readonly (Pick<Box, "classes" | "weight" | "contests"> & {
     /** The marks in the box's contests. A spoiled paper is undefined. */
     readonly papers: readonly (Marks | undefined)[];
+    /** The paper ballots, which `papers` does not hold. */
+    readonly piles?: readonly Pile[];
   })[];
   /** By class. */
   readonly turnout: readonly Turnout[];
   /** By contest. */
   readonly withdrawn: readonly (readonly number[])[];
+  readonly directions?: Readonly<Record<number, number>>;
   readonly seed: Uint8Array;
 }
 
@@ -115,6 +132,18 @@ function winnersElsewhere({ shapes }: Poll, shape: Shape, earlier: readonly Cont
     shape.without_winners_of?.includes(id) ? winners.map((each) => at(shapes, i).candidates?.[each - 1]?.name) : [],
   );
   return (shape.candidates ?? []).flatMap(({ name }, i) => (names.includes(name) ? [i + 1] : []));
+}
+
+/** Returns each ballot's marks in a contest, whether it was cast online or on paper. A spoiled one is undefined. */
+function papersIn({ boxes }: Poll, index: number): (Paper | undefined)[] {
+  return boxes.flatMap(({ papers, piles = [], contests, weight }) => {
+    if (!contests.includes(index)) return [];
+    const online = papers.map((paper) => paper && at(paper, contests.indexOf(index)));
+    const onPaper = piles
+      .filter(({ contest }) => contest === index)
+      .flatMap((pile) => generate(pile.copies, () => (isSpoiled(pile) ? undefined : pile.marks)));
+    return [...online, ...onPaper].map((marks) => marks && { marks, weight: BigInt(weight) });
+  });
 }
 
 /** Counts the contest that follows the `earlier` ones. */
@@ -127,16 +156,21 @@ function countContest(poll: Poll, earlier: readonly ContestResult[]): ContestRes
   const absent = [...withdrawn, ...elected_elsewhere];
 
   const boxes = poll.boxes.filter(({ contests }) => contests.includes(index));
-  const all = boxes.flatMap(({ papers, contests, weight }) =>
-    papers.map((paper) => paper && { marks: at(paper, contests.indexOf(index)), weight: BigInt(weight) }),
-  );
+  const all = papersIn(poll, index);
   const readable = all.filter((paper) => paper !== undefined);
   const unspoiled = readable.filter(({ marks }) => !isShort(shape, marks, withdrawn.length));
   const passedOver = isStv(rule) ? absent : [];
   const papers = unspoiled.filter(({ marks }) => marks.some((mark) => !passedOver.includes(mark)));
   const electorate = sum(boxes.flatMap(({ classes }) => classes.map((each) => at(poll.turnout, each).members)));
 
-  const contest = { ...shape, papers, absent, electorate, seed: contestSeed(poll.seed, index) };
+  const contest = {
+    ...shape,
+    papers,
+    absent,
+    electorate,
+    direction: poll.directions?.[index],
+    seed: contestSeed(poll.seed, index),
+  };
   const { undecided = 0, tied, winners, quota, motion, stages } = RULES[rule](contest);
   const unfilled = seats - winners.length - undecided;
   return {
@@ -161,6 +195,41 @@ function countContest(poll: Poll, earlier: readonly ContestResult[]): ContestRes
   };
 }
 
+function countContests(poll: Poll): ContestResult[] {
+  const contests: ContestResult[] = [];
+  while (contests.length < poll.shapes.length) contests.push(countContest(poll, contests));
+  return contests;
+}
+
+function describeSet(poll: Poll, index: number): SetResult {
+  const shape = at(poll.shapes, index);
+  const all = papersIn(poll, index);
+  const papers = all
+    .filter((paper) => paper !== undefined)
+    .filter(({ marks }) => !isShort(shape, marks, at(poll.withdrawn, index).length))
+    .map(({ marks, weight }) => ({ marks: isStv(shape.rule) ? marks.slice(0, 1) : marks, weight }));
+  return { papers: all.length, votes: tally({ options: shape.options, papers, absent: [] }) };
+}
+
+/** Counts every contest. If there are paper ballots, it also counts the online ones alone. */
+function countBothSets(poll: Poll): ContestResult[] {
+  const together = countContests(poll);
+  if (!poll.boxes.some(({ piles }) => piles?.length)) return together;
+  const proved = { ...poll, boxes: poll.boxes.map((box) => ({ ...box, piles: [] })) };
+  const attested = { ...poll, boxes: poll.boxes.map((box) => ({ ...box, papers: [] })) };
+  const outcome = ({ winners, tied = [] }: Pick<ContestResult, "winners" | "tied">) => JSON.stringify([winners, tied]);
+  return countContests(proved).map((alone, index) => {
+    const { stages, seed, ...result } = at(together, index);
+    const paper = {
+      proved: describeSet(proved, index),
+      attested: describeSet(attested, index),
+      decided: outcome(alone) !== outcome(result),
+      winners_without: alone.winners,
+    };
+    return { ...result, paper, stages, seed };
+  });
+}
+
 /** Returns the result in its newest form. */
 export function count(poll: Poll): Result {
   const boxes = poll.boxes.map(({ papers }) => ({
@@ -168,14 +237,19 @@ export function count(poll: Poll): Result {
     blank: papers.filter((paper) => paper?.every((marks) => marks.length === 0)).length,
     spoiled: papers.filter((paper) => !paper).length,
   }));
-  const contests: ContestResult[] = [];
-  while (contests.length < poll.shapes.length) contests.push(countContest(poll, contests));
+  const contests = countBothSets(poll);
   return {
     version: 3,
-    ballots: sum(poll.turnout.map(({ ballots }) => ballots)),
+    ballots: sum(poll.turnout.map(voted)),
+    ...optional({ on_paper: sum(poll.turnout.map(({ on_paper = 0 }) => on_paper)) }),
     blank: sum(boxes.map(({ blank }) => blank)),
     spoiled: sum(boxes.map(({ spoiled }) => spoiled)),
-    classes: poll.turnout.map(({ members, claims, ballots }) => ({ members, claims, ballots })),
+    classes: poll.turnout.map(({ members, claims, ballots, on_paper }) => ({
+      members,
+      claims,
+      ballots,
+      ...optional({ on_paper }),
+    })),
     boxes,
     contests,
   };

@@ -8,6 +8,7 @@ import { Escrow } from "./escrow.ts";
 import { Mix } from "./mix.ts";
 import { Poll, type VoteChecker } from "./poll.ts";
 import { Roll } from "./roll.ts";
+import { Seal } from "./seal.ts";
 import { Wording } from "./wording.ts";
 
 export type Phase = "unstarted" | "setup" | "approved" | "voting" | "closing" | "mixing" | "final";
@@ -169,6 +170,15 @@ const RULES: { readonly [K in Kind]: Rule<Entry<K>> } = {
     uniqueKey: (e) => [hex(e.image.digest.subarray(0, 24))],
     apply: (log, e) => log.wording.image(e),
   },
+  unseal: { phases: MIXING, apply: (log) => log.seal.unseal() },
+  marks: { phases: MIXING, uniqueKey: (e) => [e.party, e.number], apply: (log, e) => log.seal.marks(e) },
+  attest: { phases: MIXING, uniqueKey: (e) => [e.party, e.number], apply: (log, e) => log.seal.attest(e) },
+  papers: { phases: MIXING, uniqueKey: (e) => [hex(e.next.subarray(0, 24))], apply: (log, e) => log.seal.papers(e) },
+  direction: {
+    phases: [...AFTER_APPROVAL, "closing", "mixing"],
+    uniqueKey: (e) => [e.contest],
+    apply: (log, e) => log.seal.direction(e),
+  },
 };
 
 export class Log {
@@ -181,6 +191,7 @@ export class Log {
   readonly poll: Poll;
   readonly mix: Mix;
   readonly wording: Wording;
+  readonly seal: Seal;
   /** It is 0 after a stop, and only then. */
   deadline: number;
   private readonly takenKeys = new Set<string>();
@@ -195,6 +206,7 @@ export class Log {
     this.poll = new Poll(election, this.ceremony, this.roll, checkVote);
     this.mix = new Mix(election, this.poll, this.escrow);
     this.wording = new Wording(election.manifest);
+    this.seal = new Seal(election, this.roll);
     this.deadline = election.manifest.closes;
   }
 
@@ -210,6 +222,7 @@ export class Log {
       const number = kindNumber(entry.kind);
       const needsCustodians = number >= kindNumber("escrow") && number <= kindNumber("custodian-decryption");
       demand(!needsCustodians || this.election.cards.custodian.length > 0, "E1", "the manifest names no custodians");
+      this.seal.admit(entry.kind);
       rule.apply?.(this, { ...entry, index: this.size });
       this.takenKeys.add(taken);
       this.phase = rule.begins ?? this.phase;

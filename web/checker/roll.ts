@@ -173,7 +173,7 @@ export class Roll {
     this.hash = sha256(join([utf8("hustings/v2/roll"), this.hash, body]));
   }
 
-  private isFree(slot: number): boolean {
+  isFree(slot: number): boolean {
     return this.has(slot) && !this.claimed.has(slot);
   }
 

@@ -1,7 +1,15 @@
+import { at } from "../protocol/lists.ts";
 import type { Margin } from "../protocol/margin.ts";
 import { isStv } from "../protocol/marks.ts";
 import { orderOfElection, type ContestResult } from "../protocol/result.ts";
 import type { Report } from "./report.ts";
+
+const DIRECTIONS = [
+  "counted as abstentions for want of a direction",
+  "cast for",
+  "cast against",
+  "cast as abstentions",
+];
 
 function describeMargin({ ballots, unknown, classes, stage, by_unused_credentials: byUnused }: Margin): string[] {
   if (unknown) return ["  margin in ballots: not known"];
@@ -21,13 +29,16 @@ function describeWinners(contest: ContestResult): string {
 
 function describeContest(contest: ContestResult, margin?: Margin): string[] {
   const { id, rule, valid, blank, stages, withdrawn, unfilled, motion, limits = [] } = contest;
-  const { short, reopened, undecided, tied, elected_elsewhere, without_limits } = contest;
+  const { short, reopened, undecided, tied, elected_elsewhere, without_limits, paper } = contest;
   const quota = contest.quota ?? stages[0]?.quota;
   const heading = `${id} (${rule}): ${valid} valid, ${blank} blank`;
   const lots = stages.filter(({ lot, seat_lot }) => lot ?? seat_lot).map(({ stage }) => stage);
   const details = [
     describeWinners(contest),
     motion && `needed ${motion.votes_needed} votes for, and ${motion.members_needed} members to take part`,
+    motion?.chair && `votes left to the chair: ${motion.chair.votes}, ${at(DIRECTIONS, motion.chair.direction)}`,
+    paper && `online and proved: ${paper.proved.papers}; on paper and only attested: ${paper.attested.papers}`,
+    paper && `the paper ballots ${paper.decided ? "DECIDED" : "did not decide"} the outcome`,
     tied && `seats undecided: ${undecided}, for which these are tied: ${tied.join(", ")}`,
     short && `papers spoiled by too few marks: ${short}`,
     withdrawn && `withdrawn: ${withdrawn.join(", ")}`,
@@ -86,6 +97,7 @@ export function describe({
       "",
       `${result.ballots} ballots: ${(result.boxes?.length ?? 1) > 1 ? "of their papers in all boxes, " : ""}${result.blank} blank, ${result.spoiled} spoiled`,
     );
+    if (result.on_paper) lines.push(`${result.on_paper} of those were on paper, and are attested and NOT verified`);
     lines.push(
       ...result.contests.flatMap((each) => describeContest(each, new Map(Object.entries(margins)).get(each.id))),
       "",

@@ -17,6 +17,8 @@ export interface Contest extends Shape {
   readonly absent: readonly number[];
   /** The number of members who may vote in it. */
   readonly electorate: number;
+  /** The option for which the chair casts the votes that were left to them, if any. */
+  readonly direction?: number;
   readonly seed: Uint8Array;
 }
 

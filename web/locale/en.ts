@@ -24,6 +24,11 @@ export const en = {
   for: "For",
   against: "Against",
   abstain: "Abstain",
+  chairDecides: "The chair decides",
+  chairHelp:
+    "The chair casts all the votes that are left to them one way. If they do not, those votes are abstentions.",
+  paperToo:
+    "Once you vote here, a paper ballot from you will not be counted. Online votes are published apart from paper ones, so if very few vote online, the result may show your vote.",
   slow: "This is taking longer than usual. The page keeps trying by itself. Check that you are online.",
   findTitle: "Find your election",
   findHelp: "Open the link in your letter, or copy these two details from it.",

@@ -21,6 +21,11 @@ export const es: Messages = {
   for: "A favor",
   against: "En contra",
   abstain: "Abstención",
+  chairDecides: "Decide la presidencia",
+  chairHelp:
+    "La presidencia emite en un mismo sentido todos los votos que se le confían. Si no lo hace, cuentan como abstenciones.",
+  paperToo:
+    "Una vez que vote aquí, no se contará ninguna papeleta suya por correo. Los votos en línea se publican aparte, así que si votan muy pocos en línea, el resultado podría revelar su voto.",
   slow: "Está tardando más de lo normal. La página sigue intentándolo. Compruebe su conexión.",
   findTitle: "Busque su elección",
   findHelp: "Abra el enlace de su carta o copie de ella estos dos datos.",

@@ -166,6 +166,12 @@ function correct(f: Fields) {
   return { number, contest, candidate, long: long === 1, language: fromUtf8(f.sized()), text: fromUtf8(f.sized()) };
 }
 
+const marks = (f: Fields) => ({ number: f.uint(2), class: f.class(), slots: generate(f.uint(2), () => f.uint(4)) });
+
+function pile(f: Fields) {
+  return { box: f.box(), contest: f.uint(1), copies: f.uint(4), marks: generate(f.uint(2), () => f.uint(2)) };
+}
+
 /** Each kind's number, its author, and the fields that follow the author's index. */
 const KINDS = {
   start: [1, "officer", nothing],
@@ -210,11 +216,18 @@ const KINDS = {
   "slice-proof": [57, "mixer", (f) => ({ box: f.box(), sum: f.sized(), lot: f.sized() })],
   "middle-list": [58, "mixer", middleList],
   image: [65, "officer", (f) => ({ image: f.blob(1) })],
+  unseal: [70, "board", nothing],
+  marks: [71, "registrar", marks],
+  attest: [72, "registrar", (f) => ({ number: f.uint(2), papers: f.take(32) })],
+  papers: [73, "officer", (f) => ({ next: f.take(32), piles: generate(f.uint(2), () => pile(f)) })],
+  direction: [74, "chair", (f) => ({ contest: f.uint(1), option: f.uint(1) })],
 } as const satisfies Record<string, readonly [number, Role | "voter", (f: Fields) => object]>;
 
 export type Kind = keyof typeof KINDS;
 
-function versionHas({ rules }: Election, kind: Kind): boolean {
+function electionHas({ rules, hasSeal, manifest }: Election, kind: Kind): boolean {
+  if (kind === "unseal") return hasSeal;
+  if (kind === "marks" || kind === "attest" || kind === "papers") return !!manifest.return_address;
   if (kind === "middle-list") return rules.pairs;
   if (kind === "consent") return rules.consent;
   return rules.changes || kindNumber(kind) < 30;
@@ -254,7 +267,7 @@ export function parseEntry(election: Election, bytes: Uint8Array): Entry {
   const f = new Fields(bytes, election);
   const kind = required(KIND_NAMES.get(f.uint(1)), "L1", "the kind of entry is unknown");
   const [, role, read] = KINDS[kind];
-  demand(versionHas(election, kind), "L1", "this version has no such kind of entry");
+  demand(electionHas(election, kind), "L1", "this election has no such kind of entry");
   const party = role === "officer" || role === "board" || role === "voter" ? 0 : f.index(role);
   const fields = read(f);
   const body = bytes.subarray(0, f.offset);

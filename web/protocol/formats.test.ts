@@ -29,7 +29,7 @@ for (const file of LOGS) {
       const text = log.manifest.replace(edit.old, edit.new.replaceAll("*", fill.repeat(times)));
       assert.equal(
         verdict(() => checkTheRest(loadElection(utf8(text)))),
-        name.slice(0, 2),
+        name.split(" ")[0],
         name,
       );
     }

@@ -2,7 +2,7 @@
 import { at, sum } from "./lists.ts";
 import type { Election } from "./manifest.ts";
 import { isStv } from "./marks.ts";
-import { excludedAt, type ContestResult, type Result, type Stage, type Turnout } from "./result.ts";
+import { excludedAt, voted, type ContestResult, type Result, type Stage, type Turnout } from "./result.ts";
 import { readShare } from "./share.ts";
 
 export interface Margin {
@@ -128,10 +128,7 @@ function marginAmong(contest: ContestResult, electorate: readonly Voters[]): Mar
     return { id, members, each: BigInt(weight) * each };
   };
   const unused = electorate.map((v) => supply(v, v.claims - v.ballots, gap.added));
-  const all = electorate.flatMap((v) => [
-    supply(v, v.ballots, gap.changed),
-    supply(v, v.members - v.ballots, gap.added),
-  ]);
+  const all = electorate.flatMap((v) => [supply(v, voted(v), gap.changed), supply(v, v.members - voted(v), gap.added)]);
   const { ballots, classes, filled } = fill(gap.size, all);
   const quorum = contest.motion?.members_needed ?? 0;
   if (!filled || quorum > sum(electorate.map(({ members }) => members))) return undefined;

@@ -33,9 +33,11 @@ export interface OwnRules {
   readonly without_winners_of?: readonly string[];
   /** The options that a quick vote marks. */
   readonly recommended?: readonly number[];
+  /** A motion has a fourth option, which leaves the vote to the chair. */
+  readonly chair_decides?: boolean;
 }
 
-/** What packing and counting need to know of a contest. A motion has 3 options and 1 seat. */
+/** What packing and counting need to know of a contest. A motion has 3 or 4 options, and 1 seat. */
 export interface Shape extends OwnRules {
   readonly id: string;
   readonly rule: Rule;

@@ -35,6 +35,22 @@ export interface MotionResult {
   readonly quorum?: string;
   readonly members_needed: number;
   readonly quorum_met: boolean;
+  /** The votes that were left to the chair, which the totals include, and the chair's option or 0. */
+  readonly chair?: { readonly votes: number; readonly direction: number };
+}
+
+/** A contest's online or paper ballots, with each option's weighted marks or first preferences as they were cast. */
+export interface SetResult {
+  readonly papers: number;
+  readonly votes: readonly number[];
+}
+
+export interface PaperResult {
+  readonly proved: SetResult;
+  readonly attested: SetResult;
+  /** Whether the online ballots alone have another outcome, and their winners. */
+  readonly decided: boolean;
+  readonly winners_without: readonly number[];
 }
 
 export interface ContestResult {
@@ -61,6 +77,7 @@ export interface ContestResult {
   readonly without_limits?: readonly number[];
   readonly quota?: number;
   readonly motion?: MotionResult;
+  readonly paper?: PaperResult;
   readonly stages: readonly Stage[];
   readonly seed: string;
 }
@@ -69,13 +86,19 @@ export interface ContestResult {
 export interface Turnout {
   readonly members: number;
   readonly claims: number;
+  /** Those who voted online, and those who voted on paper. */
   readonly ballots: number;
+  readonly on_paper?: number;
 }
+
+export const voted = ({ ballots, on_paper = 0 }: Pick<Turnout, "ballots" | "on_paper">) => ballots + on_paper;
 
 /** Version 1 has no `version`, `classes` or `boxes`. */
 export interface Result {
   readonly version?: number;
   readonly ballots: number;
+  /** How many of the ballots were on paper. `blank`, `spoiled` and `boxes` leave those out. */
+  readonly on_paper?: number;
   readonly blank: number;
   readonly spoiled: number;
   readonly classes?: readonly Turnout[];

@@ -64,6 +64,8 @@ export interface Rules {
   readonly sides: boolean;
   /** Each chunk of a list of ciphertexts holds one element of its rows. */
   readonly listsByColumn: boolean;
+  /** A manifest may hold the result, take paper ballots or name a chair. */
+  readonly seals: boolean;
 
   /** The most slots in a roll whose manifest gives no limit. */
   readonly defaultSlots: number;
@@ -107,6 +109,7 @@ export function rulesOf(version: number): Rules {
     contestRules: version >= 5,
     sides: version >= 5,
     listsByColumn: version >= 5,
+    seals: version >= 5,
 
     defaultSlots: version >= 5 ? 1e8 : version === 4 ? 2e7 : 1e9,
     mostVotes: version >= 5 ? 9e13 : 1e13,

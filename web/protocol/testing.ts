@@ -63,6 +63,7 @@ export const LOGS = [
   "v5/eight-replicas",
   "v5/member-limit",
   "v5/claims",
+  "v5/unsealing",
 ];
 
 /** Returns a repeatable source of whole numbers below a bound. */

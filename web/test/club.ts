@@ -41,7 +41,7 @@ export async function startClub(
   await says("Leave this running");
 
   const as =
-    (party: "officer" | "registrar", command: string) =>
+    (party: "officer" | "registrar" | "chair", command: string) =>
     (...args: string[]) =>
       promisify(execFile)(PROGRAM, [command, ...args, "--yes", "--keys", `keys/${party}`], {
         cwd: join(dir, "club"),
@@ -52,6 +52,8 @@ export async function startClub(
     says,
     path: (name: string) => join(dir, "club", name),
     officer: as("officer", "officer"),
+    chair: as("chair", "chair"),
+    paper: as("registrar", "paper"),
     roll,
     /** Returns the link in a member's letter. */
     async link(member: string): Promise<string> {

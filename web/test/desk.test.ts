@@ -1,6 +1,5 @@
 /** A registrar's help desk in Chromium, beside a running election. */
 import assert from "node:assert/strict";
-import { spawn } from "node:child_process";
 import { once } from "node:events";
 import { writeFileSync } from "node:fs";
 import { createServer, type AddressInfo, type Socket } from "node:net";
@@ -11,7 +10,8 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { chromium, type Page } from "playwright-core";
 import { device, launch, launchOptions } from "./browser.ts";
 import { startClub } from "./club.ts";
-import { hustings, PROGRAM, startCluster } from "./cluster.ts";
+import { hustings, startCluster } from "./cluster.ts";
+import { startDesk } from "./desk.ts";
 import { freePort, until } from "./engines.ts";
 import { inspect } from "./inspect.ts";
 
@@ -67,22 +67,6 @@ const smtp = createServer((socket) => {
 await once(smtp, "listening");
 const codesTo = (address: string) =>
   mails.filter(({ to }) => to === address).flatMap(({ text }) => CODE.exec(text)?.[0] ?? []);
-
-async function startDesk(cwd: string, ...flags: string[]) {
-  const desk = spawn(PROGRAM, ["roll", "desk", "--listen", "127.0.0.1:0", ...flags], { cwd });
-  process.once("exit", () => desk.kill());
-  const exited = once(desk, "exit");
-  let said = "";
-  desk.stderr.on("data", (text) => (said += String(text)));
-  await until("the desk", () => Promise.resolve(said.includes("Give each clerk") || desk.exitCode !== null));
-  return {
-    url: /http:\S+\d/.exec(said)?.[0] ?? assert.fail(said),
-    async stop() {
-      desk.kill("SIGINT");
-      await exited;
-    },
-  };
-}
 
 const mailFlags = ["--smtp", `smtp://127.0.0.1:${(smtp.address() as AddressInfo).port}`, "--from", "vote@example.org"];
 const desk = await startDesk(club.path(""), "--keys", "keys/registrar", ...mailFlags);

@@ -21,10 +21,11 @@ type Club = Awaited<ReturnType<typeof startClub>>;
 const rows = (prefix: string, suffix = "") =>
   generate(20, (i) => `${prefix}${i + 1},Member ${prefix}${i + 1},${i + 1} ${prefix} Street${suffix}\n`).join("");
 
-/** Opens an example's poll now, with `more` at the end of its file. */
+/** Opens an example's poll now, with no hold on its result, and with `more` at the end of its file. */
 async function open(t: TestContext, example: string, members: string, more = ""): Promise<Club> {
   const file = readFileSync(new URL(`../../docs/examples/${example}.toml`, import.meta.url), "utf8")
     .replace(/^opens = .*/m, `opens = "${day(0)}"`)
+    .replace(/^hold_result_until = .*/m, "")
     .replace(/^closes = .*/m, `closes = "${day(3)}"\ncloses_by_hand = true\ngrace = "2s"`);
   const club = await startClub({ "election.toml": file + more, "members.csv": members });
   t.after(() => club.stop());
@@ -172,7 +173,8 @@ ${generate(3, (i) => `[[contest]]\nid = "m${i}"\nrule = "motion"\ntitle = "Motio
   });
 
   // Cedar is recommended, but has withdrawn. The member answers one motion by hand, and the quick vote does the rest.
-  test("a building society with a quick vote", async (t) => {
+  // Two others leave both motions to the chair, who directs only the first.
+  test("a building society with proxies and a quick vote", async (t) => {
     const club = await open(t, "building-society", `id,name,address\n${rows("m")}`);
     await club.officer("withdraw", "directors", "3");
     const page = await arrive(club, "m1");
@@ -186,7 +188,23 @@ ${generate(3, (i) => `[[contest]]\nid = "m${i}"\nrule = "motion"\ntitle = "Motio
     assert.deepEqual(posted, []);
     await cast(page);
 
-    const { board } = await declare(club);
+    const proxy = await arrive(club, "m2");
+    await proxy.getByText(en.chairHelp).first().waitFor();
+    for (const answer of await proxy.getByRole("radio", { name: en.chairDecides }).all()) await answer.check();
+    await press(proxy, "next");
+    await press(proxy, "toReview");
+    await proxy.getByLabel(en.blankConfirm).check();
+    await cast(proxy);
+    await voteAll(club, { m3: "accounts=4 rules=4", m4: "accounts=2", m5: "accounts=2" });
+    await club.chair("direct", "accounts", "for");
+    await assert.rejects(club.chair("direct", "accounts", "against"), /came first/);
+
+    const { board, declaration } = await declare(club);
+    assert.match(board, /chair: 2\. The chair chose “For”.*chair: 2\. The chair gave no direction/);
+    assert.match(
+      declaration,
+      /left 2 votes to the chair, who chose For .* own votes: 1 for, 2 against and 0 abstaining/,
+    );
     assert.match(
       board,
       /accounts The motion is carried .*the rules The motion is lost .* Alder Elected 1 Birch Elected 0/,

@@ -17,7 +17,7 @@ export const LOCALES: Readonly<Record<string, "ltr" | "rtl" | undefined>> = { en
 /** The page's own text, in the languages that are loaded. The board page puts in its larger one. */
 export const TEXTS: Record<string, Texts | undefined> = { en };
 
-const MOTION_OPTIONS = ["for", "against", "abstain"] as const;
+const MOTION_OPTIONS = ["for", "against", "abstain", "chairDecides"] as const;
 
 /** The blocks of Hebrew, Arabic and their neighbours. */
 const RIGHT_TO_LEFT = /[\u0590-\u08ff\ufb1d-\ufdff\ufe70-\ufefc]/;

@@ -4,11 +4,12 @@ import { isStv, leastMarks, mostMarks } from "../protocol/marks.ts";
 import type { Text } from "../ui/text.tsx";
 import type { Question } from "./ballot.tsx";
 
-/** Gives what a motion needs beyond more votes for than against. */
-export function thresholds({ t }: Text, { majority, quorum }: Contest): string[] {
+/** Gives what a motion needs beyond more votes for than against, and what becomes of a vote that is left to the chair. */
+export function thresholds({ t }: Text, { majority, quorum, chair_decides }: Contest): string[] {
   return [
     ...(majority ? [t("motionMajority", { share: majority })] : []),
     ...(quorum ? [t("motionQuorum", { n: quorum })] : []),
+    ...(chair_decides ? [t("chairHelp")] : []),
   ];
 }
 

@@ -54,6 +54,7 @@ export function Review({ vote, poll, go }: BallotProps) {
       <Deadline vote={vote} poll={poll} />
       <ClassNotices voter={voter} />
       <FewBallots voter={voter} />
+      {voter.board.election.manifest.return_address && <p class="muted">{t("paperToo")}</p>}
       <div class="card">
         {questions.map(({ contest, marked }, i) => (
           <Marked key={contest.id} contest={contest} marked={marked}>

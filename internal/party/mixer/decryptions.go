@@ -24,6 +24,9 @@ func (b *box) decryptions(ctx context.Context) error {
 		b.node.Log.Warn("the custodians stood in for this mixer", "error", err)
 		return nil
 	}
+	if err := b.AwaitUnsealing(ctx); err != nil {
+		return err
+	}
 	if b.Election.Has(election.KindSlice) {
 		if opened, err := b.decryptBySlices(ctx, s); opened || err != nil {
 			return err

@@ -38,6 +38,9 @@ type draftContest struct {
 	// Recommended names the options of a quick vote, which saves a member's time on a long ballot. There is none by default, since it
 	// favours whoever sets it. Give one only if the organisation's rules allow it. See journal/a-contests-own-rules.md.
 	Recommended []string `toml:"recommended"`
+	// ChairDecides lets a member appoint the chair as their proxy in a motion. It is off since it gives one person many votes. Turn it on if
+	// the organisation's rules allow such proxies. See journal/the-seal.md.
+	ChairDecides bool `toml:"chair_decides"`
 }
 
 type draftCandidate struct {
@@ -96,8 +99,11 @@ func (d *Draft) contest(at string, c draftContest) election.Contest {
 		contest.Seats = 1
 	}
 	contest.Classes = d.electorate(at+"classes", c.Classes)
+	contest.ChairDecides = c.ChairDecides
 	contest.Majority, contest.Quorum = d.motionRule(at, c)
 	switch err := contest.Counting().Validate(); {
+	case c.ChairDecides && c.Rule != count.Motion:
+		d.doc.failf(at+"chair_decides", "only a motion can be left to the chair: remove this line")
 	case c.Rule == count.Motion && contest.Question:
 		d.doc.failf(at+"rule", `a motion's answers are For, Against and Abstain: for options of your own, use rule = "approval"`)
 	case c.Rule == count.Motion && (c.Seats != 0 || c.Shuffle || len(c.Candidates) > 0):

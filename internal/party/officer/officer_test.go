@@ -151,6 +151,10 @@ func TestSeal(t *testing.T) {
 		t.Fatal(err)
 	}
 	cards := cardsFor(append([]election.Role{election.Board, election.Board, election.Mixer}, election.Roles...)...)
+	if _, _, err := draft.Seal(cards, election.Hash{1}, today); !strings.Contains(fmt.Sprint(err), "no motion has chair_decides") {
+		t.Errorf("with a chair who has nothing to decide: got %v", err)
+	}
+	cards = cards[:len(cards)-1]
 	e, network, err := draft.Seal(cards, election.Hash{1}, today)
 	if err != nil || e.ReceiptQuorum != 2 || e.Replicas[1] != cards[1].Card || network.Nodes[election.Party{Role: election.Board, Index: 1}] != cards[1].Address {
 		t.Fatal(e, network, err)

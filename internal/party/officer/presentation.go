@@ -159,7 +159,11 @@ func (p Preview) writePresentation(out io.Writer) {
 				fmt.Fprintf(out, "  %s: %s\n", name, strings.ReplaceAll(phrases[name], "\n", "\n    "))
 			}
 		}
-		if missing := wording.Missing(language, m.Mail); len(missing) > 0 {
+		missing := wording.Missing(language, m.Mail)
+		if m.TakesPaper() {
+			missing = append(missing, wording.MissingForPaper(language, m.Mail)...)
+		}
+		if len(missing) > 0 {
 			fmt.Fprintf(out, "\nMembers' mail in %s has these phrases in another language: %s.\n", language, strings.Join(missing, ", "))
 		}
 	}

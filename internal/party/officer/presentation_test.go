@@ -111,7 +111,7 @@ func TestAnElectionOfVersion2WithImagesIsNotTakenForEdited(t *testing.T) {
 	}
 	var cards []Card
 	for _, role := range election.Roles {
-		if role != election.Custodian {
+		if !role.IsOptional() {
 			cards = append(cards, Card{Card: partykey.Generate("North").Card(), Role: role})
 		}
 	}

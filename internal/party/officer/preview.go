@@ -48,6 +48,7 @@ func (p Preview) Write(w io.Writer) error {
 	} else {
 		fmt.Fprintln(out, "The officer can extend the poll, but cannot end it early.")
 	}
+	p.writeSeal(out)
 	if len(languages) > 0 {
 		fmt.Fprintf(out, "Written in %s, with translations into %s.\n", m.Language, strings.Join(languages, ", "))
 	}
@@ -107,7 +108,7 @@ func (p Preview) writeContest(out io.Writer, c election.Contest) {
 	switch c.Rule {
 	case count.Motion:
 		fmt.Fprintln(out, count.MotionRule(c.Majority, c.Quorum))
-		fmt.Fprintln(out, "Mark one.\n  [ ] For\n  [ ] Against\n  [ ] Abstain")
+		fmt.Fprintln(out, "Mark one.\n  [ ]", strings.Join(c.OptionNames(), "\n  [ ] "))
 	case count.Approval:
 		fmt.Fprintf(out, "%s. Mark %s.\n", plural(c.Seats, prize), c.Counting().MarksRule(0))
 	default:

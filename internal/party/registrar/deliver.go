@@ -66,6 +66,9 @@ func (b *Book) prepare(ctx context.Context, o letter.Options) (*letter.Form, err
 		return nil, err
 	}
 	form = form.Amended(v.Deadline, v.Titles)
+	if err := b.withPaper(ctx, form); err != nil {
+		return nil, err
+	}
 	if e.Logo == (election.Hash{}) {
 		return form, nil
 	}
@@ -84,7 +87,10 @@ func (b *Book) prepare(ctx context.Context, o letter.Options) (*letter.Form, err
 
 // letterTo returns the letter with a member's current code.
 func (b *Book) letterTo(m member, form *letter.Form) letter.Letter {
-	return form.Letter(m.Member(), b.code(m.Slot, m.Row, m.version))
+	code := b.code(m.Slot, m.Row, m.version)
+	l := form.Letter(m.Member(), code)
+	l.ReturnCode = b.returnCode(code)
+	return l
 }
 
 // ErrBeingReplaced is the error of giving out a code that may be about to stop working.

@@ -75,8 +75,10 @@ type Report struct {
 	Struck   int `json:"struck"`
 	Reissues int `json:"reissues"`
 	Claims   int `json:"claims"`
-	Ballots  int `json:"ballots"`
-	// UnusedCredentials is Claims less Ballots. It does not limit the number of forged
+	// Ballots counts the members who voted, and OnPaper those of them who did so on paper.
+	Ballots int `json:"ballots"`
+	OnPaper int `json:"on_paper,omitempty"`
+	// UnusedCredentials is Claims less the online ballots. It does not limit the number of forged
 	// ballots, since each forged ballot lowers it.
 	UnusedCredentials int `json:"unused_credentials"`
 	// RepeatedRandomness holds the log indexes of each set of ballots that were
@@ -126,7 +128,8 @@ func (r *Report) summarise(s election.Summary, c record.Checkpoint, status verif
 	r.Struck = s.Struck
 	r.Reissues = s.Reissues
 	r.Claims = s.Claims
-	r.Ballots = s.Ballots
+	r.Ballots = s.Ballots + s.OnPaper
+	r.OnPaper = s.OnPaper
 	r.UnusedCredentials = s.Claims - s.Ballots
 	r.Checkpoint = string(c.Note)
 	r.Phase = s.Phase
@@ -197,6 +200,9 @@ func (r *Report) WriteText(w io.Writer, stages bool) error {
 	} else {
 		fmt.Fprintf(out, "\n%s\n", lastWords[r.Verdict])
 	}
+	if r.OK && r.OnPaper > 0 {
+		fmt.Fprintln(out, PaperCaveat)
+	}
 	return out.Flush()
 }
 
@@ -210,15 +216,22 @@ var lastWords = map[Verdict]string{
 const ForgeryCaveat = "The record shows that there are no more ballots than claims. It cannot show that every ballot is a member's: issuers who " +
 	"collude can cast one for each credential that a member claimed and did not use, and each such ballot makes the number of unused credentials smaller."
 
+// PaperCaveat says what no record can show about paper ballots.
+const PaperCaveat = "Paper ballots are attested by the officer and every registrar, and NOT verified. The record shows that they were signed for before any online ballot " +
+	"was decrypted, and that there are no more of them than envelopes from members who did not vote online. It cannot show that they are the papers which those members sent."
+
 func (r *Report) writeCount(out io.Writer, stages bool) {
 	fmt.Fprintf(out, "\nMembers      %d (%d struck out, %d codes reissued)\nCredentials  %d (%d unused)\n", r.Members, r.Struck, r.Reissues, r.Claims, r.UnusedCredentials)
 	if boxes := len(r.Result.Boxes); boxes > 1 {
-		fmt.Fprintf(out, "Ballots      %d (in their %d boxes, %d papers are blank and %d spoiled)\n", r.Ballots, boxes, r.Result.Blank, r.Result.Spoiled)
+		fmt.Fprintf(out, "Ballots      %d (in their %d boxes, %d papers are blank and %d spoiled)\n", r.Ballots-r.OnPaper, boxes, r.Result.Blank, r.Result.Spoiled)
 	} else {
-		fmt.Fprintf(out, "Ballots      %d (%d blank, %d spoiled)\n", r.Ballots, r.Result.Blank, r.Result.Spoiled)
+		fmt.Fprintf(out, "Ballots      %d (%d blank, %d spoiled)\n", r.Ballots-r.OnPaper, r.Result.Blank, r.Result.Spoiled)
+	}
+	if r.Manifest.TakesPaper() {
+		fmt.Fprintf(out, "On paper     %d more, which are attested and not proved\n", r.OnPaper)
 	}
 	for i, class := range r.Manifest.ClassList {
-		fmt.Fprintf(out, "  %s: %d of %d members voted, at weight %d\n", class.Title, r.Result.Classes[i].Ballots, r.Result.Classes[i].Members, class.Weight)
+		fmt.Fprintf(out, "  %s: %d of %d members voted, at weight %d\n", class.Title, r.Result.Classes[i].Voted(), r.Result.Classes[i].Members, class.Weight)
 	}
 	if r.VotedThenLeft != nil {
 		fmt.Fprintln(out, r.DescribeLeavers())

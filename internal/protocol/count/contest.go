@@ -69,6 +69,8 @@ type Contest struct {
 	Reopen bool
 	// LeastMarks and MostMarks bound the marks on a paper that is not blank. Each is 0 if it is not given.
 	LeastMarks, MostMarks int
+	// ChairDecides gives a motion the option LeftToChair.
+	ChairDecides bool
 }
 
 // Marks holds, for each contest, the chosen options in order of preference.
@@ -78,6 +80,8 @@ type Marks [][]int
 // Options is the number of things that a voter can choose from.
 func (c Contest) Options() int {
 	switch {
+	case c.Rule == Motion && c.ChairDecides:
+		return LeftToChair
 	case c.Rule == Motion:
 		return Abstain
 	case c.Reopen:

@@ -46,7 +46,7 @@ func (r *ContestResult) Margin(electorate []Voters) *Margin {
 	var all, unused []supply
 	idle := 0
 	for _, v := range electorate {
-		all = append(all, supply{v.Class, v.Ballots, v.Weight * g.changed}, supply{v.Class, v.Members - v.Ballots, v.Weight * g.added})
+		all = append(all, supply{v.Class, v.Voted(), v.Weight * g.changed}, supply{v.Class, v.Members - v.Voted(), v.Weight * g.added})
 		unused = append(unused, supply{v.Class, v.Claims - v.Ballots, v.Weight * g.added})
 		idle = idle + v.Claims - v.Ballots
 	}

@@ -13,7 +13,7 @@ import (
 func TestMarginCountsBallotsAndNamesTheirClasses(t *testing.T) {
 	motion := Contest{ID: "m", Rule: Motion}
 	people := func(members, claims, ballots int) Voters {
-		return Voters{"people", 1, Turnout{members, claims, ballots}}
+		return Voters{"people", 1, Turnout{Members: members, Claims: claims, Ballots: ballots}}
 	}
 	for name, c := range map[string]struct {
 		q          Question
@@ -31,7 +31,7 @@ func TestMarginCountsBallotsAndNamesTheirClasses(t *testing.T) {
 		"a heavy credential went unused": {
 			Question{Contest: motion},
 			[]pile{{300, 1, []int{For}}, {47, 1, []int{Against}}},
-			[]Voters{people(400, 350, 347), {"societies", 250, Turnout{1, 1, 0}}},
+			[]Voters{people(400, 350, 347), {"societies", 250, Turnout{Members: 1, Claims: 1, Ballots: 0}}},
 			&Margin{Ballots: 2 + 1, Classes: map[string]int{"societies": 1, "people": 2}, ByUnused: true},
 		},
 	} {
@@ -51,7 +51,7 @@ func TestAnSTVMarginIsThatOfTheClosestStageThatMatters(t *testing.T) {
 		"4 1\n-1\n90 1 0\n30 2 0\n10 3 0\n10 4 3 0\n": {Ballots: 5, Stage: 1},
 	} {
 		r := mustReadBLT(t, ballots+"0\nA\nB\nC\nD\n").Count(ScottishSTV, Seed{})
-		if got := r.Margin([]Voters{{"", 1, Turnout{r.Valid, r.Valid, r.Valid}}}); !reflect.DeepEqual(got, want) {
+		if got := r.Margin([]Voters{{"", 1, Turnout{Members: r.Valid, Claims: r.Valid, Ballots: r.Valid}}}); !reflect.DeepEqual(got, want) {
 			t.Errorf("%q: got %+v, want %+v", ballots, got, want)
 		}
 	}
@@ -116,7 +116,7 @@ func TestAnUnusedCredentialThatCouldChangeTheWinnersIsNotTooFew(t *testing.T) {
 		if slices.Equal(r.Winners, other.Winners) {
 			t.Fatalf("%q: the ballot changes nothing", ballots)
 		}
-		if m := r.Margin([]Voters{{"", 1, Turnout{r.Valid + 1, r.Valid + 1, r.Valid}}}); m != nil && (m.Ballots > 1 || !m.ByUnused) {
+		if m := r.Margin([]Voters{{"", 1, Turnout{Members: r.Valid + 1, Claims: r.Valid + 1, Ballots: r.Valid}}}); m != nil && (m.Ballots > 1 || !m.ByUnused) {
 			t.Errorf("%q: one more ballot turns the winners %v into %v, and the margin is %+v", ballots, r.Winners, other.Winners, m)
 		}
 	}

@@ -175,6 +175,9 @@ func (r *ContestResult) Notes(names []string) []string {
 		notes.say("No lot was drawn for the tie. The organisation's own rules must settle it.")
 	}
 	r.noteLots(&notes, names)
+	if r.Paper != nil {
+		r.notePaper(&notes, names)
+	}
 	return notes
 }
 
@@ -185,6 +188,9 @@ func (r *ContestResult) noteMotion(notes *sentences) {
 	notes.say("Majority %s: %s of %s votes were for, and %s.", met[m.MajorityMet], votes[For-1].Short(), (votes[For-1] + votes[Against-1]).Short(), needed(m.VotesNeeded))
 	if m.Quorum != "" {
 		notes.say("Quorum %s: %d of %d members took part, and %s.", met[m.QuorumMet], r.Valid, r.Electorate, needed(m.MembersNeeded))
+	}
+	if m.Chair != nil {
+		r.noteChair(notes)
 	}
 }
 

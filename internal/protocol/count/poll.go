@@ -34,6 +34,8 @@ type Question struct {
 	Names            []string
 	// Withdrawn lists candidates in rising order.
 	Withdrawn []int
+	// Direction is the option for which the chair casts the votes that were left to them, or 0.
+	Direction int
 	// Electorate is the number of members who may vote in the contest.
 	Electorate int
 
@@ -64,14 +66,18 @@ type Box struct {
 	// Weight is the number of votes that each paper carries.
 	Weight int
 	Tally  *Tally
+	// Piles holds the paper ballots, which the Tally does not.
+	Piles []Pile
 }
 
 // Count counts every contest, drawing any lots from seed. No tally may be added to meanwhile.
 func (p *Poll) Count(seed Seed) *Result {
 	r := &Result{Version: p.Form, Classes: p.Classes, Contests: p.countContests(seed)}
 	for _, c := range p.Classes {
-		r.Ballots += c.Ballots
+		r.Ballots += c.Voted()
+		r.OnPaper += c.OnPaper
 	}
+	p.notePaper(r.Contests, seed)
 	for _, b := range p.Boxes {
 		t := b.Tally
 		r.Boxes = append(r.Boxes, BoxResult{Papers: t.papers, Blank: t.blank, Spoiled: t.spoiled})
@@ -152,6 +158,7 @@ func (p *Poll) gather(question int) *contestVotes {
 		for option, marks := range c.marks {
 			v.marks[option] += marks * Votes(b.Weight)
 		}
+		v.addPiles(q, question, b)
 	}
 	if q.LeastMarks > 0 {
 		v.setAsideShort(q)
@@ -187,11 +194,13 @@ func (p *Poll) Papers(question int) (papers *Papers, blank int) {
 
 // countMotion carries a motion that has both its majority and its quorum.
 func countMotion(q Question, v *contestVotes, seed Seed) ContestResult {
-	votesFor, against := int(v.marks[For-1]/OneVote), int(v.marks[Against-1]/OneVote)
+	totals, chair := q.direct(v.marks)
+	votesFor, against := int(totals[For-1]/OneVote), int(totals[Against-1]/OneVote)
 	m := &MotionResult{Majority: q.Majority, VotesNeeded: (votesFor+against)/2 + 1, Quorum: q.Quorum, MembersNeeded: q.Quorum.Members(q.Electorate)}
 	if q.Majority != "" {
 		m.VotesNeeded = max(1, q.Majority.of(votesFor+against))
 	}
+	m.Chair = chair
 	m.MajorityMet = votesFor >= m.VotesNeeded
 	m.QuorumMet = v.valid >= m.MembersNeeded
 	winner := Against
@@ -200,6 +209,6 @@ func countMotion(q Question, v *contestVotes, seed Seed) ContestResult {
 	}
 	return ContestResult{
 		ID: q.ID, Rule: q.Rule, Valid: v.valid, ValidVotes: v.validVotes, Motion: m,
-		Winners: []int{winner}, Stages: []Stage{{Stage: 1, Votes: v.marks}}, Seed: seed,
+		Winners: []int{winner}, Stages: []Stage{{Stage: 1, Votes: totals}}, Seed: seed,
 	}
 }

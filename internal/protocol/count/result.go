@@ -8,6 +8,8 @@ type Result struct {
 	// Ballots is the number of members who voted. A ballot puts one paper into each
 	// box of its class, so in an election of one box, ballots and papers are the same.
 	Ballots int `json:"ballots"`
+	// OnPaper is how many of those members voted on paper. Blank, Spoiled and Boxes leave them out.
+	OnPaper int `json:"on_paper,omitempty"`
 	// Blank counts the papers that mark nothing, and Spoiled those that hold no valid marking.
 	Blank    int             `json:"blank"`
 	Spoiled  int             `json:"spoiled"`
@@ -20,8 +22,13 @@ type Result struct {
 type Turnout struct {
 	Members int `json:"members"`
 	Claims  int `json:"claims"`
+	// Ballots counts those who voted online, and OnPaper the others, who claimed nothing.
 	Ballots int `json:"ballots"`
+	OnPaper int `json:"on_paper,omitempty"`
 }
+
+// Voted is the number of members who voted in either way.
+func (t Turnout) Voted() int { return t.Ballots + t.OnPaper }
 
 // BoxResult counts the papers in one box. Papers includes the blank and the spoiled ones.
 type BoxResult struct {
@@ -68,6 +75,7 @@ type ContestResult struct {
 	// Quota is 0 unless the rule is Scottish STV. In the other kinds, each stage has its own.
 	Quota  int           `json:"quota,omitempty"`
 	Motion *MotionResult `json:"motion,omitempty"`
+	Paper  *PaperResult  `json:"paper,omitempty"`
 	Stages []Stage       `json:"stages"`
 	// Seed is what this contest's lots are drawn from.
 	Seed Seed `json:"seed"`
@@ -87,8 +95,9 @@ type MotionResult struct {
 	MajorityMet bool   `json:"majority_met"`
 	Quorum      Quorum `json:"quorum,omitempty"`
 	// MembersNeeded is how many members had to mark For, Against or Abstain.
-	MembersNeeded int  `json:"members_needed"`
-	QuorumMet     bool `json:"quorum_met"`
+	MembersNeeded int          `json:"members_needed"`
+	QuorumMet     bool         `json:"quorum_met"`
+	Chair         *ChairResult `json:"chair,omitempty"`
 }
 
 func newContestResult(q Question, seed Seed) ContestResult {

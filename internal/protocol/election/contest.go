@@ -40,6 +40,8 @@ type Contest struct {
 	WithoutWinnersOf []string `json:"without_winners_of,omitempty"`
 	// Recommended holds the marks that a quick vote fills in. The count ignores it.
 	Recommended []int `json:"recommended,omitempty"`
+	// ChairDecides adds a fourth answer to a motion, with which a member leaves their vote to the chair.
+	ChairDecides bool `json:"chair_decides,omitempty"`
 }
 
 // Candidate is one option in a contest.
@@ -56,7 +58,7 @@ type Candidate struct {
 func (c Contest) Counting() count.Contest {
 	return count.Contest{
 		ID: c.ID, Rule: c.Rule, Seats: c.Seats, Candidates: len(c.Candidates),
-		Reopen: c.Reopen, LeastMarks: c.LeastMarks, MostMarks: c.MostMarks,
+		Reopen: c.Reopen, LeastMarks: c.LeastMarks, MostMarks: c.MostMarks, ChairDecides: c.ChairDecides,
 	}
 }
 
@@ -75,6 +77,9 @@ func (c Contest) ToCount(withdrawn []int) count.Question {
 
 // OptionNames returns the names of what a voter can choose. The first is option 1.
 func (c Contest) OptionNames() []string {
+	if c.ChairDecides {
+		return append(count.MotionOptions(), count.ChairName)
+	}
 	if c.Rule == count.Motion {
 		return count.MotionOptions()
 	}
@@ -97,6 +102,9 @@ func (c Contest) OwnRules(all []Contest) []string {
 		}
 	}
 	rules := c.ToCount(nil).OwnRules(linked)
+	if c.ChairDecides {
+		rules = append(rules, "A member may leave their vote to the chair, who casts all such votes one way. If the chair does not, they are abstentions.")
+	}
 	if len(c.Recommended) > 0 {
 		rules = append(rules, fmt.Sprintf("The organisers recommend: %s. A quick vote marks that, and a member can change it before casting.", count.ListNames(c.Recommended, c.OptionNames())))
 	}

@@ -30,9 +30,13 @@ func TestAVectorHasEveryFieldOfAManifest(t *testing.T) {
 
 func pinEveryField(t *testing.T, version int) string {
 	cryptotest.SetGlobalRandom(t, 1)
+	chairs := 0
+	if election.RulesOf(version).Seals {
+		chairs = 1
+	}
 	e := electiontest.New(t, electiontest.Config{
-		Version: version,
-		Suite:   election.Production, Custodians: 3,
+		Version: version, Chairs: chairs,
+		Suite: election.Production, Custodians: 3,
 		Classes: []election.ClassSpec{{ID: "a", Title: "A", Weight: 2, OpenVotes: true}, {ID: "b", Title: "B", Weight: 1}},
 		Edit: func(m *election.Manifest) {
 			m.Introduction = "Have <your> say & \"more\".\n"
@@ -56,6 +60,11 @@ func pinEveryField(t *testing.T, version int) string {
 				{ID: "chair", Rule: count.Approval, Title: "Chair", Text: "Choose one.", Classes: []string{"a"}, Seats: 1, Shuffle: true,
 					Candidates: []election.Candidate{{Name: "Alder", Statement: "Tall.", Photo: election.Hash{2}}, {Name: "Birch"}}},
 				{ID: "rules", Rule: count.Motion, Title: "Rules", Text: "That we meet.", Classes: []string{"b"}, Majority: "2/3", Quorum: "10%"},
+			}
+			if m.Rules().Seals {
+				electiontest.TakePaper(m)
+				m.HeldUntil = m.Closes + 86400
+				m.Contests[1].ChairDecides = true
 			}
 			if m.Rules().ContestRules {
 				m.Contests[1].Recommended = []int{count.For}

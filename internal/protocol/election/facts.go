@@ -1,6 +1,7 @@
 package election
 
 import (
+	"maps"
 	"slices"
 
 	"hustings/internal/protocol/count"
@@ -12,13 +13,21 @@ type Facts struct {
 	Turnout []count.Turnout `json:"turnout"`
 	// Withdrawn maps a contest's index to its withdrawn candidates, in rising order.
 	Withdrawn map[int][]int `json:"withdrawn,omitempty"`
+	// Directions maps a contest's index to the option that the chair has chosen.
+	Directions map[int]int `json:"directions,omitempty"`
+	// Piles holds the paper ballots.
+	Piles []Pile `json:"piles,omitempty"`
 }
 
-// Facts returns the facts so far. They do not change after the close.
+// Facts returns the facts so far. They do not change once anything may be decrypted.
 func (s *State) Facts() Facts {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	return Facts{slices.Clone(s.turnout), withdrawn(s.changes.withdrawals)}
+	turnout := slices.Clone(s.turnout)
+	for class := range turnout {
+		turnout[class].OnPaper = s.marks.inClass[class]
+	}
+	return Facts{turnout, withdrawn(s.changes.withdrawals), maps.Clone(s.directions), slices.Clip(s.paper.piles)}
 }
 
 // BoxBallots is the number of ciphertexts that the ballots so far have put in the box at an index.
@@ -49,6 +58,7 @@ func (e *Election) Poll(facts Facts, tallies []*count.Tally) *count.Poll {
 	p := &count.Poll{Form: e.Rules().ResultForm, Classes: facts.Turnout}
 	for i, c := range e.Contests {
 		p.Questions = append(p.Questions, c.ToCount(facts.Withdrawn[i]))
+		p.Questions[i].Direction = facts.Directions[i]
 	}
 	for _, class := range e.Classes {
 		for _, i := range class.Contests {
@@ -57,6 +67,9 @@ func (e *Election) Poll(facts Facts, tallies []*count.Tally) *count.Poll {
 	}
 	for i, box := range e.Boxes {
 		p.Boxes = append(p.Boxes, count.Box{Questions: box.Contests, Weight: box.Weight, Tally: tallies[i]})
+	}
+	for _, pile := range facts.Piles {
+		p.Boxes[pile.Box].Piles = append(p.Boxes[pile.Box].Piles, pile.Pile)
 	}
 	return p
 }

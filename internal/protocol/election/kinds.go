@@ -49,6 +49,11 @@ const (
 	KindSliceProof            Kind = 57
 	KindMiddleList            Kind = 58
 	KindImage                 Kind = 65
+	KindUnseal                Kind = 70
+	KindMarks                 Kind = 71
+	KindAttest                Kind = 72
+	KindPapers                Kind = 73
+	KindDirection             Kind = 74
 )
 
 // kinds says what each kind is called, which version of the record first has it, who
@@ -103,6 +108,11 @@ var kinds = [256]struct {
 	KindSliceProof:            {"slice-proof", 2, Mixer, Mixing, Mixing, blank[SliceProof]},
 	KindMiddleList:            {"middle-list", 3, Mixer, Mixing, Mixing, blank[MiddleList]},
 	KindImage:                 {"image", 2, Officer, Setup, Voting, blank[Image]},
+	KindUnseal:                {"unseal", 5, Board, Mixing, Mixing, blank[Unseal]},
+	KindMarks:                 {"marks", 5, Registrar, Mixing, Mixing, blank[Marks]},
+	KindAttest:                {"attest", 5, Registrar, Mixing, Mixing, blank[Attest]},
+	KindPapers:                {"papers", 5, Officer, Mixing, Mixing, blank[Papers]},
+	KindDirection:             {"direction", 5, Chair, Approved, Mixing, blank[Direction]},
 }
 
 func blank[T any, P interface {

@@ -19,10 +19,14 @@ const (
 	Intake    Role = "intake"
 	Mixer     Role = "mixer"
 	Custodian Role = "custodian"
+	Chair     Role = "chair"
 )
 
 // Roles lists every role, in the order of the manifest.
-var Roles = []Role{Officer, Registrar, Board, Issuer, Intake, Mixer, Custodian}
+var Roles = []Role{Officer, Registrar, Board, Issuer, Intake, Mixer, Custodian, Chair}
+
+// IsOptional reports whether an election may have no party in the role.
+func (r Role) IsOptional() bool { return r == Custodian || r == Chair }
 
 // Party is one holder of a key in the manifest. Index counts from 0, and the
 // text form from 1: the first mixer is "mixer:1".

@@ -14,7 +14,7 @@ import (
 type ClosedPoll struct {
 	Summary Summary         `json:"summary"`
 	Turnout []count.Turnout `json:"turnout,omitempty"`
-	// Keys holds the Confirm, MixerKey, Escrow and Withdraw entries, without signatures.
+	// Keys holds the Confirm, MixerKey, Escrow, Withdraw and Direction entries, without signatures.
 	Keys []IndexedEntry `json:"keys"`
 }
 
@@ -32,7 +32,7 @@ func (s *State) ClosedPoll() (ClosedPoll, bool) {
 	}
 	for _, n := range s.Notices(0) {
 		switch n.Entry.(type) {
-		case *Confirm, *MixerKey, *Escrow, *Withdraw:
+		case *Confirm, *MixerKey, *Escrow, *Withdraw, *Direction:
 			poll.Keys = append(poll.Keys, IndexedEntry{n.Index, s.e.Encode(n.Entry)})
 		case *Close:
 			poll.Summary.Phase = Mixing
@@ -47,6 +47,7 @@ func (s *State) ClosedPoll() (ClosedPoll, bool) {
 // close.
 func Resume(e *Election, poll ClosedPoll) (*State, error) {
 	s := NewState(e)
+	s.resumed = true
 	for _, kept := range poll.Keys {
 		entry, err := e.Parse(append(kept.Entry[:len(kept.Entry):len(kept.Entry)], make([]byte, ed25519.SignatureSize)...))
 		if err != nil {

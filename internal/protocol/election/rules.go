@@ -74,6 +74,8 @@ type Rules struct {
 
 	// ListsByColumn: each chunk of a list of ciphertexts holds one element of its rows, so a mixer works on one column at a time.
 	ListsByColumn bool
+	// Seals: a manifest may hold the result, take paper ballots or name a chair. Nothing is then decrypted before an unseal entry.
+	Seals bool
 
 	// DefaultSlots is the most slots in a roll whose manifest gives no limit.
 	DefaultSlots int
@@ -125,6 +127,8 @@ func newRules(version int) Rules {
 
 		DefaultSlots: defaultSlots(version),
 		MaxVotes:     maxVotes(version),
+
+		Seals: version >= 5,
 
 		ShuffleForm: min(version, lists.TallBands),
 		ResultForm:  resultForm(version),
@@ -180,10 +184,15 @@ func (m *Manifest) HostRole() Role {
 
 func (m *Manifest) hasKnownVersion() bool { return m.Version >= 1 && m.Version <= Version }
 
-// Has reports whether the election's version has a kind of entry.
+// Has reports whether the election has a kind of entry.
 func (e *Election) Has(kind Kind) bool {
-	if kind == KindMiddleList {
+	switch kind {
+	case KindMiddleList:
 		return e.Rules().Pairs
+	case KindUnseal:
+		return e.HasSeal()
+	case KindMarks, KindAttest, KindPapers:
+		return e.TakesPaper()
 	}
 	return kinds[kind].create != nil && kinds[kind].since <= e.Version
 }

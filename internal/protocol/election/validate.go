@@ -21,7 +21,7 @@ func (m *Manifest) validate() error {
 	if m.Suite != Production && m.Suite != TestSmall {
 		return fmt.Errorf("suite %.40q is not known: want %s or %s", m.Suite, Production, TestSmall)
 	}
-	if err := errors.Join(m.validateContests(), m.validateClasses(), m.validateTexts(), m.validatePresentation(), m.validateTimes(), m.validateMemberLimit(), m.validateZone(), m.validateParties()); err != nil {
+	if err := errors.Join(m.validateContests(), m.validateClasses(), m.validateTexts(), m.validatePresentation(), m.validateTimes(), m.validateSeal(), m.validateMemberLimit(), m.validateZone(), m.validateParties()); err != nil {
 		return err
 	}
 	return errors.Join(m.validateAddresses(), m.CheckSides()) // They compare lists whose lengths are now known to be small.
@@ -59,6 +59,8 @@ func (c Contest) validateRules(rules *Rules) error {
 		return errors.New("only a motion has a majority or a quorum, and none in version 1")
 	case !rules.ContestRules && (c.Rule == count.Meek || c.Rule == count.ERS97 || c.hasOwnRules() || len(c.Recommended) > 0):
 		return errors.New("versions 1 to 4 have no rule meek or ers97, and no contest has rules of its own")
+	case c.ChairDecides && c.Rule != count.Motion:
+		return errors.New("only a motion has chair_decides")
 	case !rules.UnfilledSeats && c.Seats > len(c.Candidates):
 		return errors.New("version 1 has no more seats than candidates")
 	case c.Majority != "" && c.Majority.CheckMajority() != nil:
@@ -156,8 +158,11 @@ func (m *Manifest) validateParties() error {
 	owners := map[PublicKey]Party{}
 	for _, role := range Roles {
 		cards, least, most := m.Cards(role), 1, MaxParties
-		if role == Custodian {
+		if role.IsOptional() {
 			least = 0
+		}
+		if role == Chair {
+			most = 1
 		}
 		if role == Registrar {
 			most = MaxRegistrars

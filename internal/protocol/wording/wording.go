@@ -22,7 +22,7 @@ var blank = regexp.MustCompile(`\{[^{}]*\}`)
 
 // Check checks an officer's text for a phrase.
 func Check(name, text string) error {
-	if _, known := builtIn["en"][name]; !known {
+	if _, known := builtIn["en"][name]; !known && forPaper["en"][name] == "" {
 		return fmt.Errorf("there is no phrase %.40q: the phrases are %s", name, strings.Join(slices.Sorted(maps.Keys(builtIn["en"])), ", "))
 	}
 	if strings.HasSuffix(name, "subject") && strings.Contains(text, "\n") {
@@ -42,9 +42,10 @@ func Check(name, text string) error {
 // English.
 func In(language, main string, officer map[string]Phrases) Phrases {
 	phrases := maps.Clone(builtIn["en"])
+	maps.Copy(phrases, forPaper["en"])
 	for _, tag := range []string{main, language} {
 		base, _, _ := strings.Cut(tag, "-")
-		for _, better := range []Phrases{builtIn[base], officer[base], officer[tag]} {
+		for _, better := range []Phrases{builtIn[base], forPaper[base], officer[base], officer[tag]} {
 			maps.Copy(phrases, better)
 		}
 	}
@@ -53,8 +54,17 @@ func In(language, main string, officer map[string]Phrases) Phrases {
 
 // Missing returns the phrases that a reader of a language would get in another.
 func Missing(language string, officer map[string]Phrases) []string {
+	return missing(builtIn, language, officer)
+}
+
+// MissingForPaper is Missing, for the phrases of a paper ballot.
+func MissingForPaper(language string, officer map[string]Phrases) []string {
+	return missing(forPaper, language, officer)
+}
+
+func missing(table map[string]Phrases, language string, officer map[string]Phrases) []string {
 	base, _, _ := strings.Cut(language, "-")
-	return slices.DeleteFunc(slices.Sorted(maps.Keys(builtIn["en"])), func(name string) bool {
-		return builtIn[base][name]+officer[base][name]+officer[language][name] != ""
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(table["en"])), func(name string) bool {
+		return table[base][name]+officer[base][name]+officer[language][name] != ""
 	})
 }

@@ -16,8 +16,12 @@ type Facts struct {
 	Status   boardapi.Status
 	// Missing is what the set-up still lacks.
 	Missing []election.Owed
-	Probes  map[election.Party]Probe
-	Erased  []election.Party
+	// Papers is what the paper ballots wait for.
+	Papers []election.Owed
+	// Undirected says that a motion lacks the chair's direction.
+	Undirected bool
+	Probes     map[election.Party]Probe
+	Erased     []election.Party
 }
 
 // List works out each party's row.
@@ -85,6 +89,10 @@ func (f *Facts) standing(p election.Party) (State, Step) {
 		return Down, StartNode
 	case owed >= 0:
 		return Preparing, setupStep(f.Missing[owed])
+	case slices.ContainsFunc(f.Papers, owes):
+		return Counting, paperSteps[f.Papers[slices.IndexFunc(f.Papers, owes)].What]
+	case p.Role == election.Chair && f.Undirected:
+		return Ready, Direct
 	case s.Phase == election.Unstarted && !isNode:
 		return Preparing, ""
 	case s.Phase == election.Unstarted:
@@ -102,6 +110,8 @@ func (f *Facts) standing(p election.Party) (State, Step) {
 	}
 	return Ready, ""
 }
+
+var paperSteps = map[string]Step{election.OwesMarks: MarkEnvelopes, election.OwesAttest: AttestPapers, election.OwesPapers: PublishPapers}
 
 var lastSteps = map[election.Role]Step{
 	election.Officer: Declare, election.Registrar: EraseRoll, election.Mixer: EraseKey, election.Custodian: DestroyKey,

@@ -141,14 +141,14 @@ func (w *Watch) noteElection(found map[string]string, look Look) {
 			found["few-voters"] = strings.TrimSpace(found["few-voters"] + " " + box.Warning())
 		}
 	}
-	count := fmt.Sprint(s.Phase, s.Size)
+	count := fmt.Sprint(s.Phase, s.Size, s.CountRests)
 	for _, m := range s.Mixers {
 		count += fmt.Sprint(m.Stage, m.Progress)
 	}
 	if count != w.count {
 		w.count = count
 		w.counted = look.At
-	} else if s.Phase == election.Mixing && look.At.Sub(w.counted) >= countPatience {
+	} else if s.Phase == election.Mixing && !s.CountRests && look.At.Sub(w.counted) >= countPatience {
 		found["count-stopped"] = "The count has stopped. " + waiting
 	}
 	for _, row := range look.List.Rows {

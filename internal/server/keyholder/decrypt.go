@@ -50,6 +50,8 @@ func (v *View) Owes(ctx context.Context, box, mixer int) (DecryptionTask, bool, 
 var (
 	ErrPollOpen   = errors.New("refusing to decrypt before the close")
 	ErrIncomplete = errors.New("refusing to decrypt before the whole chain of shuffles is verified")
+	ErrSealed     = errors.New("refusing to decrypt before the replicas have unsealed the ballots")
+	ErrHeld       = errors.New("refusing to decrypt before this machine's clock shows the time until which the result is held")
 	ErrNotInChain = errors.New("refusing to decrypt a chain that lacks this mixer's own shuffle")
 	ErrNotLost    = errors.New("refusing to decrypt for a mixer that no majority of custodians has voted to stand in for")
 )
@@ -71,7 +73,7 @@ func (v *View) MayDecrypt(status verifier.BoxStatus, mixer int) error {
 	case !v.isMixer(mixer) && !v.State.Lost(mixer):
 		return ErrNotLost
 	}
-	return nil
+	return v.checkSeal()
 }
 
 // secrets returns the keys with which the party decrypts a box: its own, or its shares

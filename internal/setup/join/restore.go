@@ -138,6 +138,9 @@ func (j *joining) takeOver(ctx context.Context, id *node.Identity, stages *stage
 		return fmt.Errorf("the role %s runs no node: leave out --public and --peer", j.Role)
 	case j.Role == election.Registrar:
 		return j.restoreRoll(ctx, id)
+	case j.Role == election.Chair:
+		j.say("%s", chairsStep)
+		return nil
 	case j.Role == election.Custodian:
 		return j.once(ctx, id, custodian.Confirm)
 	}

@@ -68,6 +68,10 @@ func (j *joining) takePart(ctx context.Context, id *node.Identity, stages *stage
 	switch id.Self.Role {
 	case election.Registrar:
 		return j.publishRoll(ctx, id)
+	case election.Chair:
+		beside.Wait() // A chair has no further step, during which the confirmation could go.
+		j.say("%s", chairsStep)
+		return nil
 	case election.Custodian:
 		err := j.once(ctx, id, custodian.Confirm)
 		if err == nil {
@@ -206,3 +210,5 @@ func (j *joining) awaitStart(ctx context.Context, id *node.Identity) (election.P
 		}
 	}
 }
+
+const chairsStep = "Once the officer has approved the opening, cast the votes that members leave to you with 'hustings chair direct'."

@@ -41,6 +41,8 @@ type Config struct {
 	ContestClasses map[string][]string
 	// The defaults are 20 members, 2 registrars, 5 replicas, 3 issuers, 1 intake node and 3 mixers.
 	Members, Registrars, Replicas, Issuers, Intakes, Mixers, Custodians int
+	// With Chairs at 1, members may leave every motion to the chair.
+	Chairs int
 	// Edit, if set, changes the manifest before it is fixed.
 	Edit func(*election.Manifest)
 }
@@ -90,10 +92,12 @@ func New(t testing.TB, c Config) *Poll {
 		Intakes:    cards(election.Intake, cmp.Or(c.Intakes, 1)),
 		Mixers:     cards(election.Mixer, cmp.Or(c.Mixers, 3)),
 		Custodians: cards(election.Custodian, c.Custodians),
+		Chairs:     cards(election.Chair, c.Chairs),
 	}
 	m.ClassList = c.Classes
 	for i, contest := range m.Contests {
 		m.Contests[i].Classes = c.ContestClasses[contest.ID]
+		m.Contests[i].ChairDecides = c.Chairs > 0 && contest.Rule == count.Motion
 	}
 	m.Version = cmp.Or(c.Version, election.Version)
 	if m.Rules().Presentation {

@@ -45,6 +45,8 @@ type Walk struct {
 	papers  map[election.Hash]vote // by credential
 	// lists holds, by box, lists whose elements all decode.
 	lists map[int][]election.Blob
+	// attested holds the Papers entries that registrars were last asked to attest.
+	attested []election.Entry
 }
 
 var logo = []byte("a logo")
@@ -126,6 +128,9 @@ func (w *Walk) config() Config {
 		c.Classes = []election.ClassSpec{{ID: "a", Title: "A", Weight: 1, OpenVotes: !w.oneIn(4)}, {ID: "b", Title: "B", Weight: pick(w, 1, 3, count.MaxWeight), OpenVotes: true}}
 		c.ContestClasses = map[string][]string{"audit": pick(w, nil, []string{"b"})}
 	}
+	if election.RulesOf(c.Version).Seals {
+		c.Chairs = w.IntN(2)
+	}
 	c.Edit = func(m *election.Manifest) {
 		m.ClosesByHand = w.oneIn(2)
 		m.Translations = map[string]map[string]string{"es": {"Candidate 1": "Uno"}}
@@ -138,6 +143,9 @@ func (w *Walk) config() Config {
 		}
 		if m.Rules().ContestRules {
 			DrawContestRules(w.Rand, m.Contests)
+		}
+		if m.Rules().Seals {
+			w.drawSeal(m)
 		}
 		if m.Rules().PageAddresses {
 			m.PageAddresses = []string{"https://vote.example/"}
@@ -160,6 +168,8 @@ func (w *Walk) meddle(phase election.Phase) {
 		w.offerRaw(pick(w, w.Steps...).Entry)
 	case w.oneIn(6):
 		w.offer(w.blankEntry())
+	case w.Rules().Seals && w.oneIn(6):
+		w.meddleInSeal()
 	case phase >= election.Mixing && !w.oneIn(8):
 		w.meddleInMix()
 	default:

@@ -16,6 +16,8 @@ func (w *Walk) advanceMix() {
 	switch {
 	case status.Count != nil:
 		w.offer(&election.Result{List: status.ChainEnds(), Count: w.Expected().Digest()})
+	case w.State.Summary().Sealed && (box.Complete || w.oneIn(3)):
+		w.advanceSeal()
 	case !box.Complete && w.oneIn(8):
 		w.standIn(w.IntN(len(w.Mixers)))
 	case !box.Complete && len(box.Chain) > 0 && w.oneIn(4): // The last link's author goes again.

@@ -48,9 +48,13 @@ func New(t *testing.T, config Config) *Cluster {
 	config.Issuers = 1
 	config.Registrars = 1
 	config.Members = config.Ballots + 1
+	edit := config.Edit
 	config.Edit = func(m *election.Manifest) {
 		m.GraceSeconds = 0
 		m.MixerDeadlineSeconds = cmp.Or(config.DeadlineSeconds, 86400)
+		if edit != nil {
+			edit(m)
+		}
 	}
 	c := &Cluster{clustertest.New(t, config.Config), t}
 	c.StartBoard()

@@ -75,6 +75,8 @@ type Status struct {
 	// parties, if any, who must act for that.
 	Waiting    string          `json:"waiting"`
 	WaitingFor []election.Owed `json:"waiting_for"`
+	// CountRests says that the ballots are shuffled, and stay sealed for the paper ballots or until the manifest's time. That is no fault.
+	CountRests bool `json:"count_rests,omitempty"`
 }
 
 // Hold is a reason why a poll is still open after its closing time.

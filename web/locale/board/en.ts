@@ -123,6 +123,22 @@ export const en = {
   turnoutByClass: "Turnout by class of member",
   classWeight: "Weight: {n}",
   classVoted: "{n} of {total}",
+  resultHeld: "The result is held until {time}. Nobody can decrypt the ballots before then.",
+  papersAwaited:
+    "This election also takes paper ballots. No online ballot is decrypted until those have been signed for, after the close.",
+  onPaper: "Of those, on paper",
+  paperDecided: "Paper ballots decided this outcome",
+  paperIdle: "Paper ballots did not decide this outcome",
+  paperSets:
+    "Online ballots, which are proved: {online}. Paper ballots, which rest on the word of the election officer and the registrars: {paper}.",
+  paperApart: "Online and paper votes apart",
+  paperVotes: "{online} online, {paper} on paper",
+  chairDirected: "Votes that members left to the chair: {n}. The chair chose “{answer}”, and the totals include them.",
+  chairSilent: "Votes that members left to the chair: {n}. The chair gave no direction, so they count as abstentions.",
+  slotOnPaper:
+    "Nobody has used this code online, but a paper ballot came back in this member’s name, and is counted. If you sent none, tell the election officer.",
+  slotUnmarked:
+    "Nobody has used this code online, and the record has no paper ballot for this member. Paper ballots are put on the record only after the close.",
   quota: "Quota: {n}",
   elected: "Elected",
   chosen: "Chosen",
@@ -249,6 +265,10 @@ export const en = {
   "next.approve": "open the poll, once the others are ready",
   "next.amend": "agree to the changes to the roll",
   "next.keepRunning": "keep the node running",
+  "next.markEnvelopes": "mark the returned envelopes",
+  "next.attestPapers": "attest the papers, once they are keyed",
+  "next.publishPapers": "publish the attested papers",
+  "next.direct": "direct the votes that are left to the chair",
   "next.declare": "declare the result",
   "next.eraseKey": "stop the node, and erase its key",
   "next.eraseRoll": "erase the members’ names, after the time for disputes",

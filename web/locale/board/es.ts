@@ -130,6 +130,23 @@ export const es: BoardMessages = {
   turnoutByClass: "Participación por clase de miembro",
   classWeight: "Peso: {n}",
   classVoted: "{n} de {total}",
+  resultHeld: "El resultado se reserva hasta el {time}. Nadie puede descifrar las papeletas antes.",
+  papersAwaited:
+    "Esta elección también admite votos por correo. No se descifra ningún voto en línea hasta que aquellos se hayan certificado, tras el cierre.",
+  onPaper: "De ellas, por correo",
+  paperDecided: "Los votos por correo decidieron este resultado",
+  paperIdle: "Los votos por correo no decidieron este resultado",
+  paperSets:
+    "Votos en línea, que están demostrados: {online}. Votos por correo, que dependen de la palabra de la autoridad electoral y de los registradores: {paper}.",
+  paperApart: "Votos en línea y por correo, por separado",
+  paperVotes: "{online} en línea, {paper} por correo",
+  chairDirected: "Votos confiados a la presidencia: {n}. La presidencia eligió «{answer}», y los totales los incluyen.",
+  chairSilent:
+    "Votos confiados a la presidencia: {n}. La presidencia no se pronunció, así que cuentan como abstenciones.",
+  slotOnPaper:
+    "Nadie ha usado este código en línea, pero llegó un voto por correo a nombre de este miembro, y se cuenta. Si usted no lo envió, avise a la autoridad electoral.",
+  slotUnmarked:
+    "Nadie ha usado este código en línea, y no consta ningún voto por correo de este miembro. Los votos por correo solo se registran tras el cierre.",
   quota: "Cuota: {n}",
   elected: "Con puesto",
   chosen: "Elegida",
@@ -259,6 +276,10 @@ export const es: BoardMessages = {
   "next.approve": "abrir la votación cuando los demás estén a punto",
   "next.amend": "aprobar los cambios del censo",
   "next.keepRunning": "mantener el nodo en marcha",
+  "next.markEnvelopes": "registrar los sobres recibidos",
+  "next.attestPapers": "certificar las papeletas, una vez transcritas",
+  "next.publishPapers": "publicar las papeletas certificadas",
+  "next.direct": "emitir los votos confiados a la presidencia",
   "next.declare": "proclamar el resultado",
   "next.eraseKey": "detener el nodo y borrar su clave",
   "next.eraseRoll": "borrar los nombres tras el plazo de impugnación",

@@ -20,7 +20,8 @@ func (r *Reporter) ServeChecklist(w http.ResponseWriter, req *http.Request) erro
 }
 
 func (r *Reporter) checklist() *checklist.List {
-	facts := checklist.Facts{Election: r.Election, Status: r.Status(), Missing: r.State.Missing(), Probes: r.prober.Latest()}
+	facts := checklist.Facts{Election: r.Election, Status: r.Status(), Missing: r.State.Missing(), Papers: r.State.PapersOwed(), Probes: r.prober.Latest()}
+	facts.Undirected = r.State.AwaitsDirection()
 	for _, role := range []election.Role{election.Mixer, election.Registrar} {
 		for i := 0; i < len(r.Election.Cards(role)) && facts.Status.Phase == election.Final; i++ {
 			p := election.Party{Role: role, Index: i}

@@ -17,6 +17,8 @@ var (
 		"When a party's certificate expires, if that is before the close, or 0 if it is bad.", []string{"party"}, nil)
 
 	pageChanged = prometheus.NewDesc(MetricPrefix+"page_changed", "1 for a host that has served another voting page during the poll.", []string{"address"}, nil)
+
+	countRests = prometheus.NewDesc(MetricPrefix+"count_rests", "1 while the shuffled ballots wait for paper ballots, or for the time of a held result.", nil, nil)
 )
 
 // Describe implements prometheus.Collector.
@@ -24,11 +26,15 @@ func (*Reporter) Describe(out chan<- *prometheus.Desc) {
 	out <- partyUp
 	out <- partyCertificate
 	out <- pageChanged
+	out <- countRests
 }
 
 // Collect exports the checklist, so that one replica's operator can watch over every party.
 func (r *Reporter) Collect(out chan<- prometheus.Metric) {
 	list := r.checklist()
+	if r.Status().CountRests {
+		out <- prometheus.MustNewConstMetric(countRests, prometheus.GaugeValue, 1)
+	}
 	for _, host := range list.Hosts {
 		if host.Caught != 0 {
 			out <- prometheus.MustNewConstMetric(pageChanged, prometheus.GaugeValue, 1, host.Address)

@@ -19,7 +19,7 @@ func (r *Reporter) mixerStage(party election.Party, phase election.Phase, mix ve
 		switch {
 		case phase == election.Final || box.Complete && !slices.Contains(box.Undecrypted, party):
 			stage = boardapi.StageDecrypted
-		case box.Complete:
+		case box.Complete && !r.State.Summary().Sealed:
 			stage = boardapi.StageDecrypting
 		case slices.ContainsFunc(box.Chain, own):
 			stage = boardapi.StageShuffled
@@ -44,6 +44,9 @@ func (r *Reporter) mixWaits(mix verifier.Status) (string, []election.Owed) {
 	if !mix.Complete {
 		return "The shuffles are being checked.", r.unendorsed("check the shuffles")
 	}
+	if r.State.Summary().Sealed {
+		return r.sealWaits()
+	}
 	for i, box := range mix.Boxes {
 		var owed []election.Owed
 		for _, party := range r.holdingUp(box) {
@@ -54,6 +57,17 @@ func (r *Reporter) mixWaits(mix verifier.Status) (string, []election.Owed) {
 		}
 	}
 	return "The votes are being counted.", r.unendorsed("sign the result")
+}
+
+// sealWaits says what keeps shuffled ballots from being decrypted.
+func (r *Reporter) sealWaits() (string, []election.Owed) {
+	if owed := r.State.PapersOwed(); owed != nil {
+		return "The online ballots are shuffled. They stay sealed until the paper ballots are on the record.", owed
+	}
+	if r.Now().Unix() < r.Election.HeldUntil {
+		return "The ballots are shuffled. The result is held until " + utc(r.Election.HeldUntil) + ", and nothing is decrypted before then.", nil
+	}
+	return "The ballots are due to be unsealed.", r.unendorsed("sign the unsealing")
 }
 
 // holdingUp lists the parties that a box's decryption waits for. A slice needs the shares of every mixer,

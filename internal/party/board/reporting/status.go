@@ -70,6 +70,7 @@ func (r *Reporter) Status() boardapi.Status {
 		s.Waiting, owed = r.electionWaits(s.Summary, mix, casting)
 	}
 	s.WaitingFor = append(s.WaitingFor, owed...)
+	s.CountRests = mix.Complete && s.Sealed && (r.State.PapersOwed() != nil || r.Now().Unix() < r.Election.HeldUntil)
 	if s.Phase.Polling() {
 		s.ThinBoxes = r.State.ThinBoxes()
 		s.Outage, _ = r.Outage()

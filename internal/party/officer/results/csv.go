@@ -50,6 +50,9 @@ func (s *summary) writeTurnout(w io.Writer) error {
 		number("", "class:"+c.ID+":members", c.Members)
 		number("", "class:"+c.ID+":credentials", c.Claims)
 		number("", "class:"+c.ID+":ballots", c.Ballots)
+		if s.Manifest.TakesPaper() {
+			number("", "class:"+c.ID+":on_paper", c.OnPaper)
+		}
 	}
 	for _, c := range s.Contests {
 		number(c.ID, "electorate", c.Result.Electorate)
@@ -57,6 +60,10 @@ func (s *summary) writeTurnout(w io.Writer) error {
 		number(c.ID, "blank", c.Result.Blank)
 		number(c.ID, "spoiled", c.Result.Spoiled)
 		number(c.ID, "valid_votes", c.Result.ValidVotes)
+		for i, row := range c.PaperRows() {
+			number(c.ID, "option:"+strconv.Itoa(i+1)+":proved", row.Proved)
+			number(c.ID, "option:"+strconv.Itoa(i+1)+":attested", row.Attested)
+		}
 		if c.Rule == count.ScottishSTV {
 			number(c.ID, "quota", c.Result.Quota)
 		}

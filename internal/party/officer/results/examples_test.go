@@ -21,10 +21,17 @@ func declare(t *testing.T, example string, ballots ...[]count.Marks) (report, co
 	if err != nil {
 		t.Fatal(err)
 	}
-	p := electiontest.New(t, electiontest.Config{Members: 40, Mixers: 1, Classes: draft.Manifest.ClassList, Edit: func(m *election.Manifest) { m.Contests = draft.Manifest.Contests }})
+	config := electiontest.Config{Members: 40, Mixers: 1, Classes: draft.Manifest.ClassList, Edit: func(m *election.Manifest) { m.Contests = draft.Manifest.Contests }}
+	if draft.Manifest.NeedsChair() {
+		config.Chairs = 1
+	}
+	p := electiontest.New(t, config)
 	p.Open()
 	p.Vote(slices.Concat(ballots...)...)
 	p.Close()
+	if p.HasSeal() {
+		p.Post(&election.Unseal{})
+	}
 	p.Finish()
 	record, out := t.TempDir(), t.TempDir()
 	if err := p.Files().Save(record); err != nil {

@@ -27,6 +27,7 @@ var report = template.Must(template.New("report").Funcs(template.FuncMap{
 	"n":       func(n int) string { return grouped(strconv.Itoa(n)) },
 	"css":     cssString,
 	"forgery": func() string { return audit.ForgeryCaveat },
+	"paper":   func() string { return audit.PaperCaveat },
 	"share":   turnoutShare,
 	"pages": func(stages []count.Stage) [][]count.Stage {
 		return slices.Collect(slices.Chunk(stages, stagesPerTable))

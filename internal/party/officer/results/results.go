@@ -148,10 +148,18 @@ func reconcile(r *audit.Report) []line {
 		{1, "struck", "Struck out", r.Struck},
 		{1, "members", "Members entitled to vote", r.Members},
 		{2, "unclaimed", "Claimed no credential", r.Members - r.Claims},
-		{2, "credentials", "Credentials issued", r.Claims},
-		{3, "unused_credentials", "Not used", r.UnusedCredentials},
-		{3, "ballots", "Ballots cast, mixed and counted", r.Result.Ballots},
 	}
+	if r.Manifest.TakesPaper() {
+		lines = append(lines,
+			line{3, "on_paper", "Voted on paper: attested, and not proved", r.OnPaper},
+			line{3, "no_ballot", "Did not vote", r.Members - r.Claims - r.OnPaper},
+		)
+	}
+	lines = append(lines,
+		line{2, "credentials", "Credentials issued", r.Claims},
+		line{3, "unused_credentials", "Not used", r.UnusedCredentials},
+		line{3, "ballots", "Ballots cast, mixed and counted", r.Result.Ballots - r.OnPaper},
+	)
 	// With several boxes, nobody can tell which papers came from one ballot.
 	depth, papers, blank := 4, 0, "Blank in every contest"
 	for _, box := range r.Result.Boxes {
@@ -183,6 +191,23 @@ func (c contest) Outcome() string { return c.Result.Outcome(c.Names) }
 
 // Notes gives what else the declaration must say of the contest.
 func (c contest) Notes() []string { return c.Result.Notes(c.Names) }
+
+// A paperRow is one option's votes online and on paper.
+type paperRow struct {
+	Name             string
+	Proved, Attested int
+}
+
+// PaperRows is empty unless the election had paper ballots.
+func (c contest) PaperRows() (rows []paperRow) {
+	if c.Result.Paper == nil {
+		return nil
+	}
+	for i, proved := range c.Result.Paper.Proved.Votes {
+		rows = append(rows, paperRow{c.Names[i], proved, c.Result.Paper.Attested.Votes[i]})
+	}
+	return rows
+}
 
 // Reasons explains a stage.
 func (c contest) Reasons(stage count.Stage) []string { return c.Result.Reasons(stage.Stage-1, c.Names) }

@@ -33,11 +33,14 @@ const (
 //go:embed pages.html
 var source string
 
+//go:embed paper.html
+var paperSource string
+
 // reload is the pages' one script. Chromium and WebKit keep even a no-store page for their Back button.
 const reload = `onpageshow = (event) => { if (event.persisted) { document.body.remove(); location.replace(location.href); } };`
 
 var (
-	pages      = template.Must(template.New("").Parse(source + "<script>" + reload + "</script>\n"))
+	pages      = template.Must(template.New("").Parse(paperSource + source + "<script>" + reload + "</script>\n"))
 	reloadHash = sha256.Sum256([]byte(reload))
 	policy     = "default-src 'none'; script-src 'sha256-" + base64.StdEncoding.EncodeToString(reloadHash[:]) +
 		"'; style-src 'unsafe-inline'; img-src data:; form-action 'self'; frame-ancestors 'none'; base-uri 'none'"
@@ -64,6 +67,8 @@ type desk struct {
 	sessions sync.Map
 	// acting joins a clerk's clicks that send the same form at once, and replacing all those that replace one member's code.
 	acting, replacing singleflight.Group
+	// keying lets one clerk at a time compare a reading with the earlier ones, and save it.
+	keying sync.Mutex
 }
 
 // page is all that the templates show.
@@ -82,6 +87,11 @@ type page struct {
 	Surprising bool
 	// From is where a clerk who must sign in was at work.
 	From place
+	// TakesPaper adds the pages for paper ballots. At most one of those three is shown.
+	TakesPaper bool
+	Envelope   *envelopePage
+	Keying     *keyingPage
+	Unsettled  *unsettledPage
 }
 
 // New returns the desk's handler.
@@ -93,7 +103,11 @@ func New(c Config) http.Handler {
 	routes.Handle("GET /member", d.signedIn(d.member))
 	routes.Handle("POST /member", d.signedIn(d.act))
 	routes.Handle("GET /letter", d.signedIn(d.letter))
-	guarded := http.NewCrossOriginProtection().Handler(http.MaxBytesHandler(routes, maxForm))
+	d.addPaperRoutes(routes)
+	limited := http.NewServeMux()
+	limited.Handle("/", http.MaxBytesHandler(routes, maxForm))
+	limited.Handle("/papers", http.MaxBytesHandler(routes, maxKeyingForm))
+	guarded := http.NewCrossOriginProtection().Handler(limited)
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		for name, value := range map[string]string{
 			"Content-Security-Policy": policy,
@@ -111,6 +125,7 @@ func New(c Config) http.Handler {
 func (d *desk) show(w http.ResponseWriter, status int, p page) {
 	p.Heading = d.Book.Title()
 	p.CanMail = d.Mail != nil
+	p.TakesPaper = d.election().TakesPaper()
 	var text bytes.Buffer
 	if err := pages.Execute(&text, p); err != nil {
 		http.Error(w, err.Error(), http.StatusInternalServerError)

@@ -48,6 +48,8 @@ type Text struct {
 	Title, Introduction string
 	Opens, Closes       string
 	phrases             wording.Phrases
+	// ballot is nil unless the letters include the ballot paper.
+	ballot *election.Wording
 }
 
 // NewForm returns the form of the registrar with the given index. deadline is

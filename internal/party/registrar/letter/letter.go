@@ -33,6 +33,10 @@ type Letter struct {
 	site.Links
 	// Reissued says that the code replaces an earlier one.
 	Reissued bool
+	// ReturnCode goes back with a paper ballot. It is empty if the election takes none.
+	ReturnCode string
+
+	class int
 }
 
 // Plain returns a letter that holds no code, to the member in a slot.
@@ -52,7 +56,7 @@ func (f *Form) Letter(m members.Member, code election.Code) Letter {
 
 func (f *Form) letter(m members.Member, slot, class int, codes ...string) Letter {
 	i, _ := f.languages.Find(m.Language)
-	l := Letter{Form: f, Text: f.texts[i], Member: m}
+	l := Letter{Form: f, Text: f.texts[i], Member: m, class: class}
 	if f.e.Page != (election.Hash{}) {
 		l.Links = f.hosts.Links(slot, l.Tag, codes...)
 		l.Check = l.Check.For(slot, class)
@@ -155,7 +159,7 @@ func (l Letter) howToVote() []paragraph {
 func (l Letter) mail(subject string, opening ...paragraph) mailer.Mail {
 	paragraphs := slices.Concat([]paragraph{{Text: l.Say("greeting")}}, opening, []paragraph{l.sayIf(len(l.Others) > 0, "others")}, l.howToVote())
 	paragraphs = append(paragraphs,
-		paragraph{Text: l.Say("fingerprint"), Value: l.Fingerprint}, paragraph{Text: l.Say("care")},
+		paragraph{Text: l.Say("fingerprint"), Value: l.Fingerprint}, paragraph{Text: l.Say("care")}, l.mailedReturnCode(),
 		l.sayIf(l.Contact != "", "contact"), paragraph{Text: l.Say("signature")})
 	return l.compose(subject, paragraphs)
 }
@@ -185,7 +189,7 @@ var (
 	//go:embed page.tmpl
 	pageLayout string
 
-	layouts = template.Must(template.New("").Parse(mailLayout + pageLayout))
+	layouts = template.Must(template.New("").Parse(mailLayout + pageLayout + paperLayout))
 )
 
 func dataURL(image []byte) template.URL {
@@ -213,6 +217,7 @@ func (f *Form) WriteNotices(w io.Writer, letters iter.Seq[Letter]) error {
 }
 
 func (f *Form) writePages(w io.Writer, pages map[string]any) error {
+	pages["Paper"] = f.e.TakesPaper()
 	if f.Logo != nil {
 		pages["Logo"] = dataURL(f.Logo)
 	}
@@ -220,14 +225,19 @@ func (f *Form) writePages(w io.Writer, pages map[string]any) error {
 }
 
 // WriteMerge writes a CSV file with a row for each letter.
-func (*Form) WriteMerge(w io.Writer, letters iter.Seq[Letter]) error {
-	rows := sheet.NewWriter(w, "id", "name", "email", "address", "code", "link", "fingerprint", "election", "closes", "also_needs_code_from", "language", "class",
-		"spare_link", "second_spare_link", "check_link")
+func (f *Form) WriteMerge(w io.Writer, letters iter.Seq[Letter]) error {
+	header := []string{"id", "name", "email", "address", "code", "link", "fingerprint", "election", "closes", "also_needs_code_from", "language", "class",
+		"spare_link", "second_spare_link", "check_link"}
+	if f.e.TakesPaper() {
+		header = append(header, "return_code")
+	}
+	rows := sheet.NewWriter(w, header...)
 	for l := range letters {
 		var spare [2]site.Link
 		copy(spare[:], l.Spare)
-		rows.InertRow(l.ID, l.Name, l.Mailbox(), l.Address, l.Code, l.Own.URL, l.Fingerprint, l.Title, l.Closes, strings.Join(l.Others, "; "), l.Tag, l.Class,
-			spare[0].URL, spare[1].URL, l.Check.URL)
+		cells := []string{l.ID, l.Name, l.Mailbox(), l.Address, l.Code, l.Own.URL, l.Fingerprint, l.Title, l.Closes, strings.Join(l.Others, "; "), l.Tag, l.Class,
+			spare[0].URL, spare[1].URL, l.Check.URL, l.ReturnCode}
+		rows.InertRow(cells[:len(header)]...)
 	}
 	return rows.Flush()
 }

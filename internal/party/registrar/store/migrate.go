@@ -9,7 +9,7 @@ import (
 )
 
 // toVersion5 makes the tables of version 4 into those of version 5, also in a new database. It rewrites no row.
-const toVersion5 = `
+const toVersion5 = paperTables + `
 ALTER TABLE events ADD was TEXT NOT NULL DEFAULT '';
 CREATE TABLE commits (name TEXT NOT NULL, count INTEGER NOT NULL, sum INTEGER NOT NULL);
 INSERT INTO commits VALUES ('` + migratedName + `', 0, 0);

@@ -34,7 +34,7 @@ END;`
 func released(t *testing.T, version, size int, name string) string {
 	path, first := filepath.Join(t.TempDir(), "members.db"), Change{Owned: 20, Tested: true, Events: []Event{oldEvent}}
 	first.Added = namesakes(size, name)
-	back := "ALTER TABLE events DROP was; DROP TABLE commits; DROP TABLE superseded; DROP TABLE duties;" + releasedIndex
+	back := "ALTER TABLE events DROP was; DROP TABLE commits; DROP TABLE superseded; DROP TABLE duties; DROP TABLE envelopes; DROP TABLE keyings;" + releasedIndex
 	if version == 3 {
 		back += "DROP TRIGGER index_dropped; ALTER TABLE book DROP sum; ALTER TABLE members DROP sum; ALTER TABLE events DROP sum;"
 	}

@@ -1,0 +1,87 @@
+package registrar
+
+import (
+	"context"
+	"errors"
+	"strconv"
+	"strings"
+
+	"hustings/internal/party/registrar/letter"
+	"hustings/internal/party/registrar/paper"
+	"hustings/internal/party/registrar/store"
+	"hustings/internal/protocol/election"
+)
+
+// withPaper adds the ballot paper, as it now reads, to the first registrar's form.
+func (b *Book) withPaper(ctx context.Context, form *letter.Form) error {
+	if !b.id.Election.TakesPaper() || b.id.Self.Index != 0 {
+		return nil
+	}
+	changes, err := b.id.Board.AllEntries(ctx, election.KindWithdraw, election.KindCorrect)
+	if err != nil {
+		return errors.Join(ErrNoBoard, err)
+	}
+	form.AddBallotPaper(changes)
+	return nil
+}
+
+// returnCode is the one that goes with a voting code, or is empty if the election takes no paper.
+func (b *Book) returnCode(c election.Code) string {
+	if !b.id.Election.TakesPaper() {
+		return ""
+	}
+	return paper.NewCode(b.id, c.Slot, c.Version, c.Class).Format(b.id.Election)
+}
+
+func (v *boardView) paperSlot(slot int) paper.Slot {
+	return paper.Slot{OnRoll: slot < v.Size && !v.isStruck(slot), Claimed: v.claimed(slot), Version: v.Versions[slot]}
+}
+
+// RecordEnvelope notes a returned envelope, and returns the number to write on it. If one with the same codes has come before, it returns that one's.
+func (b *Book) RecordEnvelope(typed []string) (number int, isNew bool, err error) {
+	codes, err := paper.Check(b.id, b.view().paperSlot, typed)
+	if err != nil {
+		return 0, false, &RefusedEnvelope{err}
+	}
+	var spelt []string
+	for _, code := range codes {
+		spelt = append(spelt, code.Format(b.id.Election))
+	}
+	return b.db.AddEnvelope(store.Envelope{Codes: strings.Join(spelt, " "), Clerk: b.clerk})
+}
+
+// RefusedEnvelope is the error of recording an envelope that cannot count.
+type RefusedEnvelope struct{ error }
+
+// Envelopes returns those that clerks have recorded, as no registrar has checked them yet.
+func (b *Book) Envelopes() (envelopes []paper.Envelope, err error) {
+	if b.db == nil {
+		return nil, errEmpty
+	}
+	stored, err := b.db.Envelopes()
+	for _, e := range stored {
+		codes := strings.Fields(e.Codes)
+		envelopes = append(envelopes, paper.Envelope{Number: strconv.Itoa(e.N), Codes: codes, Checks: make([]string, len(codes))})
+	}
+	return envelopes, err
+}
+
+// CheckEnvelopes checks envelopes against the log of a closed poll.
+func (b *Book) CheckEnvelopes(ctx context.Context, envelopes []paper.Envelope) (*paper.Marking, error) {
+	closes, err := b.id.Board.AllEntries(ctx, election.KindClose)
+	if err != nil {
+		return nil, err
+	}
+	if len(closes) == 0 {
+		return nil, paper.ErrPollOpen
+	}
+	// The receipt keeps a replica that lags from hiding the last claims.
+	receipts, err := b.id.Board.Entries(ctx, 0, 1, election.KindClose)
+	if err != nil {
+		return nil, err
+	}
+	if err := b.sync(ctx, receipts...); err != nil {
+		return nil, err
+	}
+	return paper.NewMarking(ctx, b.id, b.view().paperSlot, envelopes)
+}

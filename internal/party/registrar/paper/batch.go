@@ -1,0 +1,62 @@
+package paper
+
+import (
+	"encoding/binary"
+	"maps"
+	"slices"
+
+	"hustings/internal/protocol/count"
+	"hustings/internal/protocol/election"
+)
+
+// A Batch sorts opened papers into piles. It keeps neither their order, nor which marks in different contests were on one paper.
+type Batch struct {
+	e     *election.Election
+	piles map[pileKey]election.Pile
+	// numbers holds those of the papers that came from CSV files, and files the digest of each BLT file with its contest and box.
+	numbers map[string]bool
+	files   map[pileKey]bool
+}
+
+type pileKey struct {
+	box, contest int
+	bytes        string
+}
+
+// NewBatch returns an empty batch.
+func NewBatch(e *election.Election) *Batch {
+	return &Batch{e: e, piles: map[pileKey]election.Pile{}, numbers: map[string]bool{}, files: map[pileKey]bool{}}
+}
+
+// boxOf returns the index of the box in which a class votes in a contest, or -1.
+func boxOf(class *election.Class, contest int) int {
+	for _, box := range class.Boxes {
+		if slices.Contains(box.Contests, contest) {
+			return box.Index
+		}
+	}
+	return -1
+}
+
+// add takes papers whose options have passed CheckPile.
+func (b *Batch) add(box, contest int, options []int, copies int) {
+	var encoded []byte
+	for _, option := range options {
+		encoded = binary.BigEndian.AppendUint16(encoded, uint16(option))
+	}
+	key := pileKey{box, contest, string(encoded)}
+	pile, found := b.piles[key]
+	if !found {
+		pile = election.Pile{Box: box, Pile: count.Pile{Question: contest, Options: slices.Clone(options)}}
+	}
+	// The record refuses so many, and the limit keeps the number within its field.
+	pile.Copies = min(pile.Copies+copies, count.MaxBallots+1)
+	if pile.Copies > 0 {
+		b.piles[key] = pile
+	}
+}
+
+// Piles returns them in the record's order.
+func (b *Batch) Piles() []election.Pile {
+	return slices.SortedFunc(maps.Values(b.piles), election.ComparePiles)
+}

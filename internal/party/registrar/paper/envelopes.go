@@ -1,0 +1,136 @@
+package paper
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+
+	"hustings/internal/protocol/election"
+	"hustings/internal/util/sheet"
+)
+
+// This file holds the envelope file, which passes from one registrar to the next and gathers their checks.
+
+// An Envelope is one that has come back.
+type Envelope struct {
+	// Number is written on it.
+	Number string
+	// Codes holds its return codes as they were typed or scanned, one for each registrar.
+	Codes []string
+	// Checks holds what each registrar has found: nothing yet, accepted, or a reason to set it aside.
+	Checks []string
+}
+
+const accepted = "ok"
+
+// Action is what clerks must do with an envelope.
+type Action string
+
+// The actions.
+const (
+	Open     Action = "open"
+	SetAside Action = "set aside"
+	// Repeated is a good envelope of a member who has an earlier one.
+	Repeated Action = "set aside: second envelope"
+	// Wait lasts until every registrar has checked the envelope.
+	Wait Action = "wait"
+)
+
+// Actions says what to do with each of some envelopes.
+func Actions(e *election.Election, envelopes []Envelope) []Action {
+	actions := make([]Action, len(envelopes))
+	opened := map[int]bool{}
+	refuses := func(check string) bool { return check != "" && check != accepted }
+	for i, envelope := range envelopes {
+		code, err := ParseCode(e, envelope.Codes[0])
+		switch {
+		case err != nil || slices.ContainsFunc(envelope.Checks, refuses):
+			actions[i] = SetAside
+		case slices.Contains(envelope.Checks, ""):
+			actions[i] = Wait
+		case opened[code.Slot]:
+			actions[i] = Repeated
+		default:
+			actions[i] = Open
+			opened[code.Slot] = true
+		}
+	}
+	return actions
+}
+
+func numbered(name string, e *election.Election) (columns []string) {
+	for i := range e.Registrars {
+		columns = append(columns, fmt.Sprintf("%s_%d", name, i+1))
+	}
+	return columns
+}
+
+// WriteEnvelopes writes an envelope file.
+func WriteEnvelopes(w io.Writer, e *election.Election, envelopes []Envelope) error {
+	out := sheet.NewWriter(w, slices.Concat([]string{"envelope", "action"}, numbered("check", e), numbered("code", e))...)
+	for i, action := range Actions(e, envelopes) {
+		out.InertRow(slices.Concat([]string{envelopes[i].Number, string(action)}, envelopes[i].Checks, envelopes[i].Codes)...)
+	}
+	return out.Flush()
+}
+
+// ReadEnvelopes reads an envelope file, which needs only the columns for the numbers and the codes.
+func ReadEnvelopes(e *election.Election, data []byte) (envelopes []Envelope, err error) {
+	codeColumns, checkColumns := numbered("code", e), numbered("check", e)
+	var names []string
+	header := func(cells []string) error {
+		names = cells
+		for _, name := range append([]string{"envelope"}, codeColumns...) {
+			if !slices.Contains(names, name) {
+				return fmt.Errorf("the heading lacks the column %q", name)
+			}
+		}
+		return nil
+	}
+	seen := map[string]bool{}
+	err = readTable(data, header, func(cells []string) error {
+		number := cells[slices.Index(names, "envelope")]
+		if number == "" || seen[number] {
+			return errors.New("each envelope needs a number of its own")
+		}
+		seen[number] = true
+		envelopes = append(envelopes, Envelope{number, pickCells(cells, names, codeColumns), pickCells(cells, names, checkColumns)})
+		return nil
+	})
+	return envelopes, err
+}
+
+// pickCells returns a row's cells in some columns. That of a column which the file lacks is empty.
+func pickCells(cells, names, wanted []string) []string {
+	picked := make([]string, len(wanted))
+	for i, name := range wanted {
+		if at := slices.Index(names, name); at >= 0 {
+			picked[i] = cells[at]
+		}
+	}
+	return picked
+}
+
+// WithRecorded adds to a file's envelopes those from a registrar's desk that it lacks, so that none is forgotten.
+// Their numbers name that registrar, since the file may use the same ones.
+func WithRecorded(e *election.Election, filed, recorded []Envelope, registrar election.Party) []Envelope {
+	if len(recorded) == 0 {
+		return filed
+	}
+	name := func(envelope Envelope) string {
+		codes, err := ParseCodes(e, envelope.Codes)
+		return fmt.Sprint(codes, err)
+	}
+	known := map[string]bool{}
+	for _, envelope := range filed {
+		known[name(envelope)] = true
+	}
+	for _, envelope := range recorded {
+		if !known[name(envelope)] {
+			envelope.Number = fmt.Sprintf("%s at the desk of %s", envelope.Number, registrar)
+			filed = append(filed, envelope)
+		}
+	}
+	return filed
+}

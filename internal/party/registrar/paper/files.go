@@ -1,0 +1,231 @@
+package paper
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strconv"
+	"strings"
+
+	"golang.org/x/text/unicode/norm"
+
+	"hustings/internal/protocol/count"
+	"hustings/internal/protocol/count/blt"
+	"hustings/internal/protocol/election"
+	"hustings/internal/util/sheet"
+)
+
+// This file reads and writes the files that hold opened papers. A contest's id has no space, so it cannot clash with these names.
+const (
+	numberColumn = "paper number"
+	classColumn  = "member class"
+	spoiledWord  = "spoiled"
+)
+
+// motionWords holds the words for a motion's options, from option 1.
+var motionWords = []string{"for", "against", "abstain", "chair"}
+
+// A Paper is one opened ballot paper.
+type Paper struct {
+	Number int
+	Class  int
+	// Marks has the options of a pile for each contest of the election. They are empty where the class has no vote.
+	Marks count.Marks
+}
+
+// WritePapers writes a CSV file that AddCSV reads.
+func WritePapers(w io.Writer, e *election.Election, papers []Paper) error {
+	header := []string{numberColumn, classColumn}
+	for _, c := range e.Contests {
+		header = append(header, c.ID)
+	}
+	out := sheet.NewWriter(w, header...)
+	for _, p := range papers {
+		row := []string{strconv.Itoa(p.Number), e.Classes[p.Class].ID}
+		for i, options := range p.Marks {
+			row = append(row, formatCell(e.Contests[i], options))
+		}
+		out.InertRow(row...)
+	}
+	return out.Flush()
+}
+
+func formatCell(c election.Contest, options []int) string {
+	switch {
+	case count.IsSpoiled(options):
+		return spoiledWord
+	case c.Rule == count.Motion && len(options) == 1:
+		return motionWords[options[0]-1]
+	}
+	return strings.Trim(fmt.Sprint(options), "[]")
+}
+
+// parseCell allows only spaces between numbers, since a spreadsheet turns "1,10" into 1.1 and "1-2" into a date.
+func parseCell(c count.Contest, cell string) (options []int, err error) {
+	cell = strings.ToLower(cell)
+	if cell == spoiledWord || cell == "spoilt" {
+		return []int{count.SpoiledMark}, nil
+	}
+	for word := range strings.FieldsSeq(cell) {
+		option, err := strconv.Atoi(word)
+		if c.Rule == count.Motion && slices.Contains(motionWords, word) {
+			option = slices.Index(motionWords, word) + 1
+		} else if err != nil {
+			return nil, fmt.Errorf("%.40q is no mark: write numbers with spaces between them, or for a motion for, against or abstain", word)
+		}
+		options = append(options, option)
+	}
+	if err := c.CheckMarks(options); err != nil {
+		return nil, fmt.Errorf("%w: look at the paper, and if it is so marked, write %s", err, spoiledWord)
+	}
+	if !c.Rule.Ranked() {
+		slices.Sort(options)
+	}
+	return options, nil
+}
+
+// paperColumns holds the index of each column of a file, or -1.
+type paperColumns struct {
+	number, class int
+	contests      []int
+}
+
+func (b *Batch) readHeader(names []string) (paperColumns, error) {
+	at := paperColumns{number: slices.Index(names, numberColumn), class: slices.Index(names, classColumn)}
+	known := []string{numberColumn, classColumn}
+	for _, c := range b.e.Contests {
+		known = append(known, strings.ToLower(c.ID))
+		at.contests = append(at.contests, slices.Index(names, strings.ToLower(c.ID)))
+	}
+	for i, name := range names {
+		if !slices.Contains(known, name) || slices.Contains(names[:i], name) {
+			return at, fmt.Errorf("the column %.40q is unknown or repeated: the columns are %s", name, strings.Join(known, ", "))
+		}
+	}
+	switch {
+	case at.number < 0:
+		return at, fmt.Errorf("the heading lacks the column %q", numberColumn)
+	case at.class < 0 && len(b.e.Classes) > 1:
+		return at, fmt.Errorf("the heading lacks the column %q", classColumn)
+	}
+	return at, nil
+}
+
+// AddCSV adds a file with a row for each paper, and a column for some or all of the contests.
+func (b *Batch) AddCSV(data []byte) error {
+	var at paperColumns
+	header := func(names []string) (err error) {
+		at, err = b.readHeader(names)
+		return err
+	}
+	return readTable(data, header, func(cells []string) error { return b.addRow(at, cells) })
+}
+
+func (b *Batch) addRow(at paperColumns, cells []string) error {
+	number := cells[at.number]
+	if number == "" || b.numbers[number] {
+		return fmt.Errorf("each paper needs a number of its own, in all the files together, and %.40q is none", number)
+	}
+	b.numbers[strings.Clone(number)] = true
+	classID := ""
+	if at.class >= 0 {
+		classID = cells[at.class]
+	}
+	class, err := b.findClass(classID)
+	if err != nil {
+		return err
+	}
+	for contest, column := range at.contests {
+		c, box := &b.e.Contests[contest], boxOf(class, contest)
+		switch {
+		case column < 0 || box < 0 && cells[column] == "":
+		case box < 0:
+			return fmt.Errorf("the class %s has no vote in %s", class.ID, c.ID)
+		default:
+			options, err := parseCell(c.Counting(), cells[column])
+			if err != nil {
+				return fmt.Errorf("%s: %w", c.ID, err)
+			}
+			b.add(box, contest, options, 1)
+		}
+	}
+	return nil
+}
+
+func (b *Batch) findClass(id string) (*election.Class, error) {
+	for _, class := range b.e.Classes {
+		if strings.EqualFold(class.ID, id) || id == "" && len(b.e.Classes) == 1 {
+			return class, nil
+		}
+	}
+	return nil, fmt.Errorf("the election has no class %.40q", id)
+}
+
+// findBox returns the box for a contest's papers. The id of their class may be left out if all its voters share one.
+func (b *Batch) findBox(contest int, classID string) (int, error) {
+	var boxes []int
+	for _, class := range b.e.Classes {
+		box := boxOf(class, contest)
+		if box >= 0 && !slices.Contains(boxes, box) && (classID == "" || strings.EqualFold(class.ID, classID)) {
+			boxes = append(boxes, box)
+		}
+	}
+	switch id := b.e.Contests[contest].ID; {
+	case len(boxes) == 0:
+		return 0, fmt.Errorf("no class %.40q votes in %s", classID, id)
+	case len(boxes) > 1:
+		return 0, fmt.Errorf("votes in %s have different weights, so give a file for each class, as %[1]s/CLASS=FILE", id)
+	}
+	return boxes[0], nil
+}
+
+// AddBLT adds the papers of a BLT file to the contest at an index. Its weights are numbers of papers.
+func (b *Batch) AddBLT(contest int, classID string, data []byte) error {
+	box, err := b.findBox(contest, classID)
+	if err != nil {
+		return err
+	}
+	digest := sha256.Sum256(data)
+	key := pileKey{box, contest, classID + string(digest[:])}
+	if b.files[key] {
+		return errors.New("the same file has been given already")
+	}
+	b.files[key] = true
+	file, err := blt.Read(bytes.NewReader(data))
+	if err != nil {
+		return err
+	}
+	c := b.e.Contests[contest]
+	if err := checkNames(file.Names, c); err != nil {
+		return err
+	}
+	b.add(box, contest, nil, file.Blank)
+	for options, copies := range file.Papers.All() {
+		if !c.Rule.Ranked() {
+			slices.Sort(options)
+		}
+		if err := c.Counting().CheckMarks(options); err != nil {
+			return fmt.Errorf("the papers marked %v: %w", options, err)
+		}
+		b.add(box, contest, options, copies)
+	}
+	return nil
+}
+
+// checkNames refuses a file that might number the candidates in another order than the ballot does.
+func checkNames(names []string, c election.Contest) error {
+	want := c.OptionNames()
+	if len(names) != len(want) {
+		return fmt.Errorf("it has %d candidates, and %s has %d", len(names), c.ID, len(want))
+	}
+	plain := func(name string) string { return norm.NFKC.String(count.OneLine(name)) }
+	for i, name := range names {
+		if !strings.EqualFold(plain(name), plain(want[i])) {
+			return fmt.Errorf("its candidate %d is %.60q, and in the election file that is %q", i+1, name, want[i])
+		}
+	}
+	return nil
+}

@@ -1,0 +1,133 @@
+package paper
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+
+	"hustings/internal/protocol/election"
+	"hustings/internal/server/node"
+	"hustings/internal/util/parallel"
+)
+
+// ErrNoPaper is the error of any step in an election that takes no paper ballots.
+var ErrNoPaper = errors.New("this election takes no paper ballots")
+
+// ErrPollOpen is the error of a step that must wait for the close.
+var ErrPollOpen = errors.New("the poll has not closed, so members can still vote online")
+
+// trail is what the log of a closed poll says of its paper ballots.
+type trail struct {
+	election.PaperTrail
+	// marks and attests hold each registrar's entries.
+	marks   [election.MaxRegistrars][]*election.Marks
+	attests [election.MaxRegistrars][]*election.Attest
+}
+
+func readTrail(ctx context.Context, id *node.Identity) (*trail, error) {
+	if !id.Election.TakesPaper() {
+		return nil, ErrNoPaper
+	}
+	entries, err := id.Board.AllEntries(ctx, election.KindClose, election.KindMarks, election.KindAttest)
+	if err != nil {
+		return nil, err
+	}
+	if len(entries) == 0 || entries[0].Kind() != election.KindClose {
+		return nil, ErrPollOpen
+	}
+	t := &trail{PaperTrail: id.Election.NewPaperTrail(entries[1:])}
+	for _, entry := range entries {
+		switch entry := entry.(type) {
+		case *election.Marks:
+			t.marks[entry.Registrar] = append(t.marks[entry.Registrar], entry)
+		case *election.Attest:
+			t.attests[entry.Registrar] = append(t.attests[entry.Registrar], entry)
+		}
+	}
+	return t, nil
+}
+
+// A Marking is a registrar's check of all the envelopes, ready for the log.
+type Marking struct {
+	// Accepted is the number of members who have an envelope that the registrar accepts.
+	Accepted int
+	// Refused counts the other envelopes, by reason.
+	Refused map[string]int
+
+	registrar *node.Identity
+	entries   []*election.Marks
+}
+
+// NewMarking checks envelopes, and notes in each what the registrar has found. The roll must be as it was at the last call.
+func NewMarking(ctx context.Context, registrar *node.Identity, roll Roll, envelopes []Envelope) (*Marking, error) {
+	t, err := readTrail(ctx, registrar)
+	if err != nil {
+		return nil, err
+	}
+	self := registrar.Self.Index
+	m := &Marking{Refused: map[string]int{}, registrar: registrar}
+	classes := map[int]int{} // by slot
+	for i, code := range checkAll(registrar, roll, envelopes) {
+		if check := envelopes[i].Checks[self]; check == accepted {
+			classes[code.Slot] = code.Class
+		} else {
+			m.Refused[check]++
+		}
+	}
+	m.Accepted = len(classes)
+	// Only a file that has all the envelopes shows which are a member's second.
+	for _, earlier := range t.marks[self] {
+		for _, slot := range earlier.Slots {
+			if _, found := classes[slot]; !found {
+				return nil, errors.New("the file lacks envelopes that this registrar has marked already: add new ones to the end of the earlier file")
+			}
+			delete(classes, slot)
+		}
+	}
+	m.list(classes, len(t.marks[self]))
+	return m, nil
+}
+
+// checkAll returns the registrar's code in each envelope that it accepts.
+func checkAll(registrar *node.Identity, roll Roll, envelopes []Envelope) []Code {
+	self := registrar.Self.Index
+	own := make([]Code, len(envelopes))
+	parallel.Do(len(envelopes), 1024, func(lo, hi int) {
+		for i := lo; i < hi; i++ {
+			codes, err := Check(registrar, roll, envelopes[i].Codes)
+			if err != nil {
+				envelopes[i].Checks[self] = err.Error()
+				continue
+			}
+			envelopes[i].Checks[self] = accepted
+			own[i] = codes[self]
+		}
+	})
+	return own
+}
+
+// list makes the entries for some slots and their classes, to follow a number of earlier ones.
+func (m *Marking) list(classes map[int]int, earlier int) {
+	byClass := make([][]int, len(m.registrar.Election.Classes))
+	for _, slot := range slices.Sorted(maps.Keys(classes)) {
+		byClass[classes[slot]] = append(byClass[classes[slot]], slot)
+	}
+	for class, all := range byClass {
+		for slots := range slices.Chunk(all, election.MaxMarks) {
+			m.entries = append(m.entries, &election.Marks{Registrar: m.registrar.Self.Index, Number: earlier + len(m.entries) + 1, Class: class, Slots: slots})
+		}
+	}
+}
+
+// Post puts the marks that are new on the log.
+func (m *Marking) Post(ctx context.Context) error { return postAll(ctx, m.registrar, m.entries) }
+
+func postAll[E election.Entry](ctx context.Context, id *node.Identity, entries []E) error {
+	for _, entry := range entries {
+		if _, err := id.Board.Submit(ctx, id.Sign(entry)); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,146 @@
+package count
+
+import (
+	"errors"
+	"slices"
+)
+
+// This file adds paper ballots to a count. They are attested, where the online ones are proved, so a result also gives each set apart.
+
+// SpoiledMark is the one option of a Pile whose papers are spoiled in its contest.
+const SpoiledMark = 0
+
+// A Pile is some paper ballots that are marked alike in one contest.
+type Pile struct {
+	// Question is the contest's index in the Poll.
+	Question int
+	// Options is empty if the papers leave the contest blank.
+	Options []int
+	Copies  int
+}
+
+// IsSpoiled reports whether a pile's options stand for a spoiled paper.
+func IsSpoiled(options []int) bool { return len(options) == 1 && options[0] == SpoiledMark }
+
+// CheckPile checks the options of a pile. Each marking has only one form.
+func (c Contest) CheckPile(options []int) error {
+	switch {
+	case IsSpoiled(options):
+		return nil
+	case !c.Rule.Ranked() && !slices.IsSorted(options):
+		return errors.New("marks that are not ranked must be in rising order")
+	}
+	return c.CheckMarks(options)
+}
+
+// addPiles adds a box's paper ballots in the contest q, which is at an index.
+func (v *contestVotes) addPiles(q Question, question int, b Box) {
+	var rankings Papers
+	for _, pile := range b.Piles {
+		switch {
+		case pile.Question != question:
+		case IsSpoiled(pile.Options):
+			v.spoiled += pile.Copies
+		case len(pile.Options) == 0:
+			v.unspoiled += pile.Copies
+			v.blankVotes += pile.Copies * b.Weight
+		default:
+			v.unspoiled += pile.Copies
+			v.valid += pile.Copies
+			v.validVotes += pile.Copies * b.Weight
+			v.addMarking(q, &rankings, pile, b.Weight)
+		}
+	}
+	v.papers.share(&rankings, b.Weight)
+}
+
+func (v *contestVotes) addMarking(q Question, rankings *Papers, pile Pile, weight int) {
+	if !q.keepsPapers() {
+		for _, option := range pile.Options {
+			v.marks[option-1] += Votes(pile.Copies*weight) * OneVote
+		}
+		return
+	}
+	most := MaxBallots / weight // The votes of one stored ranking must fit in 32 bits.
+	for left := pile.Copies; left > 0; left -= most {
+		rankings.Add(pile.Options, min(left, most))
+	}
+}
+
+// PaperResult keeps a contest's online ballots apart from its paper ones.
+type PaperResult struct {
+	Proved   SetResult `json:"proved"`
+	Attested SetResult `json:"attested"`
+	// Decided says that the online ballots alone give other winners, or another tie. WinnersWithout are their winners.
+	Decided        bool  `json:"decided"`
+	WinnersWithout []int `json:"winners_without"`
+}
+
+// SetResult is one of those two sets.
+type SetResult struct {
+	// Papers includes the blank and the spoiled ones.
+	Papers int `json:"papers"`
+	// Votes holds each option's weighted marks, or its first preferences, as they were cast.
+	Votes []int `json:"votes"`
+}
+
+// withBoxes returns a copy of the poll, in which each box is edited.
+func (p *Poll) withBoxes(edit func(*Box)) *Poll {
+	edited := *p
+	edited.Boxes = slices.Clone(p.Boxes)
+	for i := range edited.Boxes {
+		edit(&edited.Boxes[i])
+	}
+	return &edited
+}
+
+// notePaper adds a PaperResult to each contest's result, if the poll has any paper ballot.
+func (p *Poll) notePaper(results []ContestResult, seed Seed) {
+	if !slices.ContainsFunc(p.Boxes, func(b Box) bool { return len(b.Piles) > 0 }) {
+		return
+	}
+	proved := p.withBoxes(func(b *Box) { b.Piles = nil })
+	attested := p.withBoxes(func(b *Box) { b.Tally = NewTally(b.Tally.layout) })
+	for i, alone := range proved.countContests(seed) {
+		results[i].Paper = &PaperResult{
+			Proved:         proved.describeSet(i),
+			Attested:       attested.describeSet(i),
+			Decided:        !slices.Equal(alone.Winners, results[i].Winners) || !slices.Equal(alone.Tied, results[i].Tied),
+			WinnersWithout: append([]int{}, alone.Winners...),
+		}
+	}
+}
+
+func (p *Poll) describeSet(question int) SetResult {
+	v := p.gather(question)
+	set := SetResult{Papers: v.unspoiled + v.spoiled, Votes: make([]int, len(v.marks))}
+	if p.Questions[question].Rule.Ranked() {
+		for ranking, weight := range v.papers.All() {
+			set.Votes[ranking[0]-1] += weight
+		}
+		return set
+	}
+	for i, marks := range v.marks {
+		set.Votes[i] = int(marks / OneVote)
+	}
+	return set
+}
+
+func (r *ContestResult) notePaper(notes *sentences, names []string) {
+	p := r.Paper
+	notes.say("Of its ballots, %d were cast online and are proved, and %d were cast on paper and are only attested.", p.Proved.Papers, p.Attested.Papers)
+	switch {
+	case !p.Decided:
+		notes.say("Paper ballots did not decide it: the online ballots alone give the same outcome.")
+	case r.Rule == Motion && p.WinnersWithout[0] == For:
+		notes.say("Paper ballots DECIDED it: on the online ballots alone, the motion would be carried.")
+	case r.Rule == Motion:
+		notes.say("Paper ballots DECIDED it: on the online ballots alone, the motion would not be carried.")
+	case slices.Equal(p.WinnersWithout, r.Winners):
+		notes.say("Paper ballots DECIDED who is tied. The online ballots alone give the same winners.")
+	case len(p.WinnersWithout) == 0:
+		notes.say("Paper ballots DECIDED it: the online ballots alone give no winner.")
+	default:
+		notes.say("Paper ballots DECIDED it: the online ballots alone would have %s %s.", r.Won(), ListNames(p.WinnersWithout, names))
+	}
+}

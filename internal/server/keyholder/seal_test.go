@@ -1,0 +1,34 @@
+package keyholder
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"hustings/internal/protocol/count"
+	"hustings/internal/protocol/election"
+	"hustings/internal/testkit/electiontest"
+)
+
+// A mixer needs both the replicas' entry and its own clock. Here the replicas sign whatever the time.
+func TestNoShareUnderTheSeal(t *testing.T) {
+	for hold, onceUnsealed := range map[time.Duration]error{-time.Hour: nil, time.Hour: ErrHeld} {
+		p := electiontest.New(t, electiontest.Config{Mixers: 1, Edit: func(m *election.Manifest) {
+			m.Opens = 1
+			m.Closes = 2
+			m.HeldUntil = time.Now().Add(hold).Unix()
+		}})
+		p.Open()
+		p.Vote(count.Marks{{1}, {1}, {count.For}})
+		p.Close()
+		p.Mix()
+		if err := decrypt(t, settledView(t, p, t.TempDir()), 0); !errors.Is(err, ErrSealed) {
+			t.Errorf("held for %v and sealed, it gives %v", hold, err)
+		}
+		p.Post(&election.Unseal{})
+		v := settledView(t, p, t.TempDir())
+		if err := v.MayDecrypt(v.BoxStatus(0), 0); !errors.Is(err, onceUnsealed) {
+			t.Errorf("held for %v and unsealed, it gives %v", hold, err)
+		}
+	}
+}

@@ -1,0 +1,40 @@
+# Paper ballots
+
+## The problem
+
+The only guard against voting twice was to strike each postal voter. In an officer's trial, 10 of 40 members were struck and 12 voted online, and a motion missed a quorum that 22 of 40 had met.
+
+## Marks come after the close
+
+The first sketch let a mark and a claim exclude each other, with the first winning. One forged envelope would then shut a member out. So marks are allowed only after the close, and only for free slots.
+A member who claimed and never cast loses their paper, since nobody can tell them from one who cast.
+
+## A return code, and not the voting code
+
+With voting codes in the envelope, a mark could carry a proof like a claim's. But whoever opened an envelope during the poll could vote online with it, so nothing could be recorded before the close.
+Nodes would also have to keep the roll's keys past the close. Instead each registrar gives a return code, a tag under its own key, and lists only the slots whose tag it has checked.
+It takes every registrar to mark a slot, as it does to forge a claim.
+
+The first plan derived the return code from the voting code. A member could then have made a valid one for another class, and that one envelope would have had the log refuse a whole entry of 5,000 marks.
+The tag now covers the class, and only the registrar can make it.
+
+Each registrar can check only its own code. So two envelopes of one member can each look good to one registrar. The envelope file gathers every registrar's verdict, and only the first envelope that all accept is opened.
+
+## Papers are entries, and are published by contest
+
+| option | outcome |
+| --- | --- |
+| A blob for each box, packed like an online ballot | Not built. The state machine reads no blob, so order and validity would need checks and verdicts of their own in three places. The packing cannot spoil one contest and keep the rest, and a BLT file holds only one contest. |
+| Entries first, and then attestations | Not built. One wrong entry could never be taken back. |
+| Attestations first, of a chain in which each entry names the next | Chosen. The log holds only papers that everyone has signed for, and the state machine makes every check. |
+
+A pile is the papers that are alike in one contest. That also hides which marks in different contests shared a paper.
+A chain that broke a rule only in a later entry could never be finished, so the commands run the whole chain through the same rules before anyone signs.
+
+Entries were first cut at 60,000 bytes. A replica lists 1,000 entries at once, and readers take 48 MiB, so they are cut at 20,000.
+
+A stored ranking keeps its votes in 32 bits. A pile of 5,000 papers at a weight of a million passes that, so piles are split. `TestPaperCountsAsOnlineDoes` has that case.
+
+## Left open
+
+Papers are public from the officer's entry on, which comes before the unsealing. To publish them afterwards would let the officer withhold them after seeing the online votes. With a held result, the officer publishes them at the meeting.

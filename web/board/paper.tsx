@@ -1,0 +1,30 @@
+/** Keeps a contest's online votes, which are proved, apart from its paper ones, which are only attested. */
+import { at } from "../protocol/lists.ts";
+import { Disclosure, Notice } from "../ui/parts.tsx";
+import { OptionName, useText } from "../ui/text.tsx";
+import type { ContestProps } from "./figures.ts";
+
+export function PaperNote({ contest, result: { paper } }: ContestProps) {
+  const { t } = useText();
+  if (!paper) return null;
+  const { proved, attested, decided } = paper;
+  return (
+    <>
+      <Notice tone={decided ? "warn" : "info"} title={t(decided ? "paperDecided" : "paperIdle")}>
+        {t("paperSets", { online: proved.papers, paper: attested.papers })}
+      </Notice>
+      <Disclosure title="paperApart">
+        <ul class="plain rows totals">
+          {proved.votes.map((online, i) => (
+            <li key={i}>
+              <span class="name">
+                <OptionName contest={contest} option={i + 1} />
+              </span>
+              <span class="figure">{t("paperVotes", { online, paper: at(attested.votes, i) })}</span>
+            </li>
+          ))}
+        </ul>
+      </Disclosure>
+    </>
+  );
+}

@@ -1,0 +1,166 @@
+/** A club that takes paper ballots, from its printed letters, through two clerks' pages, to a verified declaration. */
+import assert from "node:assert/strict";
+import { readdirSync, readFileSync } from "node:fs";
+import { after, test } from "node:test";
+import { pathToFileURL } from "node:url";
+import type { Page } from "playwright-core";
+import { en } from "../locale/board/texts.ts";
+import { at, generate } from "../protocol/lists.ts";
+import { cast, device, launch, press, shows } from "./browser.ts";
+import { day, startClub } from "./club.ts";
+import { startDesk } from "./desk.ts";
+import { inspect } from "./inspect.ts";
+
+const ELECTION = `version = 5
+title = "Harbour Club"
+opens = "${day(0)}"
+closes = "${day(3)}"
+closes_by_hand = true
+grace = "2s"
+
+[paper]
+return_address = "The Scrutineer\\n1 <b>Quay</b> Street"
+
+[[contest]]
+id = "board"
+rule = "scottish-stv"
+title = "Board"
+seats = 1
+candidate = [{ name = "Alder" }, { name = "Birch" }, { name = "Cedar" }]
+
+[[contest]]
+id = "merger"
+rule = "motion"
+title = "Merger"
+quorum = 4
+`;
+
+const browser = await launch();
+const members = `id,name,address\n${generate(6, (i) => `m${i + 1},Member ${i + 1},${i + 1} Quay\n`).join("")}`;
+const club = await startClub({ "election.toml": ELECTION, "members.csv": members });
+const desk = await startDesk(club.path(""), "--keys", "keys/registrar");
+after(async () => {
+  await Promise.all([browser.close(), desk.stop()]);
+  await club.stop();
+});
+
+const visit = async (url: string) => (await device(browser)).open(url);
+const text = async (page: Page) => (await page.locator("main").innerText()).replace(/\s+/g, " ");
+
+/** Returns a member's return code, from the letters that the club printed. */
+async function returnCodes(): Promise<(member: number) => string> {
+  const file = club.path(`letters/${at(readdirSync(club.path("letters")), 0)}`);
+  const page = await visit(pathToFileURL(file).href);
+  const papers = new Set(await page.locator(".ballot").evaluateAll((all) => all.map((each) => each.outerHTML)));
+  assert.equal(papers.size, 1, "a ballot paper shows nothing of its member");
+  assert.match(
+    await page.locator(".ballot").first().innerText(),
+    /Write 1 .*Alder.*Birch.*Cedar.*Merger.*For.*Abstain/s,
+  );
+  assert.equal(await page.getByText("1 <b>Quay</b> Street").count(), 6);
+  const sheets = (await page.pdf()).toString("latin1").match(/\/Type \/Page\b/g);
+  assert.equal(sheets?.length, 4 * 6, "the letter, the two envelopes and the paper each have a sheet");
+  const names = await page.locator("address bdi").allInnerTexts();
+  const codes = await page.locator(".return").allInnerTexts();
+  return (member) => at(codes, names.indexOf(`Member ${member}`));
+}
+
+async function clerk(name: string, link: string): Promise<Page> {
+  const page = await visit(desk.url);
+  await page.getByLabel("Your password").fill((await club.roll("desk", "add", name)).stdout.trim());
+  await page.getByRole("button", { name: "Sign in" }).click();
+  await page.getByRole("link", { name: link }).click();
+  return page;
+}
+
+async function enter(page: Page): Promise<string> {
+  await Promise.all([page.waitForEvent("load"), page.keyboard.press("Enter")]);
+  return text(page);
+}
+
+/** Types into whichever field has the focus, as a scanner does. */
+async function scan(page: Page, code: string): Promise<string> {
+  await page.locator("input:focus").waitFor();
+  await page.keyboard.type(code);
+  return enter(page);
+}
+
+async function key(page: Page, paper: number, ranks: readonly string[], ...crosses: string[]): Promise<string> {
+  for (const name of crosses) await page.getByLabel(name).check();
+  for (const [i, rank] of ranks.entries()) await page.locator(".rank").nth(i).fill(rank);
+  await page.getByLabel("The paper's number").fill(String(paper));
+  return enter(page);
+}
+
+// Members 1 and 2 vote online for Alder, and against. Member 2 has posted a paper too. Members 3 to 5 vote only on
+// paper, for Birch and for the motion, and so decide both contests.
+test("paper ballots beside online ones", async () => {
+  const code = await returnCodes();
+  const ann = await clerk("Ann", "Envelopes");
+  for (const member of [2, 3, 4, 5]) assert.match(await scan(ann, code(member)), RegExp(`Write ${member - 1} on the`));
+  assert.match(await scan(ann, code(3).toLowerCase()), /already recorded, as envelope 2/);
+  assert.match(await scan(ann, code(3).slice(0, 15) + code(6).slice(15)), /typing mistake/);
+  await club.roll("reissue", "m6");
+  await inspect(ann, "desk-envelopes");
+
+  await club.vote("m1", "--mark", "board=1", "--mark", "merger=2");
+  const member = await visit(await club.link("m2"));
+  await press(member, "start");
+  await member.getByRole("button", { name: "Alder", exact: true }).click();
+  await press(member, "next");
+  await member.getByRole("radio", { name: "Against" }).check();
+  await press(member, "toReview");
+  await shows(member, "paperToo");
+  await cast(member);
+  const board = await visit(`${club.url}/board`);
+  await shows(board, "papersAwaited");
+  await assert.rejects(club.paper("mark", "--out", "envelopes.csv"), /the poll has not closed/);
+
+  await club.officer("stop");
+  await club.says("waits for the paper ballots");
+  await scan(ann, code(6)); // If the desk has not seen the replacement yet, marking refuses this envelope.
+  assert.match((await club.paper("mark", "--out", "envelopes.csv")).stderr, /Envelopes to open: 3\./);
+  assert.match(readFileSync(club.path("envelopes.csv"), "utf8"), /^1,set aside,its member has used their code online/m);
+
+  await ann.getByRole("link", { name: "Key papers" }).click();
+  const bo = await clerk("Bo", "Key papers");
+  assert.match(await key(ann, 1, ["", "1", "2"], "1. For"), /Another clerk must key it too/);
+  assert.match(await key(ann, 1, ["", "1", "2"], "1. For"), /Another clerk must key it too/);
+  await key(ann, 2, ["2", "1", "2"], "1. For");
+  await key(ann, 33, ["", "1", ""], "1. For");
+  await key(ann, 3, ["", "1", ""], "1. For");
+  assert.match(await key(bo, 1, ["", "2", "1"], "1. For"), /Board Ann: Birch; Cedar Bo: Cedar; Birch Copy/);
+  await inspect(bo, "desk-keying");
+  assert.match(await key(bo, 1, ["", "one", "2"], "1. For"), /"2. Birch" is not a number/);
+  assert.match(await key(bo, 1, ["", "1"]), /Paper 1 is done/, "the refused form keeps what was typed");
+  assert.match(await key(bo, 2, ["2", "1", "2"], "1. For"), /Paper 2 is done/);
+  assert.match(await key(bo, 2, ["", "1", ""], "1. For"), /already agreed on paper 2/);
+  assert.match(await key(bo, 3, []), /Paper 3 is done/);
+  await assert.rejects(club.paper("keyed", "--out", "papers.csv"), /such as number 33/);
+  await bo.getByRole("link", { name: "Papers to finish" }).click();
+  await bo.getByRole("button", { name: "There is no paper 33" }).click();
+  await bo.getByText("Agreed by two clerks: 3. Keyed once: 0.").waitFor();
+  await club.paper("keyed", "--out", "papers.csv");
+  assert.match(readFileSync(club.path("papers.csv"), "utf8"), /^1,,2 3,for\s+2,,2,for\s+3,,2,for\s+$/m);
+  await club.officer("papers", "papers.csv");
+
+  await club.says("Ctrl-C");
+  await shows(board, "resultSigned");
+  await press(board, "verifyHere");
+  await shows(board, "verifyGood");
+  await board.locator(`summary:text-is("${en.paperApart}")`).first().click();
+  assert.match(
+    await text(board),
+    /Board Elected Birch .*Paper ballots decided .*Alder 2 online, 0 on paper Birch 0 online, 3 on paper/,
+  );
+  assert.match(await text(board), /Merger The motion is carried .*Members who took part: 5\./);
+  const letter = readFileSync(club.path(`letters/${at(readdirSync(club.path("letters")), 0)}`), "utf8");
+  await board.getByLabel(en.code, { exact: true }).fill(/Member 3<.*?<code[^>]*>([^<]+)/s.exec(letter)?.[1] ?? "");
+  await board.keyboard.press("Enter");
+  await shows(board, "slotOnPaper");
+  await inspect(board, "board-paper");
+  const declaration = await text(await visit(pathToFileURL(club.path("results/report.html")).href));
+  assert.match(declaration, /Ballots: 5, of which 3 on paper\. Members: 6\. Turnout: 83\.3%/);
+  assert.match(declaration, /Elected: Birch decided by paper ballots .*online ballots alone would have elected Alder/);
+  assert.match(declaration, /On paper attested Alder 2 0 Birch 0 3 Cedar 0 0/);
+});
