@@ -57,7 +57,7 @@ func pack(name string, sources []string) ([]byte, error) {
 				return nil
 			}
 			file.Mode = 0o644
-			if at == "hustings" || path.Ext(at) == ".sh" {
+			if at == "hustings" || at == "hustings-lab" || path.Ext(at) == ".sh" {
 				file.Mode = 0o755
 			}
 			file.Data, err = fs.ReadFile(parent, at)
