@@ -1,4 +1,4 @@
-// Package web holds the voting page and the public board page.
+// Package web holds the voting page, the public board page and the officer's page.
 //
 // `make build` bundles each from the TypeScript in this folder into one HTML file. The
 // voting page's languages other than English are files of their own, which it names

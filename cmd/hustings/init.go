@@ -58,7 +58,7 @@ func newInitCommand() *cobra.Command {
 		if err := createFile(path, text, 0o644); err != nil {
 			return err
 		}
-		fmt.Fprintf(cmd.ErrOrStderr(), "Edit %s in a plain-text editor, then check it with 'hustings preview'.\n", path)
+		fmt.Fprintf(cmd.ErrOrStderr(), "Edit %s in your browser with 'hustings officer page', or in a plain-text editor. 'hustings preview' checks it.\n", path)
 		return nil
 	}
 	return cmd

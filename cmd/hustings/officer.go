@@ -28,7 +28,7 @@ func newOfficerCommand() *cobra.Command {
 			"take the place of setup. The poll closes and is counted by itself. 'hustings results' writes the report.",
 	}
 	cmd.AddCommand(newManifestCommand(), newStartCommand(), newOpenCommand(), newExtendCommand(), newStopCommand(), newEndCommand(), newOfficerPapersCommand())
-	cmd.AddCommand(newSetupCommand(), newReinviteCommand(), newWithdrawCommand(election.Officer), newCorrectCommand(election.Officer), newAmendCommand())
+	cmd.AddCommand(newOfficerPageCommand(), newSetupCommand(), newReinviteCommand(), newWithdrawCommand(election.Officer), newCorrectCommand(election.Officer), newAmendCommand())
 	return cmd
 }
 

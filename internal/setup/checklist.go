@@ -17,30 +17,13 @@ func (s *Server) Checklist(ctx context.Context) *checklist.List {
 	s.mu.Unlock()
 
 	self := checklist.Row{Party: election.Party{Role: election.Officer}, Name: s.key.Card().Name, State: checklist.Preparing, Next: checklist.MakeManifest}
+	var manifest election.Hash
 	if fixed != nil {
+		manifest = fixed.Election.ID
 		self.Next = checklist.StartElection
 	}
 	own := &checklist.List{Rows: []checklist.Row{self}}
-	for _, g := range guests {
-		row := checklist.Row{Party: g.Party, Name: g.Name}
-		switch {
-		case g.inDoubt():
-			row.State = checklist.Reused
-			row.Next = checklist.Settle
-		case g.Card == "":
-			row.State = checklist.Invited
-			row.Next = checklist.Join
-		case fixed == nil:
-			row.State = checklist.Joined
-			row.Next = checklist.AwaitManifest
-		case g.Confirmed != fixed.Election.ID:
-			row.State = checklist.Joined
-			row.Next = checklist.Compare
-		default:
-			row.State = checklist.Confirmed
-		}
-		own.Rows = append(own.Rows, row)
-	}
+	own.Rows = append(own.Rows, guestRows(guests, manifest)...)
 	clocks[self.Party] = 0
 	own.SetClocks(clocks)
 	if fixed == nil {
@@ -69,4 +52,34 @@ func (s *Server) Checklist(ctx context.Context) *checklist.List {
 		}
 	}
 	return board
+}
+
+// StoredChecklist returns what the server with a folder has stored of each party. The manifest's hash is zero until there is one.
+func StoredChecklist(dir string, manifest election.Hash) (*checklist.List, error) {
+	guests, err := readGuests(dir)
+	return &checklist.List{Rows: guestRows(guests, manifest)}, err
+}
+
+func guestRows(guests []guest, manifest election.Hash) (rows []checklist.Row) {
+	for _, g := range guests {
+		row := checklist.Row{Party: g.Party, Name: g.Name}
+		switch {
+		case g.inDoubt():
+			row.State = checklist.Reused
+			row.Next = checklist.Settle
+		case g.Card == "":
+			row.State = checklist.Invited
+			row.Next = checklist.Join
+		case manifest == election.Hash{}:
+			row.State = checklist.Joined
+			row.Next = checklist.AwaitManifest
+		case g.Confirmed != manifest:
+			row.State = checklist.Joined
+			row.Next = checklist.Compare
+		default:
+			row.State = checklist.Confirmed
+		}
+		rows = append(rows, row)
+	}
+	return rows
 }

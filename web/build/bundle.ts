@@ -89,3 +89,9 @@ export async function boardPage(): Promise<string> {
     "worker-src blob:",
   ]);
 }
+
+/** Builds the officer's page. */
+export async function officerPage(): Promise<string> {
+  const policy = ["require-trusted-types-for 'script'", "trusted-types 'none'"];
+  return page("The officer's page", await compile("officer/main.tsx"), await compile("officer/style.css"), policy);
+}

@@ -1,7 +1,7 @@
 // Writes the pages to dist/, from where the Go package embeds them.
 
 import { mkdir, rm, writeFile } from "node:fs/promises";
-import { boardPage, pageFiles, votingPage } from "./bundle.ts";
+import { boardPage, officerPage, pageFiles, votingPage } from "./bundle.ts";
 
 const dist = (path: string) => new URL(`../dist/${path}`, import.meta.url);
 
@@ -10,3 +10,4 @@ await mkdir(dist("file"));
 for (const [path, text] of pageFiles) await writeFile(dist(path), text);
 await writeFile(dist("vote.html"), await votingPage());
 await writeFile(dist("board.html"), await boardPage());
+await writeFile(dist("officer.html"), await officerPage());

@@ -88,6 +88,12 @@ export function fetchImages(board: Board, hashes: Hashes): void {
   if (idle) void emptyQueue();
 }
 
+/** Takes an image that needs no fetching, as on the officer's page. */
+export function giveImage(hash: string, url: string): void {
+  settled.set(hash, url);
+  arrivals.dispatchEvent(new Event("image"));
+}
+
 /** Returns the URLs of some images once all have been fetched, so that a slow line favours no candidate. */
 export function useImages(hashes: Hashes): ReadonlyMap<string, string> {
   const [, setCount] = useState(0);

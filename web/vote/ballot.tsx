@@ -1,8 +1,9 @@
 /** A member's ballot as it now stands: their own class's contests, without the candidates who have withdrawn. */
+import type { ComponentChildren } from "preact";
 import type { Poll } from "../client/poll.ts";
 import type { Voter } from "../client/voter.ts";
 import { at } from "../protocol/lists.ts";
-import type { Contest } from "../protocol/manifest.ts";
+import type { Contest, Election } from "../protocol/manifest.ts";
 import { candidatesIn, isShort, leastMarks, type Marks, type Shape } from "../protocol/marks.ts";
 import { Notice } from "../ui/parts.tsx";
 import { useText } from "../ui/text.tsx";
@@ -16,6 +17,20 @@ export interface BallotProps {
   go: Navigation["go"];
 }
 
+/** As much of a voter as it takes to mark a ballot. */
+export interface Marker extends Pick<Voter, "class" | "marks" | "order"> {
+  readonly election: Pick<Election, "manifest" | "shapes">;
+}
+
+/** The screens on which a ballot is marked need no more than this, so the officer's page can show them for a draft. */
+export interface Sheet {
+  vote: { readonly voter: Marker; readonly mark: Vote["mark"] };
+  poll: Pick<Poll, "phase" | "deadline" | "stopped" | "changes">;
+  go: Navigation["go"];
+  /** A warning that stands above the options. */
+  children?: ComponentChildren;
+}
+
 /** One contest on a member's ballot. Options are numbered from 1. */
 export interface Question {
   readonly contest: Contest;
@@ -27,7 +42,7 @@ export interface Question {
 }
 
 /** Returns the member's contests, and the marks to encrypt, which are indexed as the manifest's contests are. */
-export function ballotOf(voter: Voter, { changes }: Poll): { questions: Question[]; marks: Marks } {
+export function ballotOf(voter: Marker, { changes }: Sheet["poll"]): { questions: Question[]; marks: Marks } {
   const all = voter.marks().map((stored, index): Question => {
     const withdrawn = changes.withdrawn(index);
     return {
@@ -42,13 +57,13 @@ export function ballotOf(voter: Voter, { changes }: Poll): { questions: Question
 }
 
 /** Returns the options that are still on offer, in the order to show them. "Re-open nominations" is always last. */
-export function offered(voter: Voter, { index, shape, withdrawn }: Question): number[] {
+export function offered(voter: Marker, { index, shape, withdrawn }: Question): number[] {
   const candidates = voter.order(index).filter((each) => each <= candidatesIn(shape) && !withdrawn.includes(each));
   return shape.reopen ? [...candidates, shape.options] : candidates;
 }
 
 /** Returns the member's marks, with those of one contest replaced. */
-export function withMarks(voter: Voter, { index }: Question, marked: readonly number[]): Marks {
+export function withMarks(voter: Marker, { index }: Question, marked: readonly number[]): Marks {
   return voter.marks().map((each, i) => (i === index ? marked : each));
 }
 
@@ -70,7 +85,7 @@ export function TooFew({ questions }: { questions: readonly Question[] }) {
 }
 
 /** Says what is special about the member's class: that their vote has a weight, or may not be secret. */
-export function ClassNotices({ voter }: { voter: Voter }) {
+export function ClassNotices({ voter }: { voter: Marker }) {
   const { t } = useText();
   const { weight, openVotes } = voter.class;
   return (

@@ -8,8 +8,8 @@ import { explainRule, explainSeats } from "../ui/rules.ts";
 import { guardTaps } from "../ui/taps.ts";
 import { useText } from "../ui/text.tsx";
 import { ContestText, Wording } from "../ui/wording.tsx";
-import { ballotOf, hasTooFew, offered, TooFew, withMarks, type BallotProps } from "./ballot.tsx";
-import { Deadline, useTimeLeft } from "./deadline.tsx";
+import { ballotOf, hasTooFew, offered, TooFew, withMarks, type Sheet } from "./ballot.tsx";
+import { useTimeLeft } from "./deadline.tsx";
 import { instructions } from "./instructions.ts";
 import { MotionsScreen } from "./motions.tsx";
 import { partAt, WayOn, type Part } from "./paging.tsx";
@@ -19,12 +19,12 @@ import { Steps } from "./screen.tsx";
 import { Ticks } from "./ticks.tsx";
 
 /** `position` counts the member's own contests, from 0. */
-export function ContestScreen({ position, changing, ...props }: BallotProps & { position: number; changing: boolean }) {
+export function ContestScreen({ position, changing, ...props }: Sheet & { position: number; changing: boolean }) {
   const part = partAt(ballotOf(props.vote.voter, props.poll).questions, position, changing);
   return part.questions.length > 1 ? <MotionsScreen {...props} part={part} /> : <OneContest {...props} part={part} />;
 }
 
-function OneContest({ vote, poll, go, part }: BallotProps & { part: Part }) {
+function OneContest({ vote, poll, go, part, children }: Sheet & { part: Part }) {
   const text = useText();
   const { t, list, option: optionName } = text;
   const { voter } = vote;
@@ -86,7 +86,7 @@ function OneContest({ vote, poll, go, part }: BallotProps & { part: Part }) {
           </p>
         )}
       </div>
-      <Deadline vote={vote} poll={poll} folded />
+      {children}
       <div class="clear">
         <button
           class="link"

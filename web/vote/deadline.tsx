@@ -14,7 +14,10 @@ const WARN_SECONDS = 30 * 60;
 const OFFER_SECONDS = 5 * 60;
 
 /** Returns a few words on the time that is left, once there is little. */
-export function useTimeLeft({ phase, deadline, stopped }: Poll): { words?: string; seconds: number } {
+export function useTimeLeft({ phase, deadline, stopped }: Pick<Poll, "phase" | "deadline" | "stopped">): {
+  words?: string;
+  seconds: number;
+} {
   const { t, duration } = useText();
   useTicks(5000);
   const seconds = stopped || phase === "closing" ? 0 : secondsUntil(deadline);

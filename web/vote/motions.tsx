@@ -2,15 +2,15 @@
 import { Heading } from "../ui/parts.tsx";
 import { useText } from "../ui/text.tsx";
 import { ContestText, Wording } from "../ui/wording.tsx";
-import { offered, withMarks, type BallotProps, type Question } from "./ballot.tsx";
-import { Deadline, useTimeLeft } from "./deadline.tsx";
+import { offered, withMarks, type Sheet, type Question } from "./ballot.tsx";
+import { useTimeLeft } from "./deadline.tsx";
 import { thresholds } from "./instructions.ts";
 import { WayOn, type Part } from "./paging.tsx";
 import { QuickVote } from "./quick.tsx";
 import { Steps } from "./screen.tsx";
 import { Ticks } from "./ticks.tsx";
 
-function Motion({ vote, question }: Pick<BallotProps, "vote"> & { question: Question }) {
+function Motion({ vote, question }: Pick<Sheet, "vote"> & { question: Question }) {
   const text = useText();
   const { contest, marked } = question;
   const needs = thresholds(text, contest);
@@ -37,7 +37,7 @@ function Motion({ vote, question }: Pick<BallotProps, "vote"> & { question: Ques
   );
 }
 
-export function MotionsScreen({ vote, poll, go, part }: BallotProps & { part: Part }) {
+export function MotionsScreen({ vote, poll, go, part, children }: Sheet & { part: Part }) {
   const { t } = useText();
   const { words: timeLeft } = useTimeLeft(poll);
   const { questions } = part;
@@ -51,7 +51,7 @@ export function MotionsScreen({ vote, poll, go, part }: BallotProps & { part: Pa
         <Heading>{t("motionsTitle")}</Heading>
         <p class="muted">{t("motionsHelp")}</p>
       </div>
-      <Deadline vote={vote} poll={poll} folded />
+      {children}
       {questions.map((question) => (
         <Motion key={question.index} vote={vote} question={question} />
       ))}

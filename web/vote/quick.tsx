@@ -1,11 +1,11 @@
 /** The quick vote. It only marks the ballot and opens the review, so nothing that is sent or stored shows that it was used. */
 import { Action } from "../ui/parts.tsx";
 import { useText } from "../ui/text.tsx";
-import { ballotOf, type BallotProps } from "./ballot.tsx";
+import { ballotOf, type Sheet } from "./ballot.tsx";
 import type { Part } from "./paging.tsx";
 
 /** Offers it on the ballot's first screen, if any of the member's contests has recommended marks. */
-export function QuickVote({ vote, poll, go, part }: BallotProps & { part: Part }) {
+export function QuickVote({ vote, poll, go, part }: Sheet & { part: Part }) {
   const { t } = useText();
   const { questions, marks } = ballotOf(vote.voter, poll);
   if (part.number > 1 || part.changing || !questions.some(({ contest }) => contest.recommended)) return null;

@@ -11,6 +11,7 @@ import { ballotOf } from "./ballot.tsx";
 import { Casting } from "./casting.tsx";
 import { forgetCopy } from "./clipboard.tsx";
 import { ContestScreen } from "./contest.tsx";
+import { Deadline } from "./deadline.tsx";
 import type { Device } from "./device.tsx";
 import { LateNews, News } from "./news.tsx";
 import { useNavigation, useScroll } from "./place.ts";
@@ -112,7 +113,11 @@ export function Visit({ board, codes, live, device, unattended, onStage, onLeave
     if (poll.phase === "early") return <Start {...shared} device={device} />;
     if (place.is === "review") return <Review {...shared} />;
     if (place.is === "contest" && place.index < voter.class.contests.length) {
-      return <ContestScreen key={place.index} {...shared} position={place.index} changing={!!place.changing} />;
+      return (
+        <ContestScreen key={place.index} {...shared} position={place.index} changing={!!place.changing}>
+          <Deadline {...shared} folded />
+        </ContestScreen>
+      );
     }
     return <Start {...shared} device={device} />;
   }

@@ -32,6 +32,22 @@ type problem struct {
 	err  error
 }
 
+// A Mistake is one problem of a file. Its Line is 0 if it has none.
+type Mistake struct {
+	File string
+	Line int
+	Err  error
+}
+
+func (m Mistake) Unwrap() error { return m.Err }
+
+func (m Mistake) Error() string {
+	if m.Line == 0 {
+		return fmt.Sprintf("%s: %v", m.File, m.Err)
+	}
+	return fmt.Sprintf("%s, line %d: %v", m.File, m.Line, m.Err)
+}
+
 // decodeDocument fills the struct v from a file in UTF-8, or in UTF-16 with a
 // byte-order mark. It refuses a setting that v lacks, and a later version.
 func decodeDocument(name string, data []byte, version int, v any) (*document, error) {
@@ -223,11 +239,7 @@ func (d *document) err() error {
 	slices.SortStableFunc(d.problems, func(a, b problem) int { return a.line - b.line })
 	var errs []error
 	for _, p := range d.problems[:min(len(d.problems), most)] {
-		if p.line == 0 {
-			errs = append(errs, fmt.Errorf("%s: %w", d.name, p.err))
-		} else {
-			errs = append(errs, fmt.Errorf("%s, line %d: %w", d.name, p.line, p.err))
-		}
+		errs = append(errs, Mistake{d.name, p.line, p.err})
 	}
 	if len(d.problems) > most {
 		errs = append(errs, fmt.Errorf("and %d more", len(d.problems)-most))

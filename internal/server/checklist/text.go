@@ -20,9 +20,18 @@ func oneLine(s string) string { return strings.Join(strings.Fields(record.Printa
 
 // String returns the list as a table for people.
 func (l *List) String() string {
-	var text, problems strings.Builder
+	var text strings.Builder
 	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "party\tname\tstate\taddress or codes\tclock\tnext step")
+	for _, cells := range l.Cells() {
+		fmt.Fprintln(table, strings.Join(cells, "\t"))
+	}
+	_ = table.Flush() // A builder cannot fail.
+	return text.String() + l.Notes()
+}
+
+// Cells returns the headings of that table, and then its rows.
+func (l *List) Cells() [][]string {
+	cells := [][]string{{"party", "name", "state", "address or codes", "clock", "next step"}}
 	for _, row := range l.Rows {
 		note, clock := answerTexts[row.Address], ""
 		if row.Codes != nil {
@@ -35,12 +44,20 @@ func (l *List) String() string {
 				clock = fmt.Sprintf("%+d s", *row.ClockMS/1000)
 			}
 		}
-		fmt.Fprintf(table, "%s\t%.30s\t%.30s\t%s\t%s\t%s\n", row.Party, oneLine(row.Name), cmp.Or(stateTexts[row.State], oneLine(string(row.State))), note, clock, stepTexts[row.Next])
-		problems.WriteString(frontLine(row))
+		state := cmp.Or(stateTexts[row.State], oneLine(string(row.State)))
+		cells = append(cells, []string{row.Party.String(), fmt.Sprintf("%.30s", oneLine(row.Name)), fmt.Sprintf("%.30s", state), note, clock, stepTexts[row.Next]})
+	}
+	return cells
+}
+
+// Notes returns the lines under that table.
+func (l *List) Notes() string {
+	var notes strings.Builder
+	for _, row := range l.Rows {
+		notes.WriteString(frontLine(row))
 		if row.Problem != "" {
-			fmt.Fprintf(&problems, "%s: %.300s\n", row.Party, oneLine(row.Problem))
+			fmt.Fprintf(&notes, "%s: %.300s\n", row.Party, oneLine(row.Problem))
 		}
 	}
-	_ = table.Flush() // A builder cannot fail.
-	return text.String() + problems.String() + hostLines(l.Hosts)
+	return notes.String() + hostLines(l.Hosts)
 }

@@ -15,6 +15,7 @@ import (
 	"text/tabwriter"
 	"time"
 
+	"hustings/internal/protocol/count"
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
 	"hustings/internal/transport/hedge"
@@ -68,6 +69,8 @@ type Status struct {
 	Troubles []relay.Trouble `json:"troubles,omitempty"`
 	// Turnout is what this replica saw at some moments of the poll, oldest first.
 	Turnout []Turnout `json:"turnout"`
+	// Classes has the turnout of each class, from the opening on.
+	Classes []count.Turnout `json:"classes,omitempty"`
 	// ThinBoxes is empty outside the poll.
 	ThinBoxes []election.ThinBox `json:"thin_boxes,omitempty"`
 

@@ -71,6 +71,9 @@ func (r *Reporter) Status() boardapi.Status {
 	}
 	s.WaitingFor = append(s.WaitingFor, owed...)
 	s.CountRests = mix.Complete && s.Sealed && (r.State.PapersOwed() != nil || r.Now().Unix() < r.Election.HeldUntil)
+	if s.Phase >= election.Voting {
+		s.Classes = r.State.Facts().Turnout
+	}
 	if s.Phase.Polling() {
 		s.ThinBoxes = r.State.ThinBoxes()
 		s.Outage, _ = r.Outage()

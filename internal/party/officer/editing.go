@@ -1,0 +1,27 @@
+package officer
+
+import (
+	"github.com/pelletier/go-toml/v2"
+
+	"hustings/internal/protocol/election"
+)
+
+// This file serves an editor, which holds a text that is not saved yet.
+
+// ParseDraft is ReadDraft for a text that is to be saved at path.
+func ParseDraft(path string, text []byte) (*Draft, error) { return parseDraft(path, text) }
+
+// Settings returns what an election file says, whether or not that makes an election.
+func Settings(text string) (map[string]any, error) {
+	if err := checkSize([]byte(text)); err != nil {
+		return nil, err
+	}
+	settings := map[string]any{}
+	if err := toml.Unmarshal([]byte(text), &settings); err != nil {
+		return nil, err
+	}
+	return settings, nil
+}
+
+// Image returns one of the manifest's images, as members will get it.
+func (d *Draft) Image(hash election.Hash) []byte { return d.images[hash] }

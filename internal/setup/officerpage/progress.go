@@ -1,0 +1,96 @@
+package officerpage
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"path/filepath"
+
+	"hustings/internal/party/officer"
+	"hustings/internal/protocol/count"
+	"hustings/internal/protocol/election"
+	"hustings/internal/server/checklist"
+	"hustings/internal/server/node"
+	"hustings/internal/setup"
+	"hustings/internal/transport/addressbook"
+	"hustings/internal/transport/boardapi"
+	"hustings/internal/transport/remote"
+)
+
+// A progress is how the election stands, by the replicas' word.
+type progress struct {
+	// Fingerprint is empty until there is a manifest.
+	Fingerprint string `json:"fingerprint,omitempty"`
+	// Waiting says what must happen next.
+	Waiting  string   `json:"waiting,omitempty"`
+	Warnings []string `json:"warnings,omitempty"`
+	// Checklist has a row of headings, and one for each party. Notes are the lines under it.
+	Checklist [][]string `json:"checklist,omitempty"`
+	Notes     string     `json:"notes,omitempty"`
+	Turnout   []turnout  `json:"turnout,omitempty"`
+}
+
+type turnout struct {
+	Class string `json:"class"`
+	count.Turnout
+}
+
+func (s *Server) progress(ctx context.Context, _ struct{}) (*progress, error) {
+	p := new(progress)
+	var id election.Hash
+	e, err := setup.FilesIn(s.dir).Election()
+	if err == nil {
+		id = e.ID
+		p.Fingerprint = e.Fingerprint()
+		p.warn(officer.CheckUnedited(s.file, e))
+		p.warn(s.askBoard(ctx, e, p))
+	} else if !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	folder := filepath.Join(s.dir, setup.Folder)
+	p.warn(setup.CheckReuse(folder))
+	if p.Checklist != nil {
+		return p, nil
+	}
+	list, err := setup.StoredChecklist(folder, id)
+	if err == nil && len(list.Rows) > 0 {
+		p.Checklist = list.Cells()
+	}
+	return p, err
+}
+
+func (p *progress) warn(err error) {
+	if err != nil {
+		p.Warnings = append(p.Warnings, err.Error())
+	}
+}
+
+func (s *Server) askBoard(ctx context.Context, e *election.Election, p *progress) error {
+	network, err := addressbook.ReadNetwork(setup.FilesIn(s.dir).Network)
+	if err != nil {
+		return err
+	}
+	replicas := remote.Servers(s.client, network.URLs(e, election.Board)...)
+	list, err := checklist.Fetch(ctx, replicas, e.ID)
+	if err != nil {
+		return err
+	}
+	p.Checklist = list.Cells()
+	p.Notes = list.Notes()
+	status, err := boardapi.BestStatus(ctx, replicas)
+	if err != nil {
+		return err
+	} else if status.Election != e.ID {
+		return fmt.Errorf("%s: %w", status.Replica, node.ErrOtherElection)
+	}
+	p.Waiting = status.Waiting
+	for i, figures := range status.Classes[:min(len(status.Classes), len(e.Classes))] {
+		p.Turnout = append(p.Turnout, turnout{cmp.Or(e.Classes[i].Title, "All members"), figures})
+	}
+	for _, box := range election.Exposing(status.ThinBoxes) {
+		p.Warnings = append(p.Warnings, box.Warning())
+	}
+	return nil
+}

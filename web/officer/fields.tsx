@@ -1,0 +1,175 @@
+/** The control for each kind of setting. */
+import { useId, useState } from "preact/hooks";
+import { ask, capital, type Edit, type Value } from "./api.ts";
+import type { Editor } from "./editor.ts";
+import { textOf, textsOf, type Setting } from "./settings.ts";
+
+interface FieldProps {
+  editor: Editor;
+  setting: Setting;
+  path: string;
+  value: unknown;
+}
+
+interface ControlProps extends FieldProps {
+  /** What ties the control to its label and its note. */
+  ties: { id: string; "aria-describedby": string; "aria-invalid": boolean };
+}
+
+/** Sets a value. A group's name also stands in `ballots_only`, which follows it. */
+function set({ editor, path, value: old }: FieldProps, value?: Value): Promise<void> {
+  const edits: Edit[] = [{ do: "set", path, value }];
+  const named = textsOf(editor.draft.values?.ballots_only);
+  if (/^group\/\d+\/name$/.test(path) && named.includes(textOf(old))) {
+    edits.push({ do: "set", path: "ballots_only", value: named.map((name) => (name === old ? textOf(value) : name)) });
+  }
+  return editor.edit(edits);
+}
+
+/** Shows what the officer has entered, until the draft has taken or refused it. */
+function useEntered<T>(props: FieldProps, held: T) {
+  const [entered, enter] = useState<T>();
+  function commit(shown: T, value?: Value) {
+    enter(shown);
+    void set(props, value).then(() => enter((now) => (now === shown ? undefined : now)));
+  }
+  return { shown: entered ?? held, enter, commit };
+}
+
+function Typed(props: ControlProps) {
+  const { editor, setting, ties } = props;
+  const { shown, enter, commit } = useEntered(props, textOf(props.value));
+  const shared = {
+    ...ties,
+    value: shown,
+    onInput({ currentTarget }: { currentTarget: { value: string } }) {
+      enter(currentTarget.value);
+      if (!editor.typing) editor.note({ typing: true });
+    },
+    onBlur({ currentTarget: { value: text } }: { currentTarget: { value: string } }) {
+      if (!editor.typing) return;
+      const isNumber = setting.kind === "number" && /^\s*\d+(,\d{3})*\s*$/.test(text);
+      commit(text, isNumber ? Number(text.replaceAll(",", "")) : text || undefined);
+      editor.note({ typing: false });
+    },
+  };
+  if (setting.kind === "text") return <textarea {...shared} dir="auto" rows={3} />;
+  return <input {...shared} dir="auto" type="text" class={setting.kind} autocomplete="off" />;
+}
+
+function Yes(props: ControlProps) {
+  const { shown, commit } = useEntered(props, props.value === true);
+  return <input {...props.ties} type="checkbox" checked={shown} onChange={() => commit(!shown, !shown || undefined)} />;
+}
+
+/** Returns a setting's choices, and any other value that the file gives it. */
+function offered({ choices = {} }: Setting, chosen: readonly string[]): [string, string][] {
+  const others = chosen.filter((value) => !Object.hasOwn(choices, value));
+  return Object.entries(choices).concat(others.map((value) => [value, value]));
+}
+
+function One(props: ControlProps) {
+  const { shown, commit } = useEntered(props, textOf(props.value));
+  return (
+    <select {...props.ties} value={shown} onChange={({ currentTarget: { value } }) => commit(value, value)}>
+      {offered(props.setting, [shown]).map(([value, label]) => (
+        <option key={value} value={value}>
+          {label}
+        </option>
+      ))}
+    </select>
+  );
+}
+
+function Some(props: ControlProps) {
+  const { shown, commit } = useEntered(props, textsOf(props.value));
+  function toggle(value: string) {
+    const next = shown.includes(value) ? shown.filter((each) => each !== value) : [...shown, value];
+    commit(next, next.length > 0 ? next : undefined);
+  }
+  return (
+    <fieldset class="actions" {...props.ties}>
+      <legend>{props.setting.label}</legend>
+      {offered(props.setting, shown).map(([value, label]) => (
+        <label key={value} class="tick">
+          <input type="checkbox" checked={shown.includes(value)} onChange={() => toggle(value)} /> {label}
+        </label>
+      ))}
+    </fieldset>
+  );
+}
+
+function inBase64(file: File): Promise<string> {
+  return new Promise((resolve, reject) => {
+    const reader = new FileReader();
+    reader.onload = () => resolve((reader.result as string).replace(/^[^,]*,/, ""));
+    reader.onerror = () => reject(new Error(`${file.name} cannot be read`, { cause: reader.error }));
+    reader.readAsDataURL(file);
+  });
+}
+
+function Picture(props: ControlProps) {
+  const { editor, path, ties } = props;
+  async function keep(file: File): Promise<Edit[]> {
+    return [{ do: "set", path, value: await ask("picture", await inBase64(file)) }];
+  }
+  function choose({ currentTarget: input }: { currentTarget: HTMLInputElement }) {
+    const file = input.files?.[0];
+    if (file) void editor.edit(keep(file));
+    input.value = "";
+  }
+  return (
+    <div class="actions">
+      <input {...ties} type="file" accept="image/png,image/jpeg" onChange={choose} />
+      {props.value !== undefined && (
+        <button class="link" onClick={() => void set(props)}>
+          Leave out {textOf(props.value)}
+        </button>
+      )}
+    </div>
+  );
+}
+
+const CONTROLS = { line: Typed, text: Typed, number: Typed, yes: Yes, one: One, some: Some, picture: Picture };
+
+const problemsAt = (editor: Editor, path: string) => editor.draft.problems?.filter((each) => each.path === path) ?? [];
+
+/** Shows what is wrong with a setting or a table. */
+export function Mistakes({ editor, path }: { editor: Editor; path: string }) {
+  return problemsAt(editor, path).map(({ text }) => (
+    <p key={text} class="error">
+      {capital(text)}
+    </p>
+  ));
+}
+
+export function Field(props: FieldProps) {
+  const { editor, setting, path, value } = props;
+  const note = useId();
+  const Control = CONTROLS[setting.kind];
+  if (setting.kind === "some" && offered(setting, textsOf(value)).length === 0) return null;
+  const ties = { id: path, "aria-describedby": note, "aria-invalid": problemsAt(editor, path).length > 0 };
+  const control = <Control {...props} ties={ties} />;
+  return (
+    <div class="field">
+      {setting.kind === "yes" ? (
+        <label class="tick">
+          {control} {setting.label}
+        </label>
+      ) : (
+        <>
+          {setting.kind !== "some" && <label for={path}>{setting.label}</label>}
+          {control}
+        </>
+      )}
+      <div id={note}>
+        {setting.kind === "number" && typeof value === "string" ? (
+          <p class="error">Give a whole number.</p>
+        ) : (
+          <Mistakes editor={editor} path={path} />
+        )}
+        {setting.hint && <p class="muted">{setting.hint}</p>}
+      </div>
+    </div>
+  );
+}

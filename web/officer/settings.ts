@@ -1,0 +1,182 @@
+/** The settings that the form offers. The file may hold others, which the form leaves as they are. */
+import type { Value, Values } from "./api.ts";
+
+/** Each value, with the words for it. */
+export type Choices = Readonly<Record<string, string>>;
+
+export interface Setting {
+  readonly name: string;
+  readonly label: string;
+  readonly kind: "line" | "text" | "number" | "yes" | "one" | "some" | "picture";
+  readonly hint?: string;
+  readonly choices?: Choices;
+}
+
+/** A list of tables, such as the contests. */
+export interface List {
+  readonly name: string;
+  readonly title: string;
+  readonly noun: string;
+  readonly hint?: string;
+  /** What a new table starts with. */
+  readonly fresh: Readonly<Record<string, Value>>;
+  readonly form: (table: Values) => Form;
+}
+
+export interface Form {
+  readonly settings: readonly Setting[];
+  /** Those that few elections need. */
+  readonly more?: readonly Setting[];
+  readonly lists?: readonly List[];
+}
+
+export const textOf = (value: unknown) => (typeof value === "string" || typeof value === "number" ? `${value}` : "");
+
+const itemsOf = (value: unknown): unknown[] => (Array.isArray(value) ? value : []);
+
+export const textsOf = (value: unknown) => itemsOf(value).map(textOf);
+
+export const tablesOf = (value: unknown) => itemsOf(value).map((item) => Object(item) as Values);
+
+function choicesOf(tables: readonly Values[], key: string, label = key): Choices {
+  const named = tables.filter((table) => textOf(table[key]));
+  return Object.fromEntries(named.map((table) => [textOf(table[key]), textOf(table[label]) || textOf(table[key])]));
+}
+
+function freshId(tables: unknown, stem: string): string {
+  const taken = tablesOf(tables).map(({ id }) => id);
+  let number = taken.length + 1;
+  while (taken.includes(`${stem}-${number}`)) number++;
+  return `${stem}-${number}`;
+}
+
+const RULES: Choices = {
+  "scottish-stv": "Rank the candidates: Scottish STV",
+  meek: "Rank the candidates: Meek STV",
+  ers97: "Rank the candidates: ERS97 STV",
+  approval: "Tick up to one candidate for each seat",
+  motion: "A motion: for, against or abstain",
+};
+
+const ROLES: Choices = {
+  registrar: "Registrar",
+  board: "Replica of the board",
+  issuer: "Issuer",
+  intake: "Intake node",
+  mixer: "Mixer",
+  custodian: "Custodian",
+};
+
+const MOTION: readonly Setting[] = [
+  { name: "majority", label: "Special majority", kind: "line", hint: "Such as 2/3 of the votes for and against." },
+  { name: "quorum", label: "Quorum", kind: "line", hint: "The members who must take part, such as 100 or 10%." },
+];
+
+const SEATS: readonly Setting[] = [
+  { name: "seats", label: "Seats", kind: "number" },
+  { name: "shuffle", label: "Show each member the candidates in an order of their own", kind: "yes" },
+];
+
+const OWN_RULES: readonly Setting[] = [
+  { name: "reopen", label: "Add “Re-open nominations”", kind: "yes" },
+  { name: "declare_ties", label: "Declare a tie for the last seat, and draw no lot", kind: "yes" },
+  { name: "least_marks", label: "Fewest marks", kind: "number" },
+  { name: "most_marks", label: "Most marks", kind: "number" },
+];
+
+function candidates(contest: Values): List {
+  const name = contest.option ? "option" : "candidate";
+  const settings: Setting[] = [
+    { name: "name", label: "Name", kind: "line" },
+    { name: "statement", label: "Statement", kind: "text" },
+    { name: "photo", label: "Photograph", kind: "picture" },
+    { name: "tags", label: "Counts towards", kind: "some", choices: choicesOf(tablesOf(contest.limit), "tag") },
+  ];
+  const title = contest.option ? "Options" : "Candidates";
+  return { name, noun: name, title, fresh: { name: "" }, form: () => ({ settings }) };
+}
+
+function contestForm(file: Values, contest: Values): Form {
+  const motion = contest.rule === "motion";
+  /** What does not fit the rule stays in view while it has a value, so that it can be cleared. */
+  const when = <Part extends Setting | List>(fits: boolean, parts: readonly Part[]) =>
+    parts.filter(({ name }) => fits || name in contest);
+  const classes = choicesOf(tablesOf(file.class), "id", "title");
+  return {
+    settings: [
+      { name: "title", label: "Title", kind: "line" },
+      { name: "rule", label: "How members vote", kind: "one", choices: RULES },
+      { name: "text", label: motion ? "Wording" : "Explanation", kind: "text" },
+      ...when(!motion, SEATS),
+      ...when(motion, MOTION),
+      { name: "classes", label: "Only for", kind: "some", choices: classes, hint: "With no tick, everyone votes." },
+    ],
+    more: [
+      { name: "id", label: "Short name", kind: "line", hint: "For commands and the names of files." },
+      ...when(!motion, OWN_RULES),
+    ],
+    lists: when(!motion, [candidates(contest)]),
+  };
+}
+
+const CLASS: Form = {
+  settings: [
+    { name: "title", label: "Title", kind: "line" },
+    { name: "id", label: "Name in the member list", kind: "line" },
+    { name: "weight", label: "Votes for each member", kind: "number", hint: "Empty means one." },
+    { name: "open_votes", label: "Allow under 20 members, whose votes may then not be secret", kind: "yes" },
+  ],
+};
+
+const GROUP: Form = {
+  settings: [
+    { name: "name", label: "Name", kind: "line" },
+    { name: "roles", label: "Roles", kind: "some", choices: ROLES },
+  ],
+};
+
+export function electionForm(file: Values): Form {
+  const time = "Such as 2030-05-01 09:00 Europe/London.";
+  const intakes = tablesOf(file.group).filter(({ roles }) => textsOf(roles).includes("intake"));
+  return {
+    settings: [
+      { name: "title", label: "Title of the election", kind: "line" },
+      { name: "introduction", label: "Introduction", kind: "text", hint: "Members also see it in their mail." },
+      { name: "logo", label: "Logo", kind: "picture" },
+      { name: "opens", label: "Opens", kind: "line", hint: time },
+      { name: "closes", label: "Closes", kind: "line", hint: time },
+    ],
+    more: [
+      { name: "closes_by_hand", label: "The officer may end the poll early, as at a meeting", kind: "yes" },
+      { name: "language", label: "Language of these texts", kind: "line", hint: "A tag such as en, es or ar." },
+      { name: "max_members", label: "Most members", kind: "number", hint: "Allow twice what you expect." },
+      { name: "no_custodians", label: "Do without custodians, so that any mixer can void the election", kind: "yes" },
+      { name: "ballots_only", label: "Takes ballots only", kind: "some", choices: choicesOf(intakes, "name") },
+    ],
+    lists: [
+      {
+        name: "contest",
+        title: "Contests",
+        noun: "contest",
+        fresh: { id: freshId(file.contest, "contest"), rule: "motion", title: "" },
+        form: (contest) => contestForm(file, contest),
+      },
+      {
+        name: "class",
+        title: "Classes of member",
+        noun: "class",
+        hint: "You need these only if members differ in what they vote on, or in how many votes they have.",
+        fresh: { id: freshId(file.class, "class"), title: "" },
+        form: () => CLASS,
+      },
+      {
+        name: "group",
+        title: "Groups",
+        noun: "group",
+        hint: "These organisations run the servers and send the codes. A club needs none.",
+        fresh: { name: "" },
+        form: () => GROUP,
+      },
+    ],
+  };
+}

@@ -1,0 +1,119 @@
+// An officer writes an election on their page. three.test.ts shows its checklist and turnout during a poll.
+import assert from "node:assert/strict";
+import { appendFileSync, mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
+import { createServer } from "node:http";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { after, test, type TestContext } from "node:test";
+import { device, heading, launch, press } from "./browser.ts";
+import { hustings } from "./cluster.ts";
+import { freePort } from "./engines.ts";
+import { inspect } from "./inspect.ts";
+import { click, save, serveOfficerPage } from "./officerpage.ts";
+
+const dir = mkdtempSync(join(tmpdir(), "hustings-officer-"));
+const file = join(dir, "election.toml");
+const stored = () => readFileSync(file, "utf8");
+await hustings("init", file, "--layout", "three");
+const original = `${stored()}\n[translations.es]\n"Board of directors" = 'Junta'   # the form has no such field\n`;
+const [server, browser] = await Promise.all([serveOfficerPage(dir), launch()]);
+
+after(async () => {
+  await browser.close();
+  server.stop();
+  rmSync(dir, { recursive: true });
+});
+
+async function open(t: TestContext, url = server.url) {
+  writeFileSync(file, original);
+  const computer = await device(browser);
+  t.after(() => computer.close());
+  return computer.open(url);
+}
+
+test("the form changes its own lines of the file, and no others", async (t) => {
+  const page = await open(t);
+  const group = (name: string) => page.getByRole("group", { name, exact: true });
+  await page.getByLabel("Title of the election").fill('The "Quay" <b>vote</b>');
+  await page.getByText("Contest 1:").click();
+  await page.getByLabel("Seats").fill("many");
+  await click(page, "Add candidate");
+  await group("Contest 1").getByText("Give a whole number").waitFor();
+  await group("Candidate 4").getByLabel("Name").fill("Siân Pryce");
+  await group("Candidate 4").getByLabel("Statement").fill("One.\nTwo.");
+  await page.getByLabel("Seats").fill("3");
+  await inspect(page, "officer-form");
+  await click(page, "Move candidate 4 up");
+  await click(page, "Remove contest 1");
+  await click(page, "Undo edit");
+  await page.getByText("Group 3:").click();
+  await group("Group 3").getByLabel("Name").fill("Harbour Audit");
+  assert.equal(stored(), original);
+  await save(page);
+  const added = 'name = "Siân Pryce"\nstatement = """\nOne.\nTwo."""\n\n[[contest.candidate]]\n';
+  const expected = original
+    .replace('"Annual election"', String.raw`"The \"Quay\" <b>vote</b>"`)
+    .replace("seats = 2", "seats = 3")
+    .replace('name = "Third Candidate"', `${added}$&`)
+    .replaceAll("Your Outsider", "Harbour Audit");
+  assert.equal(stored(), expected);
+  await click(page, "Summary");
+  await page.getByText('any 2 of "Your Society", "Your Scrutineer" and "Harbour Audit"').waitFor();
+  await inspect(page, "officer-summary");
+});
+
+test("the ballot has each class's contests, with photographs and translations", async (t) => {
+  const page = await open(t);
+  await page.getByText("Contest 1:").click();
+  await page.getByText("Candidate 1:").click();
+  const photo = { name: "first.png", mimeType: "image/png", buffer: await page.screenshot() };
+  await page.getByLabel("Photograph").first().setInputFiles(photo);
+  await page.getByText("Leave out pictures/").waitFor();
+  await click(page, "The file");
+  const text = page.getByLabel("Text of the election file");
+  const classes = "[[class]]\nid = 'north'\ntitle = 'North'\n[[class]]\nid = 'south'\ntitle = 'South'\n";
+  await text.fill((await text.inputValue()).replace("# classes =", "classes =") + classes);
+  await inspect(page, "officer-text");
+  await click(page, "Ballot");
+  await page.getByLabel("Class of member").selectOption("South");
+  await press(page, "start");
+  await page.waitForFunction(() => document.querySelector<HTMLImageElement>(".photo img")?.naturalWidth);
+  await click(page, "Second Candidate");
+  await page.getByLabel("Language").selectOption("es");
+  await heading(page, "Junta");
+  await inspect(page, "officer-ballot");
+  await page.getByLabel("Language").selectOption("en");
+  await press(page, "toReview");
+  await page.locator(".marked").waitFor();
+  assert.deepEqual(await page.locator(".marked").allTextContents(), ["Board of directors1Second Candidate"]);
+});
+
+test("a save keeps what another editor has written meanwhile", async (t) => {
+  const page = await open(t);
+  await page.getByLabel("Title of the election").fill("Mine");
+  appendFileSync(file, "# theirs\n");
+  await click(page, "Save");
+  await page.getByText("Nothing was saved").waitFor();
+  assert.equal(stored(), `${original}# theirs\n`);
+  assert.equal(await page.getByLabel("Title of the election").inputValue(), "Mine");
+});
+
+test("another site can neither call the server nor frame the page, even with its address", async (t) => {
+  const port = await freePort();
+  const site = createServer((_, response) => response.end("<!doctype html><body>")).listen(port, "127.0.0.1");
+  const page = await browser.newPage();
+  t.after(() => page.close().then(() => void site.close()));
+  await page.goto(`http://127.0.0.1:${port}`);
+  const outcome = await page.evaluate(async (src) => {
+    const frame = document.body.appendChild(Object.assign(document.createElement("iframe"), { src }));
+    await new Promise((resolve) => frame.addEventListener("load", resolve));
+    const request = {
+      method: "POST",
+      body: "null",
+      headers: { Authorization: `Bearer ${new URL(src).hash.slice(1)}` },
+    };
+    return fetch(new URL("/open", src), request).then(String, () => "refused");
+  }, server.url);
+  assert.equal(outcome, "refused");
+  assert.match(page.frames()[1]?.url() ?? "", /^chrome-error:/);
+});
