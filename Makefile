@@ -30,7 +30,6 @@ test: build browser postfix tools bin/pebble bin/gotestsum
 	CGO_ENABLED=0 go test ./internal/crypto/...
 	cd web && npm test
 	go test -C internal/protocol/record/tessera ./...
-	$(TUNED) go test -C packaging/image .
 
 # The packages whose goroutines share state. The race detector needs cgo and a C compiler.
 CONCURRENT := ./internal/party/... ./internal/server/... ./internal/setup/... ./internal/util/... ./internal/protocol/chunk/... ./internal/transport/... \
@@ -152,12 +151,12 @@ release: pages every-path
 		GOOS=$$os GOARCH=$${platform#*-} GOAMD64=v1 GOARM64=v8.0 $(TUNED) go build -trimpath -buildvcs=false -ldflags='-s -w $(STAMP)' -o dist/build/ $(PROGRAMS); \
 		$(TUNED) go run ./packaging/archive dist/hustings-$$platform.$$type dist/build/* $$extras $(DOCUMENTS) >>dist/SHA256SUMS; \
 		if [ $$os = linux ]; then \
-			$(TUNED) go run -C packaging/image . $(CURDIR)/dist/hustings-$$platform.image.tar $${platform#*-} \
-				$(addprefix $(CURDIR)/,dist/build/hustings dist/build/hustings-lab LICENSE) >>dist/SHA256SUMS; \
+			$(TUNED) go run ./packaging/image dist/hustings-$$platform.image.tar $${platform#*-} \
+				dist/build/hustings dist/build/hustings-lab LICENSE >>dist/SHA256SUMS; \
 		fi; \
 		rm -r dist/build; \
 	done
-	IMAGE=$(CURDIR)/dist/hustings-linux-amd64.image.tar $(TUNED) go test -C packaging/image -count=1 .
+	IMAGE=$(CURDIR)/dist/hustings-linux-amd64.image.tar $(TUNED) go test -count=1 ./packaging/image
 	cat dist/SHA256SUMS
 
 bin/golangci-lint:

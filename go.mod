@@ -12,6 +12,7 @@ require (
 	github.com/emersion/go-sasl v0.0.0-20241020182733-b788ff22d5a6 // tests only: logging in to the mail server
 	github.com/emersion/go-smtp v0.26.0 // tests only: the mail server
 	github.com/gofrs/flock v0.13.2 // one process to a data folder
+	github.com/google/go-containerregistry v0.22.1 // the release only: the container image's format
 	github.com/gtank/ristretto255 v0.2.0 // tests only: the reference for our ristretto255
 	github.com/klauspost/compress v1.20.1 // compresses plaintexts in transit
 	github.com/makiuchi-d/gozxing v0.1.1 // tests only: reads the letters' QR codes back
@@ -20,9 +21,10 @@ require (
 	github.com/prometheus/client_golang v1.25.0 // metrics
 	github.com/rogpeppe/go-internal v1.16.0 // tests only: scripts of commands
 	github.com/spf13/cobra v1.10.2 // commands, flags and shell completion
-	github.com/spf13/pflag v1.0.9 // cobra's flags, to list those that a service needs
+	github.com/spf13/pflag v1.0.10 // cobra's flags, to list those that a service needs
 	github.com/xuri/excelize/v2 v2.11.1 // member lists in .xlsx
 	golang.org/x/crypto v0.62.0 // ACME, XChaCha20-Poly1305 and cryptobyte
+	golang.org/x/crypto/x509roots/fallback v0.0.0-20261030153154-30a33513ff6d // the release only: the image's certificate authorities
 	golang.org/x/image v0.49.0 // shrinking the logo and photographs
 	golang.org/x/mod v0.44.0 // tlog: the log's Merkle tree, tiles and proofs
 	golang.org/x/net v0.65.0 // HTTP/2 frames, for the floods of a rehearsal
@@ -42,11 +44,14 @@ require (
 	github.com/beorn7/perks v1.0.1 // indirect
 	github.com/bits-and-blooms/bitset v1.25.0 // indirect
 	github.com/cespare/xxhash/v2 v2.3.0 // indirect
+	github.com/google/go-cmp v0.7.0 // indirect
 	github.com/inconshreveable/mousetrap v1.1.0 // indirect
 	github.com/kylelemons/godebug v1.1.0 // indirect
 	github.com/munnerz/goautoneg v0.0.0-20191010083416-a7dc8b61c822 // indirect
 	github.com/ncruces/go-sqlite3-wasm/v6 v6.9.35500 // indirect
 	github.com/ncruces/julianday v1.0.0 // indirect
+	github.com/opencontainers/go-digest v1.0.0 // indirect
+	github.com/opencontainers/image-spec v1.1.1 // indirect
 	github.com/pbnjay/memory v0.0.0-20210728143218-7b4eea64cf58 // indirect
 	github.com/prometheus/client_model v0.6.3 // indirect
 	github.com/prometheus/common v0.72.0 // indirect

@@ -1,6 +1,6 @@
 // Command image packs a container image, with no container engine: image OUT.tar ARCH HUSTINGS HUSTINGS-LAB LICENSE
 //
-// The image has no base. Its bytes depend only on the contents of those files, and on this module's dependencies.
+// The image has no base. Its bytes depend only on the contents of those files, and on go.mod.
 package main
 
 import (
