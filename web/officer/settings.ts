@@ -65,11 +65,13 @@ const ROLES: Choices = {
   intake: "Intake node",
   mixer: "Mixer",
   custodian: "Custodian",
+  chair: "Chair of the meeting",
 };
 
 const MOTION: readonly Setting[] = [
   { name: "majority", label: "Special majority", kind: "line", hint: "Such as 2/3 of the votes for and against." },
   { name: "quorum", label: "Quorum", kind: "line", hint: "The members who must take part, such as 100 or 10%." },
+  { name: "chair_decides", label: "Add the answer “The chair decides”", kind: "yes" },
 ];
 
 const SEATS: readonly Setting[] = [
@@ -148,6 +150,7 @@ export function electionForm(file: Values): Form {
     ],
     more: [
       { name: "closes_by_hand", label: "The officer may end the poll early, as at a meeting", kind: "yes" },
+      { name: "hold_result_until", label: "Hold the result until", kind: "line", hint: time },
       { name: "language", label: "Language of these texts", kind: "line", hint: "A tag such as en, es or ar." },
       { name: "max_members", label: "Most members", kind: "number", hint: "Allow twice what you expect." },
       { name: "no_custodians", label: "Do without custodians, so that any mixer can void the election", kind: "yes" },

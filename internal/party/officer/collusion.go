@@ -23,6 +23,7 @@ const (
 	intakes
 	mixers
 	custodians
+	chairs
 	// claimTakers are the issuers that members' devices ask.
 	claimTakers
 	pageHosts
@@ -33,7 +34,7 @@ const (
 
 var assetOf = map[election.Role]asset{
 	election.Officer: officers, election.Registrar: registrars, election.Board: replicas, election.Issuer: issuers,
-	election.Intake: intakes, election.Mixer: mixers, election.Custodian: custodians,
+	election.Intake: intakes, election.Mixer: mixers, election.Custodian: custodians, election.Chair: chairs,
 }
 
 type holdings [assets]int
@@ -144,6 +145,9 @@ func (l limits) aims() []aim {
 		atLeast(l.total[registrars], registrars, "vote for members who do not"),
 		atLeast(l.IssuerThreshold, issuers, "add a false ballot for each member who begins to vote and does not finish"),
 		atLeast(1, pageHosts, "change the votes of members to whom they give the voting page, which shows if a member checks"),
+		{"add paper ballots for members who do not vote", []asset{officers, registrars}, func(h holdings) bool {
+			return l.TakesPaper() && h[officers] > 0 && h[registrars] == l.total[registrars]
+		}},
 		{"drop saved ballots by keeping two records, which leaves proof", []asset{replicas, mixers}, l.forks},
 	}}, {"To read a vote", []power{
 		atLeast(1, pageHosts, "read the votes of members to whom they give the voting page"),
@@ -157,6 +161,9 @@ func (l limits) aims() []aim {
 		atLeast(1, registrars, "keep members from voting, by withholding their codes"),
 		{"close the poll early", []asset{replicas}, l.outvotes},
 		{"prevent any result, even after seeing it", []asset{mixers, custodians}, l.withholds},
+		{"prevent any result, by not signing for the paper ballots", []asset{officers, registrars}, func(h holdings) bool {
+			return l.TakesPaper() && h[officers]+h[registrars] > 0
+		}},
 		atLeast(1, officers, "put off the result, by extending the poll in public"),
 	}}}
 }
@@ -171,8 +178,14 @@ func Collusion(m *election.Manifest) string {
 	for _, aim := range limitsOf(m, all).aims() {
 		fmt.Fprintf(&b, "%s:\n", aim.title)
 		for _, p := range aim.powers {
-			fmt.Fprintf(&b, "  To %s, it takes\n      %s.\n", p.does, strings.Join(whoCan(all, p), ";\n      or "))
+			ways := whoCan(all, p)
+			if len(ways) > 0 {
+				fmt.Fprintf(&b, "  To %s, it takes\n      %s.\n", p.does, strings.Join(ways, ";\n      or "))
+			}
 		}
+	}
+	if m.TakesPaper() {
+		b.WriteString("Whoever keeps the returned envelopes can alone read or swap the paper ballots.\n")
 	}
 	return b.String() + "This goes by names. If one organisation controls two of them, it takes fewer.\n"
 }
