@@ -279,6 +279,9 @@ func (c *coordinator) mix(ctx context.Context) error {
 		return err
 	}
 	c.Logf("the poll is closed: mixing and decrypting, while the checker follows")
+	if err := c.countPapers(ctx); err != nil {
+		return err
+	}
 	verified, err := c.events.Await(ctx, eventVerified)
 	if err != nil {
 		return err

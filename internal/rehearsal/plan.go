@@ -196,6 +196,9 @@ func (p *Plan) manifest(keys map[election.Party]*partykey.Key) election.Manifest
 	}
 	m.Version = election.Version
 	m.TimeZone = "UTC"
+	if p.workload.TakesPaper() {
+		m.ReturnAddress = "The rehearsal"
+	}
 	if p.workload.Members > m.MaxSlots() {
 		m.MemberLimit = p.workload.Members
 	}

@@ -34,6 +34,10 @@ const (
 	OneVersion Promise = "one-version"
 	// TrueCount: the result is the count of the votes that were saved.
 	TrueCount Promise = "true-count"
+	// OnePaper: the log has the paper of each member who posted one and claimed no credential, and no other.
+	OnePaper Promise = "one-paper"
+	// Sealed: paper ballots come between the close and the unseal entry, and every decryption after it.
+	Sealed Promise = "sealed"
 )
 
 // maxExamples is how many violations of one promise the report lists.
@@ -48,6 +52,7 @@ type Check struct {
 
 	roll     workload.Roll
 	votes    votes
+	papers   papers
 	readers  map[election.Party]int64
 	firsts   map[int64]Millis // when each size of the log was first seen
 	released map[attempt]mixerapi.Release
@@ -84,6 +89,7 @@ type Verdict struct {
 func NewCheck(e *election.Election, roll workload.Roll, size int64) *Check {
 	return &Check{
 		e: e, log: newLog(e, size), roll: roll, votes: newVotes(e), waits: make([]span, 0, size/2),
+		papers:  papers{slots: map[int]bool{}},
 		readers: map[election.Party]int64{}, firsts: map[int64]Millis{},
 		released: map[attempt]mixerapi.Release{}, broken: map[Promise]int{}, lies: map[election.Party][]span{},
 	}
@@ -137,7 +143,9 @@ func (c *Check) Verdict(checker *Outcome) Verdict {
 	}
 	c.checkStalls()
 	c.checkMix()
+	c.checkSeal()
 	if checker != nil {
+		c.checkPapers()
 		c.checkCount(*checker)
 	}
 	for _, p := range slices.Sorted(maps.Keys(c.broken)) {

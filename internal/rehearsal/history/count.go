@@ -58,13 +58,16 @@ func (c *Check) addVote(v *Voter, saved *Ballot) {
 		}
 	}
 	for i, contest := range class.Contests {
-		options := saved.Marks[i]
-		if c.e.Contests[contest].Rule.Ranked() {
-			options = options[:min(1, len(options))]
-		}
-		for _, option := range options {
-			c.votes.first[contest][option-1] += count.Votes(class.Weight) * count.OneVote
-		}
+		c.addFirst(contest, saved.Marks[i], class.Weight)
+	}
+}
+
+func (c *Check) addFirst(contest int, options []int, weight int) {
+	if c.e.Contests[contest].Rule.Ranked() {
+		options = options[:min(1, len(options))]
+	}
+	for _, option := range options {
+		c.votes.first[contest][option-1] += count.Votes(weight) * count.OneVote
 	}
 }
 
@@ -80,7 +83,7 @@ func (c *Check) checkCount(checker Outcome) {
 	for box, tally := range c.votes.tallies {
 		tally.Add(c.votes.payloads[box])
 	}
-	want := c.e.Poll(election.Facts{Turnout: c.turnout()}, c.votes.tallies).Count(checker.Seed)
+	want := c.e.Poll(election.Facts{Turnout: c.turnout(), Piles: c.papers.piles}, c.votes.tallies).Count(checker.Seed)
 	if digest := want.Digest(); digest != checker.Count || digest != c.log.result.Count {
 		c.violate(TrueCount, "the result, of %d ballots, is not the count of the %d saved votes", checker.Ballots, want.Ballots)
 	}
@@ -103,6 +106,9 @@ func (c *Check) turnout() []count.Turnout {
 		if claim != 0 {
 			class.Claims++
 		}
+	}
+	for slot := range c.papers.slots {
+		turnout[c.roll.Class(slot)].OnPaper++
 	}
 	for _, notice := range c.log.notices {
 		if strike, ok := notice.Entry.(*election.Strike); ok {

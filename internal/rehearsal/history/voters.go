@@ -26,6 +26,7 @@ func (c *Check) AddVoter(v *Voter) {
 	}
 	c.checkClaims(v)
 	c.checkBallots(v, saved)
+	c.addPaper(v)
 }
 
 // beyondLog reports whether a voter's answers speak of entries past the end of the log that was read.

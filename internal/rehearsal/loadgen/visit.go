@@ -49,6 +49,10 @@ func (c *Generator) visit(ctx context.Context, a workload.Arrival, moment time.T
 		At: history.MillisOf(a.At),
 	}}
 	v.Choices = c.Workload.Choose(a, len(e.Issuers), len(e.Intakes))
+	v.record.Paper = v.PaperMarks
+	if a.Intent == workload.Paper {
+		return v.record
+	}
 	if c.isNewDevice(a.Number) && ctx.Err() == nil {
 		v.prepare()
 	}

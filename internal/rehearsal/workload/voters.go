@@ -18,6 +18,7 @@ type Intent string
 // The intents. Where a voter draws two, the earlier one here wins.
 const (
 	Ineligible       Intent = "ineligible"
+	Paper            Intent = "paper"
 	Abandon          Intent = "abandon"
 	ForgedCredential Intent = "forged_credential"
 	CopiedCiphertext Intent = "copied_ciphertext"
@@ -43,6 +44,8 @@ type Arrival struct {
 	Class int
 	// RetrySame, SecondBallot and SecondCredential go with any intent.
 	RetrySame, SecondBallot, SecondCredential bool
+	// PostsPaper says that the voter returns a paper ballot, whether or not they also vote online.
+	PostsPaper bool
 	// Later puts the request for a second credential after the first is answered.
 	Later bool
 	// Repeats is how often a hot voter repeats their requests.
@@ -148,7 +151,7 @@ func (b Behaviour) draw(r *rand.Rand) Arrival {
 			a.Intent = option.intent
 		}
 	}
-	return a
+	return b.drawPaper(r, a)
 }
 
 // Choices is what one voter picks.
@@ -157,6 +160,8 @@ type Choices struct {
 	Issuer, Intake int
 	// Marks is the vote, and OtherMarks that of a second ballot.
 	Marks, OtherMarks count.Marks
+	// PaperMarks is nil unless the voter posts a paper.
+	PaperMarks count.Marks
 	// Think is the time between loading the page and pressing Cast.
 	Think time.Duration
 }
@@ -171,6 +176,9 @@ func (w *Workload) Choose(a Arrival, issuers, intakes int) Choices {
 	c.Issuer = drawZipf(r, issuers, 1, w.IntakeZipf)[0] - 1
 	c.Intake = drawZipf(r, intakes, 1, w.IntakeZipf)[0] - 1
 	c.Think = min(seconds(r.ExpFloat64()*w.ThinkSeconds), w.longestThought())
+	if a.PostsPaper {
+		c.PaperMarks = w.paperMarks(r, a, c.Marks)
+	}
 	return c
 }
 

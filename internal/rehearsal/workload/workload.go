@@ -142,6 +142,8 @@ type Behaviour struct {
 	CopiedCiphertext float64 `json:"copied_ciphertext,omitempty"`
 	Blank            float64 `json:"blank,omitempty"`
 	Undecodable      float64 `json:"undecodable,omitempty"`
+	Paper            float64 `json:"paper,omitempty"`
+	PaperAndOnline   float64 `json:"paper_and_online,omitempty"`
 	HotVoters        int     `json:"hot_voters,omitempty"`
 	HotRepeats       int     `json:"hot_repeats,omitempty"`
 }
@@ -289,6 +291,8 @@ func (b Behaviour) validate() error {
 		share("copied_ciphertext", b.CopiedCiphertext),
 		share("blank", b.Blank),
 		share("undecodable", b.Undecodable),
+		share("paper", b.Paper),
+		share("paper_and_online", b.PaperAndOnline),
 		inRange("behaviour.hot_voters", b.HotVoters, 0, maxMembers),
 		inRange("behaviour.hot_repeats", b.HotRepeats, 0, maxRepeats),
 	)

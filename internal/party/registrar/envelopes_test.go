@@ -1,0 +1,110 @@
+package registrar_test
+
+import (
+	"bytes"
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+
+	"hustings/internal/party/registrar"
+	"hustings/internal/party/registrar/letter"
+	"hustings/internal/party/registrar/paper"
+	"hustings/internal/protocol/election"
+	"hustings/internal/testkit/electiontest"
+	"hustings/internal/testkit/votertest"
+)
+
+var (
+	printedReturnCode = regexp.MustCompile(`class="return">([^<]+)`)
+	mailedReturnCode  = regexp.MustCompile(`vote by post:\s+(\S+)`)
+)
+
+// slips returns the return codes of a member who has a letter from the first registrar, and a mail from the second.
+func (p *poll) slips(id string) []string {
+	files, _, err := p.first.Letters(p.t.Context(), p.t.TempDir(), registrar.Selection{Members: []string{id}}, letter.Options{})
+	check(err)
+	p.second.send(registrar.Selection{Members: []string{id}})
+	mails := p.second.smtp.Messages()
+	return []string{printedReturnCode.FindStringSubmatch(read(files[0]))[1], mailedReturnCode.FindStringSubmatch(mails[len(mails)-1].Body)[1]}
+}
+
+// mark takes a registrar's turn with the envelope file.
+func (o *office) mark(envelopes []paper.Envelope) []paper.Envelope {
+	check(must(o.CheckEnvelopes(o.t.Context(), envelopes)).Post(o.t.Context()))
+	var file bytes.Buffer
+	check(paper.WriteEnvelopes(&file, o.id.Election, envelopes))
+	return must(paper.ReadEnvelopes(o.id.Election, file.Bytes()))
+}
+
+// Member 0 claims after posting, member 1 has a code replaced and posts again, and member 2's envelope follows
+// one that the first registrar has made up. Member 3's comes twice, to a bureau.
+func TestEnvelopes(t *testing.T) {
+	t.Parallel()
+	p := &poll{Poll: votertest.StartWithoutRoll(t, election.TestSmall, electiontest.TakePaper), t: t}
+	p.first = newOffice(t, p.Registrar(0))
+	p.second = newOffice(t, p.Registrar(1))
+	p.add(numbered(0, 4))
+	p.Open()
+	p.first.send(registrar.Selection{})
+	e, ctx := p.first.id.Election, t.Context()
+	record := func(codes ...string) error {
+		_, _, err := p.first.RecordEnvelope(codes)
+		return err
+	}
+	genuine := p.slips("m2")
+	guessed := paper.Code{Slot: must(paper.ParseCode(e, genuine[0])).Slot, Registrar: 1}
+	for _, codes := range [][]string{p.slips("m0"), p.slips("m1"), {guessed.Format(e), genuine[0]}, genuine} {
+		check(record(codes...))
+	}
+	wantError(t, record(genuine[0], genuine[0]), "one return code from each")
+	wantError(t, record(genuine[0], p.slips("m3")[1]), "different members")
+	wantError(t, record(e.FormatCode(p.first.code("m2")), genuine[1]), "a return code has 24")
+	check(p.claimAs("m0"))
+	must(p.second.Reissue(ctx, []string{"m1"}))
+	check(record(p.slips("m1")...))
+	copied := strings.Join(p.slips("m3"), ",")
+	filed := must(paper.ReadEnvelopes(e, fmt.Appendf(nil, "envelope,code_1,code_2\nA,%s\nB,%[1]s\n", copied)))
+	_, err := p.first.CheckEnvelopes(ctx, filed)
+	wantError(t, err, "has not closed")
+
+	p.Close()
+	p.first.reopen()
+	envelopes := p.first.mark(paper.WithRecorded(e, filed, must(p.first.Envelopes()), p.first.id.Self))
+	if slices.Contains(paper.Actions(e, envelopes), paper.Open) {
+		t.Error("one registrar's check opens an envelope")
+	}
+	envelopes = p.second.mark(p.second.mark(envelopes))
+	want := []paper.Action{paper.Open, paper.Repeated, paper.SetAside, paper.SetAside, paper.SetAside, paper.Open, paper.Open}
+	if got := paper.Actions(e, envelopes); !slices.Equal(got, want) {
+		t.Errorf("got %q for %q", got, envelopes)
+	}
+	_, err = p.first.CheckEnvelopes(ctx, envelopes[1:2])
+	wantError(t, err, "lacks envelopes")
+	p.signForThreePapers()
+}
+
+// signForThreePapers has one registrar attest a wrong file first.
+func (p *poll) signForThreePapers() {
+	ctx, officer := p.t.Context(), p.Cluster().Officer
+	returnOf := func(file string) (*paper.Return, error) {
+		batch := paper.NewBatch(officer.Election)
+		check(batch.AddCSV([]byte(file)))
+		return paper.NewReturn(ctx, officer, batch)
+	}
+	const two = "paper number,board,audit,merger\n1,1,,for\n2,2,,for\n"
+	const three = two + "3,,,against\n"
+	_, err := returnOf(three + "4,,,\n")
+	wantError(p.t, err, "than envelopes were marked, which is 3")
+	_, err = returnOf("paper number,board\n1,1\n")
+	wantError(p.t, err, "none for audit")
+	check(must(returnOf(three)).Attest(ctx, p.first.id))
+	check(must(returnOf(two)).Attest(ctx, p.second.id))
+	wantError(p.t, must(returnOf(three)).Publish(ctx, officer), "registrar:2 has not attested")
+	for range 2 {
+		check(must(returnOf(three)).Attest(ctx, p.second.id))
+		check(must(returnOf(three)).Publish(ctx, officer))
+	}
+	p.Cluster().Await(1, election.KindUnseal)
+}
