@@ -35,6 +35,19 @@ Entries were first cut at 60,000 bytes. A replica lists 1,000 entries at once, a
 
 A stored ranking keeps its votes in 32 bits. A pile of 5,000 papers at a weight of a million passes that, so piles are split. `TestPaperCountsAsOnlineDoes` has that case.
 
+## Half a million papers
+
+One rehearsal of a million members, with 500,000 voting and 498,993 envelopes, on a ballot of a transferable vote among 24, an approval vote and a motion. All 20 nodes shared three cores.
+
+| from the close | what happened |
+| --- | --- |
+| 8 to 21 s | 200 entries of marks |
+| 33.6 s | the attestations |
+| 33.7 to 60.4 s | 437 entries of papers, posted one at a time |
+| 61.4 s | the verified result, 0.9 s after the unsealing |
+
+No replica, mixer or checker passed 350 MiB, and `verify` took 0.8 s.
+
 ## Left open
 
 Papers are public from the officer's entry on, which comes before the unsealing. To publish them afterwards would let the officer withhold them after seeing the online votes. With a held result, the officer publishes them at the meeting.
