@@ -9,6 +9,7 @@ require (
 	github.com/andybalholm/brotli v1.3.0 // compresses the voting page and its files
 	github.com/cloudflare/circl v1.6.5 // BLS12-381 in constant time, for secret scalars
 	github.com/consensys/gnark-crypto v0.22.0 // BLS12-381 pairings and hashing to the curve
+	github.com/coreos/go-oidc/v3 v3.22.0 // checks the tokens of members who sign in at a portal
 	github.com/emersion/go-sasl v0.0.0-20241020182733-b788ff22d5a6 // tests only: logging in to the mail server
 	github.com/emersion/go-smtp v0.26.0 // tests only: the mail server
 	github.com/gofrs/flock v0.13.2 // one process to a data folder
@@ -28,6 +29,7 @@ require (
 	golang.org/x/image v0.49.0 // shrinking the logo and photographs
 	golang.org/x/mod v0.44.0 // tlog: the log's Merkle tree, tiles and proofs
 	golang.org/x/net v0.65.0 // HTTP/2 frames, for the floods of a rehearsal
+	golang.org/x/oauth2 v0.38.0 // the code flow and PKCE of that sign-in
 	golang.org/x/sync v0.25.0 // errgroup and semaphore
 	golang.org/x/sys v0.51.0 // system calls that package syscall lacks
 	golang.org/x/term v0.49.0 // reading a passphrase without echo
@@ -44,6 +46,7 @@ require (
 	github.com/beorn7/perks v1.0.1 // indirect
 	github.com/bits-and-blooms/bitset v1.25.0 // indirect
 	github.com/cespare/xxhash/v2 v2.3.0 // indirect
+	github.com/go-jose/go-jose/v4 v4.1.8 // indirect
 	github.com/google/go-cmp v0.7.0 // indirect
 	github.com/inconshreveable/mousetrap v1.1.0 // indirect
 	github.com/kylelemons/godebug v1.1.0 // indirect

@@ -20,7 +20,7 @@ var commands = []func() *cobra.Command{
 	// Setting up.
 	newInitCommand, newPreviewCommand, newOfficerCommand, newJoinCommand, newKeysCommand, newFingerprintCommand, newRollCommand, newClubCommand,
 	// Running the nodes.
-	newBoardCommand, newIssuerCommand, newIntakeCommand, newFrontCommand, newMixerCommand, newCustodianCommand, newServiceCommand, newRestoreCommand,
+	newBoardCommand, newIssuerCommand, newIntakeCommand, newFrontCommand, newCodePageCommand, newMixerCommand, newCustodianCommand, newServiceCommand, newRestoreCommand,
 	newPageCommand, newSiteCommand, newStatusCommand, newChecklistCommand, newVersionCommand,
 	// Voting.
 	newVoteCommand, newReceiptCommand, newCheckCommand, newChallengeCommand,

@@ -34,7 +34,7 @@ func newRollCommand() *cobra.Command {
 	cmd.AddCommand(
 		newRollCheckCommand(), newRollImportCommand(), newRollCorrectCommand(), newRollSlotsCommand(), newRollPublishCommand(),
 		newRollStrikeCommand(), newAgreeCommand(), newRollReissueCommand(), newRollStatusCommand(), newRollListCommand(),
-		newRollSendCommand(), newRollRemindCommand(), newRollBouncesCommand(), newRollLettersCommand(), newRollExportCommand(), newRollDeskCommand(), newRollAcceptCopyCommand(), newRollEraseCommand(),
+		newRollSendCommand(), newRollRemindCommand(), newRollServeCommand(), newRollBouncesCommand(), newRollLettersCommand(), newRollExportCommand(), newRollDeskCommand(), newRollAcceptCopyCommand(), newRollEraseCommand(),
 	)
 	return cmd
 }
@@ -233,7 +233,9 @@ func adviseOnRoll(out io.Writer, s registrar.Status) {
 		{s.Owed - s.Overtaken, "Strikes and replacements that the board does not show, and that take every registrar's 'hustings roll publish' with the same list, and after the approval 'hustings officer amend'"},
 		{s.Overtaken, "Members who used their code before it was struck or replaced, so that you must import the list again and decide"},
 		{s.Members[registrar.Held], "Held back, with no code, until then"},
-		{s.Members[registrar.Waiting] - s.NeedLetters - s.InDoubt, "Waiting for 'hustings roll send', or if mail cannot go, for 'hustings roll letters --all'"},
+		{s.Members[registrar.Waiting] - s.NeedLetters - s.InDoubt - s.CanSignIn, "Waiting for 'hustings roll send', or if mail cannot go, for 'hustings roll letters --all'"},
+		{s.CanSignIn, "Able to get their code by signing in, while 'hustings roll serve' and 'hustings code-page' run"},
+		{s.AskedAgain, "Members who have asked for their code again, and wait for 'hustings roll letters', or 'hustings roll export' if that wrote it before"},
 		{s.InDoubt, "With a code that was replaced after this folder was copied or while the board gave no answer, and waiting for you to confirm their addresses and name them with --member (see 'hustings roll list --undelivered')"},
 		{s.Disputed, "Published in different classes by the registrars, and able to vote once every registrar has imported a list with the same class and readmitted them (see 'hustings roll list --state struck')"},
 		{s.NeedLetters, "Without an email address, and waiting for 'hustings roll letters'"},

@@ -38,6 +38,7 @@ import (
 	"hustings/internal/party/mixer"
 	"hustings/internal/party/officer"
 	"hustings/internal/party/registrar"
+	"hustings/internal/party/registrar/codepage"
 	"hustings/internal/party/registrar/letter"
 	"hustings/internal/party/registrar/mailer"
 	"hustings/internal/party/registrar/members"
@@ -112,6 +113,8 @@ type club struct {
 	ids    map[election.Role]*node.Identity
 	nodes  map[election.Role]*node.Node
 	anchor *anchor
+	// codePage is nil unless members can ask for their code again.
+	codePage *codepage.Page
 	// front is the node whose public listener members reach.
 	front        *node.Node
 	expectsVisit atomic.Bool
@@ -334,6 +337,9 @@ func (c *club) openNodes(log *slog.Logger) (nodes map[election.Role]*node.Node, 
 		front.Public.Handle(pattern, nodes[election.Intake].Public)
 	}
 	front.Public.HandleFunc("GET "+visitPath, c.serveVisit)
+	if err := c.addCodePage(front); err != nil {
+		return nodes, err
+	}
 	if err := front.OpenFront(c.Front); err != nil {
 		return nodes, err
 	}

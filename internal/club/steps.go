@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"strings"
 	"sync"
 	"time"
 
@@ -80,10 +79,14 @@ func (c *club) takeSteps(ctx context.Context) error {
 		if err := c.sendCodes(mailing, false); err != nil {
 			retries.Go(func() { c.redeliver(mailing, err) })
 		}
+		retries.Go(func() { c.attend(mailing) })
 		c.Say("Leave this running until the result. If it stops, give the same command again.")
 	}
 	if err := c.awaitClose(ctx); err != nil {
 		return err
+	}
+	if c.codePage != nil {
+		c.codePage.Close()
 	}
 	return c.declare(ctx)
 }
@@ -201,10 +204,7 @@ func (c *club) sendFrom(ctx context.Context, book *registrar.Book, lastTry bool)
 			mailErr = fmt.Errorf("the mail server did not take %d of the mails", tally.Deferred)
 		}
 	}
-	files, n, err := book.Letters(ctx, c.path("letters"), registrar.Selection{All: c.Mail == nil || lastTry}, c.Letter)
-	if n > 0 {
-		c.Say("Letters to print and hand out: %d, in %s. Delete them afterwards.", n, strings.Join(files, ", "))
-	}
+	err := c.writeLetters(ctx, book, registrar.Selection{All: c.Mail == nil || lastTry})
 	return errors.Join(mailErr, err)
 }
 

@@ -73,12 +73,17 @@ ${head}<title>${title}</title>
 `;
 }
 
+const SMALL_ELEMENTS: BuildOptions = {
+  inject: ["build/elements.ts"],
+  tsconfigRaw: { compilerOptions: { strict: true, jsxFactory: "preactElement", jsxFragmentFactory: "PreactFragment" } },
+};
+
 /** Builds the voting page. */
 export async function votingPage(): Promise<string> {
   const policy = ["require-trusted-types-for 'script'", "trusted-types 'none'"];
   const head = LANGUAGES.map(([tag, text]) => `<meta name="language-${tag}" content="${hexHash(text)}">\n`).join("");
   // Terser only renames variables here. Its names compress 3% better than esbuild's.
-  const { code = "" } = await minify(await compile("vote/main.tsx"), { compress: false, ecma: 2020 });
+  const { code = "" } = await minify(await compile("vote/main.tsx", SMALL_ELEMENTS), { compress: false, ecma: 2020 });
   return page("Vote", code, await compile("vote/style.css"), policy, head);
 }
 

@@ -90,6 +90,11 @@ export const en = {
   welcomeMany: "You have {n} letters, each with its own voting code. Type every code, or open each letter’s link.",
   welcomeMoreTitle: "Now open the link in your other letter",
   welcomeMoreText: "You need the code from each of your letters. You can also type it here.",
+  welcomeSignIn: "First sign in. You also need the code from your letter.",
+  welcomeSignedIn: "You have signed in. Now open the link in your letter, or type its code here.",
+  signIn: "Sign in with {name}",
+  typeInstead: "I cannot sign in, and was sent another code",
+  askAgain: "Lost your code from {name}?",
   welcomeUsedText:
     "If you saw a receipt, your ballot is saved and there is nothing more to do. If you did not, or to see it again, open the link in your other letter too.",
   welcomeAway:

@@ -87,6 +87,11 @@ export const es: Messages = {
   welcomeMany: "Tiene {n} cartas, cada una con su código de votación. Escríbalos todos o abra el enlace de cada carta.",
   welcomeMoreTitle: "Ahora abra el enlace de su otra carta",
   welcomeMoreText: "Necesita el código de cada una de sus cartas. También puede escribirlo aquí.",
+  welcomeSignIn: "Primero inicie sesión. También necesita el código de su carta.",
+  welcomeSignedIn: "Ha iniciado sesión. Ahora abra el enlace de su carta o escriba aquí su código.",
+  signIn: "Iniciar sesión con {name}",
+  typeInstead: "No puedo iniciar sesión y me enviaron otro código",
+  askAgain: "¿Ha perdido el código de {name}?",
   welcomeUsedText:
     "Si vio un recibo, su papeleta está guardada y no tiene que hacer nada más. Si no lo vio, o para verlo de nuevo, abra también el enlace de su otra carta.",
   welcomeAway:

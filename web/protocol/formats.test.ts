@@ -43,14 +43,17 @@ test("a manifest that uses every optional field is accepted", () => {
   }
 });
 
-test("v5/sides.json: only the good manifests pass M9", () => {
-  const { good, bad } = readVectors("v5/sides") as Record<"good" | "bad", Record<string, string>>;
-  const check = (manifest: string) => () => {
-    checkTheRest(loadElection(utf8(manifest)));
-  };
-  for (const manifest of Object.values(good)) assert.doesNotThrow(check(manifest));
-  for (const [name, manifest] of Object.entries(bad)) assert.throws(check(manifest), { check: "M9" }, name);
-});
+for (const file of ["v5/sides", "v5/code-pages"]) {
+  test(`${file}.json: each bad manifest fails the check that it names`, () => {
+    const { good, bad } = readVectors(file) as Record<"good" | "bad", Record<string, string>>;
+    const check = (manifest: string) => () => {
+      checkTheRest(loadElection(utf8(manifest)));
+    };
+    for (const manifest of Object.values(good)) assert.doesNotThrow(check(manifest));
+    for (const [name, manifest] of Object.entries(bad))
+      assert.throws(check(manifest), { check: name.split(" ")[0] }, name);
+  });
+}
 
 test("v5/bad-contests.json: each manifest fails the check that it names", () => {
   for (const [name, manifest] of Object.entries(readVectors("v5/bad-contests") as Record<string, string>)) {

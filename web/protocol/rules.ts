@@ -62,6 +62,8 @@ export interface Rules {
   readonly contestRules: boolean;
   /** Outside a club, no organisation serves members both their claim and their cast. */
   readonly sides: boolean;
+  /** The manifest may name pages at which members get their codes, and times for reminders. */
+  readonly codePages: boolean;
   /** Each chunk of a list of ciphertexts holds one element of its rows. */
   readonly listsByColumn: boolean;
   /** A manifest may hold the result, take paper ballots or name a chair. */
@@ -108,6 +110,7 @@ export function rulesOf(version: number): Rules {
     fronts: version >= 5,
     contestRules: version >= 5,
     sides: version >= 5,
+    codePages: version >= 5,
     listsByColumn: version >= 5,
     seals: version >= 5,
 

@@ -1,5 +1,6 @@
 /** The rule that no organisation serves members both their claim and their cast (manifest.md, "Sides"). */
 
+import type { CodePage } from "./codepages.ts";
 import { demand } from "./failure.ts";
 import { isClub } from "./hosts.ts";
 
@@ -10,7 +11,10 @@ interface Card {
 /** The parts of a manifest that the rule reads. */
 type Manifest = Readonly<
   Record<"replicas" | "issuers" | "intakes" | "mixers", readonly Card[]> &
-    Partial<Record<"ballots_only" | "claim_carriers" | "ballot_carriers", readonly string[]>>
+    Partial<Record<"ballots_only" | "claim_carriers" | "ballot_carriers", readonly string[]>> & {
+      registrars: readonly Card[];
+      code_pages?: readonly CodePage[];
+    }
 >;
 
 /** Reports whether a device may ask anything of the replica or issuer that has a card. */
@@ -31,7 +35,10 @@ export function checkSides(manifest: Manifest): void {
   }
   demand(serving(issuers).length > 0, "M9", "no issuer takes claims");
   const ballotSide = [...names(intakes), ...ballot_carriers];
-  for (const name of [...names(serving([...replicas, ...issuers])), ...claim_carriers]) {
+  const codeSide = (manifest.code_pages ?? [])
+    .flatMap((page) => [manifest.registrars[page.registrar]?.name, page.portal_owner])
+    .filter((name) => name !== undefined);
+  for (const name of [...names(serving([...replicas, ...issuers])), ...claim_carriers, ...codeSide]) {
     demand(isClub(manifest) || !ballotSide.includes(name), "M9", `${name} is on both sides`);
   }
 }

@@ -1,10 +1,7 @@
 /** A registrar's help desk in Chromium, beside a running election. */
 import assert from "node:assert/strict";
-import { once } from "node:events";
 import { writeFileSync } from "node:fs";
-import { createServer, type AddressInfo, type Socket } from "node:net";
 import { join } from "node:path";
-import { createInterface } from "node:readline";
 import { after, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { chromium, type Page } from "playwright-core";
@@ -14,9 +11,9 @@ import { hustings, startCluster } from "./cluster.ts";
 import { startDesk } from "./desk.ts";
 import { freePort, until } from "./engines.ts";
 import { inspect } from "./inspect.ts";
+import { CODE, startMail } from "./mail.ts";
 
 const MARKUP = "<img src=x> Ng";
-const CODE = /(?:[0-9A-Z]{4}-){7}[0-9A-Z]{4}/;
 
 const club = await startClub({
   "election.toml": `version = 2
@@ -45,30 +42,10 @@ A/8 &9,Bo Lee,,2 Low Rd
 });
 await club.says("Letters to print");
 
-/** The recipient and the text of each mail. */
-const mails: { to: string; text: string }[] = [];
-/** The connections on which a mail to mute@ has been taken, and never answered. */
-const unanswered: Socket[] = [];
 let busy = false;
-const smtp = createServer((socket) => {
-  let [to, text]: [string, string | undefined] = ["", undefined];
-  socket.write("220 ready\r\n");
-  createInterface({ input: socket, crlfDelay: Infinity }).on("line", (line) => {
-    if (text !== undefined && line !== ".") return void (text += `${line}\n`);
-    if (text !== undefined) mails.push({ to, text: text.replaceAll("=\n", "") });
-    if (text !== undefined && to.startsWith("mute@")) return void unanswered.push(socket);
-    if (busy && line.startsWith("RCPT")) return void socket.write("450 4.2.1 try later\r\n");
-    if (line.startsWith("RCPT TO:<gone@")) return void socket.write("550 5.1.1 no such user\r\n");
-    to = /^RCPT TO:<(.*)>/.exec(line)?.[1] ?? to;
-    text = line === "DATA" ? "" : undefined;
-    socket.write(line === "DATA" ? "354 go on\r\n" : "250 ok\r\n");
-  });
-}).listen(0, "127.0.0.1");
-await once(smtp, "listening");
-const codesTo = (address: string) =>
-  mails.filter(({ to }) => to === address).flatMap(({ text }) => CODE.exec(text)?.[0] ?? []);
+const smtp = await startMail(() => busy);
+const { mails, unanswered, codesTo, flags: mailFlags } = smtp;
 
-const mailFlags = ["--smtp", `smtp://127.0.0.1:${(smtp.address() as AddressInfo).port}`, "--from", "vote@example.org"];
 const desk = await startDesk(club.path(""), "--keys", "keys/registrar", ...mailFlags);
 const { url } = desk;
 const browser = await launch();
@@ -76,7 +53,7 @@ const browser = await launch();
 after(async () => {
   await browser.close();
   await desk.stop();
-  smtp.close();
+  smtp.stop();
   await club.stop();
 });
 

@@ -1,13 +1,15 @@
 /** The first screen, which takes one voting code for each registrar. It sends nothing about a code that is typed. */
 import type { ComponentChildren } from "preact";
-import { useState } from "preact/hooks";
+import { useMemo, useState } from "preact/hooks";
 import type { Board } from "../client/board.ts";
 import type { Poll } from "../client/poll.ts";
+import type { CodePage } from "../protocol/codepages.ts";
 import type { Election } from "../protocol/manifest.ts";
 import { readCode, splitCodes, type TypedCode } from "../ui/code.ts";
 import { Field, Form } from "../ui/forms.tsx";
 import { Disclosure, Heading, Icon, Notice } from "../ui/parts.tsx";
 import { Own, useText, type Key } from "../ui/text.tsx";
+import { CodePageLinks } from "./codepages.tsx";
 import { ElectionFacts, Steps } from "./screen.tsx";
 import { useIsUsed } from "./used.ts";
 
@@ -42,6 +44,8 @@ const PROMISES = [
 export type Greeting = "new" | "more" | "away";
 
 const GREETINGS = {
+  signIn: ["welcomeTitle", "welcomeSignIn"],
+  signedIn: ["welcomeTitle", "welcomeSignedIn"],
   more: ["welcomeMoreTitle", "welcomeMoreText"],
   used: ["usedTitle", "welcomeUsedText"],
   away: ["leftTitle", "welcomeAway"],
@@ -86,18 +90,28 @@ export function Welcome({ board, poll, greeting, linked, given, onEdit, onCodes,
   const several = typed.length > 1;
   const closed = poll?.phase === "closed";
   const used = useIsUsed(board, linked);
-  const occasion = used ? "used" : closed ? "closed" : greeting;
+  const verdicts = judge(election, typed);
+  const pages = election.manifest.code_pages ?? [];
+  const portals = pages.filter((page) => page.portal);
+  const lacks = ({ registrar }: CodePage) =>
+    verdicts.every((code) => typeof code === "string" || code.registrar !== registrar);
+  // Signing in leaves the page and would lose a typed code, so it comes first. Typing does not rearrange the screen.
+  const signIns = useMemo(() => portals.filter(lacks), [linked]);
+  const step = signIns.length > 0 ? "signIn" : "signedIn";
+  const arrival = portals.length > 0 && greeting !== "away" ? step : greeting;
+  const occasion = used ? "used" : closed ? "closed" : arrival;
+  const fold = signIns.length > 0 ? "typeInstead" : closed && greeting === "new" && "welcomeLookUp";
   const [title, lead] =
     occasion === "new" ? (["welcomeTitle", several ? "welcomeMany" : "welcomeOne"] as const) : GREETINGS[occasion];
   const form = (
     <Form onSubmit={submit}>
-      {judge(election, typed).map((verdict, i) => (
+      {verdicts.map((verdict, i) => (
         <Field
           key={i}
           label={several ? t("codeNumbered", { n: i + 1 }) : t("code")}
           value={typed[i] ?? ""}
           onInput={(value) => edit(i, value)}
-          hint={verdict === "codeMissing" ? verdict : "codeFormat"}
+          hint={verdict === "codeMissing" && portals.length === 0 ? verdict : "codeFormat"}
           error={typeof verdict === "string" && (tried || typed[i]) && !editing.includes(i) ? verdict : undefined}
           success={typeof verdict === "string" ? undefined : "codeAccepted"}
         />
@@ -125,7 +139,11 @@ export function Welcome({ board, poll, greeting, linked, given, onEdit, onCodes,
         )}
       </div>
       <div class="card">
-        {closed && greeting === "new" ? <Disclosure title="welcomeLookUp">{form}</Disclosure> : form}
+        <CodePageLinks election={election} pages={signIns} />
+        {fold ? <Disclosure title={fold}>{form}</Disclosure> : form}
+        {!closed && !used && (
+          <CodePageLinks election={election} pages={pages.filter((page) => !page.portal && lacks(page))} />
+        )}
         <hr />
         <ElectionFacts election={election} poll={poll} />
       </div>

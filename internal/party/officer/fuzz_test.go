@@ -33,6 +33,9 @@ func FuzzElectionFile(f *testing.F) {
 title = "T"
 opens = 2030-05-01T09:00:00Z
 closes = "2030-05-02 09:00 Europe/London"
+reminders = [2030-05-01T10:00:00Z]
+resend = [{registrar = "G", address = "https://a.example"}]
+sign_in = [{registrar = "H", address = "https://b.example", portal = "https://c.example/", portal_owner = "H"}]
 group = [{name = "G", roles = ["board", "mixer"]}]
 contest = [{id = "a", rule = "approval", title = "A", seats = 1, candidate = [{name = "N"}]}]
 [translations.fr]

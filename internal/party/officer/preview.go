@@ -53,6 +53,7 @@ func (p Preview) Write(w io.Writer) error {
 		fmt.Fprintf(out, "Written in %s, with translations into %s.\n", m.Language, strings.Join(languages, ", "))
 	}
 	p.writePresentation(out)
+	p.writeCodePages(out)
 	p.writeClasses(out)
 	for _, c := range m.Contests {
 		p.writeContest(out, c)

@@ -47,6 +47,6 @@ func (l Layout) Template(now time.Time) []byte {
 		phrases = append(phrases, fmt.Sprintf("# %s = %q", name, text))
 	}
 	slices.Sort(phrases)
-	return []byte(strings.NewReplacer("{{opens}}", day(14), "{{closes}}", day(17),
+	return []byte(strings.NewReplacer("{{opens}}", day(14), "{{reminder}}", day(16), "{{closes}}", day(17),
 		"{{parties}}", l.groups, "{{blanks}}", strings.Join(wording.Blanks, " "), "{{phrases}}", strings.Join(phrases, "\n")).Replace(template))
 }

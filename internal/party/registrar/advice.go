@@ -85,6 +85,8 @@ func (b *Book) adviseOnCode(m member, events []store.Event) (tell, do string) {
 			tell += " We wrote a letter, but have no postal address to send it to."
 		}
 		return tell + " Please confirm your addresses.", step("Correct the addresses", "correct FILE") + " if they are wrong or missing, and " + resend + "."
+	case last == Waiting && b.hasPortal():
+		return "You get this code by signing in, from the voting page.", "If they cannot sign in, you can " + resend + ". If someone else has used their account, have its password changed, and then " + replace + "."
 	case last == Waiting && m.version > 0:
 		return "Your earlier code no longer works, and the new one has not been sent yet.", "You can " + resend + "."
 	case last == Waiting:
@@ -124,4 +126,20 @@ func mayHaveCode(m member, events []store.Event) bool {
 		}
 	}
 	return mails > 0
+}
+
+// NextCommands names those with which this registrar gets its codes to the members.
+func (b *Book) NextCommands() string {
+	page := b.id.Election.CodePageOf(b.id.Self.Index)
+	var commands []string
+	if page.Portal == "" {
+		commands = append(commands, "'hustings roll send'")
+	}
+	if page.Address != "" || len(b.id.Election.Reminders) > 0 {
+		commands = append(commands, "'hustings roll serve'")
+	}
+	if page.Address != "" {
+		commands = append(commands, fmt.Sprintf("on a public server 'hustings code-page %s'", page.Address))
+	}
+	return strings.Join(commands, ", and ")
 }

@@ -272,6 +272,7 @@ func (c *comparison) judge(p pair) error {
 		c.Kept++
 		c.note(lineKept, listed, row)
 	}
+	row = c.keepAddresses(p.Entry, row)
 	c.keepRow(p.listed, row)
 	moves := c.book.slotClass(row) != c.book.slotClass(p.Row)
 	switch {

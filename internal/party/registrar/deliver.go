@@ -220,7 +220,7 @@ func (o *output) create(ctx context.Context, dir string, form *letter.Form, lett
 
 func (b *Book) writeFiles(ctx context.Context, dir string, s Selection, o letter.Options, out output, suits func(member) bool) (files []string, n int, err error) {
 	s.Failed = true
-	r, err := b.begin(ctx, writingCodes, s.Members, o, func(m member) bool { return s.includes(m) && suits(m) })
+	r, err := b.begin(ctx, writingCodes, s.Members, o, func(m member) bool { return s.includes(m) && suits(m) || m.awaitsCopy() && m.state == out.state })
 	if err != nil {
 		return nil, 0, err
 	}

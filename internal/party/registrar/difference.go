@@ -16,6 +16,8 @@ type Counts struct {
 	Added, Changed, Unchanged int
 	// Kept counts the members of whom the list gives a detail that has since been corrected.
 	Kept int
+	// Unconfirmed counts the members who keep their addresses, since the list may have others on a portal's word.
+	Unconfirmed int
 	// Resumed counts the members whom an earlier list lacked, and who are back before they were struck.
 	Resumed int
 	// Each of these is a Decision.
@@ -111,6 +113,7 @@ type lineKind int
 const (
 	lineKept lineKind = iota
 	lineAsked
+	lineUnconfirmed
 	lineChanged
 	lineReplaced
 	lineUndone
@@ -130,6 +133,7 @@ const (
 var lineFormats = [...]string{
 	lineKept:          "keep     %q: the list has (%s), which was corrected to (%s)",
 	lineAsked:         "keep     %q (%s), whom a registrar has asked to strike%s",
+	lineUnconfirmed:   "confirm  %q keeps (%s), though the list has (%s)",
 	lineChanged:       "change   %q from (%s) to (%s)",
 	lineReplaced:      "replace  %q: a new code, since (%s) becomes (%s)",
 	lineUndone:        "undo     %q, who was corrected to (%s), becomes (%s)",
@@ -199,6 +203,7 @@ func (d *Difference) summary() []string {
 		format string
 	}{
 		{d.Kept, "Members who keep a correction that this list lacks: %d. If the list is right, give their rows to 'hustings roll correct'."},
+		{d.Unconfirmed, "Members who keep their addresses, since the new ones may come from the portal: %d. Confirm each with the member, other than by the portal or a new address, and give those rows to 'hustings roll correct'."},
 		{d.VotedAndLeft, "Members who have used their code and are no longer on the list: %d. The officer gives that number to 'hustings results --voted-then-left'."},
 		{d.OtherLanguage, "Members whose language the election lacks, and who get its main one: %d."},
 	} {

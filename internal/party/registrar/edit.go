@@ -189,7 +189,7 @@ func (e *edit) isExposed(r revision, history []store.Event) bool {
 	byMail := went(Mailed, Exported) || e.facts.Tested && was.Mailbox() != ""
 	byPost := went(Printed, Exported)
 	changed := differences(was, r.now.Member())
-	return changed.email && was.Email != "" && byMail || changed.address && was.Address != "" && byPost || changed.name && was.Name != "" && (byMail || byPost)
+	return changed.email && was.Email != "" && byMail || changed.address && was.Address != "" && byPost || changed.name && was.Name != "" && (byMail || byPost || went(signedIn))
 }
 
 // apply has the edit confirmed, and stores it.

@@ -169,6 +169,9 @@ func describe(e store.Event, confirmed bool) string {
 	}
 	return map[State]string{
 		offered:          "A mail with " + code + " was begun" + to + " The mail server has not confirmed it, but it may have gone.",
+		signedIn:         "Someone signed in as the member, and got " + code + ".",
+		askedForMail:     "Someone asked on the public form for " + code + " to be mailed again.",
+		askedForCopy:     "Someone asked on the public form for " + code + " to be written out again.",
 		noticed:          "A letter is to tell the old postal address of the change.",
 		Mailed:           "The mail server took " + code + to,
 		Printed:          "A letter with " + code + " was written.",

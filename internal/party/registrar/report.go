@@ -72,7 +72,7 @@ func (b *Book) postDelivery(ctx context.Context, l *ledger) (err error) {
 	for slot := range v.Lengths[v.self] {
 		switch state := v.state(slot, l.of(slot)); {
 		case state == Struck || state != Claimed && v.isStriking(slot, l.of(slot)):
-		case state.Undelivered():
+		case state.Undelivered() && (state != Waiting || !b.hasPortal()):
 			next.Unsent++
 		default:
 			next.Sent++

@@ -122,6 +122,8 @@ type sending struct {
 	deferrals uint8
 	// isResumed says that this registrar no longer wants the member struck. The board cannot take a request back.
 	isResumed bool
+	// wantsCopy says that the member has asked for their letter again, since the code last went out.
+	wantsCopy bool
 	// at is the number of the event that set state.
 	at uint32
 }
@@ -169,6 +171,8 @@ func (s *sending) apply(e store.Event) {
 		s.asked = max(s.asked, uint8(e.Number))
 	case resumed, struckOut:
 		s.isResumed = kind == resumed
+	case askedForCopy:
+		s.wantsCopy = true
 	}
 	// A reissue that was only begun may have failed, and been made again after this folder was copied.
 	isTaken := kind == reissueTaken || kind == reissued && e.Detail != onlyBegun
@@ -180,6 +184,7 @@ func (s *sending) apply(e store.Event) {
 		s.state = uint8(state)
 		s.version = uint8(e.Number)
 		s.at = uint32(e.N)
+		s.wantsCopy = false
 	} else if kind == reminded || kind == reminderRefused {
 		s.round = uint8(e.Number)
 	}

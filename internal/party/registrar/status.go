@@ -19,6 +19,10 @@ type Status struct {
 	InDoubt int `json:"in_doubt"`
 	// NeedLetters counts the other members who are waiting and have no email address.
 	NeedLetters int `json:"need_letters"`
+	// CanSignIn counts the members who are waiting, and need nothing sent since they can sign in.
+	CanSignIn int `json:"can_sign_in,omitempty"`
+	// AskedAgain counts the members who have asked for a code that must be written to a file again.
+	AskedAgain int `json:"asked_again,omitempty"`
 	// Stranded counts the members whom mail has not reached, and whose letter has no postal address.
 	Stranded int `json:"stranded"`
 	// Disputed counts the members who are struck because the registrars have published them in different classes.
@@ -49,7 +53,11 @@ func (b *Book) Status(ctx context.Context) (Status, error) {
 	}
 	l, err := b.each(func(m member) {
 		s.Members[m.state]++
-		if m.state == Waiting && m.inDoubt() {
+		if m.state == Waiting && b.hasPortal() {
+			s.CanSignIn++
+		} else if m.awaitsCopy() {
+			s.AskedAgain++
+		} else if m.state == Waiting && m.inDoubt() {
 			s.InDoubt++
 		} else if m.state == Waiting && !m.hasEmail() {
 			s.NeedLetters++

@@ -19,7 +19,7 @@ func TestAVectorHasEveryFieldOfAManifest(t *testing.T) {
 	pinEveryField(t, 3)
 	pinEveryField(t, 4)
 	manifest := pinEveryField(t, 5)
-	for _, part := range []any{election.Manifest{}, election.Sides{}, election.ClassSpec{}, election.Contest{}, election.Candidate{}} {
+	for _, part := range []any{election.Manifest{}, election.Sides{}, election.CodePage{}, election.ClassSpec{}, election.Contest{}, election.Candidate{}} {
 		for field := range reflect.TypeOf(part).Fields() {
 			if name, _, _ := strings.Cut(field.Tag.Get("json"), ","); !field.Anonymous && !strings.Contains(manifest, fmt.Sprintf("%q:", name)) {
 				t.Errorf("the vector lacks the field %s", name)
@@ -46,6 +46,10 @@ func pinEveryField(t *testing.T, version int) string {
 			m.Mail = map[string]map[string]string{"cy": {"greeting": "Annwyl {name},"}}
 			if m.Rules().Sides {
 				m.Sides = election.Sides{BallotsOnly: []string{m.Intakes[0].Name}, ClaimCarriers: []string{"A"}, BallotCarriers: []string{"B"}}
+			}
+			if m.Rules().CodePages {
+				m.CodePages = []election.CodePage{{Address: "https://codes.example.org", Portal: "https://login.example.org/", PortalOwner: "A"}}
+				m.Reminders = []int64{m.Opens + 1}
 			}
 			if m.Rules().BoardQuorum {
 				m.BoardQuorum = election.PlainQuorum

@@ -68,6 +68,8 @@ type Rules struct {
 
 	// Sides: outside a club, no organisation serves members both their claim and their cast.
 	Sides bool
+	// CodePages: the manifest may name pages at which members get their codes, and times for reminders.
+	CodePages bool
 
 	// ContestRules: a contest may be counted by Meek or ERS97, and have rules of its own, such as limits.
 	ContestRules bool
@@ -119,7 +121,8 @@ func newRules(version int) Rules {
 		ClaimsNameChanges: version >= 5,
 		Fronts:            version >= 5,
 
-		Sides: version >= 5,
+		Sides:     version >= 5,
+		CodePages: version >= 5,
 
 		ContestRules: version >= 5,
 

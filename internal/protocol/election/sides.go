@@ -32,9 +32,9 @@ func (m *Manifest) ServesMembers(p Party) bool {
 	return !slices.Contains(m.BallotsOnly, card.Name)
 }
 
-// ClaimSide returns the names of all who can see a member get the page or claim.
+// ClaimSide returns the names of all who can see a member get the page, come for a code or claim.
 func (m *Manifest) ClaimSide() []string {
-	names := slices.Clone(m.ClaimCarriers)
+	names := slices.Concat(m.ClaimCarriers, m.codePageSide())
 	for p, card := range m.Parties() {
 		if (p.Role == Board || p.Role == Issuer) && m.ServesMembers(p) {
 			names = append(names, card.Name)

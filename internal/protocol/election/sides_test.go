@@ -24,14 +24,10 @@ func TestSides(t *testing.T) {
 		m.Intakes[0].Name = "Outsider"
 		m.Sides = election.Sides{BallotsOnly: []string{"Outsider"}, ClaimCarriers: []string{"Cloud A"}, BallotCarriers: []string{"Cloud B"}}
 	}}).Bytes
-	const good, both = "<nil>", "both claim and cast"
-	vectors := map[string]map[string]string{"good": {}, "bad": {}}
-	for name, c := range map[string]struct {
-		want string
-		edit func(m *election.Manifest)
-	}{
-		"three groups": {good, func(*election.Manifest) {}},
-		"a club": {good, func(m *election.Manifest) {
+	const both = "both claim and cast"
+	pinManifests(t, "v5/sides.json", base, map[string]manifestCase{
+		"three groups": {"", "", func(*election.Manifest) {}},
+		"a club": {"", "", func(m *election.Manifest) {
 			m.Replicas = m.Replicas[2:]
 			m.Issuers = m.Issuers[2:]
 			m.Mixers = m.Mixers[2:]
@@ -39,24 +35,36 @@ func TestSides(t *testing.T) {
 			m.IssuerThreshold = 1
 			m.BallotsOnly = nil
 		}},
-		"an issuer's group takes ballots": {both, func(m *election.Manifest) {
+		"an issuer's group takes ballots": {"M9", both, func(m *election.Manifest) {
 			m.BallotsOnly = nil
 			m.Replicas[2].Name = "West"
 		}},
-		"a replica's group takes ballots": {both, func(m *election.Manifest) {
+		"a replica's group takes ballots": {"M9", both, func(m *election.Manifest) {
 			m.BallotsOnly = nil
 			m.Issuers[2].Name = "West"
 		}},
-		"one carrier for both sides":           {both, func(m *election.Manifest) { m.BallotCarriers = m.ClaimCarriers }},
-		"an intake node's group hosts a page":  {both, func(m *election.Manifest) { m.ClaimCarriers = []string{"Outsider"} }},
-		"an issuer's group carries ballots":    {both, func(m *election.Manifest) { m.BallotCarriers = []string{"North"} }},
-		"a name twice":                         {"all different", func(m *election.Manifest) { m.ClaimCarriers = []string{"A", "A"} }},
-		"ballots only, without an intake node": {"runs no intake node", func(m *election.Manifest) { m.BallotsOnly = []string{"Outsider", "North"} }},
-		"nobody takes claims": {"no issuer takes claims", func(m *election.Manifest) {
+		"one carrier for both sides":           {"M9", both, func(m *election.Manifest) { m.BallotCarriers = m.ClaimCarriers }},
+		"an intake node's group hosts a page":  {"M9", both, func(m *election.Manifest) { m.ClaimCarriers = []string{"Outsider"} }},
+		"an issuer's group carries ballots":    {"M9", both, func(m *election.Manifest) { m.BallotCarriers = []string{"North"} }},
+		"a name twice":                         {"M9", "all different", func(m *election.Manifest) { m.ClaimCarriers = []string{"A", "A"} }},
+		"ballots only, without an intake node": {"M9", "runs no intake node", func(m *election.Manifest) { m.BallotsOnly = []string{"Outsider", "North"} }},
+		"nobody takes claims": {"M9", "no issuer takes claims", func(m *election.Manifest) {
 			m.Issuers[0].Name = "Outsider"
 			m.Issuers[1].Name = "Outsider"
 		}},
-	} {
+	})
+}
+
+// A manifestCase is an edit that fails a check, with some words in its error. A good one has neither.
+type manifestCase struct {
+	check, want string
+	edit        func(m *election.Manifest)
+}
+
+// pinManifests loads a manifest under each of some edits, and pins them all as a file of vectors.
+func pinManifests(t *testing.T, file string, base []byte, cases map[string]manifestCase) {
+	vectors := map[string]map[string]string{"good": {}, "bad": {}}
+	for name, c := range cases {
 		var m election.Manifest
 		if err := json.Unmarshal(base, &m); err != nil {
 			t.Fatal(err)
@@ -67,14 +75,14 @@ func TestSides(t *testing.T) {
 			t.Fatal(err)
 		}
 		text = append(text, '\n')
-		if _, err := election.Load(text, false); !strings.Contains(fmt.Sprint(err), c.want) {
-			t.Errorf("%s: got %v, want %s", name, err, c.want)
+		if _, err := election.Load(text, false); (err == nil) != (c.check == "") || !strings.Contains(fmt.Sprint(err), c.want) {
+			t.Errorf("%s: got %v, want %q", name, err, c.want)
 		}
-		if c.want == good {
+		if c.check == "" {
 			vectors["good"][name] = string(text)
 		} else {
-			vectors["bad"]["M9 "+name] = string(text)
+			vectors["bad"][c.check+" "+name] = string(text)
 		}
 	}
-	vectortest.Pin(t, vectorsDir+"v5/sides.json", vectors)
+	vectortest.Pin(t, vectorsDir+file, vectors)
 }

@@ -24,7 +24,7 @@ func (m *Manifest) validate() error {
 	if err := errors.Join(m.validateContests(), m.validateClasses(), m.validateTexts(), m.validatePresentation(), m.validateTimes(), m.validateSeal(), m.validateMemberLimit(), m.validateZone(), m.validateParties()); err != nil {
 		return err
 	}
-	return errors.Join(m.validateAddresses(), m.CheckSides()) // They compare lists whose lengths are now known to be small.
+	return errors.Join(m.validateAddresses(), m.CheckCodePages(), m.CheckReminders(), m.CheckSides()) // They compare lists whose lengths are now known to be small.
 }
 
 func (m *Manifest) validateContests() error {

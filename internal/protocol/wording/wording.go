@@ -16,7 +16,7 @@ import (
 type Phrases = map[string]string
 
 // Blanks are the placeholders that a phrase may contain, and that each letter fills in.
-var Blanks = []string{"{name}", "{member}", "{title}", "{opens}", "{closes}", "{registrar}", "{others}", "{addresses}", "{contact}"}
+var Blanks = []string{"{name}", "{member}", "{title}", "{opens}", "{closes}", "{registrar}", "{others}", "{portal}", "{addresses}", "{contact}"}
 
 var blank = regexp.MustCompile(`\{[^{}]*\}`)
 

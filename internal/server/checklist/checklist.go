@@ -104,7 +104,7 @@ var (
 	ShowBackup     = step("showBackup", "show that the backup restores")
 	ConfirmShares  = step("confirmShares", "confirm the shares of the mixers' keys")
 	PublishRoll    = step("publishRoll", "publish the roll")
-	SendCodes      = step("sendCodes", "'hustings roll send', and 'roll letters'")
+	SendCodes      = step("sendCodes", "'hustings roll send', and 'roll letters'; for sign-in, 'roll serve'")
 	Approve        = step("approve", "'hustings officer open', once the others are ready")
 	Amend          = step("amend", "'hustings officer amend'")
 	KeepRunning    = step("keepRunning", "keep the node running")

@@ -168,7 +168,7 @@ func (n *Node) Working() error {
 // working returns the role's own Health. Every role but the board also cannot work
 // while it cannot reach the board. A claim front hears that from its issuer.
 func (n *Node) working() error {
-	if n.Self.Role != election.Board && !n.isClaimFront() && !n.reachesBoard() {
+	if n.Self.Role != election.Board && n.Key != nil && !n.isClaimFront() && !n.reachesBoard() {
 		return errors.New("no healthy replica answers this node")
 	}
 	return n.Health()

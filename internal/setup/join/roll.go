@@ -44,7 +44,7 @@ func (j *joining) publishRoll(ctx context.Context, id *node.Identity) (err error
 		err = r.follow(ctx)
 	}
 	if err == nil {
-		j.say("The board has this registrar's keys for all %d slots. Back up the folder roll. Once every registrar has published, run 'hustings roll send'.", book.Len())
+		j.say("The board has this registrar's keys for all %d slots. Back up the folder roll. Once every registrar has published, run %s.", book.Len(), book.NextCommands())
 	}
 	return err
 }

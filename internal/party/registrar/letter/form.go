@@ -28,8 +28,8 @@ type Options struct {
 type Form struct {
 	Fingerprint        string
 	Registrar, Contact string
-	// Others names the other registrars, whose codes a member also needs.
-	Others []string
+	// Others names the other registrars who send a code that a member also needs, and Portals those at whose portal they must sign in.
+	Others, Portals []string
 	// Boards holds the replicas' public URLs.
 	Boards []string
 	// Logo is the election's, as a PNG or JPEG file, or nil.
@@ -72,7 +72,11 @@ func NewForm(e *election.Election, network *addressbook.Network, registrar int, 
 		f.hosts = f.hosts.WithFirst(o.Page)
 	}
 	for i, card := range e.Registrars {
-		if i != registrar {
+		switch page := e.CodePageOf(i); {
+		case i == registrar:
+		case page.Portal != "":
+			f.Portals = append(f.Portals, page.PortalOwner)
+		default:
 			f.Others = append(f.Others, card.Name)
 		}
 	}

@@ -97,7 +97,7 @@ func (l Letter) Say(phrase string) string {
 	}
 	return strings.NewReplacer(
 		"{name}", l.Name, "{member}", l.ID, "{title}", l.Title, "{opens}", l.Opens, "{closes}", l.Closes, "{registrar}", l.Registrar,
-		"{others}", strings.Join(l.Others, "; "), "{addresses}", strings.Join(l.Fallbacks(), ", "), "{contact}", l.Contact,
+		"{others}", strings.Join(l.Others, "; "), "{portal}", strings.Join(l.Portals, "; "), "{addresses}", strings.Join(l.Fallbacks(), ", "), "{contact}", l.Contact,
 	).Replace(l.phrases[phrase])
 }
 
@@ -157,7 +157,7 @@ func (l Letter) howToVote() []paragraph {
 }
 
 func (l Letter) mail(subject string, opening ...paragraph) mailer.Mail {
-	paragraphs := slices.Concat([]paragraph{{Text: l.Say("greeting")}}, opening, []paragraph{l.sayIf(len(l.Others) > 0, "others")}, l.howToVote())
+	paragraphs := slices.Concat([]paragraph{{Text: l.Say("greeting")}}, opening, []paragraph{l.sayIf(len(l.Others) > 0, "others"), l.sayIf(len(l.Portals) > 0, "sign_in")}, l.howToVote())
 	paragraphs = append(paragraphs,
 		paragraph{Text: l.Say("fingerprint"), Value: l.Fingerprint}, paragraph{Text: l.Say("care")}, l.mailedReturnCode(),
 		l.sayIf(l.Contact != "", "contact"), paragraph{Text: l.Say("signature")})

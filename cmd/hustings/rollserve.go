@@ -1,0 +1,97 @@
+package main
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"os"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"hustings/cmd/cli"
+	"hustings/internal/party/registrar"
+	"hustings/internal/party/registrar/attend"
+	"hustings/internal/party/registrar/codepage"
+	"hustings/internal/protocol/election"
+)
+
+// clientSecretVariable holds the registrar's secret at the portal. No flag does, since other users can see flags.
+const clientSecretVariable = "HUSTINGS_CLIENT_SECRET"
+
+// portalFlags says who a registrar is at the portal.
+type portalFlags struct{ clientID, secretFile string }
+
+func (p *portalFlags) add(cmd *cobra.Command) {
+	cmd.Flags().StringVar(&p.clientID, "client-id", "", "for sign-in, the `id` under which the portal knows this registrar")
+	cmd.Flags().StringVar(&p.secretFile, "client-secret-file", "", "a `file` with that client's secret (default: $"+clientSecretVariable+")")
+}
+
+func (p *portalFlags) open(cmd *cobra.Command, page election.CodePage) (_ *attend.Portal, err error) {
+	secret := os.Getenv(clientSecretVariable)
+	if p.secretFile != "" {
+		secret, err = readSecret(p.secretFile)
+		if err = cmp.Or(err, checkTyped(p.secretFile, secret)); err != nil {
+			return nil, err
+		}
+	}
+	if p.clientID == "" || secret == "" {
+		return nil, cli.Usagef("members sign in for this registrar's code: register a client at %s with the redirect URI %s, and give its --client-id, with its secret in $%s",
+			page.Portal, codepage.ReturnURL(page), clientSecretVariable)
+	}
+	return attend.OpenPortal(cmd.Context(), page, p.clientID, secret)
+}
+
+func newRollServeCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "serve",
+		Short: "Answer the requests from this registrar's code page, and send the scheduled reminders",
+		Long:  "Runs until the election has its result, and listens on no port. The election file says what there is to do.",
+		Example: `  hustings roll serve --smtp smtps://desk@mail.example.org --from vote@example.org
+  hustings roll serve --client-id hustings --client-secret-file secret.txt`,
+	}
+	var (
+		config attend.Config
+		mail   mailFlags
+		portal portalFlags
+	)
+	mail.add(cmd)
+	portal.add(cmd)
+	letterFlags(cmd, &config.Letter)
+	cmd.MarkFlagsRequiredTogether("smtp", "from")
+	// --no-mail lets a registrar do without a mail server, and is off since mailed members would wait in vain. Turn it on if every code goes on paper.
+	// See journal/code-pages.md.
+	noMail := cmd.Flags().Bool("no-mail", false, "take requests for letters only, and send no reminders")
+	cmd.MarkFlagsMutuallyExclusive("smtp", "no-mail")
+	return withBook(cmd, func(book *registrar.Book, _ []string) (err error) {
+		id := book.Identity()
+		page := id.Election.CodePageOf(id.Self.Index)
+		switch {
+		case page.Address == "" && len(id.Election.Reminders) == 0:
+			return errors.New("there is nothing to serve: the election has no reminders, and no [[resend]] or [[sign_in]] for this registrar")
+		case len(mail.URLs) > 0:
+			config.Mail, err = mail.open(cmd)
+		case page.Portal == "" && !*noMail:
+			return cli.Usagef("give --smtp and --from, or --no-mail if this registrar sends only letters")
+		}
+		if err == nil && page.Portal != "" {
+			config.Portal, err = portal.open(cmd, page)
+		}
+		if err != nil {
+			return err
+		}
+		config.Book = book
+		config.Say = func(format string, args ...any) { fmt.Fprintf(cmd.ErrOrStderr(), format+"\n", args...) }
+		if page.Address != "" {
+			config.Page = codepage.NewLink(id)
+			config.Say("Serving the members who come to %s", page.Address)
+		}
+		book.Planned = func(p registrar.Plan) error {
+			text, _ := describePlan(p, mail.Rate, len(mail.URLs), time.Now())
+			_, err := fmt.Fprint(cmd.ErrOrStderr(), text)
+			return err
+		}
+		config.Say("Leave this running. It ends by itself once the election has its result.")
+		return attend.Run(cmd.Context(), config)
+	})
+}

@@ -1,0 +1,96 @@
+package codepage
+
+import "golang.org/x/text/language"
+
+// A wording is all that the page says in one language.
+type wording struct {
+	Tag, Direction string
+	texts          map[string]string
+}
+
+var matcher = func() language.Matcher {
+	var tags []language.Tag
+	for _, w := range wordings {
+		tags = append(tags, language.MustParse(w.Tag))
+	}
+	return language.NewMatcher(tags)
+}()
+
+// wordingFor goes by the first of some wishes that it can meet. Each is a tag, or the text of Accept-Language.
+func wordingFor(wishes ...string) *wording {
+	_, i := language.MatchStrings(matcher, wishes...)
+	return &wordings[i]
+}
+
+// wordings has the languages of the voting page. The Spanish and Arabic were translated by a model.
+var wordings = []wording{
+	{"en", "ltr", map[string]string{
+		"ask_title":         "Get your voting code again",
+		"ask_text":          "{registrar} will send you the same code again, in the same way as before. It goes only to the address that they have for you.",
+		"label":             "Your membership number or email address",
+		"mistyped":          "Type your membership number, or your email address.",
+		"send":              "Send my code again",
+		"other_help":        "If your address has changed, or someone else may have seen your code, contact {registrar} instead.",
+		"taken_title":       "We have your request",
+		"taken_text":        "If those details belong to a member who has been sent a code and has not used it, it will be sent again. An email usually takes a few minutes, so look in your spam folder too. A letter takes some days. If nothing comes, ask again later, or contact {registrar}.",
+		"busy_title":        "Too many requests",
+		"busy_text":         "We could not take your request. Wait a minute, and then try again.",
+		"unavailable_title": "This page is not available just now",
+		"unavailable_text":  "If voting is still open, try again in a few minutes, or contact {registrar}.",
+		"closed_title":      "Voting has closed",
+		"closed_text":       "No more voting codes are given out.",
+		"unfinished_title":  "Signing in did not finish",
+		"unfinished_text":   "Try again in this browser, with cookies allowed. If you cannot sign in, ask {registrar} to send you a code instead.",
+		"unlisted_title":    "This account is not on the list of voters",
+		"unlisted_text":     "Check that you signed in with your own account. If you should have a vote, contact {registrar}.",
+		"unready_title":     "Your voting code is not ready yet",
+		"unready_text":      "Try again later. If voting closes soon, contact {registrar}.",
+		"retry":             "Try again",
+	}},
+	{"es", "ltr", map[string]string{
+		"ask_title":         "Reciba de nuevo su código de votación",
+		"ask_text":          "{registrar} le enviará otra vez el mismo código, por el mismo medio que antes. Solo se envía a la dirección que tiene de usted.",
+		"label":             "Su número de miembro o su correo electrónico",
+		"mistyped":          "Escriba su número de miembro o su correo electrónico.",
+		"send":              "Enviar mi código otra vez",
+		"other_help":        "Si su dirección ha cambiado, o si otra persona puede haber visto su código, póngase en contacto con {registrar}.",
+		"taken_title":       "Hemos recibido su solicitud",
+		"taken_text":        "Si esos datos son de un miembro al que se envió un código y aún no lo ha usado, se le enviará otra vez. Un correo suele tardar unos minutos; mire también en la carpeta de correo no deseado. Una carta tarda unos días. Si no llega nada, pídalo de nuevo más tarde o póngase en contacto con {registrar}.",
+		"busy_title":        "Demasiadas solicitudes",
+		"busy_text":         "No hemos podido atender su solicitud. Espere un minuto y vuelva a intentarlo.",
+		"unavailable_title": "Esta página no está disponible ahora",
+		"unavailable_text":  "Si la votación sigue abierta, vuelva a intentarlo en unos minutos o póngase en contacto con {registrar}.",
+		"closed_title":      "La votación se ha cerrado",
+		"closed_text":       "Ya no se entregan códigos de votación.",
+		"unfinished_title":  "No se completó el inicio de sesión",
+		"unfinished_text":   "Vuelva a intentarlo en este navegador, con las cookies permitidas. Si no puede iniciar sesión, pida a {registrar} que le envíe un código.",
+		"unlisted_title":    "Esta cuenta no está en la lista de votantes",
+		"unlisted_text":     "Compruebe que inició sesión con su propia cuenta. Si tiene derecho a votar, póngase en contacto con {registrar}.",
+		"unready_title":     "Su código de votación aún no está listo",
+		"unready_text":      "Vuelva a intentarlo más tarde. Si la votación se cierra pronto, póngase en contacto con {registrar}.",
+		"retry":             "Volver a intentarlo",
+	}},
+	{"ar", "rtl", map[string]string{
+		"ask_title":         "احصل على رمز التصويت مرة أخرى",
+		"ask_text":          "سيصلك الرمز نفسه من {registrar} مرة أخرى بالطريقة السابقة نفسها، ولن يُرسَل إلا إلى عنوانك المسجَّل.",
+		"label":             "رقم عضويتك أو بريدك الإلكتروني",
+		"mistyped":          "اكتب رقم عضويتك أو بريدك الإلكتروني.",
+		"send":              "أرسلوا رمزي مرة أخرى",
+		"other_help":        "إذا تغيّر عنوانك، أو كان غيرك قد رأى رمزك، فتواصل مع {registrar} بدلًا من ذلك.",
+		"taken_title":       "استلمنا طلبك",
+		"taken_text":        "إذا كانت هذه البيانات لعضو أُرسل إليه رمز ولم يستخدمه، فسيُرسَل إليه مرة أخرى. تصل الرسالة الإلكترونية عادةً خلال دقائق، فانظر في مجلد الرسائل غير المرغوب فيها أيضًا. أما الخطاب فيستغرق بضعة أيام. إن لم يصلك شيء فاطلبه لاحقًا، أو تواصل مع {registrar}.",
+		"busy_title":        "الطلبات كثيرة جدًا",
+		"busy_text":         "لم نتمكّن من استلام طلبك. انتظر دقيقة ثم حاول مرة أخرى.",
+		"unavailable_title": "هذه الصفحة غير متاحة الآن",
+		"unavailable_text":  "إذا كان التصويت ما زال مفتوحًا فحاول بعد بضع دقائق، أو تواصل مع {registrar}.",
+		"closed_title":      "انتهى التصويت",
+		"closed_text":       "لم تعد رموز التصويت تُعطى.",
+		"unfinished_title":  "لم يكتمل تسجيل الدخول",
+		"unfinished_text":   "حاول مرة أخرى في هذا المتصفح مع السماح بملفات تعريف الارتباط. إن لم تستطع تسجيل الدخول فاطلب من {registrar} إرسال رمز إليك.",
+		"unlisted_title":    "هذا الحساب ليس في قائمة الناخبين",
+		"unlisted_text":     "تأكّد من أنك سجّلت الدخول بحسابك أنت. إذا كان يحقّ لك التصويت فتواصل مع {registrar}.",
+		"unready_title":     "رمز التصويت الخاص بك ليس جاهزًا بعد",
+		"unready_text":      "حاول لاحقًا. إذا كان التصويت سينتهي قريبًا فتواصل مع {registrar}.",
+		"retry":             "حاول مرة أخرى",
+	}},
+}

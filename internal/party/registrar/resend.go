@@ -1,0 +1,176 @@
+package registrar
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"strings"
+	"time"
+
+	"hustings/internal/party/registrar/letter"
+	"hustings/internal/party/registrar/mailer"
+	"hustings/internal/party/registrar/store"
+)
+
+// askedForMail and askedForCopy say that someone asked on the public form for a code that had gone by mail, or into a file.
+const (
+	askedForMail State = "asked-for-mail"
+	askedForCopy State = "asked-for-copy"
+)
+
+// Anyone can ask in a member's name, so these limit what a stranger can put in their mailbox, and make the registrar pay in postage.
+const (
+	resendGap       = 10 * time.Minute
+	maxResendsInDay = 3
+	maxCopies       = 2
+)
+
+const (
+	// maxHousehold is the most members whom one email address finds.
+	maxHousehold = 20
+	// maxPadded is the longest id that is found without its leading zeros.
+	maxPadded = 16
+	// MaxResent is the most members for one call of Resend. After more, the book would count its whole roll again.
+	MaxResent = smallRoll / 1000
+)
+
+// Asked is what a request for a lost code has led to.
+type Asked struct {
+	// Mails holds the ids of the members for Resend.
+	Mails []string
+	// Copies counts the members whom the next Letters or Export includes again.
+	Copies int
+}
+
+// AskAgain takes a stranger's request for the code of the members who have an id or an email address. A code goes again only in the way
+// that it last went, and is never replaced. The book must be indexed, and follow the board.
+func (b *Book) AskAgain(typed string, now time.Time) (asked Asked, err error) {
+	if b.view().isEnding() {
+		return asked, nil
+	}
+	ids, err := b.idsFor(strings.Map(asTyped, typed))
+	if err != nil {
+		return asked, err
+	}
+	for _, id := range ids {
+		m, events, err := b.find(id)
+		if err != nil {
+			return asked, err
+		}
+		kind := m.wayToResend()
+		if kind == "" || isAskedTooOften(events, kind, now) {
+			continue
+		}
+		event := b.event(kind, m.Slot, m.version, "")
+		event.Time = now.Unix()
+		if err := b.db.Write(store.Change{Events: []store.Event{event}}); err != nil {
+			return asked, err
+		}
+		if kind == askedForMail {
+			asked.Mails = append(asked.Mails, id)
+		} else {
+			asked.Copies++
+		}
+	}
+	return asked, nil
+}
+
+// asTyped reads the digits of an Arabic or Persian keyboard as a list has them.
+func asTyped(r rune) rune {
+	for _, zero := range "٠۰" {
+		if zero <= r && r <= zero+9 {
+			return '0' + r - zero
+		}
+	}
+	return r
+}
+
+// idsFor returns the ids that a text may mean.
+func (b *Book) idsFor(typed string) (ids []string, err error) {
+	if strings.Contains(typed, "@") {
+		found, err := b.db.WithEmail(typed, maxHousehold)
+		for _, e := range found {
+			ids = append(ids, e.ID())
+		}
+		if err != nil || ids != nil {
+			return ids, err
+		}
+	}
+	isNumber := strings.Trim(typed, "0123456789") == ""
+	for {
+		e, found, err := b.db.Find(typed)
+		if found {
+			return []string{e.ID()}, err
+		}
+		if err != nil || !isNumber || len(typed) >= maxPadded {
+			return nil, err
+		}
+		typed = "0" + typed
+	}
+}
+
+// wayToResend returns the kind of event that a request for the member's code makes, or nothing if it must have no effect.
+func (m member) wayToResend() State {
+	switch {
+	case m.isBeingReplaced() || m.inDoubt():
+	case m.state == Mailed && m.sent.mailbox == mailboxHasCode && m.hasEmail():
+		return askedForMail
+	case (m.state == Printed || m.state == Exported) && !m.sent.wantsCopy:
+		return askedForCopy
+	}
+	return ""
+}
+
+// awaitsCopy reports whether a member has asked for a code that must be written to a file again.
+func (m member) awaitsCopy() bool {
+	return m.sent.wantsCopy && (m.state == Printed || m.state == Exported)
+}
+
+func isAskedTooOften(history []store.Event, kind State, now time.Time) bool {
+	ever, today := 0, 0
+	for _, e := range history {
+		if State(e.Kind) != kind {
+			continue
+		}
+		age := now.Sub(time.Unix(e.Time, 0))
+		if age < resendGap {
+			return true
+		}
+		ever++
+		if age < 24*time.Hour {
+			today++
+		}
+	}
+	return today >= maxResendsInDay || kind == askedForCopy && ever >= maxCopies
+}
+
+// Resend mails the members whom AskAgain returned, unless they have been mailed or have claimed since. So it can be repeated after a failure.
+func (b *Book) Resend(ctx context.Context, server *mailer.Server, ids []string, o letter.Options) (Tally, error) {
+	var due []string
+	for _, id := range ids {
+		m, events, err := b.find(id)
+		if err != nil {
+			return Tally{}, err
+		}
+		if m.wayToResend() == askedForMail && awaitsMail(events) {
+			due = append(due, id)
+		}
+	}
+	if len(due) == 0 {
+		return Tally{}, nil // An empty selection would be everyone.
+	}
+	tally, err := b.Send(ctx, server, Selection{Members: due}, o)
+	if errors.Is(err, ErrTooLate) {
+		return tally, nil
+	}
+	return tally, err
+}
+
+func awaitsMail(history []store.Event) bool {
+	for _, e := range slices.Backward(history) {
+		if kind := State(e.Kind); kind == askedForMail || kind == Mailed {
+			return kind == askedForMail
+		}
+	}
+	return false
+}

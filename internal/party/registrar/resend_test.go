@@ -1,0 +1,133 @@
+package registrar_test
+
+import (
+	"context"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"hustings/internal/party/registrar"
+	"hustings/internal/party/registrar/attend"
+	"hustings/internal/party/registrar/letter"
+	"hustings/internal/party/registrar/smtptest"
+	"hustings/internal/protocol/election"
+	"hustings/internal/testkit/votertest"
+)
+
+// editedPoll is startPoll with a change to the manifest.
+func editedPoll(t testing.TB, rows string, edit func(*election.Manifest)) *poll {
+	p := &poll{Poll: votertest.StartWithoutRoll(t, election.TestSmall, edit), t: t}
+	p.first = newOffice(t, p.Registrar(0))
+	p.second = newOffice(t, p.Registrar(1))
+	p.add(rows)
+	return p
+}
+
+// attend runs an office's attendant until stop is called, or the test ends.
+func (o *office) attend(config attend.Config) (stop func()) {
+	config.Book = o.Book
+	if config.Say == nil {
+		config.Say = o.t.Logf
+	}
+	ctx, cancel := context.WithCancel(o.t.Context())
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		check(attend.Run(ctx, config))
+	}()
+	stop = func() {
+		cancel()
+		<-done
+	}
+	o.t.Cleanup(stop)
+	return stop
+}
+
+// askAgain makes a request some time from now, and returns the addresses that are then mailed.
+func (o *office) askAgain(typed string, later time.Duration) (to []string) {
+	check(o.Index(o.t.Context(), func() {}))
+	before := len(o.smtp.Messages())
+	asked := must(o.AskAgain(typed, time.Now().Add(later)))
+	for range 2 { // A second try sends nothing more.
+		must(o.Resend(o.t.Context(), o.server(), asked.Mails, letter.Options{}))
+	}
+	for _, m := range o.smtp.Messages()[before:] {
+		to = append(to, m.To)
+	}
+	return to
+}
+
+func TestResend(t *testing.T) {
+	p := newPoll(t, numbered(0, 6)+"00417,Ann,home@example.org\n00418,Ben,home@example.org\n00419,Cai,cai@example.org\n")
+	o := p.first
+	o.smtp.Reject("m5@example.org")
+	o.send(registrar.Selection{})
+	p.second.send(registrar.Selection{})
+	code := o.code("m0")
+	check(p.claimAs("m1"))
+	must(o.Strike(t.Context(), []string{"m2"}))
+	must(o.Reissue(t.Context(), []string{"m3"}))
+	o.correct("id,email\nm4,moved@example.org\n")
+	o.smtp.Reject()
+	for typed, want := range map[string]string{
+		"M0": "m0@example.org", "HOME@example.org": "home@example.org home@example.org", "٤١٩": "cai@example.org",
+		// These have claimed, are struck, await a new code, or cannot be reached.
+		"m1": "", "m2": "", "m3": "", "m4": "", "m4@example.org": "", "moved@example.org": "", "m5": "",
+		"": "", "Ann": "", "@": "", "@example.org": "", `"*" OR @`: "", "m0 thief@example.org": "",
+	} {
+		if got := strings.Join(o.askAgain(typed, 0), " "); got != want {
+			t.Errorf("%q mails %q, want %q", typed, got, want)
+		}
+	}
+	var sent []int
+	for _, later := range []time.Duration{time.Minute, time.Hour, 2 * time.Hour, 3 * time.Hour, 25 * time.Hour} {
+		o.reopen()
+		sent = append(sent, len(o.askAgain("m0", later)))
+	}
+	if !slices.Equal(sent, []int{0, 1, 1, 0, 1}) {
+		t.Errorf("repeated requests send %v", sent)
+	}
+	if o.code("m0") != code {
+		t.Error("the code was replaced")
+	}
+	p.Open().Close()
+	if got := o.askAgain("419", time.Hour); got != nil {
+		t.Errorf("after the close, %v is mailed", got)
+	}
+}
+
+// A code that went on paper goes on paper again, even to a member who has an email address.
+func TestResendByLetter(t *testing.T) {
+	o := newPoll(t, numbered(0, 3)).first
+	written := func(files []string, _ int, err error) (text string) {
+		check(err)
+		for _, file := range files {
+			text += read(file)
+		}
+		return text
+	}
+	letters := func(ids ...string) []string {
+		return smtptest.Codes(written(o.Letters(t.Context(), t.TempDir(), registrar.Selection{Members: ids}, letter.Options{})))
+	}
+	export := func() string {
+		return written(o.Export(t.Context(), t.TempDir(), registrar.Selection{}, letter.Options{}))
+	}
+	code := letters("m0")[:1]
+	export()
+	for day, want := range [][]string{code, code, nil} {
+		later := time.Duration(day) * 48 * time.Hour
+		if mailed := append(o.askAgain("m0", later), o.askAgain("m1", later)...); mailed != nil {
+			t.Errorf("%v is mailed", mailed)
+		}
+		if got := must(o.Status(t.Context())).AskedAgain; got != 2*len(want) {
+			t.Errorf("request %d: the status counts %d", day, got)
+		}
+		if got := append(letters(), letters()...); !slices.Equal(got, want) {
+			t.Errorf("request %d: the letters hold %v, want %v", day, got, want)
+		}
+		if got := export(); strings.Count(got, "m1@") != len(want) || strings.Count(got, "@") != len(want) {
+			t.Errorf("request %d: the export is %q", day, got)
+		}
+	}
+}

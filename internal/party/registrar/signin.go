@@ -1,0 +1,71 @@
+package registrar
+
+import (
+	"errors"
+	"slices"
+	"strings"
+
+	"hustings/internal/party/registrar/members"
+	"hustings/internal/party/registrar/store"
+	"hustings/internal/protocol/election"
+	"hustings/internal/server/site"
+)
+
+// signedIn says that a version of the code was first given to someone who had signed in as the member.
+const signedIn State = "signed-in"
+
+// ErrNotReady is the error of signing in while the roll is being changed for that member.
+var ErrNotReady = errors.New("the member's code cannot go out yet")
+
+// hasPortal reports whether members get this registrar's code by signing in.
+func (b *Book) hasPortal() bool { return b.id.Election.CodePageOf(b.id.Self.Index).Portal != "" }
+
+// SignIn returns the link with the code of the member for whom the portal has vouched. A member who has claimed gets it too, since they need it to finish
+// their vote. The link leads back to the origin from, if that is one of the member's hosts. The book must follow the board.
+func (b *Book) SignIn(subject, language, from string) (link string, err error) {
+	m, events, err := b.find(subject)
+	switch {
+	case err != nil:
+		return "", err
+	// Case and spaces make no difference to an id, but they do to a subject.
+	case m.ID() != subject || m.state == Struck:
+		return "", ErrNoMember
+	case m.Slot >= b.Owned() || m.state != Claimed && (!m.state.canVote() || m.isBeingReplaced()):
+		return "", ErrNotReady
+	}
+	if !slices.ContainsFunc(events, func(e store.Event) bool { return State(e.Kind) == signedIn && e.Number == m.version }) {
+		if err := b.record(signedIn, m.Slot, m.version, ""); err != nil {
+			return "", err
+		}
+	}
+	if election.CheckLanguage(language) != nil {
+		language = ""
+	}
+	e := b.id.Election
+	links := site.NewHosts(e, b.id.Addresses()).Links(m.Slot, language, e.FormatCode(b.code(m.Slot, m.Row, m.version)))
+	for _, host := range append([]site.Link{links.Own}, links.Spare...) {
+		if strings.HasPrefix(host.Address, from+"/") {
+			return host.URL, nil
+		}
+	}
+	return links.Own.URL, nil
+}
+
+// keepAddresses returns a listed member as a later list may leave them. A portal lets its users change their addresses, so
+// a thief of one account would otherwise get the mailed code too. Only a correction, which a person has confirmed, moves that.
+func (c *comparison) keepAddresses(present store.Entry, listed members.Row) members.Row {
+	if len(c.book.id.Election.PortalOwners()) == 0 || c.book.hasPortal() || c.facts.Owned == 0 || c.view.claimed(present.Slot) {
+		return listed
+	}
+	was, now := present.Member(), listed.Member()
+	if changed := differences(was, now); !changed.email && !changed.address {
+		return listed
+	}
+	c.Unconfirmed++
+	c.note(lineUnconfirmed, present.Row, listed)
+	now.Name = was.Name
+	now.Email = was.Email
+	now.Address = was.Address
+	now.NoEmail = was.NoEmail
+	return now.Row()
+}

@@ -1,0 +1,231 @@
+package registrar_test
+
+import (
+	"crypto/ecdsa"
+	"crypto/elliptic"
+	"crypto/rand"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"net/http"
+	"net/http/httptest"
+	"net/url"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/coreos/go-oidc/v3/oidc"
+	"github.com/coreos/go-oidc/v3/oidc/oidctest"
+
+	"hustings/internal/party/registrar"
+	"hustings/internal/party/registrar/attend"
+	"hustings/internal/party/registrar/codepage"
+	"hustings/internal/protocol/election"
+	"hustings/internal/server/site"
+	"hustings/internal/util/wait"
+)
+
+// withPortal lets members sign in for the first registrar's code.
+func withPortal(address, portal string) func(*election.Manifest) {
+	return func(m *election.Manifest) {
+		m.CodePages = []election.CodePage{{Address: address, Portal: portal, PortalOwner: "The Society"}}
+	}
+}
+
+// newPortalPoll is for a test that needs neither the page nor the portal.
+func newPortalPoll(t *testing.T, rows string) *poll {
+	t.Parallel()
+	return editedPoll(t, rows, withPortal("https://codes.example", "https://portal.example"))
+}
+
+func (p *poll) codeIn(link string) election.Code {
+	return must(p.ParseCode(must(url.ParseQuery(must(url.Parse(link)).Fragment)).Get("c")))
+}
+
+func TestSignIn(t *testing.T) {
+	p := newPortalPoll(t, numbered(0, 4))
+	o := p.first
+	p.second.send(registrar.Selection{})
+	if mail := p.second.smtp.Messages()[0].Body; !strings.Contains(mail, "sign in to your account with The Society") || strings.Contains(mail, "sent separately") {
+		t.Errorf("the other registrar's mail is %s", mail)
+	}
+	signIn := func(id string) election.Code { return p.codeIn(must(o.SignIn(id, "", ""))) }
+	check(o.Check(t.Context()))
+	code := signIn("m0")
+	check(p.claim(code, p.second.code("m0")))
+	must(o.Strike(t.Context(), []string{"m1"}))
+	if signIn("m0") != code {
+		t.Error("a member who has claimed gets another code")
+	}
+	for _, subject := range []string{"m1", "M2", " m2", "m2@example.org", ""} {
+		if _, err := o.SignIn(subject, "", ""); !errors.Is(err, registrar.ErrNoMember) {
+			t.Errorf("%q gets %v", subject, err)
+		}
+	}
+
+	links := site.NewHosts(p.Election, p.Network).Links(code.Slot, "", p.FormatCode(code))
+	spare := links.Spare[1]
+	for from, want := range map[string]string{strings.TrimSuffix(spare.Address, "/"): spare.URL, "https://thief.example": links.Own.URL, "http:/": links.Own.URL} {
+		if got := must(o.SignIn("m0", "en&b=https://thief.example", from)); got != want {
+			t.Errorf("from %s, the link is %s, want %s", from, got, want)
+		}
+	}
+
+	// A newcomer gets the id of a member who had signed in.
+	leavers := signIn("m2")
+	must(o.Import(list(numbered(0, 1)+"m2,Newcomer,m2@example.org\n"+numbered(3, 5)), confirmed(nil)))
+	check(o.Check(t.Context()))
+	for _, id := range []string{"m2", "m4"} {
+		if _, err := o.SignIn(id, "", ""); !errors.Is(err, registrar.ErrNotReady) {
+			t.Errorf("before the roll has changed, %s gets %v", id, err)
+		}
+	}
+	check(o.Settle(t.Context()))
+	if p.claim(leavers, p.second.code("m2")) == nil {
+		t.Error("the leaver's code still works")
+	}
+	check(p.claim(signIn("m2"), p.second.code("m2")))
+}
+
+// A thief who has a member's account changes its address, and the change comes to both registrars in the next list.
+func TestPortalCannotMoveTheMailedCode(t *testing.T) {
+	p := newPortalPoll(t, numbered(0, 2))
+	o := p.second
+	o.send(registrar.Selection{})
+	// One of the two victims was struck, and gets a new slot, which the repeated import finds unpublished.
+	must(o.Strike(t.Context(), []string{"m1"}))
+	later := "m0,Member 0,new@example.org\nm1,Member 1,new@example.net\n"
+	must(p.first.Import(list(later), confirmed(nil)))
+	must(o.Import(list(later), confirmed(p.first.slotFile())))
+	d := must(o.Import(list(later), confirmed(p.first.slotFile())))
+	check(errors.Join(p.first.Publish(t.Context()), o.Publish(t.Context())))
+	o.send(registrar.Selection{Again: true})
+	mailedThere := func() (n int) {
+		for _, m := range o.smtp.Messages() {
+			n += strings.Count(m.To, "new@")
+		}
+		return n
+	}
+	if d.Unconfirmed != 2 || mailedThere() > 0 {
+		t.Errorf("%d mails went to the new address, after %+v", mailedThere(), d.Counts)
+	}
+	o.correct("id,email\nm0,new@example.org\n")
+	o.send(registrar.Selection{})
+	if mailedThere() != 1 {
+		t.Error("a confirmed address gets no code")
+	}
+}
+
+// portalPoll has a code page, an attendant, and a portal that takes any ID token as its own authorization code.
+type portalPoll struct {
+	*poll
+	key          *ecdsa.PrivateKey
+	page, portal *httptest.Server
+	browsers     http.Transport
+}
+
+func startPortalPoll(t testing.TB, rows string) *portalPoll {
+	p := &portalPoll{key: must(ecdsa.GenerateKey(elliptic.P256(), rand.Reader)), page: httptest.NewUnstartedServer(nil)}
+	p.browsers.MaxIdleConnsPerHost = 1000
+	settings := &oidctest.Server{Algorithms: []string{oidc.ES256}, PublicKeys: []oidctest.PublicKey{{PublicKey: p.key.Public(), KeyID: "1", Algorithm: oidc.ES256}}}
+	routes := http.NewServeMux()
+	routes.Handle("/", settings)
+	routes.HandleFunc("POST /token", func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("Content-Type", "application/json")
+		fmt.Fprintf(w, `{"access_token": "unused", "id_token": %q}`, r.FormValue("code"))
+	})
+	p.portal = httptest.NewServer(routes)
+	t.Cleanup(p.portal.Close)
+	settings.SetIssuer(p.portal.URL)
+	p.poll = editedPoll(t, rows, withPortal("http://"+p.page.Listener.Addr().String(), p.portal.URL))
+	page := must(codepage.New(p.Election, p.CodePages[0]))
+	p.page.Config.Handler = page
+	p.page.Start()
+	t.Cleanup(p.page.Close)
+	p.first.attend(attend.Config{Page: codepage.NewLink(p.first.id), Portal: must(attend.OpenPortal(t.Context(), p.CodePages[0], "hustings", "secret"))})
+	for page.Health() != nil && p.Cluster().Ctx.Err() == nil {
+		wait.Sleep(t.Context(), 10*time.Millisecond)
+	}
+	return p
+}
+
+func (p *portalPoll) get(path, cookie string) (status int, header http.Header) {
+	request := must(http.NewRequestWithContext(p.t.Context(), http.MethodGet, p.page.URL+path, nil))
+	request.Header.Set("Cookie", cookie)
+	response, err := p.browsers.RoundTrip(request)
+	check(err)
+	defer response.Body.Close()
+	must(io.Copy(io.Discard, response.Body))
+	return response.StatusCode, response.Header
+}
+
+// signIn goes through the page as a browser does, with a token under a key that has some claims of its own.
+func (p *portalPoll) signIn(key *ecdsa.PrivateKey, own map[string]any) (status int, link string) {
+	_, header := p.get("/", "")
+	query := must(url.Parse(header.Get("Location"))).Query()
+	claims := map[string]any{"iss": p.portal.URL, "aud": "hustings", "sub": "m0", "nonce": query.Get("nonce"), "exp": time.Now().Add(time.Hour).Unix()}
+	maps.Copy(claims, own)
+	token := oidctest.SignIDToken(key, "1", oidc.ES256, string(must(json.Marshal(claims))))
+	status, header = p.get("/signed-in?code="+token+"&state="+query.Get("state"), header.Get("Set-Cookie"))
+	return status, header.Get("Location")
+}
+
+func TestOnlyThePortalsTokenGivesACode(t *testing.T) {
+	t.Parallel()
+	p := startPortalPoll(t, numbered(0, 2))
+	for name, c := range map[string]struct {
+		key    *ecdsa.PrivateKey
+		claims map[string]any
+		want   int
+	}{
+		"another key":      {must(ecdsa.GenerateKey(elliptic.P256(), rand.Reader)), nil, http.StatusBadRequest},
+		"another issuer":   {p.key, map[string]any{"iss": p.portal.URL + "/other"}, http.StatusBadRequest},
+		"another client":   {p.key, map[string]any{"aud": "shop"}, http.StatusBadRequest},
+		"another sign-in":  {p.key, map[string]any{"nonce": ""}, http.StatusBadRequest},
+		"an expired token": {p.key, map[string]any{"exp": 1}, http.StatusBadRequest},
+		"a member's email": {p.key, map[string]any{"sub": "thief", "email": "m0@example.org", "email_verified": true}, http.StatusForbidden},
+	} {
+		if status, link := p.signIn(c.key, c.claims); status != c.want || link != "" {
+			t.Errorf("%s: got %d and the link %q", name, status, link)
+		}
+	}
+	_, link := p.signIn(p.key, nil)
+	p.second.send(registrar.Selection{})
+	check(p.claim(p.codeIn(link), p.second.code("m0")))
+}
+
+// BenchmarkCodePages shows that the size of the roll makes no difference. A sign-in includes the browser, the portal and the synced record of it.
+func BenchmarkCodePages(b *testing.B) {
+	for _, size := range []int{20_000, 500_000} {
+		var rows strings.Builder
+		for i := range size {
+			rows.WriteString(numbered(i, i+1))
+		}
+		b.Run(fmt.Sprint(size), func(b *testing.B) {
+			p := startPortalPoll(b, rows.String())
+			check(p.first.Index(b.Context(), func() {}))
+			var count atomic.Int64
+			next := func() string { return fmt.Sprint("m", count.Add(7919)%int64(size)) }
+			b.Run("sign-in", func(b *testing.B) {
+				b.SetParallelism(200)
+				b.RunParallel(func(pb *testing.PB) {
+					for pb.Next() {
+						if status, _ := p.signIn(p.key, map[string]any{"sub": next()}); status != http.StatusSeeOther {
+							b.Error(status)
+						}
+					}
+				})
+			})
+			for _, by := range [][2]string{{"by-id", ""}, {"by-email", "@example.org"}} {
+				b.Run(by[0], func(b *testing.B) {
+					for b.Loop() {
+						must(p.first.AskAgain(next()+by[1], time.Now()))
+					}
+				})
+			}
+		})
+	}
+}
