@@ -72,12 +72,10 @@ func (r *replica) openAgreement() error {
 
 // load replays the log, and then reads the votes and the checkpoints that the log must reach.
 func (r *replica) load(ctx context.Context) error {
-	began := time.Now()
-	err := r.ledger.Load(ctx)
+	err := r.loadLog(ctx)
 	if err != nil {
 		return err
 	}
-	r.log.Info("replayed the log", "entries", r.appliedSize(), "seconds", time.Since(began).Seconds())
 	r.member.Load()
 	r.replayed.Store(true)
 	return r.recall(ctx)

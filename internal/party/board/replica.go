@@ -22,7 +22,7 @@
 // Packages services and health judge whether members can vote, timetable says when the poll closes, and
 // endorsing signs what is due, which gossip carries. Packages reading, throttle and reporting serve readers.
 //
-// Beside its votes, the log is the replica's only state: a start replays it.
+// Beside its votes, the log is the replica's only state. A start replays it, mostly from the shorter copy in its saved log.
 // docs/specification/http.md gives the endpoints and their limits.
 package board
 
@@ -60,6 +60,7 @@ import (
 	"hustings/internal/server/hotstuff"
 	"hustings/internal/server/hotstuff/upgrade"
 	"hustings/internal/server/node"
+	"hustings/internal/server/node/savedlog"
 	"hustings/internal/server/site"
 	"hustings/internal/util/durable"
 	"hustings/internal/util/wait"
@@ -128,6 +129,7 @@ type replica struct {
 
 	store    *logstore.Store
 	spare    *logstore.Store // nil unless the replica is alone
+	saved    *savedlog.Log
 	state    *election.State
 	ledger   *ledger.Ledger
 	member   *hotstuff.Member
@@ -215,13 +217,16 @@ func (r *replica) openLog() (err error) {
 		return err
 	}
 	r.lastWritten = max(ledger.LastWritten(r.path(logFile), r.e), ledger.LastWritten(r.path(damagedLogFile), r.e))
-	r.store, err = logstore.Open(r.path(logFile), r.e.ID)
+	r.store, err = r.openIndexedLog()
 	if errors.Is(err, logstore.ErrDamaged) {
 		r.log.Warn("setting the log aside, to fetch it again from other replicas", "error", err)
-		if err := os.Rename(r.path(logFile), r.path(damagedLogFile)); err != nil {
-			return err
+		err = os.Rename(r.path(logFile), r.path(damagedLogFile))
+		if err == nil {
+			r.store, err = logstore.Open(r.path(logFile), r.e.ID)
 		}
-		r.store, err = logstore.Open(r.path(logFile), r.e.ID)
+	}
+	if err != nil {
+		r.saved.Close()
 	}
 	return err
 }
@@ -266,7 +271,7 @@ func (r *replica) openRest(options Options) error {
 		Replayed: r.replayed.Load, Unchecked: r.uncheckedSize, Held: r.endorser.Held, GraceLeft: r.endorser.GraceLeft, SilentIssuers: r.silentIssuers,
 	}
 	r.metrics = newMetrics(r)
-	r.node.Health, r.node.Lacks = r.health.Check, func() error { return cmp.Or(r.lacksPage(), r.blobs.Lacks()) }
+	r.node.Health, r.node.Lacks = r.health.Check, func() error { return cmp.Or(r.lacksPage(), r.blobs.Lacks(), r.lacksScrub()) }
 	r.addReports()
 	return nil
 }
@@ -292,6 +297,7 @@ func (r *replica) run(ctx context.Context) error {
 			return err
 		}
 		start(r.member.Run, r.surveyIssuers, r.abandonIfLost, r.runPublisher, r.runCheckpointSaver, r.pending.Run, r.runChecker)
+		start(r.runSaver, r.store.Scrub)
 		start(r.thinEvidence, r.health.Run, r.endorser.Run, r.services.RunMixers,
 			func(ctx context.Context) error { return r.blobs.Run(ctx, r.applied.Watch) },
 			func(ctx context.Context) error { return r.counter.Run(ctx, r.endorser.Wake) },

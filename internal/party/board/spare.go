@@ -75,6 +75,7 @@ func copyCommit(to, from *logstore.Store) error {
 }
 
 func (r *replica) closeStores() error {
+	r.saved.Close()
 	if r.spare == nil {
 		return r.store.Close()
 	}

@@ -86,16 +86,20 @@ func (f *follower) isFirst(c claim) bool {
 }
 
 func (f *follower) recordFirst(slot int, d digest) {
-	page := slot / digestPage
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	for page >= len(f.digests) {
-		f.digests = append(f.digests, new([digestPage]digest))
-	}
-	f.digests[page][slot%digestPage] = d
+	f.setDigest(slot, d)
 	if f.unstored != nil {
 		f.unstored[slot] = true
 	}
+}
+
+// setDigest needs the lock.
+func (f *follower) setDigest(slot int, d digest) {
+	for slot/digestPage >= len(f.digests) {
+		f.digests = append(f.digests, new([digestPage]digest))
+	}
+	f.digests[slot/digestPage][slot%digestPage] = d
 }
 
 // waitFor waits until the follower has read as many entries as a checkpoint has.

@@ -26,17 +26,26 @@ func (is *issuer) resume(ctx context.Context, dir string) error {
 		f.chunks = savedChunks{store, f.chunks, warn}
 	}
 	f.saved = savedlog.Open(filepath.Join(dir, savedFile), is.Identity, is.storedHead.N, warn)
-	err := f.saved.Replay(ctx, replay.Applier{State: f.state, Chunks: f.chunks, Applied: func(_ int64, c election.Checked) error {
-		if entry, ok := c.Entry.(*election.Claim); ok {
-			f.recordFirst(entry.Slot, digest(entry.Blinded[:]))
-		}
-		return nil
-	}})
+	err := f.saved.Replay(ctx, replay.Applier{State: f.state, Chunks: f.chunks}, f.recallFirsts)
 	if c := f.saved.Checkpoint; err == nil && c.N > 0 {
 		f.tail.Resume(c)
 		is.Log.Info("has read its saved log", "entries", c.N, "seconds", time.Since(began).Seconds())
 	}
 	return err
+}
+
+// recallFirsts takes some saved claims, with their digests.
+func (f *follower) recallFirsts(claims []election.Use, digests []byte) error {
+	const size = len(digest{})
+	if len(digests) != size*len(claims) {
+		return errors.New("some claims lack their digests")
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for i := range claims {
+		f.setDigest(int(claims[i].Slot), digest(digests[i*size:]))
+	}
+	return nil
 }
 
 // savedChunks is a chunk.Source that saves each chunk that it has to fetch.

@@ -1,6 +1,7 @@
 package issuer_test
 
 import (
+	"encoding/binary"
 	"io/fs"
 	"math/rand/v2"
 	"os"
@@ -61,8 +62,11 @@ func TestAnOldOrDamagedSavedLogGivesNoSecondCredential(t *testing.T) {
 			return now
 		},
 		"without its last claim": func(_ *rand.Rand, now, old []byte) []byte {
-			_, rest := record.SplitBundle(now[len(old):], 1)
-			return append(old, rest...)
+			if len(now) == len(old) {
+				return now // It is a chunk of the roll.
+			}
+			const header, mac = 5, 32 // around the body of the claim's block
+			return append(old, now[len(old)+header+int(binary.BigEndian.Uint32(now[len(old)+1:]))+mac:]...)
 		},
 	} {
 		t.Run(name, func(t *testing.T) {

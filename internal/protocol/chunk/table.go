@@ -42,7 +42,7 @@ type Table struct {
 	tags []tag
 
 	mending sync.Mutex
-	held    atomic.Pointer[[]byte]
+	held    atomic.Value // nil, or the chunk's bytes
 }
 
 // keptOpen counts the files that tables keep open, which must leave room for the process's connections.
@@ -78,7 +78,7 @@ func StreamTables(ctx context.Context, src Source, b election.Blob, use func(row
 func newTable(src Source, h election.Hash, data []byte, rowSize int) *Table {
 	t := &Table{src: src, hash: h, size: len(data), rowSize: rowSize}
 	if !t.findFile() {
-		t.held.Store(&data)
+		t.held.Store(data)
 		return t
 	}
 	t.tags = make([]tag, 0, (len(data)/rowSize+tagRows-1)/tagRows)
@@ -149,21 +149,21 @@ func (t *Table) readFile(i int, start []byte) bool {
 
 // whole returns the chunk from memory. It first asks the source for it if need be, which also mends the source's file.
 func (t *Table) whole() ([]byte, error) {
-	if data := t.held.Load(); data != nil {
-		return *data, nil
+	if data, ok := t.held.Load().([]byte); ok {
+		return data, nil
 	}
 	// A table outlives the call that made it, and a state's checks have no context.
 	ctx, cancel := context.WithTimeout(context.Background(), mendTimeout)
 	defer cancel()
 	t.mending.Lock()
 	defer t.mending.Unlock()
-	if data := t.held.Load(); data != nil {
-		return *data, nil
+	if data, ok := t.held.Load().([]byte); ok {
+		return data, nil
 	}
 	data, err := t.src.Get(ctx, t.hash)
 	if err != nil {
 		return nil, err
 	}
-	t.held.Store(&data)
+	t.held.Store(data)
 	return data, nil
 }

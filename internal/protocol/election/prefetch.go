@@ -6,29 +6,26 @@ const PrefetchSize = 128
 // Prefetch brings into the processor's cache what Apply will look up for a few entries, and changes nothing.
 // In a large poll those look-ups are most of Apply's time, and here the processor can overlap them.
 func (s *State) Prefetch(entries []Checked) {
-	var (
-		uses   [PrefetchSize]Use
-		hashes [PrefetchSize]spentHash
-	)
+	var stamps [PrefetchSize]stamp
 	for i, c := range entries {
-		uses[i], _ = UseOf(c.Entry)
-		hashes[i] = s.hashOf(&uses[i])
+		use, _ := UseOf(c.Entry)
+		stamps[i] = s.stampOf(&use)
 	}
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	s.touch(uses[:len(entries)], hashes[:])
+	s.touch(stamps[:len(entries)])
 }
 
 // touch returns a number that means nothing, but keeps the compiler from leaving the reads out.
 //
 //go:noinline
-func (s *State) touch(uses []Use, hashes []spentHash) (sum int64) {
-	for i := range uses {
-		switch u := &uses[i]; {
-		case u.Kind == KindClaim && int64(u.Slot) < int64(s.roll.size):
-			sum += s.roll.claim(int(u.Slot)) + int64(s.roll.class(int(u.Slot)))
-		case u.Kind == KindBallot:
-			sum += int64(s.ballots.touch(hashes[i]))
+func (s *State) touch(stamps []stamp) (sum int64) {
+	for _, st := range stamps {
+		switch {
+		case st.kind == KindClaim && st.slot < s.roll.size:
+			sum += s.roll.claim(st.slot) + int64(s.roll.class(st.slot))
+		case st.kind == KindBallot:
+			sum += int64(s.ballots.touch(st.credential))
 		}
 	}
 	return sum

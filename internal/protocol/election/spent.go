@@ -77,17 +77,26 @@ func (s *spent) touch(h spentHash) uint32 {
 	return table.cells[table.home(h.place)].index
 }
 
-// put records the ballot of a credential that has none yet.
-func (s *spent) put(h spentHash, index int64) {
+// makeTables must come before put.
+func (s *spent) makeTables() {
 	if s.tables == nil {
 		s.tables = make([]spentTable, spentTables)
 	}
+}
+
+// put records a credential's ballot, or returns false if it has one. Calls for different tables may run at the same time.
+func (s *spent) put(h spentHash, index int64) bool {
 	table := &s.tables[h.table]
-	table.used++
-	if 8*table.used > 7*len(table.cells) {
+	if 8*(table.used+1) > 7*len(table.cells) {
 		table.grow()
 	}
-	*table.find(h.place, h.rest) = spentCell{place: h.place, rest: h.rest, index: uint32(index)}
+	cell := table.find(h.place, h.rest)
+	if cell.index != 0 {
+		return false
+	}
+	*cell = spentCell{place: h.place, rest: h.rest, index: uint32(index)}
+	table.used++
+	return true
 }
 
 func (s *spent) forget() { s.tables = nil }

@@ -2,6 +2,7 @@ package election
 
 import (
 	"fmt"
+	"slices"
 
 	"hustings/internal/crypto/group"
 	"hustings/internal/util/parallel"
@@ -28,62 +29,95 @@ func UseOf(entry Entry) (Use, bool) {
 	return Use{}, false
 }
 
-// hashOf returns the hash of a ballot's credential. It needs no lock.
-func (s *State) hashOf(u *Use) spentHash {
-	if u.Kind != KindBallot {
-		return spentHash{}
-	}
-	return s.ballots.hash(u.Credential)
+// A stamp is what the state's large tables hold of a use.
+type stamp struct {
+	kind       Kind
+	slot       int
+	credential spentHash
+	index      int64
 }
 
-// addUse appends a claim or a ballot. No other code may change the state for one.
-func (s *State) addUse(u *Use, hash spentHash) {
-	index := s.summary.Size
+// stampOf leaves the index at 0. It needs no lock.
+func (s *State) stampOf(u *Use) stamp {
+	if u.Kind == KindBallot {
+		return stamp{kind: KindBallot, credential: s.ballots.hash(u.Credential)}
+	}
+	return stamp{kind: u.Kind, slot: int(u.Slot)}
+}
+
+// countUse appends a claim or a ballot, and returns the index for its stamp. No code but this and setStamp may change the state for one.
+func (s *State) countUse(u *Use) (index int64) {
+	index = s.summary.Size
 	s.summary.Size++
 	if u.Kind == KindClaim {
-		s.roll.claims[u.Slot/pageSize][u.Slot%pageSize] = uint32(index)
 		s.turnout[u.Class].Claims++
 		s.summary.Claims++
-		return
+		return index
 	}
 	if s.exceedsClaims(int(u.Class)) {
 		s.excess = append(s.excess, index)
 		s.summary.Excess++
 	}
-	s.ballots.put(hash, index)
+	s.ballots.makeTables()
 	s.turnout[u.Class].Ballots++
 	s.summary.Ballots++
+	return index
 }
 
-// ApplyUses appends the uses of entries that a state once accepted at this same place in the log. It is many times as
-// quick as Apply, and refuses only a use that is plainly impossible. The state must not be used after an error.
+// setStamp reports whether the slot or credential was free. Stamps of different lanes may be set at the same time.
+func (s *State) setStamp(st stamp) bool {
+	if st.kind == KindBallot {
+		return s.ballots.put(st.credential, st.index)
+	}
+	if s.roll.claim(st.slot) != 0 {
+		return false
+	}
+	s.roll.claims[st.slot/pageSize][st.slot%pageSize] = uint32(st.index)
+	return true
+}
+
+const lanes = 16
+
+// lane is the same for all stamps of one slot, or of one table of credentials.
+func (st stamp) lane() int { return (st.slot/pageSize + int(st.credential.table)) % lanes }
+
+// ApplyUses appends the uses of entries that a state once accepted at this same place in the log. It works on
+// all cores, and refuses only a use that is plainly impossible. The state must not be used after an error.
 func (s *State) ApplyUses(uses []Use) error {
-	hashes := make([]spentHash, len(uses))
-	parallel.Do(len(uses), 2048, func(lo, hi int) {
+	stamps := make([]stamp, len(uses))
+	parallel.Do(len(uses), 1024, func(lo, hi int) {
 		for i := lo; i < hi; i++ {
-			hashes[i] = s.hashOf(&uses[i])
+			stamps[i] = s.stampOf(&uses[i])
 		}
 	})
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	var byLane [lanes][]int32
 	for i := range uses {
-		if i%PrefetchSize == 0 {
-			s.touch(uses[i:min(i+PrefetchSize, len(uses))], hashes[i:])
+		u := &uses[i]
+		if int(u.Class) >= len(s.turnout) || int(u.Slot) >= s.roll.size || s.summary.Phase.admits(u.Kind) != nil {
+			return fmt.Errorf("the %s at entry %d does not fit the log before it", u.Kind, s.summary.Size)
 		}
-		if !s.isUnused(&uses[i], hashes[i]) {
-			return fmt.Errorf("the %s at entry %d does not fit the log before it", uses[i].Kind, s.summary.Size)
-		}
-		s.addUse(&uses[i], hashes[i])
+		stamps[i].index = s.countUse(u)
+		lane := stamps[i].lane()
+		byLane[lane] = append(byLane[lane], int32(i))
 	}
-	return nil
+	return parallel.Ranges(lanes, 1, func(lane, _ int) error { return s.setStamps(stamps, byLane[lane]) })
 }
 
-func (s *State) isUnused(u *Use, hash spentHash) bool {
-	if int(u.Class) >= len(s.turnout) || s.summary.Phase.admits(u.Kind) != nil {
-		return false
+// setStamps sets the stamps at some places of a list.
+func (s *State) setStamps(stamps []stamp, places []int32) error {
+	var few [PrefetchSize]stamp
+	for places := range slices.Chunk(places, len(few)) {
+		for i, place := range places {
+			few[i] = stamps[place]
+		}
+		s.touch(few[:len(places)])
+		for _, st := range few[:len(places)] {
+			if !s.setStamp(st) {
+				return fmt.Errorf("the %s at entry %d repeats an earlier one", st.kind, st.index)
+			}
+		}
 	}
-	if u.Kind == KindClaim {
-		return int64(u.Slot) < int64(s.roll.size) && s.roll.claim(int(u.Slot)) == 0
-	}
-	return u.Kind == KindBallot && s.ballots.get(hash) == 0
+	return nil
 }

@@ -114,12 +114,7 @@ func (v *Verifier) Add(index int64, entry election.Entry) error {
 	case *election.Claim:
 		return nil
 	case *election.Ballot:
-		for box, row := range v.election.Rows(entry) {
-			if err := v.Boxes[box.Index].addBallot(row); err != nil {
-				return err
-			}
-		}
-		return nil
+		return v.AddBallot(v.election.Classes[entry.Class], entry.Ciphertext)
 	case *election.Confirm, *election.MixerKey:
 		if v.config.State.Keys() != nil && v.Boxes[0].mix == nil {
 			mixes, err := v.newMixes()
@@ -160,6 +155,17 @@ func (v *Verifier) Add(index int64, entry election.Entry) error {
 		}
 		v.size = index + 1
 	}, boxes...)
+	return nil
+}
+
+// AddBallot is Add for a ballot of which only the class and the ciphertext are at hand.
+func (v *Verifier) AddBallot(class *election.Class, ciphertext []byte) error {
+	for box, row := range class.Rows(ciphertext) {
+		err := v.Boxes[box.Index].addBallot(row)
+		if err != nil {
+			return err
+		}
+	}
 	return nil
 }
 

@@ -25,26 +25,56 @@ func (v *View) follow(ctx context.Context) error {
 		return err
 	}
 	defer saved.Close()
-	err = saved.Replay(ctx, replay.Applier{State: v.State, Chunks: v.Swarm, Applied: func(index int64, c election.Checked) error {
-		return v.Verifier.Add(index, c.Entry)
-	}})
+	err = v.replaySaved(ctx, saved)
 	if err != nil {
 		return err
 	}
 	if saved.Checkpoint.N > 0 {
 		v.logger.Info("has read its saved log", "entries", saved.Checkpoint.N, "seconds", time.Since(began).Seconds())
 	}
-	reader.Observe = func(_ int64, c election.Checked) {
-		if c.Entry.Kind() == election.KindClose {
-			saved.Close()
-		}
-		saved.Add(c)
-	}
+	reader.Observe = func(_ int64, c election.Checked) { save(saved, c) }
 	reader.OnRead = func(c record.Checkpoint) {
 		saved.Seal(c)
 		v.read.Set(c)
 	}
 	return reader.Follow(ctx)
+}
+
+// save adds an entry to the saved log, which ends before the close.
+func save(saved *savedlog.Log, c election.Checked) {
+	switch entry := c.Entry.(type) {
+	case *election.Close:
+		saved.Close()
+	case *election.Ballot:
+		saved.Add(c, entry.Ciphertext...)
+	default:
+		saved.Add(c)
+	}
+}
+
+func (v *View) replaySaved(ctx context.Context, saved *savedlog.Log) error {
+	addNotice := func(index int64, c election.Checked) error { return v.Verifier.Add(index, c.Entry) }
+	return saved.Replay(ctx, replay.Applier{State: v.State, Chunks: v.Swarm, Applied: addNotice}, v.addSavedBallots)
+}
+
+// addSavedBallots makes the first lists again from the ballots among some saved uses, and so mends any chunk of them that was lost.
+func (v *View) addSavedBallots(uses []election.Use, ciphertexts []byte) error {
+	for i := range uses {
+		if uses[i].Kind != election.KindBallot {
+			continue
+		}
+		class := v.Election.Classes[uses[i].Class]
+		size := class.CiphertextSize()
+		if len(ciphertexts) < size {
+			return errors.New("some ballots lack their ciphertexts")
+		}
+		err := v.Verifier.AddBallot(class, ciphertexts[:size])
+		if err != nil {
+			return err
+		}
+		ciphertexts = ciphertexts[size:]
+	}
+	return nil
 }
 
 // openSavedLog keeps at most limit entries, and only if they are shown to begin the log that the

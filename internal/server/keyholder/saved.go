@@ -15,6 +15,7 @@ import (
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
 	"hustings/internal/protocol/verifier"
+	"hustings/internal/server/node/savedlog"
 	"hustings/internal/util/durable"
 )
 
@@ -27,7 +28,7 @@ const (
 )
 
 // SavedLogFile is in the data folder until the party has seen the close.
-const SavedLogFile = "saved-log"
+const SavedLogFile = savedlog.FileName
 
 // savedPoll is a party's note to itself of how far it has verified a poll.
 // Checking millions of ballots again would take a restart minutes.

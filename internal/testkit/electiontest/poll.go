@@ -238,6 +238,14 @@ func (p *Poll) Open() {
 // OpenStarted is the rest of Open, after the start entry.
 func (p *Poll) OpenStarted() {
 	p.t.Helper()
+	p.PostKeys()
+	p.PostRoll()
+	p.Post(p.State.Proposal().Approve(), &election.Open{})
+}
+
+// PostKeys posts every entry of the issuers, mixers and custodians that the approval needs.
+func (p *Poll) PostKeys() {
+	p.t.Helper()
 	p.PostIssuerKeys()
 	for i := range p.Mixers {
 		p.Post(p.NewMixerKey(i, p.MixerSecrets(i)), p.NewBackup(i, p.MixerSecrets(i)))
@@ -245,8 +253,6 @@ func (p *Poll) OpenStarted() {
 	if len(p.Custodians) > 0 {
 		p.PostEscrows()
 	}
-	p.PostRoll()
-	p.Post(p.State.Proposal().Approve(), &election.Open{})
 }
 
 // PostIssuerKeys posts every issuer's deal and confirmation.

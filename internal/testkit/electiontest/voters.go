@@ -183,6 +183,19 @@ func (p *Poll) Cast(plaintexts ...[]count.Payload) {
 	}
 }
 
+// NewVotes returns a claim and a ballot for each of some slots of one class. It posts nothing.
+func (p *Poll) NewVotes(slots []int, payloads []count.Payload) (entries []election.Entry) {
+	voters, err := p.issue(slots)
+	errs, key := []error{err}, p.ballotKey(len(slots))
+	for _, v := range voters {
+		ballot, err := p.newBallot(key, v, payloads, group.RandomScalar())
+		entries = append(entries, v.Claim, ballot)
+		errs = append(errs, err)
+	}
+	p.check(errs...)
+	return entries
+}
+
 // PostBallot posts a voter's claim, and a ballot encrypted with r.
 func (p *Poll) PostBallot(v Voter, payloads []count.Payload, r group.Scalar) {
 	p.t.Helper()

@@ -59,7 +59,7 @@ func (s *Store) Branch(path string, election [sha256.Size]byte, shared int64) (*
 		return nil, err
 	}
 	b.file = branchFile{diskFile{f}, s.file, b.written}
-	err = b.load(election)
+	err = b.load(election, nil)
 	if err == nil {
 		err = b.file.Sync() // A killed process may have left its last commit unsynced.
 	}

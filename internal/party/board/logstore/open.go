@@ -51,12 +51,21 @@ func decodeSlot(page []byte) (slot, bool) {
 // Open opens the log of an election at path, or creates an empty one. It reads
 // and hashes the whole file, and drops whatever follows the last commit.
 func Open(path string, election [sha256.Size]byte) (*Store, error) {
+	return OpenIndexed(path, election, nil)
+}
+
+// OpenIndexed is Open, but leaves to [Store.Scrub] the entries that an index covers. That joins what
+// [Store.Index] gave. An index that does not lead to the file's own root costs only time.
+func OpenIndexed(path string, election [sha256.Size]byte, index []byte) (*Store, error) {
 	if _, err := os.Stat(path); errors.Is(err, fs.ErrNotExist) {
 		if err := durable.CreateFile(path, header(election, Commit{Tree: new(tree).head()}), 0o600); err != nil {
 			return nil, err
 		}
 	}
-	s, err := open(path, os.O_RDWR, election)
+	s, err := open(path, os.O_RDWR, election, index)
+	if errors.Is(err, ErrDamaged) && len(index) > 0 {
+		s, err = open(path, os.O_RDWR, election, nil)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -83,7 +92,7 @@ func (s *Store) saveLastCommit(election [sha256.Size]byte) error {
 
 // OpenReadOnly is Open for a reader. A replica may be writing the file meanwhile.
 func OpenReadOnly(path string, election [sha256.Size]byte) (*Store, error) {
-	return open(path, os.O_RDONLY, election)
+	return open(path, os.O_RDONLY, election, nil)
 }
 
 // header returns the start of a log file whose two slots hold the same commit.
@@ -102,21 +111,24 @@ type diskFile struct{ *os.File }
 
 func (f diskFile) Sync() error { return durable.Sync(f.File) }
 
-func open(path string, flag int, election [sha256.Size]byte) (*Store, error) {
+func open(path string, flag int, election [sha256.Size]byte, index []byte) (*Store, error) {
 	f, err := durable.Open(path, flag)
 	if err != nil {
 		return nil, err
 	}
 	s := &Store{file: diskFile{f}, starts: []int64{0}}
-	if err := s.load(election); err != nil {
+	if err := s.load(election, index); err != nil {
 		return nil, errors.Join(fmt.Errorf("%s: %w", path, err), f.Close())
 	}
 	return s, nil
 }
 
 // load brings the store to the newest slot whose root matches the entries.
-func (s *Store) load(election [sha256.Size]byte) error {
+func (s *Store) load(election [sha256.Size]byte, index []byte) error {
 	slots, err := s.readSlots(election)
+	if err == nil {
+		err = s.takeIndex(index, slots)
+	}
 	if err != nil {
 		return err
 	}

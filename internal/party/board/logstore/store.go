@@ -15,7 +15,9 @@ package logstore
 import (
 	"errors"
 	"io"
+	"math"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/mod/sumdb/tlog"
 
@@ -25,6 +27,9 @@ import (
 
 // lengthSize is the size of the length before each entry.
 const lengthSize = 2
+
+// maxGroupLength is the most bytes that a group of entries can take.
+const maxGroupLength = groupSize * (lengthSize + math.MaxUint16)
 
 // ErrDamaged means that the file no longer holds what was committed to it.
 var ErrDamaged = errors.New("the log file is damaged")
@@ -41,7 +46,8 @@ type file interface {
 // A Store is an open log. One goroutine at a time may call Append and
 // Truncate; the other methods may be called from any goroutine.
 type Store struct {
-	file file
+	file   file
+	unread atomic.Int64
 
 	writing  sync.Mutex // held while the file changes; taken before mu
 	sequence uint64     // of the newest slot

@@ -2,12 +2,16 @@ package savedlog
 
 import (
 	"bytes"
+	"context"
+	"errors"
 	"fmt"
 	"math"
 	"os"
 	"path/filepath"
+	"reflect"
 	"slices"
 	"testing"
+	"testing/cryptotest"
 	"time"
 
 	"golang.org/x/mod/sumdb/tlog"
@@ -29,6 +33,10 @@ func newFixture(t testing.TB, config electiontest.Config) fixture {
 	p := electiontest.New(t, config)
 	p.Open()
 	p.Vote(slices.Repeat([]count.Marks{{{1}, {2}, {count.For}}}, 4)...)
+	return fixtureOf(p)
+}
+
+func fixtureOf(p *electiontest.Poll) fixture {
 	return fixture{p, &node.Identity{Election: p.Election, Key: p.Key(election.Mixer, 0), Self: election.Party{Role: election.Mixer}}}
 }
 
@@ -46,7 +54,8 @@ func (f fixture) open(t testing.TB, file []byte, limit int64) *Log {
 // fill adds the rest of the poll, with a seal after every fifth entry and the last, and returns the file.
 func (f fixture) fill(t testing.TB, l *Log) []byte {
 	for size := l.Checkpoint.N + 1; size <= int64(len(f.Entries)); size++ {
-		l.Add(f.Vouch(f.Entries[size-1]), 7, 8)
+		l.Add(f.Vouch(f.Entries[size-1]), byte(size))
+		l.Attach([]byte{byte(size)})
 		if size%5 == 0 || size == int64(len(f.Entries)) {
 			l.sealedAt = time.Time{}
 			l.Seal(f.Checkpoint(tlog.Tree{N: size}))
@@ -59,30 +68,129 @@ func (f fixture) fill(t testing.TB, l *Log) []byte {
 	return file
 }
 
-// replay fails the test unless the log gives the poll's entries up to its checkpoint, less what is not saved.
+// replay fails the test unless the log gives back what fill saved, up to its checkpoint.
 func (f fixture) replay(t testing.TB, l *Log) *election.State {
-	state := election.NewState(f.Election)
-	err := l.Replay(t.Context(), replay.Applier{State: state, Chunks: f.Chunks, Applied: func(index int64, c election.Checked) error {
-		want := f.Entries[index]
-		switch entry := f.Vouch(want).Entry.(type) {
-		case *election.Claim:
-			want = f.Encode(&election.Claim{Class: entry.Class, Slot: entry.Slot, Versions: entry.Versions, Blinded: [48]byte{7, 8}, ClaimTerms: entry.ClaimTerms})
-			if entry.Deadline != 0 {
-				copy(entry.Blinded[:], []byte{7, 8})
-				want = f.Encode(entry)
-			}
-		case *election.Ballot:
-			want = f.Encode(&election.Ballot{Class: entry.Class, Credential: entry.Credential, Ciphertext: entry.Ciphertext})
+	state, given := election.NewState(f.Election), 0
+	notices := func(index int64, c election.Checked) error {
+		if index != int64(given) || !bytes.Equal(c.Raw, f.Entries[given]) {
+			return fmt.Errorf("entry %d is %x, at %d", given, c.Raw, index)
 		}
-		if !bytes.Equal(c.Raw, want) {
-			return fmt.Errorf("entry %d is %x, not %x", index, c.Raw, want)
+		given++
+		return nil
+	}
+	voters := func(uses []election.Use, extras []byte) error {
+		for i, use := range uses {
+			want, _ := election.UseOf(f.Vouch(f.Entries[given]).Entry)
+			given++
+			if use != want || len(extras) != len(uses) || extras[i] != byte(given) {
+				return fmt.Errorf("entry %d is %v, among %x", given-1, use, extras)
+			}
 		}
 		return nil
-	}})
-	if size := state.Summary().Size; err != nil || size != l.Checkpoint.N {
-		t.Fatalf("it gave %d of %d entries: %v", size, l.Checkpoint.N, err)
+	}
+	err := l.Replay(t.Context(), replay.Applier{State: state, Chunks: f.Chunks, Applied: notices}, voters)
+	if size := state.Summary().Size; err != nil || size != l.Checkpoint.N || given != int(size) || len(l.Attached) != given {
+		t.Fatalf("it gave %d of %d entries, and %d attachments: %v", given, l.Checkpoint.N, len(l.Attached), err)
+	}
+	for i, attached := range l.Attached {
+		if attached != byte(i+1) {
+			t.Fatalf("the attachments are %x", l.Attached)
+		}
 	}
 	return state
+}
+
+// check takes the poll's next entries through a state, with every check, until it has size of them.
+func (f fixture) check(t testing.TB, state *election.State, size int64) {
+	applier := replay.Applier{State: state, Chunks: f.Chunks}
+	entries := f.Entries[state.Summary().Size:size]
+	err := applier.Run(t.Context(), func(_ context.Context, add func([][]byte) error) error { return add(entries) })
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// A walk has entries of every kind and version. The states are compared field by field, through
+// reflection, so this fails for any new field that a notice and a use are not enough to restore.
+func TestEverySealGivesTheCheckedState(t *testing.T) {
+	for seed := range uint64(12) {
+		f := fixtureOf(electiontest.NewWalk(t, seed).Poll)
+		file := f.fill(t, f.open(t, nil, 0))
+		cryptotest.SetGlobalRandom(t, seed) // Both states draw the same key for their spent credentials.
+		checked := election.NewState(f.Election)
+		for limit := int64(5); limit < int64(len(f.Entries))+5; limit += 5 {
+			l := f.open(t, file, limit)
+			f.check(t, checked, min(limit, int64(len(f.Entries))))
+			cryptotest.SetGlobalRandom(t, seed)
+			if !reflect.DeepEqual(f.replay(t, l), checked) {
+				t.Fatalf("walk %d: the states differ after %d entries", seed, l.Checkpoint.N)
+			}
+			l.Close()
+		}
+	}
+}
+
+// A poll whose blocks are full, and which fills more than one window.
+func TestALongSavedLog(t *testing.T) {
+	f := newFixture(t, electiontest.Config{})
+	l := f.open(t, f.fill(t, f.open(t, nil, 0)), math.MaxInt64)
+	extra := make([]byte, 1000)
+	const ballots = window/1000 + 1000
+	for i := range ballots {
+		l.Add(election.Checked{Entry: &election.Ballot{Credential: [32]byte{byte(i), byte(i >> 8)}}}, extra...)
+	}
+	l.Attach(make([]byte, 2*fullBlock+1))
+	l.Seal(f.Checkpoint(tlog.Tree{N: l.Checkpoint.N + ballots}))
+
+	again, state, extras := Open(l.file.Name(), f.id, math.MaxInt64, l.warn), election.NewState(f.Election), 0
+	defer again.Close()
+	err := again.Replay(t.Context(), replay.Applier{State: state, Chunks: f.Chunks}, func(_ []election.Use, more []byte) error {
+		extras += len(more)
+		return nil
+	})
+	if err != nil || state.Summary().Ballots != 4+ballots || extras != 8+ballots*len(extra) || len(again.Attached) != len(f.Entries)+2*fullBlock+1 {
+		t.Errorf("it gave %+v, %d extra bytes and %d attached: %v", state.Summary(), extras, len(again.Attached), err)
+	}
+}
+
+// FuzzSealedBlock seals any block under the party's own key. If the state refuses it, the next start must not meet it again.
+func FuzzSealedBlock(f *testing.F) {
+	poll := newFixture(f, electiontest.Config{})
+	whole := poll.fill(f, poll.open(f, nil, 0))
+	spent, _ := election.UseOf(poll.Vouch(poll.Entries[len(poll.Entries)-1]).Entry)
+	for _, use := range []election.Use{
+		{Kind: election.KindClaim, Slot: 9}, {Kind: election.KindClaim}, {Kind: election.KindClaim, Slot: math.MaxUint32},
+		{Kind: election.KindBallot}, {Kind: election.KindBallot, Class: 1}, spent, {Kind: election.KindClose},
+	} {
+		var body votersBlock
+		body.add(use, nil)
+		f.Add(votersKind, body.take())
+	}
+	f.Add(votersKind, []byte{255, 255, 255, 255})
+	f.Add(noticeKind, poll.Entries[0])
+	f.Add(sealKind, []byte{0})
+	f.Fuzz(func(t *testing.T, kind byte, body []byte) {
+		l := poll.open(t, whole, math.MaxInt64)
+		l.writeBlock(kind, body)
+		l.Seal(poll.Checkpoint(tlog.Tree{N: l.Checkpoint.N + 1}))
+		start := func() error {
+			l := Open(l.file.Name(), poll.id, math.MaxInt64, l.warn)
+			defer l.Close()
+			return l.Replay(t.Context(), replay.Applier{State: election.NewState(poll.Election), Chunks: poll.Chunks}, nil)
+		}
+		if errors.Is(start(), errUnfit) && start() != nil {
+			t.Error("the second start failed too")
+		}
+	})
+}
+
+func TestAUseCannotComeTwice(t *testing.T) {
+	f := newFixture(t, electiontest.Config{})
+	for _, raw := range f.Entries {
+		if use, ok := election.UseOf(f.Vouch(raw).Entry); ok && f.State.ApplyUses([]election.Use{use}) == nil {
+			t.Errorf("a %s was applied again", use.Kind)
+		}
+	}
 }
 
 func TestASavedLogGivesTheSameState(t *testing.T) {
@@ -101,7 +209,7 @@ func TestASavedLogGivesTheSameState(t *testing.T) {
 	}
 }
 
-func TestASavedLogKeepsTheDeadlineOfAClaim(t *testing.T) {
+func TestASavedLogKeepsAClaimAfterAnExtension(t *testing.T) {
 	f := newFixture(t, electiontest.Config{})
 	f.Post(&election.LastCall{Deadline: f.Closes}, &election.Extend{Deadline: f.Closes + 60})
 	f.Vote(count.Marks{{1}, {2}, {count.For}})
@@ -126,11 +234,12 @@ func TestAChangeAfterOpeningIsNoticed(t *testing.T) {
 	f := newFixture(t, electiontest.Config{})
 	file := f.fill(t, f.open(t, nil, 0))
 	l := f.open(t, file, math.MaxInt64)
-	file[bytes.Index(file, f.Ballots[:32])] ^= 1
+	last := f.Vouch(f.Entries[len(f.Entries)-1]).Entry.(*election.Ballot)
+	file[bytes.Index(file, last.Credential[:])] ^= 1
 	if err := os.WriteFile(l.file.Name(), file, 0o600); err != nil {
 		t.Fatal(err)
 	}
-	if l.Replay(t.Context(), replay.Applier{State: election.NewState(f.Election), Chunks: f.Chunks}) == nil {
+	if l.Replay(t.Context(), replay.Applier{State: election.NewState(f.Election), Chunks: f.Chunks}, nil) == nil {
 		t.Error("a changed ballot was taken")
 	}
 }
@@ -144,7 +253,7 @@ func FuzzSavedLog(f *testing.F) {
 		f.Add(uint16(at), uint16(at%3), []byte{byte(at), 0}[:at%2+1])
 	}
 	f.Add(uint16(len(whole)-1), uint16(1), []byte(nil))
-	f.Add(uint16(len(whole)), uint16(0), []byte{0, 0, 0, 1, sealKind})
+	f.Add(uint16(len(whole)), uint16(0), []byte{sealKind, 0, 0, 0, 1})
 	f.Fuzz(func(t *testing.T, at, drop uint16, put []byte) {
 		from := min(int(at), len(whole))
 		file := slices.Concat(whole[:from], put, whole[min(from+int(drop), len(whole)):])

@@ -1,0 +1,64 @@
+package savedlog
+
+import (
+	"encoding/binary"
+	"errors"
+	"slices"
+
+	"golang.org/x/crypto/cryptobyte"
+
+	"hustings/internal/protocol/election"
+)
+
+// A votersBlock gathers the body of a block of voters. A use is its kind, its class, and its four-byte slot or its credential.
+type votersBlock struct {
+	count        uint32
+	uses, extras []byte
+}
+
+func (v *votersBlock) add(use election.Use, extra []byte) {
+	v.count++
+	v.uses = append(v.uses, byte(use.Kind), use.Class)
+	if use.Kind == election.KindClaim {
+		v.uses = binary.BigEndian.AppendUint32(v.uses, use.Slot)
+	} else {
+		v.uses = append(v.uses, use.Credential[:]...)
+	}
+	v.extras = append(v.extras, extra...)
+}
+
+func (v *votersBlock) size() int { return len(v.uses) + len(v.extras) }
+
+// take returns the body, and begins the next.
+func (v *votersBlock) take() []byte {
+	body := slices.Concat(binary.BigEndian.AppendUint32(nil, v.count), v.uses, v.extras)
+	*v = votersBlock{uses: v.uses[:0], extras: v.extras[:0]}
+	return body
+}
+
+var errVoters = errors.New("a block of voters is malformed")
+
+// parseVoters appends a body's uses to uses.
+func parseVoters(body cryptobyte.String, uses []election.Use) (_ []election.Use, extras []byte, _ error) {
+	var count uint32
+	if !body.ReadUint32(&count) {
+		return nil, nil, errVoters
+	}
+	for range count {
+		uses = append(uses, election.Use{})
+		if !readUse(&body, &uses[len(uses)-1]) {
+			return nil, nil, errVoters
+		}
+	}
+	return uses, body, nil
+}
+
+func readUse(body *cryptobyte.String, use *election.Use) bool {
+	if !body.ReadUint8((*byte)(&use.Kind)) || !body.ReadUint8(&use.Class) {
+		return false
+	}
+	if use.Kind == election.KindClaim {
+		return body.ReadUint32(&use.Slot)
+	}
+	return use.Kind == election.KindBallot && body.CopyBytes(use.Credential[:])
+}
