@@ -41,7 +41,7 @@ func (n *Node) expectsBatch() bool {
 // offer makes a batch wait for a block.
 func (n *Node) offer(b *Batch) {
 	n.waiting[b.Author] = append(n.waiting[b.Author], b)
-	if n.offeredAt <= n.proposalAt {
+	if n.offeredAt <= n.proposalAt && n.slots[b.Ref] == nil {
 		n.offeredAt = n.now
 	}
 }

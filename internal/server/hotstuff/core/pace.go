@@ -12,8 +12,8 @@ const (
 	silence  = 250 * time.Millisecond // after which a leader is passed over
 	viewTime = 500 * time.Millisecond
 	lockWait = 100 * time.Millisecond // for the others' locks after a failed view
-	pace     = 20 * time.Millisecond  // the least time between two proposals
-	gather   = 10 * time.Millisecond  // the longest wait after that for batches which are expected
+	pace     = 15 * time.Millisecond  // the least time between two proposals
+	gather   = 15 * time.Millisecond  // the longest further wait for batches which are expected
 	idle     = 200 * time.Millisecond // after which a leader proposes an empty block
 	overdue  = 100 * time.Millisecond // after which the replicas alone seem not to be enough
 	maxLag   = 2 * time.Second
@@ -22,7 +22,7 @@ const (
 // A pacemaker says when to propose, and when to give a view up.
 type pacemaker struct {
 	enteredAt, proposalAt time.Duration
-	offeredAt             time.Duration // of the first batch since the last proposal
+	offeredAt             time.Duration // of the first new batch since the last proposal
 	busyUntil             time.Duration // is put off by each block that adds several batches
 	proposal              *Proposal     // the first of this view
 
