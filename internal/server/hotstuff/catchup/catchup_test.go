@@ -15,6 +15,7 @@ import (
 	"slices"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"golang.org/x/mod/sumdb/tlog"
@@ -209,6 +210,25 @@ func (w narrowWriter) Write(b []byte) (n int, err error) {
 	return w.Writer.Write(b)
 }
 
+// Peers that are 40 ms away are asked for ever more at once. If a range takes 200 ms, the link may be full, so they are not.
+func TestWidening(t *testing.T) {
+	const ranges, peers = 600, 4
+	store, tree := newLog(t, ranges*rangeSize, 8)
+	for delay, widens := range map[time.Duration]bool{40 * time.Millisecond: true, 200 * time.Millisecond: false} {
+		synctest.Test(t, func(t *testing.T) {
+			began := time.Now()
+			fetchAll(t, peersOf(peers, func(_ context.Context, _ int, tree tlog.Tree, index int64) ([]byte, error) {
+				time.Sleep(delay)
+				return Serve(store, tree.N, index)
+			}), tree, 0)
+			atOnce := ranges / int(time.Since(began)/delay)
+			if widens && atOnce < 2*peers*firstPerPeer || !widens && atOnce > peers*firstPerPeer {
+				t.Errorf("at %v a range, it asks for %d at once", delay, atOnce)
+			}
+		})
+	}
+}
+
 // BenchmarkFetch fetches entries of 300 bytes from a file, over HTTP on loopback, as if from four peers.
 func BenchmarkFetch(b *testing.B) {
 	const size = 300
@@ -228,7 +248,7 @@ func BenchmarkFetch(b *testing.B) {
 		_, _ = narrowWriter{w, r.Context(), link, &sent}.Write(answer) // It fails if another peer was quicker.
 	}))
 	defer server.Close()
-	client := &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 4 * perPeer}}
+	client := &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 4 * mostPerPeer}}
 	peers := peersOf(4, func(ctx context.Context, _ int, _ tlog.Tree, index int64) ([]byte, error) {
 		return remote.Call(ctx, client, fmt.Sprintf("%s/%d", server.URL, index), nil, MaxAnswer, time.Hour)
 	})

@@ -14,8 +14,10 @@ import (
 )
 
 const (
-	// perPeer is how many ranges one peer is asked for at once.
-	perPeer = 4
+	// One peer is asked for firstPerPeer ranges at once. That grows while the reader waits, and a range takes
+	// less than roomy, so that the link seems to have room. mostPerPeer fills 1 Gbit/s between distant sites.
+	firstPerPeer, mostPerPeer = 4, 32
+	roomy                     = 100 * time.Millisecond
 	// A fetch runs ahead of its reader by at most so many ranges, and begins no more once it holds so many bytes.
 	maxAhead      = 256
 	maxAheadBytes = 64 << 20
@@ -52,12 +54,13 @@ type fetch struct {
 	end    int64 // the index after the last range that is wanted
 	warned rate.Sometimes
 
-	mu      sync.Mutex
-	changed wait.Broadcast
-	parts   []*part // in order, from the next that the reader needs
-	next    int64
-	bytes   int
-	usual   time.Duration
+	mu        sync.Mutex
+	changed   wait.Broadcast
+	parts     []*part // in order, from the next that the reader needs
+	next      int64
+	bytes     int
+	usual     time.Duration
+	widenedAt time.Time
 }
 
 // Fetch gives add the entries of a tree from an index on, in order, each checked against the root. It has no deadline:
@@ -97,12 +100,22 @@ func (p Peers) fetch(ctx context.Context, tree tlog.Tree, first, end int64, add 
 	defer workers.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	for _, replica := range slices.Repeat(p.Replicas, perPeer) {
-		workers.Go(func() { f.work(ctx, replica) })
+	perPeer := 0
+	widen := func() {
+		perPeer++
+		for _, replica := range p.Replicas {
+			workers.Go(func() { f.work(ctx, replica) })
+		}
+	}
+	for range firstPerPeer {
+		widen()
 	}
 	for first < end {
 		ranges, changed := f.take()
 		if len(ranges) == 0 {
+			if perPeer < mostPerPeer && f.mayWiden() {
+				widen()
+			}
 			if !wait.For(ctx, changed) {
 				return ctx.Err()
 			}
@@ -115,6 +128,17 @@ func (p Peers) fetch(ctx context.Context, tree tlog.Tree, first, end int64, add 
 		first += int64(len(ranges))
 	}
 	return nil
+}
+
+// mayWiden reports whether the link has room for more requests. It says so once in the time of a range, so that each step shows its effect.
+func (f *fetch) mayWiden() bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.usual >= roomy || time.Since(f.widenedAt) < f.usual {
+		return false
+	}
+	f.widenedAt = time.Now()
+	return true
 }
 
 // take returns the ranges that have come in order.
@@ -195,9 +219,11 @@ func (f *fetch) get(p *part, replica int) error {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	p.asked = slices.DeleteFunc(p.asked, func(asked int) bool { return asked == replica })
-	f.changed.Raise()
 	if p.Entries != nil {
 		return nil
+	}
+	if err != nil || p == f.parts[0] {
+		f.changed.Raise()
 	}
 	if err == nil {
 		p.Range = proved
