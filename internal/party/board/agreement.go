@@ -41,7 +41,7 @@ func (r *replica) openAgreement() error {
 		}
 	}
 	r.ledger = ledger.New(ledger.Config{
-		State: r.state, Store: r.store, Dir: r.node.DataDir, Peers: peers, Check: r.checkIn, CheckTogether: r.checkTogether,
+		State: r.state, Store: r.store, Dir: r.node.DataDir, Peers: peers, Check: r.checkIn,
 		Chunks: r.blobs.Swarm, FetchBlobs: r.blobs.Fetch, Certifies: blobs.Certifies, Reached: r.applied.Set,
 		Decided: func(batch core.Ref, outcomes []election.Outcome) { r.pending.Decided(batch, outcomes) },
 		Installed: func() {
@@ -61,7 +61,7 @@ func (r *replica) openAgreement() error {
 	streams.Serve(r.member.Accept)
 	r.pending = pending.New(pending.Config{
 		Election: r.e, State: r.state, Agreement: r.member, Now: r.now, Pace: r.node.BatchTime, Prepare: r.ledger.Prepare,
-		Check: func(raws [][]byte) []election.Checked { return r.checkIn(r.state, raws) },
+		Check: func(raws [][]byte) []election.Checked { return r.checkIn(r.state, election.Prompt, raws) },
 		Certify: func(ctx context.Context, raw []byte, entry election.Entry) ([]byte, error) {
 			r.counter.Verifier.Preview(raw)
 			return r.blobs.Certify(ctx, raw, entry)

@@ -23,16 +23,8 @@ func (r *replica) runChecker(ctx context.Context) error {
 	}
 }
 
-func (r *replica) checkIn(state *election.State, raws [][]byte) []election.Checked {
-	return r.countChecks(state.Check(raws))
-}
-
-func (r *replica) checkTogether(state *election.State, raws [][]byte) []election.Checked {
-	return r.countChecks(state.CheckTogether(raws))
-}
-
-func (r *replica) countChecks(checked []election.Checked) []election.Checked {
-	parsed := 0
+func (r *replica) checkIn(state *election.State, manner election.Manner, raws [][]byte) []election.Checked {
+	checked, parsed := state.CheckIn(manner, raws), 0
 	for _, c := range checked {
 		if c.Entry != nil {
 			parsed++

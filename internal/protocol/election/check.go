@@ -33,46 +33,68 @@ func (e *Election) Vouch(raw []byte) Checked {
 	return Checked{Raw: raw, Entry: entry, Refusal: refusal, proved: true, signed: true}
 }
 
-// minBatch is the fewest entries that are worth a batch of their own: a ballot costs three
-// times as much in a batch of 50, and hardly less in a larger one.
-const minBatch = 200
+// A Manner says what a check saves: processor time, or the wait for it.
+type Manner int
+
+const (
+	// Thrifty makes batches so large that their fixed costs hardly count.
+	Thrifty Manner = iota
+	// Prompt makes batches of about 10 ms. That uses more cores, and half as much processor time again.
+	Prompt
+	// Together is Prompt for a caller that needs all the entries or none. It does not search for false
+	// credentials, which is slow if there are many, so it may refuse good ballots along with a forged one.
+	Together
+)
+
+// fewestNotices is how many parties' entries are worth a batch of their own.
+const fewestNotices = 200
+
+// fewest returns how many ballots, and how many claims, are worth a batch of their own.
+func (m Manner) fewest() (ballots, claims int) {
+	if m == Thrifty {
+		return 1000, 1000
+	}
+	return 160, 500
+}
 
 // Check parses entries and verifies their signatures and proofs, in batches on all
 // cores. It may run ahead of Apply, and at the same time, since the keys that it reads
 // never change. If the keys for a claim or ballot have not been applied yet, Apply
 // checks that entry later by itself, which is slow.
-func (s *State) Check(entries [][]byte) []Checked { return s.check(entries, s.e.Blind.VerifyMixed) }
+func (s *State) Check(entries [][]byte) []Checked { return s.CheckIn(Thrifty, entries) }
 
-// CheckTogether is Check for a caller that needs all the entries or none. It does not search for false
-// credentials, which is slow if there are many, so it may refuse good ballots along with a forged one.
-func (s *State) CheckTogether(entries [][]byte) []Checked {
-	return s.check(entries, s.e.Blind.VerifyTogether)
-}
-
-func (s *State) check(entries [][]byte, verify credentialCheck) []Checked {
+// CheckIn is Check in some manner.
+func (s *State) CheckIn(manner Manner, entries [][]byte) []Checked {
+	verify := s.e.Blind.VerifyMixed
+	if manner == Together {
+		verify = s.e.Blind.VerifyTogether
+	}
 	checked := make([]Checked, len(entries))
-	// Only ballots need pairings, so they get batches of their own.
-	var ballots, rest []*Checked
+	var ballots, claims, notices []*Checked
 	for i, raw := range entries {
 		checked[i].Raw = raw
-		if len(raw) > 0 && Kind(raw[0]) == KindBallot {
+		switch {
+		case len(raw) > 0 && Kind(raw[0]) == KindBallot:
 			ballots = append(ballots, &checked[i])
-		} else {
-			rest = append(rest, &checked[i])
+		case len(raw) > 0 && Kind(raw[0]) == KindClaim:
+			claims = append(claims, &checked[i])
+		default:
+			notices = append(notices, &checked[i])
 		}
 	}
 	// Each class in a batch costs a pairing, so the ballots of one class stay together.
 	if len(s.e.Classes) > 1 {
 		slices.SortFunc(ballots, func(a, b *Checked) int { return bytes.Compare(a.Raw[:min(2, len(a.Raw))], b.Raw[:min(2, len(b.Raw))]) })
 	}
-	batches := append(evenBatches(ballots), evenBatches(rest)...)
+	fewestBallots, fewestClaims := manner.fewest()
+	batches := slices.Concat(evenBatches(ballots, fewestBallots), evenBatches(claims, fewestClaims), evenBatches(notices, fewestNotices))
 	parallel.Do(len(batches), 1, func(i, _ int) { s.checkBatch(batches[i], verify) })
 	return checked
 }
 
 // evenBatches cuts entries into a batch for each core, as far as their number allows.
-func evenBatches(entries []*Checked) [][]*Checked {
-	count := max(1, min(len(entries)/minBatch, parallel.Cores()))
+func evenBatches(entries []*Checked, fewest int) [][]*Checked {
+	count := max(1, min(len(entries)/fewest, parallel.Cores()))
 	size := min((len(entries)+count-1)/count, 2*blindsig.BatchSize)
 	return slices.Collect(slices.Chunk(entries, max(1, size)))
 }

@@ -72,6 +72,8 @@ type Member struct {
 	bind    func() error
 	started time.Time
 	loaded  atomic.Bool
+	// syncing is when the sync that is under way began, or nil.
+	syncing atomic.Pointer[time.Time]
 
 	// ctx ends when the member stops, and its cause is why.
 	ctx  context.Context
@@ -80,8 +82,6 @@ type Member struct {
 	// The core gives out one save and two tasks at a time, so sending on these never waits.
 	saves chan *core.Save
 	tasks chan *core.Task
-	// foreseen has no buffer.
-	foreseen chan []*core.Batch
 
 	state         wait.Value[core.State]
 	candidates    wait.Value[[core.MaxReplicas + 1]tlog.Tree]
@@ -126,7 +126,7 @@ func New(cfg Config) (*Member, error) {
 	m := &Member{
 		wal: log, found: save,
 		cfg: cfg, quorum: q, bind: func() error { return nil }, started: time.Now(), links: newLinks(q, cfg.Self), pace: time.NewTimer(0),
-		saves: make(chan *core.Save, 1), tasks: make(chan *core.Task, core.MaxTasks), foreseen: make(chan []*core.Batch), finishedPeers: wait.NewSignal(),
+		saves: make(chan *core.Save, 1), tasks: make(chan *core.Task, core.MaxTasks), finishedPeers: wait.NewSignal(),
 	}
 	m.ctx, m.stop = context.WithCancelCause(context.Background())
 	return m, nil
@@ -208,9 +208,11 @@ func (m *Member) step(call func(), statusesMayWait bool) {
 		m.tasks <- out.Task
 	}
 	if out.Save != nil {
-		m.foresee(out.Save.Batches)
 		m.saving = true
 		m.saves <- out.Save
+	}
+	if out.Save != nil && len(out.Save.Batches) > 0 {
+		m.cfg.Board.Foresee(out.Save.Batches)
 	}
 	state := m.node.State()
 	hold := statusesMayWait && m.saving && m.cfg.Board != nil && m.quorum.Leader(state.View) != m.cfg.Self
@@ -261,7 +263,9 @@ func (m *Member) persist(ctx context.Context) error {
 				err = m.bind()
 			}
 			if err == nil {
+				m.syncing.Store(new(time.Now()))
 				err = writeSave(m.wal, s)
+				m.syncing.Store(nil)
 			}
 			if err != nil {
 				return fmt.Errorf("store the votes: %w", err)
@@ -278,6 +282,15 @@ func (m *Member) persist(ctx context.Context) error {
 
 // State returns the member's state, and a channel that is closed when that changes.
 func (m *Member) State() (core.State, <-chan struct{}) { return m.state.Watch() }
+
+// Syncing returns for how long the member has been waiting for its disk. It gives no vote meanwhile.
+func (m *Member) Syncing() time.Duration {
+	began := m.syncing.Load()
+	if began == nil {
+		return 0
+	}
+	return time.Since(*began)
+}
 
 // Awaited is [core.Node.Awaited].
 func (m *Member) Awaited() core.Awaited {

@@ -27,7 +27,7 @@ type Board interface {
 	Stored() core.Point
 	Phase() core.Phase
 
-	// Foresee may check batches that are likely to commit, so that Apply has less to do. It never runs beside Apply or Install.
+	// Foresee may begin to check the batches of a vote, so that Apply has less to do once they commit. It does not wait.
 	Foresee(batches []*core.Batch)
 	// Apply applies committed batches, and returns the log after each. It need not sync them.
 	Apply(ctx context.Context, batches []*core.Batch) ([]tlog.Tree, error)
@@ -73,25 +73,12 @@ func (m *Member) work(ctx context.Context) error {
 				}
 				at = rows[len(rows)-1]
 				unsynced <- done{rows, m.cfg.Board.Phase()}
-			case batches := <-m.foreseen:
-				m.cfg.Board.Foresee(batches)
 			case <-ctx.Done():
 				return nil
 			}
 		}
 	})
 	return g.Wait()
-}
-
-// foresee has the batches of a vote checked while the votes go round, unless there is other work.
-func (m *Member) foresee(batches []*core.Batch) {
-	if len(batches) == 0 {
-		return
-	}
-	select {
-	case m.foreseen <- batches:
-	default:
-	}
 }
 
 func (m *Member) do(ctx context.Context, task *core.Task, at core.Point) ([]core.Point, error) {

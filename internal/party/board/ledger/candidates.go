@@ -56,8 +56,13 @@ func (l *Ledger) openCandidate(path string) (*logstore.Store, error) {
 	return l.cfg.Store.Branch(path, l.e.ID, shared)
 }
 
-// Close closes the logs that are held apart, and keeps their files.
-func (l *Ledger) Close() (err error) {
+// Close waits for the checks that run ahead, and closes the logs that are held apart. It keeps their files.
+func (l *Ledger) Close() error {
+	l.foresight.all.Wait()
+	return l.closeCandidates()
+}
+
+func (l *Ledger) closeCandidates() (err error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for _, store := range l.candidates {
@@ -74,7 +79,7 @@ func (l *Ledger) dropCandidates() error {
 	if none {
 		return nil
 	}
-	return errors.Join(l.Close(), os.RemoveAll(filepath.Join(l.cfg.Dir, candidatesDir)))
+	return errors.Join(l.closeCandidates(), os.RemoveAll(filepath.Join(l.cfg.Dir, candidatesDir)))
 }
 
 // claim makes the caller the only one that builds a candidate, until it calls release. Several replicas often name the same.

@@ -51,14 +51,13 @@ func check(t testing.TB, errs ...error) {
 func ledgerConfig(e *election.Election, chunks chunk.Source, dir string, store *logstore.Store) ledger.Config {
 	return ledger.Config{
 		State: election.NewState(e), Store: store, Dir: dir, Chunks: chunks,
-		Peers:         catchup.Peers{Logger: slog.New(slog.DiscardHandler)},
-		FetchBlobs:    func(context.Context, election.Entry, bool) error { return nil },
-		Certifies:     func(_ *election.Election, given, _ []byte) bool { return bytes.Equal(given, certificate) },
-		Decided:       func(core.Ref, []election.Outcome) {},
-		Installed:     func() {},
-		Reached:       func(int64) {},
-		Check:         (*election.State).Check,
-		CheckTogether: (*election.State).CheckTogether,
+		Peers:      catchup.Peers{Logger: slog.New(slog.DiscardHandler)},
+		FetchBlobs: func(context.Context, election.Entry, bool) error { return nil },
+		Certifies:  func(_ *election.Election, given, _ []byte) bool { return bytes.Equal(given, certificate) },
+		Decided:    func(core.Ref, []election.Outcome) {},
+		Installed:  func() {},
+		Reached:    func(int64) {},
+		Check:      (*election.State).CheckIn,
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"hustings/internal/party/board/ledger"
 	"hustings/internal/party/board/logstore"
@@ -26,63 +27,56 @@ func TestForgeriesAreNotSearched(t *testing.T) {
 		}
 		batches = append(batches, core.NewBatch(1, 1, voters(forged...)))
 	}
-	dir := t.TempDir()
-	writeOldLog(t, p, dir, p.Entries[:setUp])
-	store, err := logstore.Open(filepath.Join(dir, logstore.FileName), p.ID)
-	check(t, err)
-	defer store.Close()
-	var searched, checked atomic.Int64
-	cfg := ledgerConfig(p.Election, p.Chunks, dir, store)
-	cfg.Check = counted(cfg.Check, &searched)
-	cfg.CheckTogether = counted(cfg.CheckTogether, &checked)
-	l := ledger.New(cfg)
-	check(t, l.Load(t.Context()))
-	defer l.Close()
+	l, checks := counting(t, p, setUp)
+	checked := &checks[election.Together]
 	for _, most := range []int{forgeries + len(batches), len(batches)} {
 		checked.Store(0)
 		trees, err := l.Apply(t.Context(), batches)
 		check(t, err)
+		searched := checks[election.Thrifty].Load() + checks[election.Prompt].Load()
 		added := trees[len(trees)-1].N - int64(setUp)
-		if added != 0 || searched.Load() > 0 || checked.Load() > int64(most) {
-			t.Errorf("of %d forgeries it has searched %d, checked %d and added %d", forgeries, searched.Load(), checked.Load(), added)
+		if added != 0 || searched > 0 || checked.Load() > int64(most) {
+			t.Errorf("of %d forgeries it has searched %d, checked %d and added %d", forgeries, searched, checked.Load(), added)
 		}
 	}
 }
 
-type checker = func(*election.State, [][]byte) []election.Checked
-
-func counted(check checker, count *atomic.Int64) checker {
-	return func(s *election.State, raws [][]byte) []election.Checked {
-		count.Add(int64(len(raws)))
-		return check(s, raws)
+// counting returns a ledger of a poll's first entries, and its counts of checks by their manner.
+func counting(t *testing.T, p *electiontest.Poll, entries int) (*ledger.Ledger, []atomic.Int64) {
+	dir := t.TempDir()
+	writeOldLog(t, p, dir, p.Entries[:entries])
+	store, err := logstore.Open(filepath.Join(dir, logstore.FileName), p.ID)
+	check(t, err)
+	checks := make([]atomic.Int64, election.Together+1)
+	cfg := ledgerConfig(p.Election, p.Chunks, dir, store)
+	cfg.Check = func(s *election.State, manner election.Manner, raws [][]byte) []election.Checked {
+		checks[manner].Add(int64(len(raws)))
+		return s.CheckIn(manner, raws)
 	}
+	l := ledger.New(cfg)
+	check(t, l.Load(t.Context()))
+	t.Cleanup(func() { check(t, l.Close(), store.Close()) })
+	return l, checks
 }
 
 // What was checked during the votes is not checked again after the commit, and a forgery that was foreseen is still void.
 func TestForesee(t *testing.T) {
 	p, setUp := openPoll(t, electiontest.Config{}, 2)
-	dir := t.TempDir()
-	writeOldLog(t, p, dir, p.Entries[:setUp])
-	store, err := logstore.Open(filepath.Join(dir, logstore.FileName), p.ID)
-	check(t, err)
-	defer store.Close()
-	var checked atomic.Int64
-	cfg := ledgerConfig(p.Election, p.Chunks, dir, store)
-	cfg.CheckTogether = counted(cfg.CheckTogether, &checked)
-	l := ledger.New(cfg)
-	check(t, l.Load(t.Context()))
-	defer l.Close()
+	l, checks := counting(t, p, setUp)
+	checked := &checks[election.Together]
 	e := p.Entries[setUp:]
 	good := []*core.Batch{core.NewBatch(1, 1, voters(e[0], e[1]))}
 	bad := []*core.Batch{core.NewBatch(2, 1, voters(e[2], forge(e[3])))}
 	l.Foresee(good)
-	l.Foresee(bad)
-	checked.Store(0)
-	_, err = l.Apply(t.Context(), good)
-	check(t, err)
-	if checked.Load() > 0 {
-		t.Errorf("%d entries were checked again", checked.Load())
+	for checked.Load() == 0 {
+		time.Sleep(time.Millisecond)
 	}
+	_, err := l.Apply(t.Context(), good)
+	check(t, err)
+	if checked.Load() != 2 {
+		t.Errorf("two entries had %d checks", checked.Load())
+	}
+	l.Foresee(bad)
 	trees, err := l.Apply(t.Context(), bad)
 	check(t, err)
 	if trees[0].N != int64(setUp+2) {

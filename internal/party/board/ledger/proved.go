@@ -17,7 +17,7 @@ type proof struct {
 
 // checkOnce gives the same verdicts as a check of each entry. It passes over those that it has lately proved: the replica's own,
 // and the copies that come through several replicas when the board is slow. Checking those would make it slower still.
-func (l *Ledger) checkOnce(raws [][]byte, check checker) []election.Checked {
+func (l *Ledger) checkOnce(raws [][]byte, manner election.Manner) []election.Checked {
 	notices := l.notices.Load()
 	names := make([]proof, len(raws))
 	for i, raw := range raws {
@@ -35,7 +35,7 @@ func (l *Ledger) checkOnce(raws [][]byte, check checker) []election.Checked {
 	}
 	l.provedMu.Unlock()
 
-	verdicts := check(l.cfg.State, fresh)
+	verdicts := l.cfg.Check(l.cfg.State, manner, fresh)
 	checked := make([]election.Checked, len(raws))
 	for i, name := range names {
 		place, isFresh := places[name]

@@ -1,12 +1,15 @@
 package ledger
 
 import (
+	"cmp"
 	"context"
 
 	"hustings/internal/protocol/election"
 	"hustings/internal/server/hotstuff/core"
-	"hustings/internal/util/wait"
 )
+
+// markEvery is after how many checked entries that is noted.
+const markEvery = 8 * replayStep
 
 // A Range is the entries in [From, To).
 type Range struct{ From, To int64 }
@@ -38,25 +41,22 @@ func (r Range) with(other Range) Range {
 
 // CheckInstalled checks entries until none is unchecked. It replays the log into a state of its own, because the replica's has moved on.
 func (l *Ledger) CheckInstalled(ctx context.Context) error {
-	state, g := election.NewState(l.e), governor{leastStep}
+	state := election.NewState(l.e)
+	g := &governor{cores: 1, hurry: func() bool { return l.Phase() >= core.Counting || ctx.Err() != nil }}
+	applier := l.applier(state, nil)
+	check := applier.Check
+	applier.Check = func(raws [][]byte) []election.Checked { return g.check(raws, check) }
 	for unchecked := l.Unchecked(); unchecked.Size() > 0; unchecked = l.Unchecked() {
 		err := l.replay(ctx, state, l.cfg.Store, unchecked.From, trustAll)
 		if err != nil {
 			return err
 		}
-		closed := l.Phase() >= core.Counting // Until then, voters come first.
-		if closed {
-			g.step = maxRun
-		}
-		next := min(unchecked.From+g.step, unchecked.To)
-		rest, err := g.timed(func() error { return l.replay(ctx, state, l.cfg.Store, next, nil) })
-		if err != nil {
-			return err
+		next := min(unchecked.From+markEvery, unchecked.To)
+		err = runApplier(ctx, applier, stored(l.cfg.Store, unchecked.From, next))
+		if err != nil || g.err != nil {
+			return cmp.Or(err, g.err)
 		}
 		l.markChecked(next)
-		if !closed {
-			wait.Sleep(ctx, rest)
-		}
 	}
 	return nil
 }
