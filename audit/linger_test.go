@@ -1,14 +1,12 @@
 package audit_test
 
 import (
-	"fmt"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"hustings/internal/protocol/chunk"
-	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/verifier"
 	"hustings/internal/testkit/electiontest"
 )
@@ -42,55 +40,6 @@ func TestAListWaitsForBothItsProofs(t *testing.T) {
 			t.Errorf("after %d weighings, the chain is complete: %v", weighings.Load(), s.Complete)
 		}
 	})
-}
-
-// The verifier is a mixer's, and knows how that mixer shuffled. A wrong witness, as after a fault, only costs a pass.
-func TestAMixerWeighsItsListsTogether(t *testing.T) {
-	for _, c := range []struct{ own, attempt, weighings int }{{0, 1, 7}, {1, 1, 6}, {2, 1, 6}, {3, 1, 6}, {4, 1, 5}, {2, 2, 8}} {
-		synctest.Test(t, func(t *testing.T) {
-			p, r, weighings := liveMix(t, verifier.ScopeChain)
-			list := p.FirstList()
-			for mixer := range p.Mixers {
-				input := list
-				list = p.Shuffle(input, mixer, mixer)
-				if mixer == c.own {
-					r.Boxes[0].Made(input.Index, list.Index, p.Shuffler(election.Party{Role: election.Mixer, Index: mixer}, c.attempt, input))
-				}
-				if mixer+1 != c.own { // A mixer has shuffled by the time that the proof of its input comes.
-					r.feed(len(p.Entries))
-					synctest.Wait()
-				}
-			}
-			if s, _ := r.Status(); !s.Complete || weighings.Load() != int64(c.weighings) {
-				t.Errorf("%+v: after %d weighings, the chain is complete: %v", c, weighings.Load(), s.Complete)
-			}
-		})
-	}
-}
-
-// The verifier is the second mixer's. It, or one of its neighbours, copies one ballot over another.
-func TestAMixerNamesACheatBesideIt(t *testing.T) {
-	for cheat := range 3 {
-		synctest.Test(t, func(t *testing.T) {
-			p, r, _ := liveMix(t, verifier.ScopeChain)
-			list := p.FirstList()
-			for mixer := range 3 {
-				input := list
-				list = p.PostShuffle(p.NewShuffle(mixer, mixer, input, func(rows []byte) {
-					if mixer == cheat {
-						copy(rows[:input.RowSize], rows[input.RowSize:])
-					}
-				}))
-				if mixer == 1 {
-					r.Boxes[0].Made(input.Index, list.Index, p.Shuffler(election.Party{Role: election.Mixer, Index: mixer}, 1, input))
-				}
-			}
-			s := r.settle(len(p.Entries))
-			if len(linksOf(s)) != cheat || len(s.Rejected) != 1 || s.Rejected[0].Party != fmt.Sprint("mixer:", cheat+1) {
-				t.Errorf("mixer:%d cheated: the links are %v, and rejected are %v", cheat+1, linksOf(s), s.Rejected)
-			}
-		})
-	}
 }
 
 func TestASilentMixerOnlyDelaysTheVerdictBeforeIt(t *testing.T) {

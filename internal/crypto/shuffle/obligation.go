@@ -49,8 +49,6 @@ type listObligation struct {
 	scale   group.Scalar
 	// An output's weight is the factor of its row in its band, times its band's exponent for its column.
 	rows, exponents vector
-	// Weights that were carried through a shuffle are these, times scale.
-	carried vector
 }
 
 // ReadObligation checks a proof as far as that is possible without the lists.
@@ -173,19 +171,11 @@ func (p *Params) Weigh(ctx context.Context, list lists.List, work lists.Work, si
 	return nil
 }
 
-// pendingOf returns those sides that have not passed.
-func pendingOf(sides []Side) (obligations []*listObligation) {
-	for _, s := range sides {
-		if c := s.obligation.pending(s.side); c != nil {
-			obligations = append(obligations, c)
-		}
-	}
-	return obligations
-}
-
 // residue returns the sum of the residues of those sides that have not passed.
 func (p *Params) residue(j *lists.Job, share float64, list lists.List, sides ...Side) (_ group.Element, err error) {
 	var r *lists.Reader
+	var obligations []*listObligation
+	var total vec.Terms
 	for _, s := range sides {
 		c := s.obligation.pending(s.side)
 		if c == nil {
@@ -199,19 +189,11 @@ func (p *Params) residue(j *lists.Job, share float64, list lists.List, sides ...
 		if err != nil {
 			return group.Element{}, err
 		}
+		obligations = append(obligations, c)
+		total.Plus(vector{vec.One}, c.rest)
 	}
-	obligations := pendingOf(sides)
 	if obligations == nil {
 		return group.Element{}, nil
-	}
-	return p.sumResidues(j, share, r, obligations)
-}
-
-// sumResidues reads a list once, for all the obligations on it.
-func (p *Params) sumResidues(j *lists.Job, share float64, r *lists.Reader, obligations []*listObligation) (_ group.Element, err error) {
-	var total vec.Terms
-	for _, c := range obligations {
-		total.Plus(vector{vec.One}, c.rest)
 	}
 	weights := newJointWeights(obligations)
 	per := r.SharedRows(len(p.components))

@@ -17,7 +17,7 @@ type jointWeights struct {
 }
 
 func newJointWeights(sides []*listObligation) jointWeights {
-	at := slices.IndexFunc(sides, func(c *listObligation) bool { return c.weights != nil })
+	at := slices.IndexFunc(sides, func(c *listObligation) bool { return c.exponents == nil })
 	if at < 0 {
 		return jointWeights{factor: vec.One, inverse: vec.One, others: sides}
 	}
@@ -44,11 +44,7 @@ func (w jointWeights) of(lo, hi int) vector {
 
 // addWeights adds to k the weights of the rows from lo on, times a factor.
 func (c *listObligation) addWeights(k vector, lo int, factor group.Scalar) {
-	if c.carried != nil {
-		vec.Combine(k, vector{vec.Mul(factor, c.scale)}, c.carried[lo:lo+len(k)])
-		return
-	}
-	if c.weights != nil {
+	if c.exponents == nil {
 		vec.Combine(k, vector{vec.Mul(factor, c.scale)}, c.weights[lo:lo+len(k)].Scalars())
 		return
 	}

@@ -44,7 +44,6 @@ type Box struct {
 	previewed map[election.Party]int
 	verdicts  verdicts
 	weighed   map[string]int // how many sides of a check have passed
-	own       *ownShuffle    // nil once its lists have been weighed
 	// atHand holds the middle lists that can be read, though the record need not hold them.
 	atHand []election.Hash
 	folded *foldedSlices

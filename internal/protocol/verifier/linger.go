@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"hustings/internal/protocol/election"
+	"hustings/internal/crypto/shuffle"
 )
 
 // A link's output is the next link's input, and weighing it for both proofs costs no more than for the
@@ -17,12 +17,12 @@ const lingerPerElement = 15 * time.Microsecond
 // resultDelay is more than the replicas usually take from the last proof of the slices to the result.
 const resultDelay = 3 * time.Second
 
-// lingerFor returns how long the check of a link's output waits for the next link's proof. The last two
-// lists do not wait, since the result would, unless this process is making that proof. The limit keeps
-// a silent mixer from holding up the verdict on the one before it.
-func (b *Box) lingerFor(link *election.Completion) time.Duration {
-	proving := b.own != nil && b.own.input == link.Output.Index
-	if link.Position+2 >= len(b.v.election.Mixers) && !proving {
+// lingerFor returns how long the next step of a link's check waits for the next link's proof. The last two
+// lists do not wait, since the result would. The limit keeps a silent mixer from holding up the verdict on
+// the one before it.
+func (b *Box) lingerFor(it item) time.Duration {
+	outputIsNext := it.shuffle.Role == shuffle.Alone && b.weighed[it.key] == 1
+	if !outputIsNext || it.shuffle.Position+2 >= len(b.v.election.Mixers) {
 		return 0
 	}
 	return b.longestLinger()
@@ -56,7 +56,7 @@ func (b *Box) linger(ctx context.Context, j *job) error {
 		b.v.mu.Lock()
 		now, changed := b.plan(b.previews), b.changed.Next()
 		b.v.mu.Unlock()
-		if now == nil || now.linger == 0 || len(now.items) != len(j.items) {
+		if now == nil || now.linger == 0 {
 			return nil
 		}
 		select {

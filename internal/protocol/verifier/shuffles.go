@@ -28,17 +28,12 @@ func (b *Box) planShuffles(checks []check) *job {
 	for i := range checks {
 		checks[i].sides = checks[i].sides[b.weighed[checks[i].key]:]
 	}
-	if j := b.planOwn(checks); j != nil {
-		return j
-	}
 	batch, j := checks[:1:1], &job{items: []item{first.item}}
 	if next := slices.IndexFunc(checks, func(c check) bool {
 		return c.key != first.key && c.Index != previewed && c.sides != nil && c.sides[0].list == batch[0].sides[0].list
 	}); next >= 0 {
 		batch = append(batch, checks[next])
 		j.items = append(j.items, checks[next].item)
-	} else if first.shuffle.Role == shuffle.Alone && b.weighed[first.key] == 1 {
-		j.lonely = first.shuffle
 	}
 	j.run = func(ctx context.Context, src chunk.Source) error { return b.weigh(ctx, src, batch) }
 	return j
@@ -94,7 +89,7 @@ func (b *Box) weigh(ctx context.Context, src chunk.Source, checks []check) error
 		return err
 	}
 	if lastUse {
-		b.forgetRoots(list)
+		b.v.roots.forget(list.(blobList).Hashes)
 	}
 	for _, c := range checks {
 		if len(c.sides) == 1 {
@@ -104,12 +99,6 @@ func (b *Box) weigh(ctx context.Context, src chunk.Source, checks []check) error
 		}
 	}
 	return nil
-}
-
-func (b *Box) forgetRoots(list lists.List) {
-	if b.v.roots != nil {
-		b.v.roots.forget(list.(blobList).Hashes)
-	}
 }
 
 func (b *Box) openList(ctx context.Context, src chunk.Source, name election.Hash) (lists.List, error) {
@@ -153,7 +142,6 @@ func (b *Box) pass(c check) {
 		memory.Remember(c.key)
 	}
 	b.update(func() { b.verdicts[c.key] = nil })
-	b.forgetOwn(c.shuffle.Output.Index)
 }
 
 // reject stores err as the verdict under an item's key, if err shows that the item is wrong.

@@ -38,14 +38,9 @@ func (p *Poll) NewShuffle(mixer, position int, input election.Blob, spoil Spoil)
 	return p.shuffleBy(election.Party{Role: election.Mixer, Index: mixer}, p.nextNumber(election.KindAttempt, mixer), position, input, p.mix().Params.DefaultRows(input.Rows), spoil)
 }
 
-// Shuffler returns the maker of a party's shuffle.
-func (p *Poll) Shuffler(author election.Party, number int, input election.Blob) *shuffler.Shuffler {
-	return shuffler.New(p.mix().Params, p.keys[author].Secret(p.ID, fmt.Sprint("test seed ", number, input.Index)), input.Rows)
-}
-
 func (p *Poll) shuffleBy(author election.Party, number, position int, input election.Blob, proofRows int, spoil Spoil) *election.Completion {
 	p.t.Helper()
-	own := p.Shuffler(author, number, input)
+	own := shuffler.New(p.mix().Params, p.keys[author].Secret(p.ID, fmt.Sprint("test seed ", number, input.Index)), input.Rows)
 	rows, err := own.Shuffle(p.t.Context(), p.list(input), input.Rows, lists.Work{})
 	p.check(err)
 	if spoil != nil {

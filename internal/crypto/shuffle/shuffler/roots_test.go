@@ -2,6 +2,7 @@ package shuffler
 
 import (
 	"bytes"
+	"fmt"
 	"slices"
 	"testing"
 
@@ -43,6 +44,27 @@ func TestNoRootsChangeAProofOrAVerdict(t *testing.T) {
 			if got := verdict(verifyChain(t.Context(), p.Params, list, m)); got != want {
 				t.Errorf("%s roots give the verdict %s, not %s", name, got, want)
 			}
+		}
+	}
+}
+
+func TestAShuffleGivesItsOutputsRoots(t *testing.T) {
+	if group.Arithmetic() != "simd" {
+		t.Skip("the portable arithmetic finds no roots")
+	}
+	for _, newPoll := range []pollMaker{newBandedPoll, newColumnPoll} {
+		p := newPoll(t, group.Ristretto255(), 70, 2)
+		err := p.shuffler(0).ShuffleTo(t.Context(), p.list(p.ballots), p.count, func(i int, chunk, roots []byte) error {
+			got := slices.Collect(slices.Chunk(roots, group.ElementSize))
+			want := slices.Collect(slices.Chunk(p.Group.Roots(chunk), group.ElementSize))
+			// A root and its negation add up to the field's prime, whose lowest byte is 0xed.
+			if !slices.EqualFunc(got, want, func(a, b []byte) bool { return bytes.Equal(a, b) || a[0]+b[0] == 0xed }) {
+				return fmt.Errorf("chunk %d has wrong roots", i)
+			}
+			return nil
+		}, lists.Work{})
+		if err != nil {
+			t.Error(err)
 		}
 	}
 }
