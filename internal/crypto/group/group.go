@@ -13,7 +13,12 @@
 // pays for one inversion: pass whole vectors, not one element at a time.
 package group
 
-import "hustings/internal/crypto/group/portable"
+import (
+	"slices"
+
+	"hustings/internal/crypto/group/portable"
+	"hustings/internal/crypto/group/scalar"
+)
 
 const (
 	// ElementSize is the length of an encoded group element.
@@ -95,6 +100,9 @@ type Group interface {
 	// MultiMulVarTime sets the one element of dst to the sum of k[i]·p[i]. Its
 	// cost is in proportion to the length of the longest scalar.
 	MultiMulVarTime(dst Points, k []Scalar, p Points)
+	// WindowSumsVarTime sets each dst[w] to the sum of p[i] times digit w of k[i]. The digits are those of
+	// scalar.Window, and of the width scalar.SumWidth. For long vectors, all the windows cost as much as MultiMulVarTime.
+	WindowSumsVarTime(dst Points, k []Scalar, p Points)
 
 	// Embed returns the first element that carries payload. It is never the
 	// identity. The number of candidates that it tries depends on payload.
@@ -125,4 +133,20 @@ func translateSingly(g Group, dst, src, roots []byte, table Table, k []Scalar) e
 	g.Add(points, points, multiples)
 	g.Encode(dst, points)
 	return nil
+}
+
+// sumWindowsSingly is WindowSumsVarTime, by one short sum for each window.
+func sumWindowsSingly(g Group, dst Points, k []Scalar, p Points) {
+	// Every digit is raised, since a negative one would be a long scalar.
+	const raise = 1 << (scalar.SumWidth - 1)
+	digits, excess := slices.Repeat([]Scalar{ScalarFromUint64(raise)}, len(k)), g.NewPoints(1)
+	g.MultiMulVarTime(excess, digits, p)
+	for w := range dst.Len() {
+		window, sum := scalar.NewWindow(w, scalar.SumWidth), dst.Slice(w, w+1)
+		for i := range k {
+			digits[i] = ScalarFromUint64(uint64(window.Digit(&k[i]) + raise))
+		}
+		g.MultiMulVarTime(sum, digits, p)
+		g.Sub(sum, sum, excess)
+	}
 }

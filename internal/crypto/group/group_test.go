@@ -3,12 +3,15 @@ package group
 import (
 	"bytes"
 	"errors"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"sync"
 	"testing"
 
 	"pgregory.net/rapid"
+
+	"hustings/internal/crypto/group/scalar"
 )
 
 // curves are the implementations of ristretto255 that can run here.
@@ -359,5 +362,41 @@ func TestRunAgreesWithSingleSteps(t *testing.T) {
 				}
 			}
 		})
+	})
+}
+
+// Each window's sum is compared with the digits themselves. Folding those gives integers of either sign.
+func TestWindowSums(t *testing.T) {
+	forEachGroup(t, func(t *testing.T, g Group) {
+		const n, windows, foldedWindows = 300, 26, 8
+		logs, k := randomScalars(seeded(1), n, 64), rapid.SliceOfN(anyScalar, n, n).Example(1)
+		points, want := timesG(g, logs...), make([]Scalar, windows)
+		for w := range want {
+			window := scalar.NewWindow(w, scalar.SumWidth)
+			for i := range k {
+				want[w].MultiplyAdd(new(scalar.FromInt64(window.Digit(&k[i]))), &logs[i], &want[w])
+			}
+		}
+		sums := g.NewPoints(windows)
+		g.WindowSumsVarTime(sums, k, points)
+		wantLogs(t, g, "WindowSumsVarTime", sums, want...)
+
+		for _, factors := range [][]int64{slices.Repeat([]int64{math.MinInt64}, windows), rapid.SliceOfN(rapid.Int64(), windows, windows).Example(2)} {
+			var folded Scalar
+			for w, factor := range factors {
+				folded.MultiplyAdd(new(scalar.FromInt64(factor)), &want[w], &folded)
+			}
+			folds, places := scalar.NewFolds(n), make([]Scalar, foldedWindows)
+			scalar.FoldDigitsVarTime(folds, k, factors)
+			scalar.FoldDigitsVarTime(folds, k, factors)
+			places[0] = ScalarFromUint64(1)
+			for w := 1; w < len(places); w++ {
+				places[w].Multiply(&places[w-1], new(ScalarFromUint64(1<<scalar.SumWidth)))
+			}
+			short, total := g.NewPoints(foldedWindows), g.NewPoints(1)
+			g.WindowSumsVarTime(short, folds, points)
+			g.MultiMulVarTime(total, places, short)
+			wantLogs(t, g, "the sum of the folds", total, *folded.Add(&folded, &folded))
+		}
 	})
 }

@@ -164,6 +164,18 @@ func (g *ristretto) MultiMulVarTime(dst Points, k []Scalar, p Points) {
 	g.arithmetic.MultiMulVarTime(dst.(curvePoints), k, p.(curvePoints))
 }
 
+func (g *ristretto) WindowSumsVarTime(dst Points, k []Scalar, p Points) {
+	sameLength(len(k), p.Len())
+	fused, ok := g.arithmetic.(interface {
+		WindowSumsVarTime(dst []portable.Point, k []Scalar, p []portable.Point)
+	})
+	if ok {
+		fused.WindowSumsVarTime(dst.(curvePoints), k, p.(curvePoints))
+	} else {
+		sumWindowsSingly(g, dst, k, p)
+	}
+}
+
 func (g *ristretto) Embed(payload *[PayloadSize]byte) Element {
 	scratch := make(curvePoints, 1)
 	return embed(payload, func(e *Element) bool { return g.arithmetic.Decode(scratch, e[:], nil) == 1 })

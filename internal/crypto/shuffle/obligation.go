@@ -44,9 +44,10 @@ type listObligation struct {
 	Shape
 	count int
 	rest  group.Element
+	// scale is the secret factor. It is already in rest and rows.
+	scale group.Scalar
 	// An input's weights are these, times scale.
 	weights vec.Weights
-	scale   group.Scalar
 	// An output's weight is the factor of its row in its band, times its band's exponent for its column.
 	rows, exponents vector
 }
@@ -69,7 +70,7 @@ func (v *verifier) obligation(count int) *Obligation {
 	weight := group.RandomScalar()
 	sums := vec.Scaled(weight, v.basis.Sums)
 	input := &listObligation{count: count, weights: v.weights, scale: sums[v.H]}
-	output := &listObligation{Shape: v.Shape, count: count, exponents: v.Exponents, rows: vec.Scaled(vec.Neg(weight), v.basis.Rows)}
+	output := &listObligation{Shape: v.Shape, count: count, scale: weight, exponents: v.Exponents, rows: vec.Scaled(vec.Neg(weight), v.basis.Rows)}
 	var rest vec.Terms
 	rest.Plus(vec.Outer(Stated(v.Shape, sums), v.components), v.E...)
 	for i, component := range v.components {

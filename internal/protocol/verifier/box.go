@@ -43,7 +43,8 @@ type Box struct {
 	// previewed counts each party's previews so far.
 	previewed map[election.Party]int
 	verdicts  verdicts
-	weighed   map[string]int // how many sides of a check have passed
+	weighed   map[string]int             // how many sides of a check have passed
+	sums      map[election.Hash]weighing // by the name of each side
 	// atHand holds the middle lists that can be read, though the record need not hold them.
 	atHand []election.Hash
 	folded *foldedSlices
@@ -54,6 +55,7 @@ func newBox(v *Verifier, box *election.Box) *Box {
 	return &Box{
 		Box: box, v: v, first: chunk.NewListWriter(v.config.Put, v.election, box),
 		verdicts: verdicts{}, weighed: map[string]int{}, obligations: map[string]*shuffle.Obligation{}, previewed: map[election.Party]int{},
+		sums: map[election.Hash]weighing{},
 	}
 }
 

@@ -18,11 +18,12 @@ const lingerPerElement = 15 * time.Microsecond
 const resultDelay = 3 * time.Second
 
 // lingerFor returns how long the next step of a link's check waits for the next link's proof. The last two
-// lists do not wait, since the result would. The limit keeps a silent mixer from holding up the verdict on
-// the one before it.
+// lists do not wait, since the result would. But a check by sums gains nothing by taking one side early. The
+// limit keeps a silent mixer from holding up the verdict on the one before it.
 func (b *Box) lingerFor(it item) time.Duration {
 	outputIsNext := it.shuffle.Role == shuffle.Alone && b.weighed[it.key] == 1
-	if !outputIsNext || it.shuffle.Position+2 >= len(b.v.election.Mixers) {
+	after := len(b.v.election.Mixers) - 1 - it.shuffle.Position
+	if !outputIsNext || after < 1 || after == 1 && !b.asksForSums() {
 		return 0
 	}
 	return b.longestLinger()
@@ -42,8 +43,15 @@ func (b *Box) longestLinger() time.Duration {
 	if b.v.config.Store == nil {
 		return 0
 	}
-	hop := time.Duration(b.input.Rows*(b.Width()+1)) * lingerPerElement
-	return min(hop, time.Duration(b.v.election.MixerDeadlineSeconds)*time.Second/8)
+	return min(time.Duration(b.elements())*lingerPerElement, b.longestDelay())
+}
+
+// elements is the number of elements in each of the box's lists.
+func (b *Box) elements() int { return b.input.Rows * (b.Width() + 1) }
+
+// longestDelay bounds any wait of a check.
+func (b *Box) longestDelay() time.Duration {
+	return time.Duration(b.v.election.MixerDeadlineSeconds) * time.Second / 8
 }
 
 // linger waits until the job's time for that is over, or the box has other plans.

@@ -77,12 +77,22 @@ func (b *Box) weigh(ctx context.Context, src chunk.Source, checks []check) error
 	if err != nil {
 		return b.reject(checks[0].item, err)
 	}
+	answer := b.askSums(ctx, checks)
 	// No later link reads a link's input.
 	lastUse := b.v.roots != nil && slices.ContainsFunc(checks, func(c check) bool { return c.shuffle.Input == name })
 	if lastUse {
 		b.v.roots.takeNoMore(list.(blobList).Hashes)
 	}
-	if err := b.mix.Params.Weigh(ctx, list, b.progress(checks[0].item), sides...); err != nil {
+	var passed bool
+	if b.v.config.KeepsSums && b.input.Rows >= leastSummed {
+		passed, err = b.weighAloud(ctx, list, checks, sides)
+	} else if len(answer) > 0 {
+		passed, err = b.weighBySums(ctx, list, checks, sides, answer)
+	}
+	if err == nil && !passed {
+		err = b.mix.Params.Weigh(ctx, list, b.progress(checks[0].item), sides...)
+	}
+	if err != nil {
 		if verdict := verdictOf(err); verdict != nil {
 			return b.reject(checks[verdict.Index].item, err)
 		}

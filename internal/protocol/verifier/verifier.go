@@ -45,6 +45,9 @@ type Config struct {
 	Scope Scope
 	// Memory, if set, lets the verifier skip the shuffles that it verified before a restart.
 	Memory Memory
+	// KeepsSums makes each box keep the window sums of its lists, and AskSums, if set, asks for another's. See sums.go.
+	KeepsSums bool
+	AskSums   AskSums
 	// Pause, if set, is called before Run reads each chunk, and holds its work back
 	// by blocking.
 	Pause func(context.Context) error

@@ -63,10 +63,33 @@ func bucketWidth(n, length int) int {
 
 // pippenger leaves in the lanes of sum eight parts of the sum of k[i]·p[i].
 func (w *workspace[E]) pippenger(sum *Point[E], k []scalar.Scalar, p []portable.Point, length, width int) {
+	w.setIdentity(sum)
+	w.sumWindows(k, p, scalar.Windows(length, width), width, func(_ int, parts *Point[E]) {
+		w.shift(sum, width)
+		w.addPoint(sum, parts)
+	})
+}
+
+// WindowSumsVarTime sets each dst[window] to the sum of p[i] times that digit of k[i].
+func (m *Arithmetic[E]) WindowSumsVarTime(dst []portable.Point, k []scalar.Scalar, p []portable.Point) {
+	w := m.acquire()
+	defer m.release(w)
+	batch := w.batch[:len(dst)]
+	w.sumWindows(k, p, len(dst), scalar.SumWidth, func(window int, parts *Point[E]) { w.keep(&batch[window], All, parts) })
+	for window := range batch {
+		w.sumLanes(&batch[window])
+	}
+	w.invertEachZ(batch)
+	for window := range batch {
+		w.store(dst[window:window+1], &batch[window])
+	}
+}
+
+// sumWindows gives take the sum for each of so many windows, from the highest down. The lanes hold eight parts of it.
+func (w *workspace[E]) sumWindows(k []scalar.Scalar, p []portable.Point, windows, width int, take func(window int, parts *Point[E])) {
 	// Each set has a bucket for each magnitude of a digit. That of magnitude 0 is never summed.
 	largest := 1 << (width - 1)
-	w.setIdentity(sum)
-	for left := scalar.Windows(length, width); left > 0; {
+	for left := windows; left > 0; {
 		served := min(Count, left&-left)
 		left -= served
 		w.serve(served)
@@ -79,9 +102,8 @@ func (w *workspace[E]) pippenger(sum *Point[E], k []scalar.Scalar, p []portable.
 		totals := w.reduce(largest)
 		firstSets := All / Set(1<<served-1) // the sets of the pass's lowest window
 		for i := served - 1; i >= 0; i-- {
-			w.shift(sum, width)
 			w.keep(&w.scratch[0], firstSets<<i, totals)
-			w.addPoint(sum, &w.scratch[0])
+			take(left+i, &w.scratch[0])
 		}
 	}
 }
