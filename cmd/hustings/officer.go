@@ -116,7 +116,8 @@ func newOpenCommand() *cobra.Command {
 		Use:   "open",
 		Short: "Check that keys, backups and roll are ready, and approve the opening",
 		Long: "Approve the opening, or name what is missing. The poll then opens by itself at its opening\n" +
-			"time, or at once if that has passed. From then on, a change to the roll takes every registrar and you.",
+			"time, or at once if that has passed. From then on, a change to the roll takes every registrar and you.\n" +
+			"It first waits for the issuers to fetch the roll, which takes minutes for tens of millions of members.",
 	}
 	members := cmd.Flags().Int("members", 0, "refuse unless the roll has this `number` of members")
 	confirm := yesFlag(cmd)
@@ -137,7 +138,10 @@ func newOpenCommand() *cobra.Command {
 				}
 			}
 		}
-		// The answer may have been long in coming.
+		if status.Phase == election.Setup {
+			officer.AwaitIssuers(cmd.Context(), p.Identity, status) // A long roll takes them longer than --wait.
+		}
+		// The answer and the issuers may have been long in coming.
 		if err := officer.CheckTimeLeft(status, time.Now()); err != nil {
 			return err
 		}

@@ -112,7 +112,9 @@ func Prepare(dir string, w *workload.Workload, machines Machines, s Settings, ne
 	}
 	work := time.Duration(w.Voters()*layout.Width()) * time.Millisecond
 	s.MixerDeadline = cmp.Or(s.MixerDeadline, time.Minute+work)
-	s.Patience = cmp.Or(s.Patience, 5*time.Minute+work/10)
+	// The log also stands still while the roll is made and passed round.
+	roll := time.Duration(w.Members) * 10 * time.Microsecond
+	s.Patience = cmp.Or(s.Patience, 5*time.Minute+work/10+roll)
 	s.Quorum = cmp.Or(s.Quorum, election.Majority(machines.counts()[election.Board]))
 
 	p := &Plan{Version: planVersion, Settings: s, Machines: machines, Token: rand.Text(), dir: dir, workload: w}

@@ -2,6 +2,7 @@ package board
 
 import (
 	"context"
+	"errors"
 	"net/http"
 	"slices"
 
@@ -40,6 +41,9 @@ func (r *replica) serveHold(w http.ResponseWriter, req *http.Request) error {
 	ctx, cancel := context.WithTimeout(req.Context(), blobs.HoldWait)
 	defer cancel()
 	signature, err := r.blobs.Hold(ctx, raw, entry)
+	if errors.Is(err, context.DeadlineExceeded) { // A long roll takes several tries.
+		return remote.Problemf(remote.Busy, "this replica is still fetching the entry's blobs")
+	}
 	if err != nil {
 		return err
 	}

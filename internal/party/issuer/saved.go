@@ -10,6 +10,7 @@ import (
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/replay"
 	"hustings/internal/server/node/savedlog"
+	"hustings/internal/transport/relay"
 )
 
 // The saved folder holds the roll's chunks, and a saved log in which each claim has its digest.
@@ -23,7 +24,7 @@ func (is *issuer) resume(ctx context.Context, dir string) error {
 	if store, err := chunk.OpenStore(dir); err != nil {
 		warn(err)
 	} else {
-		f.chunks = savedChunks{store, f.chunks, warn}
+		f.chunks = savedChunks{Source: is.Board.ChunksInto(store), store: store, board: f.chunks, warn: warn}
 	}
 	f.saved = savedlog.Open(filepath.Join(dir, savedFile), is.Identity, is.storedHead.N, warn)
 	err := f.saved.Replay(ctx, replay.Applier{State: f.state, Chunks: f.chunks}, f.recallFirsts)
@@ -48,22 +49,23 @@ func (f *follower) recallFirsts(claims []election.Use, digests []byte) error {
 	return nil
 }
 
-// savedChunks is a chunk.Source that saves each chunk that it has to fetch.
+// savedChunks is a chunk.Source that saves each chunk that it has to fetch, and that goes on when it cannot save one.
 type savedChunks struct {
+	// Source fetches ahead, until the store first fails.
+	relay.Source
 	store *chunk.Store
 	board chunk.Source
 	warn  func(error)
 }
 
-func (s savedChunks) Path(h election.Hash) string { return s.store.Path(h) }
+var _ chunk.Wanter = savedChunks{}
 
 func (s savedChunks) Get(ctx context.Context, h election.Hash) ([]byte, error) {
-	data, err := s.store.Get(ctx, h)
-	if err == nil {
-		return data, nil
-	} else if !errors.Is(err, chunk.ErrMissing) && ctx.Err() == nil {
-		s.warn(err)
+	data, err := s.Source.Get(ctx, h)
+	if err == nil || ctx.Err() != nil {
+		return data, err
 	}
+	s.warn(err)
 	if data, err = s.board.Get(ctx, h); err != nil {
 		return nil, err
 	}

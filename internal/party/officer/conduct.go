@@ -98,7 +98,7 @@ func Open(ctx context.Context, id *node.Identity, members int) (int, error) {
 	if refusal := id.Election.CheckBoxSizes(roll.Members); refusal != nil {
 		return 0, fmt.Errorf("%w: add members, or make a new manifest that merges classes or gives them open_votes = true", refusal)
 	}
-	awaitIssuers(ctx, id, status.Signed)
+	AwaitIssuers(ctx, id, status)
 	_, err = id.Board.Submit(ctx, id.Sign(roll.Approve()))
 	return roll.Total(), err
 }
@@ -145,14 +145,17 @@ func Unhealthy(ctx context.Context, id *node.Identity) []error {
 	return slices.DeleteFunc(errs, func(err error) bool { return err == nil })
 }
 
-// issuerPatience is about twice what an issuer needs to fetch a roll of millions.
-const issuerPatience = 30 * time.Second
+// issuerPatience lets an issuer fetch the roll at 10 MB a second, which it may get while every other node fetches it too.
+func issuerPatience(e *election.Election, members int) time.Duration {
+	const perByte = 100 * time.Nanosecond
+	return 30*time.Second + time.Duration(members*len(e.Registrars)*e.RollRowSize())*perByte
+}
 
-// awaitIssuers gives the issuers a while to read a log of size entries, so that a poll
+// AwaitIssuers gives the issuers a while to read the log as far as a status, so that a poll
 // which opens at once does not keep its first voters waiting while they load the roll.
 // It passes over an issuer that is down, since the poll can open without it.
-func awaitIssuers(ctx context.Context, id *node.Identity, size int64) {
-	patience := issuerPatience
+func AwaitIssuers(ctx context.Context, id *node.Identity, status *boardapi.Status) {
+	patience := issuerPatience(id.Election, status.Members)
 	if deadline, ok := ctx.Deadline(); ok {
 		patience = min(patience, time.Until(deadline)/2)
 	}
@@ -168,7 +171,7 @@ func awaitIssuers(ctx context.Context, id *node.Identity, size int64) {
 					return
 				}
 				head, err := id.Board.Checkpoint(note)
-				behind = err == nil && head.N < size
+				behind = err == nil && head.N < status.Signed
 			}
 		})
 	}

@@ -313,5 +313,10 @@ func (c *Client) Post(ctx context.Context, raw []byte) (*record.Receipt, error) 
 // It tries for each chunk until its context ends.
 func (c *Client) Chunks() chunk.Source { return relay.NewSwarm(nil, c.replicas) }
 
+// ChunksInto is Chunks for a caller who keeps them, and who can therefore have a whole blob fetched ahead.
+func (c *Client) ChunksInto(store *chunk.Store) relay.Source {
+	return relay.NewSwarm(store, c.replicas).Source
+}
+
 // NewTail returns a reader of the replicas' log, which has handed on no entry yet.
 func (c *Client) NewTail() *remote.Tail { return remote.NewTail(c.Verifier, c.replicas, c.Home) }
