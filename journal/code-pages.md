@@ -27,8 +27,19 @@ None of the losing designs was built, since none lost on speed.
 - A typed code would be lost on the way to the portal, since a shared device stores only codes that came in links. So the first screen puts sign-in first, and folds the fields away.
 - A browser keeps the first code under one host's origin. A member who came by a spare link must be sent back to it, so the page passes its origin on. The registrar only chooses among that member's own hosts.
 - A newcomer who gets a leaver's id got a new code only if the old one had been mailed or printed. A sign-in now counts too.
+- My first guard on addresses covered only published slots. A readmitted member's new slot is not yet published, so a repeated import moved their address. It now covers every member once any roll is published.
 - A club refused its own election file as edited, since the form's address comes from a card that the comparison did not have. The browser test found it.
 
 ## Cost
 
 The voting page grew by 300 to 450 bytes compressed, depending on the build, and makes no new request. That took it to 92,236 bytes, past its limit of 92,000. Building its elements with Preact's `h`, in place of the JSX runtime, saves 369.
+
+`BenchmarkCodePages`, in one run of 4,000 requests on two cores of a busy machine, gave these times for each request. None grows much with the roll, since each is an indexed look-up. No roll of 60 million was tried.
+
+| request | 20,000 members | 500,000 members |
+| --- | --- | --- |
+| a whole sign-in, with its browser, its portal and its synced record on the same cores | 468 µs | 422 µs |
+| finding a member by id | 47 µs | 44 µs |
+| finding one by email address | 142 µs | 168 µs |
+
+So two cores sign in about 2,200 members a second, without TLS. A page is one process, since a waiting sign-in is in its memory. A rush of 30,000 a second would need several, which is not built.

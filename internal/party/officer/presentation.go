@@ -160,6 +160,9 @@ func (p Preview) writePresentation(out io.Writer) {
 			}
 		}
 		missing := wording.Missing(language, m.Mail)
+		if len(m.PortalOwners()) == 0 {
+			missing = slices.DeleteFunc(missing, func(name string) bool { return name == "sign_in" })
+		}
 		if m.TakesPaper() {
 			missing = append(missing, wording.MissingForPaper(language, m.Mail)...)
 		}

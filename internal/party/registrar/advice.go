@@ -134,6 +134,8 @@ func (b *Book) NextCommands() string {
 	var commands []string
 	if page.Portal == "" {
 		commands = append(commands, "'hustings roll send'")
+	} else if b.id.Election.TakesPaper() {
+		commands = append(commands, "'hustings roll letters'")
 	}
 	if page.Address != "" || len(b.id.Election.Reminders) > 0 {
 		commands = append(commands, "'hustings roll serve'")

@@ -1,6 +1,7 @@
 package registrar
 
 import (
+	"context"
 	"errors"
 	"slices"
 	"strings"
@@ -19,6 +20,18 @@ var ErrNotReady = errors.New("the member's code cannot go out yet")
 
 // hasPortal reports whether members get this registrar's code by signing in.
 func (b *Book) hasPortal() bool { return b.id.Election.CodePageOf(b.id.Self.Index).Portal != "" }
+
+// needsOnlySignIn reports whether nothing need be sent to a member who is waiting. One who may vote by post needs a letter's return code.
+func (b *Book) needsOnlySignIn(m member) bool {
+	return b.hasPortal() && (m.hasEmail() || !b.id.Election.TakesPaper())
+}
+
+// ReportSignIn tells the board that the codes can be had, unless it knows. That counts the whole roll, so no member should wait for it.
+func (b *Book) ReportSignIn(ctx context.Context) {
+	if last := b.view().Delivery; last.Number == 0 || last.Unsent > 0 {
+		b.report(ctx, nil)
+	}
+}
 
 // SignIn returns the link with the code of the member for whom the portal has vouched. A member who has claimed gets it too, since they need it to finish
 // their vote. The link leads back to the origin from, if that is one of the member's hosts. The book must follow the board.

@@ -90,6 +90,24 @@ func TestSignIn(t *testing.T) {
 	check(p.claim(signIn("m2"), p.second.code("m2")))
 }
 
+// Nobody is told to mail codes that members sign in for, but a postal voter still needs this registrar's letter.
+func TestSignInCountsAsSent(t *testing.T) {
+	t.Parallel()
+	p := editedPoll(t, numbered(0, 2)+"postal,Postal,\n", func(m *election.Manifest) {
+		withPortal("https://codes.example", "https://portal.example")(m)
+		m.ReturnAddress = "Freepost"
+	})
+	check(p.first.Check(t.Context()))
+	p.first.ReportSignIn(t.Context())
+	// Each registrar has also reported when it published.
+	if got := p.Cluster().Await(3, election.KindDelivery)[2].(*election.Delivery); got.Registrar != 0 || got.Unsent > 0 {
+		t.Errorf("the report is %+v", got)
+	}
+	if s := must(p.first.Status(t.Context())); s.CanSignIn != 2 || s.NeedLetters != 1 {
+		t.Errorf("the status is %+v", s)
+	}
+}
+
 // A thief who has a member's account changes its address, and the change comes to both registrars in the next list.
 func TestPortalCannotMoveTheMailedCode(t *testing.T) {
 	p := newPortalPoll(t, numbered(0, 2))

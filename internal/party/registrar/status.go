@@ -53,7 +53,7 @@ func (b *Book) Status(ctx context.Context) (Status, error) {
 	}
 	l, err := b.each(func(m member) {
 		s.Members[m.state]++
-		if m.state == Waiting && b.hasPortal() {
+		if m.state == Waiting && b.needsOnlySignIn(m) {
 			s.CanSignIn++
 		} else if m.awaitsCopy() {
 			s.AskedAgain++

@@ -66,6 +66,7 @@ func Run(ctx context.Context, config Config) error {
 	case a.Page == nil:
 		await(ctx, func() bool { return a.Book.Stage().Over })
 	case a.Portal != nil:
+		jobs.Go(func() { a.Book.ReportSignIn(ctx) })
 		a.serveSignIns(ctx)
 	default:
 		backlog := make(chan string, maxBacklog)
@@ -95,11 +96,7 @@ func (a *attendant) prepare(ctx context.Context) error {
 
 func (a *attendant) readBook(ctx context.Context) error {
 	err := a.Book.Check(ctx)
-	switch {
-	case err != nil || a.Page == nil:
-		return err
-	case a.Portal != nil:
-		_, err = a.Book.Status(ctx) // This tells the officer that the codes can be had.
+	if err != nil || a.Page == nil || a.Portal != nil {
 		return err
 	}
 	return a.Book.Index(ctx, func() { a.Say("Indexing the members' addresses. This is done once, and takes minutes for millions.") })
