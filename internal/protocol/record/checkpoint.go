@@ -64,6 +64,8 @@ type Verifier struct {
 
 	mu     sync.Mutex
 	opened recent.Map[string, func() (Checkpoint, error)]
+	// harmless holds notes that FindReceipt has given back unchanged.
+	harmless recent.Map[string, bool]
 }
 
 const rememberedCheckpoints = 512
@@ -72,6 +74,7 @@ const rememberedCheckpoints = 512
 func NewVerifier(e *election.Election) *Verifier {
 	v := &Verifier{e: e}
 	v.opened.Size = rememberedCheckpoints
+	v.harmless.Size = rememberedCheckpoints
 	return v
 }
 

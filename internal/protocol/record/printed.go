@@ -41,6 +41,26 @@ func FindReceipt(text []byte) []byte {
 	return receipt
 }
 
+// KeptReceipt checks a receipt as FindReceipt will read it from below a heading. A node can add lines to
+// its note that spoil it for that reader alone. The rest has only one spelling, so each note is tried once.
+func (v *Verifier) KeptReceipt(text []byte) (*Receipt, error) {
+	_, note, _ := bytes.Cut(text, []byte("\n\n"))
+	v.mu.Lock()
+	harmless := v.harmless.Get(string(note))
+	v.mu.Unlock()
+	if harmless {
+		return v.Receipt(text)
+	}
+	kept := FindReceipt(append([]byte("\n"), text...))
+	receipt, err := v.Receipt(kept)
+	if err == nil && bytes.Equal(kept, text) {
+		v.mu.Lock()
+		v.harmless.Put(string(note), true)
+		v.mu.Unlock()
+	}
+	return receipt, err
+}
+
 // CountReceipts returns the number of an election's receipts and checkpoints in a text, whether true, false or damaged.
 // Copies of one receipt count once.
 func CountReceipts(e *election.Election, text []byte) int {

@@ -12,14 +12,10 @@ import (
 	"hustings/internal/transport/remote"
 )
 
-// AsKept returns a receipt as it will be read from below a heading. A node can add lines that
-// spoil it for that reader alone.
-func AsKept(receipt []byte) []byte { return record.FindReceipt(append([]byte("\n"), receipt...)) }
-
 // Ballot returns the receipt for the ballot under a credential. It fails as Get does.
 func (c *Client) Ballot(ctx context.Context, credential group.Element) (*record.Receipt, error) {
 	return Get(ctx, c, fmt.Sprintf("/ballot/%x", credential[:]), record.MaxReceiptSize, func(text []byte) (*record.Receipt, error) {
-		return c.receiptOf(AsKept(text), func(entry election.Entry) bool {
+		return c.receiptOf(c.KeptReceipt, text, func(entry election.Entry) bool {
 			ballot, ok := entry.(*election.Ballot)
 			return ok && ballot.Credential == credential
 		})
@@ -47,7 +43,7 @@ func (c *Client) Claim(ctx context.Context, slot int) (*record.Receipt, error) {
 		if status.Receipt == "" {
 			return nil, remote.Problemf(remote.NotFound, "the node has no claim for this slot")
 		}
-		return c.receiptOf([]byte(status.Receipt), func(entry election.Entry) bool {
+		return c.receiptOf(c.Receipt, []byte(status.Receipt), func(entry election.Entry) bool {
 			claim, ok := entry.(*election.Claim)
 			return ok && claim.Slot == slot
 		})
@@ -59,8 +55,8 @@ const MaxSlotSize = 2 * record.MaxReceiptSize
 
 var errOtherEntry = errors.New("the node's receipt is for another entry")
 
-func (c *Client) receiptOf(text []byte, wanted func(election.Entry) bool) (*record.Receipt, error) {
-	receipt, err := c.Receipt(text)
+func (c *Client) receiptOf(read func([]byte) (*record.Receipt, error), text []byte, wanted func(election.Entry) bool) (*record.Receipt, error) {
+	receipt, err := read(text)
 	if err != nil {
 		return nil, err
 	}
