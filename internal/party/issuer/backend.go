@@ -15,7 +15,6 @@ import (
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
 	"hustings/internal/server/front"
-	"hustings/internal/server/front/link"
 	"hustings/internal/server/site"
 	"hustings/internal/transport/boardapi"
 	"hustings/internal/transport/hedge"
@@ -32,8 +31,6 @@ const maxLookups = 8
 
 // A backend is the issuer as its fronts see it. It implements link.Issuer.
 type backend struct {
-	// Batcher serves the issuer's own front.
-	*link.Batcher
 	is       *issuer
 	watch    *boardapi.Watch
 	snapshot wait.Value[*front.Snapshot]
@@ -57,7 +54,6 @@ func newBackend(is *issuer) *backend {
 		is: is, watch: is.Board.NewWatch(boardapi.PollKinds...), lookups: semaphore.NewWeighted(maxLookups),
 		replicas: hedge.NewPool(len(is.Election.Replicas), 100*time.Millisecond, 500*time.Millisecond),
 	}
-	b.Batcher = link.NewBatcher(b.Claims)
 	b.catchUps = batch.New(catchUpOptions, func(askers []struct{}) []caughtUp {
 		count, err := b.catchUp()
 		return slices.Repeat([]caughtUp{{count, err}}, len(askers))

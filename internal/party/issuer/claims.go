@@ -13,6 +13,13 @@ import (
 	"hustings/internal/transport/remote"
 )
 
+// Claim implements front.Backend, for the issuer's own front. The board's client makes batches of such claims.
+func (b *backend) Claim(ctx context.Context, raw []byte) ([]byte, error) {
+	var outcome link.Outcome
+	b.Claims(ctx, [][]byte{raw}, func(only ...link.Outcome) { outcome = only[0] })
+	return outcome.Shares, outcome.Err
+}
+
 // Claims implements link.Issuer. The claims that the board takes at the first try stay together
 // from there to their shares. Each of the others goes on alone, so that it holds none of them up.
 func (b *backend) Claims(ctx context.Context, raws [][]byte, deliver func(...link.Outcome)) {

@@ -8,6 +8,7 @@ import (
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
 	"hustings/internal/transport/remote"
+	"hustings/internal/util/parallel"
 )
 
 // A claim is a parsed claim entry, with its bytes.
@@ -21,6 +22,9 @@ type signResult struct {
 	share blindsig.Share
 	err   error
 }
+
+// signedTogether claims take a core about 8 ms. A larger batch would save little on each.
+const signedTogether = 128
 
 var errNotFirst = remote.Problemf(remote.Busy, "the log that this issuer follows does not show this claim as its slot's first")
 
@@ -50,9 +54,12 @@ func (is *issuer) awaitReady(ctx context.Context) error {
 	return err
 }
 
-// signGroups signs several requests' claims as one batch.
+// signGroups signs several requests' claims together, on several cores if they are many.
 func (is *issuer) signGroups(groups [][]claim) [][]signResult {
-	all, results := is.signBatch(slices.Concat(groups...)), make([][]signResult, len(groups))
+	claims := slices.Concat(groups...)
+	all := make([]signResult, len(claims))
+	parallel.Do(len(claims), signedTogether, func(lo, hi int) { copy(all[lo:], is.signBatch(claims[lo:hi])) })
+	results := make([][]signResult, len(groups))
 	for i, group := range groups {
 		results[i] = all[:len(group)]
 		all = all[len(group):]
