@@ -14,6 +14,7 @@ import (
 	"hustings/internal/crypto/schnorr"
 	"hustings/internal/protocol/election"
 	"hustings/internal/transport/remote"
+	"hustings/internal/util/parallel"
 )
 
 // Claim is a voter's request for the one credential of a roll slot.
@@ -272,11 +273,16 @@ type unblinded struct {
 	err       error
 }
 
+// leastUnblinded answers cost three times as much as the pairing that they share.
+const leastUnblinded = 16
+
 func (c *Client) unblindBatch(answers []blindsig.Answer) []unblinded {
-	signatures, errs := c.keys.Verifier.UnblindBatch(answers)
 	results := make([]unblinded, len(answers))
-	for i := range results {
-		results[i] = unblinded{signatures[i], errs[i]}
-	}
+	parallel.Do(len(answers), parallel.Share(len(answers), leastUnblinded), func(lo, hi int) {
+		signatures, errs := c.keys.Verifier.UnblindBatch(answers[lo:hi])
+		for i := range signatures {
+			results[lo+i] = unblinded{signatures[i], errs[i]}
+		}
+	})
 	return results
 }

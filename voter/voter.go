@@ -130,8 +130,8 @@ func (c *Client) ForClass(ctx context.Context, class int) (*Client, error) {
 		return nil, fmt.Errorf("fetch the election's keys: %w", err)
 	}
 	other := &Client{connection: c.connection, keys: keys.Class(class), checkBallots: keys.CheckBallots}
-	// Unblinding has the fixed cost of a pairing check, so its batches wait longer than blinding's.
-	other.unblinding = batch.New(batch.Options{Size: 128, Pace: 10 * time.Millisecond}, other.unblindBatch)
+	// The issuers answer in bursts, and each batch has the fixed cost of a pairing check.
+	other.unblinding = batch.New(batch.Options{Size: 128, Pace: 2 * time.Millisecond}, other.unblindBatch)
 	return other, nil
 }
 

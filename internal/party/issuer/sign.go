@@ -23,8 +23,8 @@ type signResult struct {
 	err   error
 }
 
-// signedTogether claims take a core about 8 ms. A larger batch would save little on each.
-const signedTogether = 128
+// leastSigned claims fill two vectors, and take a core 2 to 6 ms.
+const leastSigned = 16
 
 var errNotFirst = remote.Problemf(remote.Busy, "the log that this issuer follows does not show this claim as its slot's first")
 
@@ -58,7 +58,7 @@ func (is *issuer) awaitReady(ctx context.Context) error {
 func (is *issuer) signGroups(groups [][]claim) [][]signResult {
 	claims := slices.Concat(groups...)
 	all := make([]signResult, len(claims))
-	parallel.Do(len(claims), signedTogether, func(lo, hi int) { copy(all[lo:], is.signBatch(claims[lo:hi])) })
+	parallel.Do(len(claims), parallel.Share(len(claims), leastSigned), func(lo, hi int) { copy(all[lo:], is.signBatch(claims[lo:hi])) })
 	results := make([][]signResult, len(groups))
 	for i, group := range groups {
 		results[i] = all[:len(group)]

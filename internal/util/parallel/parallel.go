@@ -89,3 +89,6 @@ func Do(n, size int, f func(lo, hi int)) {
 		return nil
 	})
 }
+
+// Share returns the size of range that spreads n items over the cores, as a multiple of unit. It suits work that costs less in bulk.
+func Share(n, unit int) int { return (max(n-1, 0)/(Cores()*unit) + 1) * unit }
