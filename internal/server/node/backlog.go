@@ -19,7 +19,10 @@ import (
 const (
 	// A crowd stands once the gate has been full for standTime, with no break longer than breakTime.
 	standTime, breakTime = 400 * time.Millisecond, 200 * time.Millisecond
-	// The kernel then holds only what the node accepts in backlogTime, since those in a longer queue would ask another node before their turn.
+	// It has gone once neither the gate nor the kernel's queue has been full for calmTime. If a mere break
+	// counted, thousands would pour into the queue, and stand there until long after their devices had given up.
+	calmTime = 3 * time.Second
+	// Until then the kernel holds only what the node accepts in backlogTime, since those in a longer queue would ask another node before their turn.
 	backlogTime = hedge.BallotHedge / 2
 	// That is at least shortBacklog. At other times it holds as many as it may, so that a burst loses none.
 	shortBacklog, longBacklog = 16, 1<<16 - 1
@@ -29,9 +32,11 @@ const (
 type gatedListener struct {
 	net.Listener
 	gate *gate
-	// The gate has been full, with only short breaks, until fullUntil. So many have been accepted since the moment counted.
-	fullUntil, counted time.Time
-	accepted           int
+	// fullUntil is when the gate, or a shortened queue, was last full.
+	fullUntil time.Time
+	// accepted counts the connections since the moment counted.
+	accepted int
+	counted  time.Time
 	// backlog is the length of the kernel's queue while a crowd stands, and otherwise 0.
 	backlog int
 }
@@ -56,7 +61,8 @@ func (l *gatedListener) Accept() (net.Conn, error) {
 // awaitPlace needs no way to be stopped, since a gate's lines always move.
 func (l *gatedListener) awaitPlace() error {
 	backlog := l.backlog
-	if time.Since(l.fullUntil) > breakTime {
+	calm := time.Since(l.fullUntil)
+	if calm > calmTime || calm > breakTime && backlog == 0 {
 		backlog = 0
 		l.countAfresh()
 	}
@@ -65,9 +71,9 @@ func (l *gatedListener) awaitPlace() error {
 		l.fullUntil = time.Now()
 	}
 	l.accepted++
-	stood := l.fullUntil.Sub(l.counted)
-	if stood > standTime {
-		backlog = max(int(time.Duration(l.accepted)*backlogTime/stood), shortBacklog)
+	passed := time.Since(l.counted)
+	if passed > standTime {
+		backlog = max(int(time.Duration(l.accepted)*backlogTime/passed), shortBacklog)
 		l.countAfresh()
 	}
 	return l.holdBack(backlog)
@@ -87,6 +93,7 @@ func (l *gatedListener) holdBack(backlog int) (err error) {
 	}
 	if keptOut {
 		l.gate.noteRefusal()
+		l.fullUntil = time.Now()
 	}
 	if known && backlog != l.backlog {
 		err = errors.Join(err, kernel.setBacklog(cmp.Or(backlog, longBacklog)))

@@ -187,7 +187,13 @@ func TestAFullGateStopsAccepting(t *testing.T) {
 			accept(1, longBacklog, true)
 		}
 		accept(10, longBacklog, true)
-		accept(100, int(backlogTime/(trickleTicks*gateTick)), false)
+		const trickled = int(backlogTime / (trickleTicks * gateTick))
+		accept(100, trickled, false)
+		time.Sleep(time.Second) // A break in the crowd, or a time without a core.
+		must(l.Accept())
+		if kernel.backlog > trickled {
+			t.Errorf("after a short break, %d may pour into the kernel's queue", kernel.backlog)
+		}
 		time.Sleep(time.Minute)
 		accept(1, longBacklog, true)
 		time.Sleep(time.Second)

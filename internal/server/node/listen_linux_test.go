@@ -69,3 +69,33 @@ func TestAShortBacklogIgnoresTheRest(t *testing.T) {
 	}
 	t.Error("the kernel holds every connection")
 }
+
+// A hangingUp client leaves once it has sent its first message.
+type hangingUp struct{ *net.TCPConn }
+
+func (c hangingUp) Read([]byte) (int, error) { return 0, errors.Join(c.Close(), net.ErrClosed) }
+
+// The kernel keeps what a client has sent, also after it has closed or reset its connection.
+func TestNoHandshakeForOneWhoHasLeft(t *testing.T) {
+	l := &gatedListener{Listener: must(savePackets(must(net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})))), gate: new(gate)}
+	defer l.Close()
+	l.gate.room = func(int) int { return 1 }
+	config := l.gate.guard(&tls.Config{GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) {
+		t.Error("the key exchange was made")
+		return nil, net.ErrClosed
+	}})
+	for _, linger := range []int{0, -1} {
+		client := must(net.DialTCP("tcp", nil, l.Addr().(*net.TCPAddr)))
+		must(0, client.SetLinger(linger))
+		_ = tls.Client(hangingUp{client}, &tls.Config{ServerName: "node"}).Handshake()
+		conn := must(l.Accept())
+		newLimiter(publicMemory, 1).accept(t.Context(), tls.Server(conn, config))
+		for range 1000 {
+			if !hasLeft(conn) {
+				time.Sleep(time.Millisecond)
+			}
+		}
+		_ = tls.Server(conn, config).Handshake()
+		conn.Close()
+	}
+}
