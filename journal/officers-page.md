@@ -30,6 +30,6 @@ It asks the replicas at their public URLs, so the process never loads a key. Tha
 ## The image
 
 `go-containerregistry` packs one layer, with fixed times and owners. A base image would need a registry at build time, and this machine's list of authorities would differ from the next one's. So the list comes from Go's module of Mozilla's roots, at a pinned version.
-The release runs the demo in a `chroot` of the unpacked image, as its user. That takes 23 s on two cores, so `make test` checks only that the bytes are reproducible. No container engine has run the image.
+The release runs the demo in a `chroot` of the unpacked image, as its user. That takes 23 s on two cores, so `make test` checks only that the bytes are reproducible. Two runs of the release on one machine gave the same 31.6 MB, and `skopeo` reads them. No container engine has run the image.
 
 Reading the archive's packer for this showed that it gave `hustings-lab` no right to run. `install.sh` had hidden that.

@@ -35,3 +35,4 @@ These were weighed on paper, and only the chosen ones were built.
 `join` holds 7.5 MiB of anonymous memory at its prompt. The 555 MB were two stretchings of the passphrase that were never collected, which an earlier commit had mended. That test now guards it on the real program.
 
 The test's `systemctl` is a script that starts each node as the unit does. The unit's second state folder, for the shared certificates, has passed only `systemd-analyze verify`. Sharing them is tested against Pebble, in `TestNodesShareACMEPort`.
+The outsider's `join --acme --service` also ran once in a network namespace, with Pebble and port 443. Its three nodes served two host names with two certificates, before and after they became services.

@@ -112,7 +112,7 @@ func (j *joinFlags) run(cmd *cobra.Command, steps func() error) error {
 		if err != nil {
 			return err
 		}
-		systemd.LeaveRunning = true // A registrar gives its command again during the poll.
+		systemd.LeaveRunning = j.Front == nil // A registrar gives its command again during the poll.
 		j.Install = func(ctx context.Context) error { return installServices(ctx, cmd, systemd) }
 	}
 	if j.members != "" {

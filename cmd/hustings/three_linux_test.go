@@ -44,7 +44,7 @@ type trio struct {
 }
 
 // TestThreeParties follows the guide from nothing to an open poll, with each mixer on a machine of its own and every node a service.
-// The scrutineer then adds a front, loses all three machines during the poll, and restores each with the runbook's one command.
+// The scrutineer then adds two fronts, loses all three machines during the poll, and restores each with the runbook's one command.
 func TestThreeParties(t *testing.T) {
 	t.Parallel()
 	hosts := []string{"officer.society", "cast.outsider", "front.scrutineer", "spare.scrutineer"}
@@ -78,6 +78,7 @@ func TestThreeParties(t *testing.T) {
 	e.loseSite()
 	e.vote("for")
 	e.addMember()
+	e.restoreFromSeveralBackups()
 	e.vote("against")
 	e.run("officer.society", "hustings officer stop --yes")
 	e.contains(e.run("officer.society", "hustings results --follow "+e.replica()), "Ballots      3", "The motion is carried", "Verified")
@@ -199,6 +200,7 @@ func (e *trio) vote(answer string) {
 
 func (e *trio) loseSite() {
 	e.run("vote.scrutineer.root/var/lib/hustings/issuer", "hustings front add front1 "+e.path("front.scrutineer/first"))
+	e.run("vote.scrutineer.root/var/lib/hustings/issuer", "hustings front add beside "+e.path("vote.scrutineer/beside"))
 	key := e.read("front.scrutineer/first/keys/front.key")
 	machines := []string{"vote.scrutineer", "spare.scrutineer", "front.scrutineer"}
 	for _, machine := range append(machines, "mixer.scrutineer") {
@@ -211,6 +213,8 @@ func (e *trio) loseSite() {
 		"10.0.0.10:8443", e.hosts["vote.scrutineer"]+publicPort).Replace(e.guide("runbook", siteHeading, ""))
 	commands := strings.Split(strings.TrimSpace(script), "\n")
 	e.refused("vote.scrutineer", e.typed(machines[0], regexp.MustCompile(`--roles \S+`).ReplaceAllString(commands[0], "")), "name those of this machine with --roles")
+	beside := e.hosts["vote.scrutineer"] + ":8445"
+	commands[0] += " --front beside --listen front=" + beside
 	for i, command := range commands {
 		e.begin(machines[i], e.typed(machines[i], command))
 	}
@@ -222,7 +226,7 @@ func (e *trio) loseSite() {
 	if e.read("front.scrutineer.root/var/lib/hustings/front/keys/front.key") != key {
 		e.Error("the front has another key")
 	}
-	for _, url := range []string{"https://" + front, "https://" + e.hosts["vote.scrutineer"] + publicPort, "https://" + e.hosts["vote.scrutineer"] + ":8443"} {
+	for _, url := range []string{"https://" + front, "https://" + beside, "https://" + e.hosts["vote.scrutineer"] + publicPort, "https://" + e.hosts["vote.scrutineer"] + ":8443"} {
 		e.await(url, func() bool { return e.get(url+"/healthz") == "ok\n" })
 	}
 }
@@ -243,4 +247,17 @@ func (e *trio) addMember() {
 	}
 	e.run("officer.society", "hustings officer amend --yes --add 1")
 	e.sendCodes()
+}
+
+// restoreFromSeveralBackups does as a group would that has joined role by role, and has no systemd.
+func (e *trio) restoreFromSeveralBackups() {
+	const machine = "vote.outsider"
+	command := "hustings restore https://board.south.example --fingerprint $FINGERPRINT --acme --roles board,issuer,intake --host vote.outsider.example"
+	for _, role := range []string{"board", "issuer", "intake"} {
+		e.send("outsider/"+role, machine+".root/var/lib/hustings/"+role+"/keys/party.key")
+		command += " --backup /media/stick/" + role
+	}
+	e.wipe(machine)
+	e.begin(machine, e.typed(machine, command))
+	e.says(machine, "These nodes are set up")
 }

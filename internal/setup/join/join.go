@@ -11,6 +11,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
+	"os"
 	"path/filepath"
 
 	"hustings/internal/party/registrar"
@@ -103,7 +105,8 @@ func (c *Config) Run(ctx context.Context) (err error) {
 			return err
 		}
 		// A restored machine has nothing of a role that is on another.
-		entered = entered && (confirmed || j.Elsewhere)
+		_, err = os.Stat(j.files().KeyDir)
+		entered = entered && (confirmed || j.Elsewhere && errors.Is(err, fs.ErrNotExist))
 	}
 	if !entered {
 		if len(seats) < len(c.Seats) {

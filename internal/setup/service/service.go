@@ -30,7 +30,7 @@ const acmeCache = "acme-cache"
 
 // Systemd is a machine on which the unit hustings@.service can run.
 type Systemd struct {
-	// LeaveRunning keeps Install from restarting a unit that is running already.
+	// LeaveRunning keeps Install from restarting a node that is running already, and from touching a front.
 	LeaveRunning bool
 
 	// state holds a folder for each role, and config a file of its flags.
@@ -89,7 +89,7 @@ func (s *Systemd) Install(ctx context.Context) (units []Unit, err error) {
 		}
 		units = append(units, unit)
 	}
-	if front.Done {
+	if front.Done && !s.LeaveRunning {
 		unit, err := s.copyFront(ctx, join.FrontFolder, front.Options)
 		if err != nil {
 			return nil, err
