@@ -142,7 +142,8 @@ export function FormView({ editor }: { editor: Editor }) {
       ))}
       <Problems editor={editor} inForm />
       <p class="muted">
-        Paper ballots, sign-in, translations, reserved seats and every other setting are under “The file”, with notes on each.
+        Paper ballots, sign-in, translations, reserved seats and every other setting are under “The file”, with notes on
+        each.
       </p>
     </div>
   );

@@ -11,7 +11,7 @@ import { promisify } from "node:util";
 import type { Page } from "playwright-core";
 import { en } from "../locale/en.ts";
 import { at, generate } from "../protocol/lists.ts";
-import { cast, device, heading, launch, press, unfold } from "./browser.ts";
+import { cast, device, heading, launch, press, shows, unfold } from "./browser.ts";
 import { day } from "./club.ts";
 import { startDesk } from "./desk.ts";
 import { until } from "./engines.ts";
@@ -147,12 +147,29 @@ async function vote(page: Page, [candidate, answer]: Choices) {
   await page.context().close();
 }
 
-await test("members vote online", { concurrency: true }, async (t) => {
+test("a clerk records the envelopes that members have posted", async (t) => {
+  const desk = await startDesk(join(three.dir, "Scrutineer"));
+  t.after(() => desk.stop());
+  const clerk = await open(desk.url);
+  await clerk
+    .getByLabel("Your password")
+    .fill((await three.run("Scrutineer", "roll", "desk", "add", "Ann")).stdout.trim());
+  await click(clerk, "Sign in");
+  await clerk.getByRole("link", { name: "Envelopes" }).click();
+  for (const [i, member] of Object.keys(POSTED).entries()) {
+    const fields = clerk.locator("input[name=code]");
+    for (const [n, { returnCode }] of (await letters(member)).entries()) await fields.nth(n).fill(returnCode);
+    await Promise.all([clerk.waitForEvent("load"), clerk.keyboard.press("Enter")]);
+    assert.match(await clerk.locator("main").innerText(), RegExp(`Write ${i + 1} on the`));
+  }
+});
+
+test("members vote online", { concurrency: true }, async (t) => {
   await Promise.all([
     t.test("by the links in their two mails", async () => {
       const [first = "", second = ""] = mail.linksTo("m0@example.org");
       const page = await open(first);
-      await unfold(page, "typeInstead");
+      await shows(page, "welcomeSignIn");
       await page.goto(second);
       await vote(page, ONLINE.m0);
     }),
@@ -174,6 +191,7 @@ await test("members vote online", { concurrency: true }, async (t) => {
     t.test("by typing the codes in their two letters", async () => {
       const both = await letters("m4");
       const page = await open(at(both, 0).address);
+      await unfold(page, "typeInstead");
       await page.getByLabel("Voting code 1").fill(at(both, 0).code);
       await typeCode(page, "Voting code 2", at(both, 1).code);
       await vote(page, ONLINE.m4);
@@ -181,7 +199,7 @@ await test("members vote online", { concurrency: true }, async (t) => {
   ]);
 });
 
-await test("a member who has voted by link gets no second vote by signing in", async () => {
+test("a member who has voted by link gets no second vote by signing in", async () => {
   const page = await open(at(mail.linksTo("m0@example.org"), 0));
   await page.getByText(en.welcomeUsedText).waitFor();
   await goToPortal(page);
@@ -190,30 +208,18 @@ await test("a member who has voted by link gets no second vote by signing in", a
   await heading(page, en.usedTitle);
 });
 
-await test("the officer's page shows the checklist, and each class's turnout", async (t) => {
+test("the officer's page shows the checklist, and each class's turnout", async (t) => {
   const server = await serveOfficerPage(join(three.dir, "officer"));
+  t.after(server.stop);
   const page = await open(server.url);
-  t.after(() => page.close().finally(server.stop));
   await click(page, "Checklist and turnout");
   const rows = ["North 20 3 3 15.0%", "South 20 1 1 5.0%", "All members 40 4 4 10.0%", "intake:1 Outsider ready"];
   for (const name of rows) await page.getByRole("row", { name }).waitFor();
   await inspect(page, "officer-progress");
+  await page.close();
 });
 
-await test("envelopes are recorded at the desk, and opened unless their member has voted online", async (t) => {
-  const desk = await startDesk(join(three.dir, "Scrutineer"));
-  t.after(() => desk.stop());
-  const clerk = await open(desk.url);
-  await clerk.getByLabel("Your password").fill((await three.run("Scrutineer", "roll", "desk", "add", "Ann")).stdout.trim());
-  await click(clerk, "Sign in");
-  await clerk.getByRole("link", { name: "Envelopes" }).click();
-  for (const [i, member] of Object.keys(POSTED).entries()) {
-    const fields = clerk.locator("input[name=code]");
-    for (const [n, { returnCode }] of (await letters(member)).entries()) await fields.nth(n).fill(returnCode);
-    await clerk.keyboard.press("Enter");
-    await clerk.getByText(`Write ${i + 1} on the`).waitFor();
-  }
-
+test("after the close, an envelope is opened unless its member has voted online", async () => {
   await three.run("officer", "officer", "stop");
   await until("the close", async () => (await (await fetch(`${replica}/status`)).text()).includes('"phase":"mixing"'));
   await three.run("Scrutineer", "paper", "mark", "--out", "../marked.csv");
@@ -227,11 +233,20 @@ await test("envelopes are recorded at the desk, and opened unless their member h
   await three.run("officer", "officer", "papers", "../papers.csv");
 });
 
-await test("both checkers accept the record, whose result is one vote of each member who voted", async () => {
+test("both checkers accept the record, whose result is one vote of each member who voted", async () => {
   await three.run("officer", "results", replica, "--election", fingerprint, "--follow", "--export", "record");
   const checker = fileURLToPath(new URL("../checker/main.ts", import.meta.url));
   await promisify(execFile)(process.execPath, ["--import", "tsx", checker, join(three.dir, "officer/record")]);
   const counted = Object.values({ ...POSTED, ...ONLINE }).flat();
   const totals = (options: string[]) => options.map((option) => counted.filter((each) => each === option).length);
-  console.log(three.read("officer/results/results.json"), totals(CANDIDATES), totals(ANSWERS));
+  const { result } = JSON.parse((await three.run("officer", "verify", "record", "--json")).stdout) as {
+    result: { contests: { winners: number[]; stages: { votes: object }[] }[] };
+  };
+  const firstStages = result.contests.map(({ stages }) => Object.values(at(stages, 0).votes).map(Number));
+  assert.deepEqual(firstStages, [totals(CANDIDATES), totals(ANSWERS)]);
+  // The online votes alone would have tied Birch with Alder.
+  assert.deepEqual(
+    result.contests.map(({ winners }) => winners),
+    [[2], [1]],
+  );
 });

@@ -6,6 +6,7 @@ import { mkdirSync, mkdtempSync, readFileSync, rmSync, writeFileSync } from "nod
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { promisify } from "node:util";
+import { PATIENCE_MS } from "./browser.ts";
 import { PROGRAM } from "./cluster.ts";
 import { freePort, until } from "./engines.ts";
 
@@ -36,7 +37,7 @@ export class Three {
   }
 
   run(party: Party, ...args: string[]) {
-    return promisify(execFile)(PROGRAM, [...args, "--yes"], { cwd: join(this.dir, party) });
+    return promisify(execFile)(PROGRAM, [...args, "--yes"], { cwd: join(this.dir, party), timeout: 2 * PATIENCE_MS });
   }
 
   /** Starts a command that goes on until `stop`. */

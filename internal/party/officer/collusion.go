@@ -29,7 +29,11 @@ const (
 	pageHosts
 	claimSide
 	ballotSide
-	assets
+	// codeHolders are the registrars and the owners of their portals. They can get a member's code, and so learn the member's slot.
+	codeHolders
+	// Each registrar's codes are an asset of their own, from this one on.
+	firstCodes
+	assets = firstCodes + election.MaxRegistrars
 )
 
 var assetOf = map[election.Role]asset{
@@ -79,6 +83,15 @@ func organisationsOf(m *election.Manifest) (all []organisation) {
 		if p.Role == m.HostRole() && m.ServesMembers(p) && len(m.PageAddresses) == 0 {
 			give(pageHosts, card.Name)
 		}
+	}
+	for i, card := range m.Registrars {
+		holders := []string{card.Name}
+		owner := m.CodePageOf(i).PortalOwner
+		if owner != "" && owner != card.Name {
+			holders = append(holders, owner)
+		}
+		give(codeHolders, holders...)
+		give(firstCodes+asset(i), holders...)
 	}
 	give(pageHosts, m.ClaimCarriers...)
 	if len(m.ClaimCarriers) == 0 {
@@ -141,8 +154,12 @@ func (l limits) aims() []aim {
 	atLeast := func(n int, a asset, does string) power {
 		return power{does, []asset{a}, func(h holdings) bool { return h[a] >= n }}
 	}
+	var codes []asset
+	for i := range l.Registrars {
+		codes = append(codes, firstCodes+asset(i))
+	}
 	return []aim{{"To forge a vote", []power{
-		atLeast(l.total[registrars], registrars, "vote for members who do not"),
+		{"vote for members who do not", codes, func(h holdings) bool { return slices.Min(h[firstCodes:][:len(codes)]) > 0 }},
 		atLeast(l.IssuerThreshold, issuers, "add a false ballot for each member who begins to vote and does not finish"),
 		atLeast(1, pageHosts, "change the votes of members to whom they give the voting page, which shows if a member checks"),
 		{"add paper ballots for members who do not vote", []asset{officers, registrars}, func(h holdings) bool {
@@ -152,13 +169,13 @@ func (l limits) aims() []aim {
 	}}, {"To read a vote", []power{
 		atLeast(1, pageHosts, "read the votes of members to whom they give the voting page"),
 		{"open every encrypted ballot, which in a quiet poll any registrar could match to a member", []asset{mixers, custodians}, l.opens},
-		{"also match each ballot to its member in a busy poll", []asset{mixers, custodians, registrars, claimSide, ballotSide}, func(h holdings) bool {
-			return l.opens(h) && min(h[registrars], h[claimSide], h[ballotSide]) > 0
+		{"also match each ballot to its member in a busy poll", []asset{mixers, custodians, codeHolders, claimSide, ballotSide}, func(h holdings) bool {
+			return l.opens(h) && min(h[codeHolders], h[claimSide], h[ballotSide]) > 0
 		}},
 		{"have a few chosen ballots opened by keeping two records, which voids the election", []asset{replicas, mixers}, l.forks},
 	}}, {"To stop the poll, on purpose or by a failure", []power{
 		{"halt all voting until they return", []asset{replicas, mixers, issuers, claimTakers, intakes, pageHosts}, l.halts},
-		atLeast(1, registrars, "keep members from voting, by withholding their codes"),
+		atLeast(1, codeHolders, "keep members from voting, by withholding their codes"),
 		{"close the poll early", []asset{replicas}, l.outvotes},
 		{"prevent any result, even after seeing it", []asset{mixers, custodians}, l.withholds},
 		{"prevent any result, by not signing for the paper ballots", []asset{officers, registrars}, func(h holdings) bool {

@@ -78,3 +78,28 @@ func TestCoalitionsFitTheBoard(t *testing.T) {
 		}
 	}
 }
+
+// A portal's owner can stand in for its registrar online, but cannot sign for papers. A chair has none of these powers.
+func TestPortalsAndPaperWidenCoalitions(t *testing.T) {
+	m, err := withParties(t, strings.ReplaceAll(string(Layouts[1].Template(today)), `"Your `, `"`)+`chair_decides = true
+[paper]
+return_address = "1 Quay"
+[[sign_in]]
+registrar = "Society"
+address = "https://codes.example"
+portal = "https://portal.example"
+portal_owner = "Cloud"
+[[group]]
+name = "Chair"
+roles = ["chair"]`)
+	got := strings.Join(strings.Fields(Collusion(&m)), " ")
+	for _, want := range []string{
+		`who do not, it takes any one of "Society" and "Cloud", with "Scrutineer".`,
+		`who do not vote, it takes "Ann", "Society" and "Scrutineer" together.`,
+		`the paper ballots, it takes any one of "Ann", "Society" and "Scrutineer".`,
+	} {
+		if err != nil || !strings.Contains(got, want) || strings.Contains(got, "Chair") {
+			t.Errorf("%v: there is no %s in: %s", err, want, got)
+		}
+	}
+}
