@@ -47,10 +47,22 @@ func TestPaperIsCountedAndKeptApart(t *testing.T) {
 		"3 valid, 1 blank", "the online ballots alone give the same outcome.\nElected: Candidate 1; Candidate 2",
 		"Majority met: 4 of 5 votes were for", "Quorum met: 5 of 8 members", "the motion would not be carried.\nThe motion is carried.",
 		"Members left 2 votes to the chair, who chose For", "Members' own votes: 2 for, 1 against and 0 abstaining.",
-		"2 were cast online and are proved, and 3 were cast on paper", "NOT verified. The record shows that they were signed for",
+		"proved: 2. Paper ballots, which are only attested: 3.", "NOT verified. The record shows that they were signed for",
 	} {
 		if !strings.Contains(text.String(), want) {
 			t.Errorf("the report lacks %q:\n%s", want, &text)
+		}
+	}
+}
+
+// Whichever way the lot falls, a paper that spares a candidate from it has decided something.
+func TestAPaperThatBreaksATieDecides(t *testing.T) {
+	t.Parallel()
+	e := electiontest.New(t, electiontest.Config{}).Election
+	facts := election.Facts{Turnout: make([]count.Turnout, 1), Piles: []election.Pile{electiontest.Pile(1, 1, 1, 2)}}
+	for seed := range byte(20) {
+		if got := e.Poll(facts, e.NewTallies()).Count(count.Seed{seed}).Contests[1]; !got.Paper.Decided {
+			t.Errorf("seed %d: got %+v", seed, got.Paper)
 		}
 	}
 }

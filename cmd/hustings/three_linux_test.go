@@ -47,23 +47,7 @@ type trio struct {
 // The scrutineer then adds two fronts, loses all three machines during the poll, and restores each with the runbook's one command.
 func TestThreeParties(t *testing.T) {
 	t.Parallel()
-	hosts := []string{"officer.society", "cast.outsider", "front.scrutineer", "spare.scrutineer"}
-	for _, party := range threeParties {
-		hosts = append(hosts, "vote."+party, "mixer."+party)
-	}
-	e := &trio{invited: &invited{guided: &guided{world: newWorld(t, hosts...)}, running: map[string]*process{}}}
-	e.joins = map[string]string{}
-	e.mail = smtptest.Start(t, smtptest.Options{})
-	for name, script := range map[string]string{"systemctl": systemctl, "systemd-sysusers": "#!/bin/sh\n", "chown": "#!/bin/sh\n"} {
-		e.write("bin/"+name, script)
-	}
-	e.run("", "chmod +x bin/*; mkdir society scrutineer outsider")
-	e.env = append(e.env, "PATH="+e.path("bin")+":"+os.Getenv("PATH"))
-	for _, host := range hosts {
-		e.wipe(host)
-		t.Cleanup(func() { e.powerOff(host) })
-	}
-
+	e := newTrio(t)
 	e.join()
 	e.open()
 	if e.commands > 12 {
@@ -82,6 +66,26 @@ func TestThreeParties(t *testing.T) {
 	e.vote("against")
 	e.run("officer.society", "hustings officer stop --yes")
 	e.contains(e.run("officer.society", "hustings results --follow "+e.replica()), "Ballots      3", "The motion is carried", "Verified")
+}
+
+func newTrio(t *testing.T) *trio {
+	hosts := []string{"officer.society", "cast.outsider", "front.scrutineer", "spare.scrutineer"}
+	for _, party := range threeParties {
+		hosts = append(hosts, "vote."+party, "mixer."+party)
+	}
+	e := &trio{invited: &invited{guided: &guided{world: newWorld(t, hosts...)}, running: map[string]*process{}}}
+	e.joins = map[string]string{}
+	e.mail = smtptest.Start(t, smtptest.Options{})
+	for name, script := range map[string]string{"systemctl": systemctl, "systemd-sysusers": "#!/bin/sh\n", "chown": "#!/bin/sh\n"} {
+		e.write("bin/"+name, script)
+	}
+	e.run("", "chmod +x bin/*; mkdir society scrutineer outsider")
+	e.env = append(e.env, "PATH="+e.path("bin")+":"+os.Getenv("PATH"))
+	for _, host := range hosts {
+		e.wipe(host)
+		t.Cleanup(func() { e.powerOff(host) })
+	}
+	return e
 }
 
 func (e *trio) replica() string { return "https://" + e.hosts["vote.society"] + ":8443" }
@@ -130,11 +134,12 @@ func (e *trio) begin(machine, script string) {
 	e.running[machine] = e.start(machine, script+" >said 2>&1 & echo $! >pid")
 }
 
-func (e *trio) join() {
+// join takes pairs of old and new text for the election file.
+func (e *trio) join(edits ...string) {
 	const officer = "officer.society"
 	e.run(officer, e.step(officer, "The officer writes the election"))
 	e.editElection(officer + "/election.toml")
-	e.write(officer+"/election.toml", strings.ReplaceAll(e.read(officer+"/election.toml"), `"Your `, `"The `))
+	e.write(officer+"/election.toml", strings.NewReplacer(append(edits, `"Your `, `"The `)...).Replace(e.read(officer+"/election.toml")))
 	e.begin(officer, e.step(officer, "The officer invites the parties"))
 	e.says(officer, "setup/groups.txt")
 	for _, party := range threeParties {

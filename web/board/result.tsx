@@ -5,7 +5,7 @@ import { at, sum } from "../protocol/lists.ts";
 import type { Election } from "../protocol/manifest.ts";
 import { margins, type Margin } from "../protocol/margin.ts";
 import { isStv } from "../protocol/marks.ts";
-import { orderOfElection, voted, type Result } from "../protocol/result.ts";
+import { wasInLot, orderOfElection, voted, type Result } from "../protocol/result.ts";
 import { Bar, Busy, Disclosure, Fact, Icon, Notice } from "../ui/parts.tsx";
 import { explainRule } from "../ui/rules.ts";
 import { OptionName, Own, useText } from "../ui/text.tsx";
@@ -73,10 +73,6 @@ function Winners({ contest, result }: ContestProps) {
   const { t } = useText();
   const ordered = isStv(contest.rule) && !contest.question && result.winners.length > 1;
   const winners = ordered ? orderOfElection(result).flat() : result.winners;
-  const byLot = (option: number) =>
-    result.stages.some(
-      ({ lot, surplus, seat_lot }) => (!surplus && lot?.includes(option)) || seat_lot?.includes(option),
-    );
   const [some, none] = contest.question
     ? (["chosen", "nothingChosen"] as const)
     : (["elected", "nobodyElected"] as const);
@@ -87,7 +83,7 @@ function Winners({ contest, result }: ContestProps) {
       </span>
       {winners.map((option) => (
         <strong key={option}>
-          <Icon name="good" /> <OptionName contest={contest} option={option} /> {byLot(option) && t("byLot")}
+          <Icon name="good" /> <OptionName contest={contest} option={option} /> {wasInLot(result, option) && t("byLot")}
         </strong>
       ))}
     </div>

@@ -5,6 +5,7 @@ import { at, generate, sum } from "../protocol/lists.ts";
 import { isShort, isStv, type Marks, type Rule, type Shape } from "../protocol/marks.ts";
 import {
   voted,
+  wasInLot,
   type ContestResult,
   type LimitResult,
   type MotionResult,
@@ -217,13 +218,14 @@ function countBothSets(poll: Poll): ContestResult[] {
   if (!poll.boxes.some(({ piles }) => piles?.length)) return together;
   const proved = { ...poll, boxes: poll.boxes.map((box) => ({ ...box, piles: [] })) };
   const attested = { ...poll, boxes: poll.boxes.map((box) => ({ ...box, papers: [] })) };
-  const outcome = ({ winners, tied = [] }: Pick<ContestResult, "winners" | "tied">) => JSON.stringify([winners, tied]);
+  const outcome = ({ winners, tied = [], stages }: Pick<ContestResult, "winners" | "tied" | "stages">) =>
+    JSON.stringify([winners, tied, winners.filter((winner) => wasInLot({ stages }, winner))]);
   return countContests(proved).map((alone, index) => {
     const { stages, seed, ...result } = at(together, index);
     const paper = {
       proved: describeSet(proved, index),
       attested: describeSet(attested, index),
-      decided: outcome(alone) !== outcome(result),
+      decided: outcome(alone) !== outcome(at(together, index)),
       winners_without: alone.winners,
     };
     return { ...result, paper, stages, seed };

@@ -136,3 +136,7 @@ export function resultDigest(result: Result): Uint8Array {
   );
   return sha256(join([utf8("hustings/v1/result"), ...numbers.map((number) => uint(8, number))]));
 }
+
+/** Leaves out a lot for the order of two surpluses, which takes nobody's seat. */
+export const wasInLot = ({ stages }: Pick<ContestResult, "stages">, option: number) =>
+  stages.some(({ lot, surplus, seat_lot }) => (!surplus && lot?.includes(option)) || seat_lot?.includes(option));

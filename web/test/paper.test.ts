@@ -2,6 +2,7 @@
 import assert from "node:assert/strict";
 import { readdirSync, readFileSync } from "node:fs";
 import { after, test } from "node:test";
+import { setTimeout } from "node:timers/promises";
 import { pathToFileURL } from "node:url";
 import type { Page } from "playwright-core";
 import { en } from "../locale/board/texts.ts";
@@ -163,4 +164,23 @@ test("paper ballots beside online ones", async () => {
   assert.match(declaration, /Ballots: 5, of which 3 on paper\. Members: 6\. Turnout: 83\.3%/);
   assert.match(declaration, /Elected: Birch decided by paper ballots .*online ballots alone would have elected Alder/);
   assert.match(declaration, /On paper attested Alder 2 0 Birch 0 3 Cedar 0 0/);
+});
+
+test("a held result appears on the board page by itself, though the club restarts", async (t) => {
+  const meeting = Math.ceil(Date.now() / 1000) * 1000 + 30_000;
+  const time = (ms: number) => new Date(ms).toISOString().replace(".000", "");
+  const times = `closes = "${time(meeting - 1000)}"\nhold_result_until = "${time(meeting)}"`;
+  const file = ELECTION.replace(/^closes = .*/m, times).replace(/\[paper]\n.*/, "");
+  const held = await startClub({ "election.toml": file, "members.csv": members });
+  t.after(() => held.stop());
+  await held.vote("m1", "--mark", "board=3");
+  await held.officer("stop");
+  const board = await visit(`${held.url}/board`);
+  await board.getByText("The result is held until").waitFor();
+  await held.says("The result is held");
+  await held.restart(undefined, "The result is held");
+  await setTimeout(meeting - 1000 - Date.now());
+  assert.doesNotMatch(await text(board), /Elected/);
+  await shows(board, "resultSigned");
+  assert.match(await text(board), /Elected Cedar/);
 });

@@ -49,6 +49,9 @@ func TestErrorsNameTheLineAndTheFix(t *testing.T) {
 		{`name = "Third Candidate"`, `name = "first  candidate"`, "tells them apart"},
 		{`name = "Second Candidate"`, `name = " "`, "name is empty"},
 		{"# [translations.es]", "[translations.es]\n\"Yearly election\" = \"Elección\"", "copy the original exactly"},
+		{`# hold_result_until = "2030-05`, `hold_result_until = "2030-04`, "must be after the closing time"},
+		{`# hold_result_until = "2030`, `hold_result_until = "2031`, "by at most 92 days"},
+		{"# [paper]", "[paper]\nreturn_address = ' '", "needs a return_address"},
 		{"version = 5", "version = 6", "reads version 5"},
 		{"version = 5", "novelty = true\nversion = 6", "has version 6"},
 	} {

@@ -71,7 +71,7 @@ func (v *contestVotes) addMarking(q Question, rankings *Papers, pile Pile, weigh
 type PaperResult struct {
 	Proved   SetResult `json:"proved"`
 	Attested SetResult `json:"attested"`
-	// Decided says that the online ballots alone give other winners, or another tie. WinnersWithout are their winners.
+	// Decided says that the online ballots alone give other winners, another tie, or other winners by lot. WinnersWithout are their winners.
 	Decided        bool  `json:"decided"`
 	WinnersWithout []int `json:"winners_without"`
 }
@@ -105,10 +105,15 @@ func (p *Poll) notePaper(results []ContestResult, seed Seed) {
 		results[i].Paper = &PaperResult{
 			Proved:         proved.describeSet(i),
 			Attested:       attested.describeSet(i),
-			Decided:        !slices.Equal(alone.Winners, results[i].Winners) || !slices.Equal(alone.Tied, results[i].Tied),
+			Decided:        !alone.sameOutcome(&results[i]),
 			WinnersWithout: append([]int{}, alone.Winners...),
 		}
 	}
+}
+
+func (r *ContestResult) sameOutcome(other *ContestResult) bool {
+	return slices.Equal(r.Winners, other.Winners) && slices.Equal(r.Tied, other.Tied) &&
+		slices.Equal(filter(r.Winners, r.wasInLot), filter(r.Winners, other.wasInLot))
 }
 
 func (p *Poll) describeSet(question int) SetResult {
@@ -128,7 +133,7 @@ func (p *Poll) describeSet(question int) SetResult {
 
 func (r *ContestResult) notePaper(notes *sentences, names []string) {
 	p := r.Paper
-	notes.say("Of its ballots, %d were cast online and are proved, and %d were cast on paper and are only attested.", p.Proved.Papers, p.Attested.Papers)
+	notes.say("Online ballots, which are proved: %d. Paper ballots, which are only attested: %d.", p.Proved.Papers, p.Attested.Papers)
 	switch {
 	case !p.Decided:
 		notes.say("Paper ballots did not decide it: the online ballots alone give the same outcome.")
@@ -137,7 +142,7 @@ func (r *ContestResult) notePaper(notes *sentences, names []string) {
 	case r.Rule == Motion:
 		notes.say("Paper ballots DECIDED it: on the online ballots alone, the motion would not be carried.")
 	case slices.Equal(p.WinnersWithout, r.Winners):
-		notes.say("Paper ballots DECIDED who is tied. The online ballots alone give the same winners.")
+		notes.say("Paper ballots DECIDED who is tied, or who needed a lot. The online ballots alone give the same winners.")
 	case len(p.WinnersWithout) == 0:
 		notes.say("Paper ballots DECIDED it: the online ballots alone give no winner.")
 	default:

@@ -107,14 +107,17 @@ func (r *ContestResult) motionOutcome() string {
 	}
 }
 
+// wasInLot leaves out a lot for the order of two surpluses, which takes nobody's seat.
+func (r *ContestResult) wasInLot(candidate int) bool {
+	return slices.ContainsFunc(r.Stages, func(s Stage) bool {
+		return s.Surplus == 0 && slices.Contains(s.Lot, candidate) || slices.Contains(s.SeatLot, candidate)
+	})
+}
+
 func (r *ContestResult) listWinners(names []string) string {
 	marked := slices.Clone(names)
 	for _, c := range r.Winners {
-		// A lot for the order of two surpluses takes nobody's seat.
-		drawn := func(s Stage) bool {
-			return s.Surplus == 0 && slices.Contains(s.Lot, c) || slices.Contains(s.SeatLot, c)
-		}
-		if slices.ContainsFunc(r.Stages, drawn) {
+		if r.wasInLot(c) {
 			marked[c-1] += " (by lot)"
 		}
 		if r.WithoutLimits != nil && !slices.Contains(r.WithoutLimits, c) {

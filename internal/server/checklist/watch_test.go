@@ -63,6 +63,16 @@ func TestTheWatchTellsOfEachTroubleOnceAsItBeginsAndEnds(t *testing.T) {
 	}
 }
 
+func TestAHeldResultIsNoTrouble(t *testing.T) {
+	var w Watch
+	s := &boardapi.Status{Joined: true, CountRests: true, Summary: election.Summary{Phase: election.Mixing}}
+	for hour := range int64(3) {
+		if alerts := w.Alerts(Look{At: time.Unix(1e9+3600*hour, 0), Status: s, List: &List{}, Free: 500, Size: 1000}); len(alerts) > 0 {
+			t.Fatal(alerts)
+		}
+	}
+}
+
 func TestADiskWillFillByItsPace(t *testing.T) {
 	for perMinute, want := range map[float64]bool{1: false, 3: true} {
 		var w Watch

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 
 	"hustings/internal/protocol/election"
 	"hustings/internal/util/sheet"
@@ -80,7 +81,9 @@ func ReadEnvelopes(e *election.Election, data []byte) (envelopes []Envelope, err
 	codeColumns, checkColumns := numbered("code", e), numbered("check", e)
 	var names []string
 	header := func(cells []string) error {
-		names = cells
+		for _, cell := range cells {
+			names = append(names, strings.ReplaceAll(cell, " ", "_"))
+		}
 		for _, name := range append([]string{"envelope"}, codeColumns...) {
 			if !slices.Contains(names, name) {
 				return fmt.Errorf("the heading lacks the column %q", name)

@@ -1,0 +1,54 @@
+package main
+
+import (
+	"encoding/csv"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+)
+
+// TestABureausPapers has two registrars take a scanning bureau's files, and a chair who joins with their group.
+// Both members post an envelope, and the first also votes online.
+func TestABureausPapers(t *testing.T) {
+	t.Parallel()
+	const officer, first, second = "officer.society", "vote.society", "vote.scrutineer"
+	e := newTrio(t)
+	e.join("# chair_decides", "chair_decides", "# [paper]\n# ", "[paper]\n", "Society\"\nroles = [", "Society\"\nroles = [\"chair\", ")
+	e.open()
+	envelopes := "Envelope;Code 1;Code 2\r\n"
+	for member := range 2 {
+		envelopes += fmt.Sprintf("%d;%s;%s\r\n", member+1, e.returnCode(first, member), e.returnCode(second, member))
+	}
+	e.write(first+"/bureau.csv", envelopes)
+	for _, machine := range []string{officer, first, second} {
+		e.write(machine+"/papers.csv", "paper number,rules\n1,chair\n")
+		e.write(machine+"/stuffed.csv", "paper number,rules\n1,chair\n2,against\n")
+		e.write(machine+"/board.blt", "3 2\n1 3 1 0\n0\n\"First Nominee\"\n\"Second Nominee\"\n\"Third Nominee\"\n\"Board\"\n")
+	}
+
+	e.vote("'the chair decides'")
+	e.run(officer, "hustings officer stop --yes")
+	e.await("the close", func() bool {
+		_, err := e.try(first, "hustings paper mark --yes bureau.csv --out ../"+second+"/envelopes.csv")
+		return err == nil
+	})
+	e.contains(e.run(second, "hustings paper mark --yes envelopes.csv --out checked.csv"), "Envelopes to open: 1.")
+	e.run(first+"/chair", "hustings chair direct --yes rules for")
+
+	const files = " --yes papers.csv board=board.blt"
+	e.refused(first, "hustings paper attest --yes stuffed.csv board=board.blt", "more papers")
+	e.run(first, "hustings paper attest"+files)
+	e.refused(officer, "hustings officer papers"+files, "registrar:2")
+	e.run(second, "hustings paper attest"+files)
+	e.run(officer, "hustings officer papers"+files)
+	e.contains(e.run(officer, "hustings results --follow "+e.replica()), "Elected: Third Nominee", "The motion is carried", "Verified", "Members left 2 votes to the chair")
+}
+
+// returnCode reads one from the file that a registrar would give a printer.
+func (e *trio) returnCode(machine string, member int) string {
+	e.run(machine, fmt.Sprintf("hustings roll export --yes --member %05d --out printer%[1]d; cp printer%[1]d/*.csv printer.csv", member))
+	rows, err := csv.NewReader(strings.NewReader(strings.TrimPrefix(e.read(machine+"/printer.csv"), "\ufeff"))).ReadAll()
+	e.check(err)
+	return rows[1][slices.Index(rows[0], "return_code")]
+}
