@@ -10,7 +10,6 @@ import (
 	"hustings/internal/crypto/shuffle"
 	"hustings/internal/crypto/shuffle/lists"
 	"hustings/internal/crypto/shuffle/vec"
-	"hustings/internal/util/pages"
 	"hustings/internal/util/parallel"
 )
 
@@ -30,9 +29,9 @@ func (s *Shuffler) ShuffleTo(ctx context.Context, input lists.List, count int, p
 	if err != nil {
 		return err
 	}
-	go s.Places(count) // The permutation is drawn while the first chunk is on its way.
+	go s.places(count) // The permutation is drawn while the first chunk is on its way.
 	layout := s.Layout(count)
-	r := &run{Shuffler: s, in: in, layout: layout, output: pages.Make[byte](count * layout.CellSize())}
+	r := &run{Shuffler: s, in: in, layout: layout, output: s.tables.column(count * layout.CellSize())}
 	j := work.Start(ctx)
 	for column := range r.layout.Columns() {
 		err = r.shuffleColumn(j, column)
@@ -75,7 +74,7 @@ type run struct {
 
 // shuffleColumn makes one column of the output. Each chunk of the input is a stored step.
 func (r *run) shuffleColumn(j *lists.Job, column int) error {
-	r.roots = pages.Make[byte](len(r.output))
+	r.roots = r.tables.column(len(r.output))
 	r.rooted.Store(0)
 	return j.Each(1/float64(r.layout.Columns()), r.layout.Blocks(), func(block int) error {
 		i := r.layout.ChunkAt(block, column)
@@ -101,7 +100,7 @@ func (r *run) shuffleColumn(j *lists.Job, column int) error {
 // scatter puts the cells of one block of the input in their places in a column.
 func (r *run) scatter(column, cells []byte, block int) {
 	size := r.layout.CellSize()
-	places := r.Places(r.layout.Rows)[block*r.layout.ChunkRows():][:len(cells)/size]
+	places := r.places(r.layout.Rows)[block*r.layout.ChunkRows():][:len(cells)/size]
 	// Each write misses the cache. With no call in the loop, many of those misses overlap.
 	for at := 0; at < size; at += group.ElementSize {
 		for row, place := range places {
@@ -131,7 +130,7 @@ func (r *run) reencrypt(in lists.Span, column, rows int) (fresh, roots []byte, e
 	var rootless atomic.Bool
 	err = parallel.Ranges(rows, vec.PointBlock, func(first, end int) error {
 		part := in.Part(first, end)
-		randomness := r.Randomness(part.First, part.First+end-first)
+		randomness := r.randomness(part.First, part.First+end-first)
 		for within, c := range r.layout.Elements(column) {
 			err := part.Visit(1, c, 1, func(lo, hi int, encoded, known []byte) error {
 				from, to := (first+lo)*cell, (first+hi)*cell
@@ -142,7 +141,7 @@ func (r *run) reencrypt(in lists.Span, column, rows int) (fresh, roots []byte, e
 					defer lists.SetComponent(fresh[from:to], cell, within, sums)
 					defer lists.SetComponent(roots[from:to], cell, within, found)
 				}
-				rooted, err := r.Group.TranslateVarTime(sums, found, encoded, known, r.tables.Table(c), randomness[lo:hi])
+				rooted, err := r.Group.TranslateVarTime(sums, found, encoded, known, r.tables.key.Table(c), randomness[lo:hi])
 				if !rooted {
 					rootless.Store(true)
 				}

@@ -101,3 +101,18 @@ func TestNoPartOfAnUnfinishedColumnLeaves(t *testing.T) {
 		}
 	}
 }
+
+// Wide ballots use up the memory that was set aside, and a wrong count makes it useless.
+func TestPreparingChangesNoShuffle(t *testing.T) {
+	p := newColumnPoll(t, group.Ristretto255(), 20, 3)
+	want := must(p.shuffler(0).Shuffle(t.Context(), p.list(p.ballots), p.count, lists.Work{}))
+	tables := NewTables(p.Params, p.count)
+	tables.Build()
+	for _, count := range []int{p.count, p.count + 1, p.count - 1} {
+		tables.SetAside(count)
+		got := must(tables.Shuffler([32]byte{}).Shuffle(t.Context(), p.list(p.ballots), p.count, lists.Work{}))
+		if !bytes.Equal(got, want) || len(tables.room) > 0 {
+			t.Errorf("memory for %d ballots changed the output, or was not taken", count)
+		}
+	}
+}

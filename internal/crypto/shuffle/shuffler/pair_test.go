@@ -39,13 +39,13 @@ func (p *poll) prove(m mixed, salt [64]byte) mixed {
 	m.Salt = salt
 	return p.cheat(m, func(round int, pr *prover) {
 		if m.Role == shuffle.First && round == 0 {
-			copy(pr.source, pr.Places(p.count))
+			copy(pr.source, pr.places(p.count))
 		} else if m.Role == shuffle.First && round == 2 {
 			weights, moved := vec.ShortWeights(&pr.T, 0, len(pr.source)), make(vector, p.count)
 			for i := range moved {
 				moved[i] = weights[pr.source[i]]
 			}
-			pr.weightedRandomness = vec.Neg(group.InnerProduct(moved, pr.Randomness(0, p.count)))
+			pr.weightedRandomness = vec.Neg(group.InnerProduct(moved, pr.randomness(0, p.count)))
 		}
 	})
 }

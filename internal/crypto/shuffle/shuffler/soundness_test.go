@@ -275,7 +275,7 @@ func TestBoxesShareNoProofAndNoSecret(t *testing.T) {
 		}
 	}
 	first, second := New(boxes[0], [32]byte{}, 0), New(boxes[1], [32]byte{}, 0)
-	if slices.Equal(first.Places(30), second.Places(30)) || first.Randomness(0, 1)[0] == second.Randomness(0, 1)[0] {
+	if slices.Equal(first.places(30), second.places(30)) || first.randomness(0, 1)[0] == second.randomness(0, 1)[0] {
 		t.Error("one seed gives two boxes the same secrets")
 	}
 }
