@@ -158,25 +158,10 @@ func RunWith(ctx context.Context, n *node.Node, options Options) error {
 func (b *box) work(stage Stage, name string) lists.Work {
 	return lists.Work{Store: b.steps(name), Progress: func(fraction float64) {
 		b.progress(stage, fraction)
-		b.occupy(stage)
 		if b.options.Progress != nil {
 			b.options.Progress(b.index, stage, fraction)
 		}
 	}}
-}
-
-// longList is the size of list from which a shuffle or proof is worth keeping the cores for.
-const longList = 16 << 20
-
-// occupy tells the relay that a stage needs the cores.
-func (b *box) occupy(stage Stage) {
-	switch {
-	case b.BoxStatus(b.index).Input.Size() < longList:
-	case stage == Shuffle:
-		b.Swarm.Occupy(relay.Shuffling)
-	case stage == Proof:
-		b.Swarm.Occupy(relay.Proving)
-	}
 }
 
 func (b *box) steps(name string) steps {

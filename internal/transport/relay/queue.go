@@ -93,7 +93,6 @@ func (q *queue) first(best *want, judge func(*want) fit) *want {
 func (s *Swarm) requeue(w *want) {
 	open := s.wants[w.hash] == w
 	w.rank = w.rankNow()
-	s.noteBlocking(w, open)
 	for _, p := range s.peers {
 		p.queue.update(w, open && (w.suppliers|w.named)&p.bit != 0)
 	}

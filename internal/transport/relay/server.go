@@ -211,8 +211,7 @@ func (s *Server) serveChunk(w http.ResponseWriter, r *http.Request, party bool) 
 	}
 	bytesAsked := max(0, min(size, int(content.Size())-start))
 	s.swarm.mu.Lock()
-	willing := lent || priority == First || !s.swarm.leavesToPeers(h)
-	free := willing && s.swarm.maySend(priority, bytesAsked)
+	free := s.swarm.maySend(priority, bytesAsked)
 	s.swarm.mu.Unlock()
 	if !free {
 		refuse(w, http.StatusServiceUnavailable, "busy", "more urgent data is being served first")

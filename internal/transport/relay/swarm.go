@@ -52,9 +52,6 @@ type Swarm struct {
 	maxListed  int
 	// usualChunk is about the length of the longest recent chunk.
 	usualChunk int
-	// occupied is when each occupation ends, and blocking counts the wants that are so marked.
-	occupied [Proving + 1]time.Time
-	blocking int
 }
 
 type peer struct {
@@ -100,8 +97,6 @@ type want struct {
 	borrowers int
 	// readers counts those who wait for this very chunk, and do not merely fetch it ahead.
 	readers int
-	// blocking says that it is urgent, and has readers.
-	blocking bool
 	// done is closed once the chunk is in the store, or in borrowed.
 	done     chan struct{}
 	borrowed []byte
