@@ -1,6 +1,10 @@
 package relay
 
-import "time"
+import (
+	"time"
+
+	"hustings/internal/protocol/election"
+)
 
 // Priority says how urgent a chunk is. Its value is the urgency of RFC 9218.
 type Priority int
@@ -25,7 +29,9 @@ const (
 	retryCredit, retryAfter = 2 * time.Second, 2 * time.Second
 	// For each urgent byte that travels in one direction, relayShare other bytes may travel
 	// in the opposite direction.
-	relayShare = 0.9
+	relayShare = 0.6
+	// A whole chunk may take crowdedTargets times the window's target, if its sender is sending one to every other node too.
+	crowdedTargets = 4
 	// maxLateness bounds what slow peers can add to the wait for a silent one.
 	maxLateness = 2 * time.Second
 )
@@ -62,7 +68,7 @@ func (l *link) patienceFor(bytes int) time.Duration {
 	if l.size < firstWindow {
 		return least + 3*l.lateness
 	}
-	return least
+	return least + crowdedTargets*l.target()*time.Duration(min(bytes, election.ChunkSize))/election.ChunkSize
 }
 
 // direction is one way in which urgent data may be flowing.

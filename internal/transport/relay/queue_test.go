@@ -119,6 +119,44 @@ func TestAWideLinkKeepsAShortQueue(t *testing.T) {
 	})
 }
 
+func TestALatePeerKeepsItsShare(t *testing.T) {
+	const peers, share = 10, 512 << 10
+	for _, c := range []struct {
+		size    int
+		late    time.Duration
+		shrinks bool
+	}{{share, patience / 2, false}, {share, 2 * patience, true}, {2 * share, patience / 2, true}, {firstWindow, patience / 2, true}} {
+		s, now := NewSwarm(nil, make([]remote.Peer, peers)), time.Now()
+		p := s.peers[0]
+		s.size = peers * share
+		p.size = c.size
+		s.flights[&flight{peer: p, priority: Normal, size: c.size, began: now.Add(-c.late), patience: patience}] = struct{}{}
+		s.survey(now)
+		if shrunk := p.size < c.size; shrunk != c.shrinks {
+			t.Errorf("%+v: the window is now %d", c, p.size)
+		}
+	}
+}
+
+// Another node already has the list, as it may once it has followed the maker's hints.
+func TestAHopComesFromItsMaker(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		nodes := newNetwork(t, 3)
+		maker, other, next := nodes[0], nodes[1], nodes[2]
+		var hashes []election.Hash
+		for data := range slices.Chunk(noise(1, 20*firstWindow), firstWindow) {
+			must(other.store.Put(data))
+			hashes = append(hashes, must(maker.store.Put(data)))
+		}
+		time.Sleep(time.Second)
+		next.swarm.From(maker.Peer).At(First).Want(t.Context(), hashes...)
+		await(hashes, next)
+		if sent, _ := other.up.figures(); sent > minPiece {
+			t.Errorf("the other node sent %d bytes", sent)
+		}
+	})
+}
+
 // A shuffle reads its input column by column, though the hints named those chunks row by row.
 func TestUrgentChunksComeInTheOrderAsked(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {

@@ -71,6 +71,9 @@ type traffic struct {
 
 // survey sums up the flights, and shrinks the windows of those that are late. One late
 // peer says nothing about the node's own link.
+//
+// A quick peer keeps its share of the node's window unless it is overdue. Any peer is late while many nodes want
+// its rare chunks, and together the shrunken windows would then leave the node's link a third empty.
 func (s *Swarm) survey(now time.Time) (t traffic) {
 	var lateBytes [maxPeers]int
 	for f := range s.flights {
@@ -84,7 +87,10 @@ func (s *Swarm) survey(now time.Time) (t traffic) {
 	}
 	sum := 0
 	for i, p := range s.peers {
-		p.overran(now, lateBytes[i])
+		keepsShare := p.size >= 2*firstWindow && p.size <= s.size/len(s.peers) && t.stalled&p.bit == 0
+		if !keepsShare {
+			p.overran(now, lateBytes[i])
+		}
 		if lateBytes[i] > 0 && p.size < firstWindow {
 			p.slowUntil = now.Add(slowRest)
 		}
@@ -191,12 +197,20 @@ func (w *want) fits(asked peerSet, peers standing, now time.Time) fit {
 	if w.apart != nil {
 		from = cmp.Or(from&peers.open&^w.turned, from)
 	} else {
-		from = cmp.Or(from&peers.quick, from)
+		from = cmp.Or(from&peers.quick&w.keptFor(), from&peers.quick, from)
 	}
 	if from&asked == 0 {
 		return leftToOthers
 	}
 	return suited
+}
+
+// keptFor returns the peers that keep their links for the chunk. Any other may send it late, and hold up the whole hop.
+func (w *want) keptFor() peerSet {
+	if w.priority() == First {
+		return w.named
+	}
+	return 0
 }
 
 // open reports whether a peer may be asked for the chunk: none has been, or all are overdue.

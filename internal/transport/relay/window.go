@@ -9,9 +9,9 @@ const (
 	// A window's target is how long a piece may take, beyond the round trip. Whatever a link
 	// cannot carry in that time would only wait in a queue, with requests and the board's votes
 	// behind it. The target is longestQueue until the window reaches wideWindow, since a narrow link
-	// needs that long to stay full. From there it falls, to no less than shortestQueue.
+	// needs that long to stay full. From there it falls steeply, to no less than shortestQueue.
 	longestQueue, shortestQueue = 200 * time.Millisecond, 40 * time.Millisecond
-	wideWindow                  = 2 << 20
+	wideWindow                  = 6 << 20
 	// A piece has at least minPiece bytes, and so has a window.
 	minPiece    = 8 << 10
 	firstWindow = 64 << 10
@@ -33,7 +33,8 @@ type window struct {
 func newWindow(most int) window { return window{size: firstWindow, most: most} }
 
 func (w *window) target() time.Duration {
-	return min(max(longestQueue*wideWindow/time.Duration(w.size), shortestQueue), longestQueue)
+	share := min(1, wideWindow/float64(w.size))
+	return max(time.Duration(share*share*float64(longestQueue)), shortestQueue)
 }
 
 // arrived takes a piece that took so long, while used bytes were in flight. A window
