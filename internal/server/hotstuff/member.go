@@ -241,12 +241,10 @@ func (m *Member) tick(ctx context.Context) error {
 	if m.cfg.Board == nil {
 		every = mixerTick
 	}
-	ticker := time.NewTicker(every)
-	defer ticker.Stop()
 	for {
 		m.change(func() {})
 		select {
-		case <-ticker.C:
+		case <-wait.Beat(every):
 		case <-m.pace.C:
 		case <-ctx.Done():
 			return nil

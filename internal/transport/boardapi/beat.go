@@ -3,6 +3,8 @@ package boardapi
 import (
 	"sync"
 	"time"
+
+	"hustings/internal/util/wait"
 )
 
 // Each beat is twice the one before, so a client on a longer beat is still in step with the others.
@@ -58,10 +60,9 @@ func (r *rhythm) untilBeat() time.Duration {
 		r.alone = false
 		return 0 // There is nobody to wait for.
 	}
-	now, beat := time.Now(), r.beat()
-	wait := beat - time.Duration(now.UnixNano())%beat
-	r.due = now.Add(wait)
-	return wait
+	delay := wait.UntilBeat(r.beat())
+	r.due = time.Now().Add(delay)
+	return delay
 }
 
 // woke notes that a batch has started. A full one may do so before its beat.

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"hustings/internal/server/hotstuff/stream"
+	"hustings/internal/util/wait"
 )
 
 const (
@@ -44,8 +45,6 @@ func (m *Mesh) feed(ctx context.Context, conn net.Conn) error {
 		return out.Run(ctx, conn, 0, func(messages int) { room.Release(int64(messages)) })
 	})
 	g.Go(func() error {
-		beat := time.NewTicker(heartbeat)
-		defer beat.Stop()
 		for {
 			err := room.Acquire(ctx, 1)
 			if err != nil {
@@ -63,7 +62,7 @@ func (m *Mesh) feed(ctx context.Context, conn net.Conn) error {
 			out.Send(message)
 			select {
 			case <-changed:
-			case <-beat.C:
+			case <-wait.Beat(heartbeat):
 			case <-ctx.Done():
 			}
 		}

@@ -39,7 +39,7 @@ func (s *Server) Run(ctx context.Context) error {
 	// A replica that has restarted must not repeat a serial.
 	last := boardapi.Outlook{Serial: uint64(rand.Uint32()) << 20}
 	entries := map[string]int{}
-	for next := int64(0); wait.Sleep(ctx, lookEvery); {
+	for next := int64(0); wait.ForBeat(ctx, lookEvery); {
 		for _, notice := range s.State.Notices(next) {
 			next = notice.Index + 1
 			if slices.Contains(boardapi.PollKinds, notice.Entry.Kind()) {

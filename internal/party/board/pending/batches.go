@@ -58,7 +58,7 @@ func (q *Queue) Run(ctx context.Context) error {
 // sweep gives up the tickets that have expired, and looks up those that have waited since the last sweep. Another replica's copy
 // may have overtaken one, which then gets no certificate for its blobs. And once the log has its result, no batch is decided any more.
 func (q *Queue) sweep(ctx context.Context) error {
-	for wait.Sleep(ctx, sweepGap) {
+	for wait.ForBeat(ctx, sweepGap) {
 		q.dropDecided(q.tickets.age(time.Now()))
 	}
 	return nil

@@ -93,8 +93,7 @@ func (s *Sender) Run(ctx context.Context, conn net.Conn, lane byte, arrived func
 		}
 	})
 	g.Go(func() error {
-		ping := time.NewTicker(pingEvery)
-		defer ping.Stop()
+		ping := wait.Beat(pingEvery)
 		w := bufio.NewWriterSize(conn, bufferSize) // It keeps its first error for Flush.
 		_, _ = w.Write(append([]byte(greeting), lane))
 		for messages := [][]byte(nil); ; {
@@ -110,7 +109,8 @@ func (s *Sender) Run(ctx context.Context, conn net.Conn, lane byte, arrived func
 			select {
 			case <-s.queued:
 				messages = s.take()
-			case <-ping.C:
+			case <-ping:
+				ping = wait.Beat(pingEvery)
 				messages = [][]byte{nil}
 			case <-ctx.Done():
 				return ctx.Err()
