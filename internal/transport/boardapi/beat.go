@@ -15,6 +15,8 @@ const (
 )
 
 const (
+	// voterEntries is a claim and a ballot.
+	voterEntries = 2
 	// roundEntries is how many entries cost the board as much to check as a round costs it in itself.
 	roundEntries = 100
 	// growthTime is the time over which the log's growth is measured.
@@ -29,9 +31,10 @@ const (
 // and an entry waits for no other pace. A client whose clock is wrong loses only that. See journal/one-beat.md.
 type rhythm struct {
 	mu sync.Mutex
-	// latest is the log's size at the last answer. alone says that it had grown by one voter's entries at most.
-	latest int64
-	alone  bool
+	// The last answer showed the size latest, at latestAt. alone says that the log had grown too little for a beat to gather anything.
+	latest   int64
+	latestAt time.Time
+	alone    bool
 	// The log had size entries at sizeAt. Before that, it was busy if it filled the shortest beats.
 	size   int64
 	sizeAt time.Time
@@ -82,7 +85,8 @@ func (r *rhythm) woke() {
 func (r *rhythm) saw(size int64) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.alone = size > r.latest && size <= r.latest+2
+	r.alone = size > r.latest && size-r.latest <= voterEntries+int64(time.Since(r.latestAt)/usualBeat)
+	r.latestAt = time.Now()
 	r.latest = max(r.latest, size)
 	passed := time.Since(r.sizeAt)
 	if passed < growthTime {

@@ -13,7 +13,7 @@ func TestBeat(t *testing.T) {
 		perSecond  int64
 		late, beat time.Duration
 	}{
-		"quiet":          {1000, ms, 50 * ms},
+		"quiet":          {3000, ms, 50 * ms},
 		"busy":           {6000, ms, 25 * ms},
 		"short of cores": {6000, 8 * ms, 100 * ms},
 		"starved":        {1000, 70 * ms, 200 * ms},
@@ -33,4 +33,19 @@ func TestBeat(t *testing.T) {
 			}
 		})
 	}
+}
+
+// On a board that has ten entries a second, one goes at once. The next waits for a beat, since a crowd may have come.
+func TestNoBeatWhenAlone(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var r rhythm
+		r.saw(100)
+		time.Sleep(time.Second)
+		r.saw(110)
+		first := r.untilBeat()
+		second := r.untilBeat()
+		if first != 0 || second == 0 {
+			t.Errorf("they wait for %v and %v", first, second)
+		}
+	})
 }
