@@ -17,12 +17,15 @@ type rollChunk struct {
 
 // checkKeys refuses a roll with an invalid key, or with a chunk that its registrar has also put at another slot.
 // Every slot takes some of each node's memory, and a chunk that is named again costs its author nothing.
-func (k *Keeper) checkKeys(ctx context.Context, roll *election.Roll) error {
+func (k *Keeper) checkKeys(ctx context.Context, roll *election.Roll, cores int) error {
 	reader, err := chunk.Open(ctx, k.Swarm, roll.Keys)
 	if err != nil {
 		return err
 	}
+	working := make(chan struct{}, cores)
 	return parallel.Ranges(len(reader.Hashes), 1, func(i, _ int) error {
+		working <- struct{}{}
+		defer func() { <-working }()
 		named, slot := rollChunk{roll.Registrar, reader.Hashes[i]}, roll.First+i*roll.Keys.ChunkRows()
 		if _, checked := k.rollChunks.Load(named); !checked {
 			rows, err := reader.Chunk(ctx, i)

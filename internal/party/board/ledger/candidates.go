@@ -15,6 +15,7 @@ import (
 	"hustings/internal/party/board/logstore"
 	"hustings/internal/protocol/election"
 	"hustings/internal/util/durable"
+	"hustings/internal/util/parallel"
 	"hustings/internal/util/wait"
 )
 
@@ -163,7 +164,7 @@ func (l *Ledger) fill(ctx context.Context, store *logstore.Store, log tlog.Tree)
 	}
 	for _, notice := range state.Notices(from) {
 		if err == nil && election.Blobs(notice.Entry) != nil {
-			err = l.cfg.FetchBlobs(ctx, notice.Entry, true)
+			err = l.cfg.FetchBlobs(ctx, notice.Entry, parallel.Cores())
 		}
 	}
 	if err != nil {

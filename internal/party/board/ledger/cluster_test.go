@@ -52,7 +52,7 @@ func ledgerConfig(e *election.Election, chunks chunk.Source, dir string, store *
 	return ledger.Config{
 		State: election.NewState(e), Store: store, Dir: dir, Chunks: chunks,
 		Peers:      catchup.Peers{Logger: slog.New(slog.DiscardHandler)},
-		FetchBlobs: func(context.Context, election.Entry, bool) error { return nil },
+		FetchBlobs: func(context.Context, election.Entry, int) error { return nil },
 		Certifies:  func(_ *election.Election, given, _ []byte) bool { return bytes.Equal(given, certificate) },
 		Decided:    func(core.Ref, []election.Outcome) {},
 		Installed:  func() {},

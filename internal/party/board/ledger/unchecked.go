@@ -6,6 +6,7 @@ import (
 
 	"hustings/internal/protocol/election"
 	"hustings/internal/server/hotstuff/core"
+	"hustings/internal/util/parallel"
 )
 
 // markEvery is after how many checked entries that is noted.
@@ -46,6 +47,12 @@ func (l *Ledger) CheckInstalled(ctx context.Context) error {
 	applier := l.applier(state, nil)
 	check := applier.Check
 	applier.Check = func(raws [][]byte) []election.Checked { return g.check(raws, check) }
+	applier.FetchRoll = func(ctx context.Context, roll *election.Roll) error {
+		if g.hurry() {
+			return l.cfg.FetchBlobs(ctx, roll, parallel.Cores())
+		}
+		return l.cfg.FetchBlobs(ctx, roll, (parallel.Cores()+2)/3) // Voters leave a third spare even at the peak.
+	}
 	for unchecked := l.Unchecked(); unchecked.Size() > 0; unchecked = l.Unchecked() {
 		err := l.replay(ctx, state, l.cfg.Store, unchecked.From, trustAll)
 		if err != nil {
