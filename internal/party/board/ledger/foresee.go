@@ -19,8 +19,9 @@ func (l *Ledger) Foresee(batches []*core.Batch) {
 			if bytes.HasPrefix(b.Data, []byte{noticeBatch}) || len(raws) >= maxRun {
 				break // No verdict outlasts a party's entry.
 			}
-			if !l.forgers[b.Author].Load() {
-				raws = append(raws, l.open(b).entries...)
+			opened := l.open(b)
+			if !l.suspects(opened) {
+				raws = append(raws, opened.entries...)
 			}
 		}
 		l.checkAll(raws)
