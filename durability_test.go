@@ -26,7 +26,7 @@ func TestPowerCutTestsCatchLostDurability(t *testing.T) {
 		"the log is not synced":                    {"internal/party/board/logstore/store.go", "err := s.file.Sync()", "err := error(nil)"},
 		"chunks are not synced":                    {chunk, "durable.Sync(handle), ", ""},
 		"chunks' names are not synced":             {chunk, "return durable.SyncDir(s.folder.dir())", "return nil"},
-		"a replica signs for a blob that it lacks": {"internal/party/board/blobs/holding.go", "k.Fetch(ctx, entry, true)", "ctx.Err()"},
+		"a replica signs for a blob that it lacks": {"internal/party/board/blobs/holding.go", "k.Fetch(ctx, entry,", "func(int) error { return ctx.Err() }("},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
