@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"errors"
+	"os"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -11,6 +12,8 @@ import (
 	"hustings/internal/party/officer"
 	"hustings/internal/protocol/election"
 	"hustings/internal/server/node"
+	"hustings/internal/setup"
+	"hustings/internal/setup/join"
 )
 
 // A party is the one under whose key a command runs.
@@ -27,12 +30,22 @@ func asParty(cmd *cobra.Command, role election.Role, run func(party) error) *cob
 		cmd.Args = cobra.NoArgs
 	}
 	cmd.RunE = func(*cobra.Command, []string) (err error) {
+		p.files = filesOfRole(p.files, role)
 		if p.Identity, err = p.files.Load(role); err != nil {
 			return err
 		}
 		return run(p)
 	}
 	return cmd
+}
+
+// filesOfRole finds, in a group's folder, the files of a role that runs no node. Files that flags have named come first.
+func filesOfRole(given node.Files, role election.Role) node.Files {
+	own := setup.FilesIn(join.FolderOf(role))
+	if _, err := os.Stat(own.KeyDir); err != nil || given != setup.Files || node.IsOnline(role) {
+		return given
+	}
+	return own
 }
 
 const statusHint = "'hustings status' says whom the election is waiting for; this command can be repeated"

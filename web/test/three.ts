@@ -65,7 +65,8 @@ export class Three {
     const fingerprint = await officer.says(/(?<=Fingerprint )\S{39}/);
     for (const joining of joins) joining.type(fingerprint);
     for (const joining of joins) await joining.says(/These nodes are set up/);
-    for (const joining of joins.slice(0, REGISTRARS.length)) await joining.says(/has this registrar's keys/);
+    for (const joining of joins.slice(0, REGISTRARS.length))
+      await joining.says(/are set up.*Members to add.*has this registrar's keys/s);
     const { nodes } = JSON.parse(this.read("officer/network.json")) as { nodes: { "board:1": { public: string } } };
     return { fingerprint, replica: nodes["board:1"].public };
   }

@@ -85,19 +85,17 @@ func (c *Config) serve(ctx context.Context, nodes, steps []task) error {
 	if c.Front != nil {
 		running.Go(func() error { return c.Front.Run(ctx, setup.FilesIn(FrontFolder)) })
 	}
-	running.Go(func() error {
-		err := awaitSetUp(ctx, started)
-		switch {
-		case ctx.Err() != nil:
-		case err != nil:
-			c.Warn(err)
-		case len(nodes) > 1:
-			c.say("These nodes are set up. Leave them running, or stop them and run 'sudo hustings service' here.")
-		default:
-			c.say("This node is set up. Leave it running, or stop it and run 'sudo hustings service' here.")
-		}
-		return nil
-	})
+	// The other steps wait, so that no node's message buries one of their questions.
+	switch err := awaitSetUp(ctx, started); {
+	case ctx.Err() != nil:
+		return running.Wait()
+	case err != nil:
+		c.Warn(err)
+	case len(nodes) > 1:
+		c.say("These nodes are set up. Leave them running, or stop them and run 'sudo hustings service' here.")
+	default:
+		c.say("This node is set up. Leave it running, or stop it and run 'sudo hustings service' here.")
+	}
 	failed := takeSteps(ctx, steps)
 	if failed != nil && ctx.Err() == nil {
 		c.Warn(fmt.Errorf("%w\nThe nodes go on. Put that right, and give the same command again in another terminal", failed))
