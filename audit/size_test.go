@@ -19,26 +19,27 @@ import (
 // BenchmarkSizeOfFolder checks a large poll, which is still open, from its folder.
 func BenchmarkSizeOfFolder(b *testing.B) {
 	dir := b.TempDir()
-	checkLargePoll(b, writeLargePoll(b, dir), dir, false)
+	checkLargePoll(b, writeLargePoll(b, dir), dir, audit.Options{Scratch: b.TempDir()})
 }
 
-// BenchmarkSizeOfFollower follows the same from a mirror.
+// BenchmarkSizeOfFollower follows the same from a mirror. To spare the disk, the two share the files of the roll.
 func BenchmarkSizeOfFollower(b *testing.B) {
 	dir := b.TempDir()
 	mirror := httptest.NewServer(http.FileServer(http.Dir(dir)))
 	defer mirror.Close()
-	checkLargePoll(b, writeLargePoll(b, dir), mirror.URL, true)
+	checkLargePoll(b, writeLargePoll(b, dir), mirror.URL, audit.Options{Scratch: dir, Follow: true})
 }
 
-func checkLargePoll(b *testing.B, p *sizetest.Poll, location string, follow bool) {
+func checkLargePoll(b *testing.B, p *sizetest.Poll, location string, options audit.Options) {
 	ctx, stop := context.WithCancel(b.Context())
 	read, ended := make(chan struct{}), make(chan error)
-	options := audit.Options{AllowInsecure: true, Follow: follow, Scratch: b.TempDir(), Progress: func(step string, fraction float64) {
+	options.AllowInsecure = true
+	options.Progress = func(step string, fraction float64) {
 		if fraction == 1 && strings.HasSuffix(step, fmt.Sprintf(" %d ballots)", p.Voters)) {
 			close(read)
 			<-ctx.Done()
 		}
-	}}
+	}
 	p.Begin()
 	p.Time("check", func() error {
 		go func() {
@@ -53,7 +54,6 @@ func checkLargePoll(b *testing.B, p *sizetest.Poll, location string, follow bool
 		}
 	})
 	p.ReportMemory()
-	p.ReportDisk(options.Scratch)
 	stop()
 	if <-ended == nil {
 		b.Error("an open poll was accepted")
