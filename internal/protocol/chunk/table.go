@@ -2,15 +2,12 @@ package chunk
 
 import (
 	"context"
-	"os"
-	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"hustings/internal/protocol/election"
-	"hustings/internal/util/durable"
 	"hustings/internal/util/parallel"
 )
 
@@ -38,15 +35,11 @@ type Table struct {
 	size, rowSize int
 
 	path string
-	file *os.File // nil if it is opened for each read
 	tags []tag
 
 	mending sync.Mutex
 	held    atomic.Value // nil, or the chunk's bytes
 }
-
-// keptOpen counts the files that tables keep open, which must leave room for the process's connections.
-var keptOpen atomic.Int64
 
 // StreamTables is Stream for a blob of whole rows, and gives a Table with each chunk.
 func StreamTables(ctx context.Context, src Source, b election.Blob, use func(rows []byte, table *Table)) error {
@@ -88,24 +81,14 @@ func newTable(src Source, h election.Hash, data []byte, rowSize int) *Table {
 	return t
 }
 
-// findFile reports whether the chunk has a file that is worth using. The garbage collector closes one that is kept open.
+// findFile reports whether the chunk has a file that is worth using. The source may have been unable to store it.
 func (t *Table) findFile() bool {
 	filer, ok := t.src.(Filer)
 	if !ok || t.size < leastFiled {
 		return false
 	}
 	t.path = filer.Path(t.hash)
-	file, err := durable.Open(t.path, os.O_RDONLY)
-	if err != nil {
-		return false // The source could not store it.
-	}
-	if keptOpen.Load() >= maxKeptOpen() {
-		return file.Close() == nil
-	}
-	keptOpen.Add(1)
-	runtime.AddCleanup(file, func(count *atomic.Int64) { count.Add(-1) }, &keptOpen)
-	t.file = file
-	return true
+	return readAt(t.path, make([]byte, 1), int64(t.size-1)) == nil
 }
 
 // ReadRow fills start with the first bytes of row i.
@@ -125,21 +108,12 @@ var rowBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
 // readFile reports whether the file still holds the row. Every kind of failure has the same cure.
 func (t *Table) readFile(i int, start []byte) bool {
-	file := t.file
-	if file == nil {
-		opened, err := durable.Open(t.path, os.O_RDONLY)
-		if err != nil {
-			return false
-		}
-		defer opened.Close()
-		file = opened
-	}
 	offset := i / tagRows * tagRows * t.rowSize
 	size := min(tagRows*t.rowSize, t.size-offset)
 	buffer := rowBuffers.Get().(*[]byte)
 	defer rowBuffers.Put(buffer)
 	*buffer = slices.Grow((*buffer)[:0], size)[:size]
-	_, err := file.ReadAt(*buffer, int64(offset))
+	err := readAt(t.path, *buffer, int64(offset))
 	if err != nil || tagOf(*buffer) != t.tags[i/tagRows] {
 		return false
 	}
