@@ -2,12 +2,15 @@ package chunk
 
 import (
 	"context"
+	"os"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"hustings/internal/protocol/election"
+	"hustings/internal/util/durable"
 	"hustings/internal/util/parallel"
 )
 
@@ -35,11 +38,15 @@ type Table struct {
 	size, rowSize int
 
 	path string
+	file *os.File // nil if it is opened for each read
 	tags []tag
 
 	mending sync.Mutex
 	held    atomic.Value // nil, or the chunk's bytes
 }
+
+// keptOpen counts the files that tables keep open, which must leave room for the process's connections.
+var keptOpen atomic.Int64
 
 // StreamTables is Stream for a blob of whole rows, and gives a Table with each chunk.
 func StreamTables(ctx context.Context, src Source, b election.Blob, use func(rows []byte, table *Table)) error {
@@ -81,14 +88,24 @@ func newTable(src Source, h election.Hash, data []byte, rowSize int) *Table {
 	return t
 }
 
-// findFile reports whether the chunk has a file that is worth using. The source may have been unable to store it.
+// findFile reports whether the chunk has a file that is worth using. The garbage collector closes one that is kept open.
 func (t *Table) findFile() bool {
 	filer, ok := t.src.(Filer)
 	if !ok || t.size < leastFiled {
 		return false
 	}
 	t.path = filer.Path(t.hash)
-	return readAt(t.path, make([]byte, 1), int64(t.size-1)) == nil
+	file, err := durable.Open(t.path, os.O_RDONLY)
+	if err != nil {
+		return false // The source could not store it.
+	}
+	if keptOpen.Load() >= maxKeptOpen() {
+		return file.Close() == nil
+	}
+	keptOpen.Add(1)
+	runtime.AddCleanup(file, func(count *atomic.Int64) { count.Add(-1) }, &keptOpen)
+	t.file = file
+	return true
 }
 
 // ReadRow fills start with the first bytes of row i.
@@ -113,12 +130,20 @@ func (t *Table) readFile(i int, start []byte) bool {
 	buffer := rowBuffers.Get().(*[]byte)
 	defer rowBuffers.Put(buffer)
 	*buffer = slices.Grow((*buffer)[:0], size)[:size]
-	err := readAt(t.path, *buffer, int64(offset))
+	err := t.readAt(*buffer, int64(offset))
 	if err != nil || tagOf(*buffer) != t.tags[i/tagRows] {
 		return false
 	}
 	copy(start, (*buffer)[i%tagRows*t.rowSize:])
 	return true
+}
+
+func (t *Table) readAt(data []byte, offset int64) error {
+	if t.file == nil {
+		return readAt(t.path, data, offset)
+	}
+	_, err := t.file.ReadAt(data, offset)
+	return err
 }
 
 // whole returns the chunk from memory. It first asks the source for it if need be, which also mends the source's file.

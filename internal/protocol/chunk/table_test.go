@@ -66,21 +66,26 @@ func TestTableOutlastsDamage(t *testing.T) {
 			return os.WriteFile(path, data, 0o600)
 		},
 	}
-	for name, harm := range harms {
-		x := newTables(t, 35_001)
-		must(chunktest.Write(x.other.Put, tableRow, x.data))
-		must(0, harm(x.firstFile(t)))
-		for row := range x.blob.Rows {
-			var key [32]byte
-			err := x.read(row, key[:])
-			if err != nil || !bytes.HasPrefix(x.data[row*tableRow:], key[:]) {
-				t.Fatalf("%s: row %d is %x: %v", name, row, key, err)
+	tryEach := func(t *testing.T) {
+		for name, harm := range harms {
+			x := newTables(t, 35_001)
+			must(chunktest.Write(x.other.Put, tableRow, x.data))
+			must(0, harm(x.firstFile(t)))
+			for row := range x.blob.Rows {
+				var key [32]byte
+				err := x.read(row, key[:])
+				if err != nil || !bytes.HasPrefix(x.data[row*tableRow:], key[:]) {
+					t.Fatalf("%s: row %d is %x: %v", name, row, key, err)
+				}
+			}
+			if x.tables[1].InMemory() || name == "none" && x.tables[0].InMemory() {
+				t.Errorf("%s: an undamaged chunk is in memory", name)
 			}
 		}
-		if x.tables[1].InMemory() || name == "none" && x.tables[0].InMemory() {
-			t.Errorf("%s: an undamaged chunk is in memory", name)
-		}
 	}
+	t.Run("kept open", tryEach)
+	chunk.KeepNoneOpen(t)
+	t.Run("opened for each read", tryEach)
 }
 
 func TestTableFailsUntilThereIsACopy(t *testing.T) {
@@ -98,8 +103,13 @@ func TestTableFailsUntilThereIsACopy(t *testing.T) {
 
 // BenchmarkTable reads random rows of a roll of 6 million from the kernel's cache.
 func BenchmarkTable(b *testing.B) {
-	x, key := newTables(b, 6_000_000), make([]byte, 32)
-	for b.Loop() {
-		must(0, x.read(rand.IntN(x.blob.Rows), key))
+	run := func(b *testing.B) {
+		x, key := newTables(b, 6_000_000), make([]byte, 32)
+		for b.Loop() {
+			must(0, x.read(rand.IntN(x.blob.Rows), key))
+		}
 	}
+	b.Run("kept open", run)
+	chunk.KeepNoneOpen(b)
+	b.Run("opened for each read", run)
 }
