@@ -12,9 +12,10 @@ import (
 // maxLoans bounds one series of loans. No blob has more chunks.
 const maxLoans = election.MaxIndexSize/len(election.Hash{}) + 1
 
-// announced is what one mixer has said of a box: its last release, and the shares that it lends.
+// announced is what one mixer has said of a box: its last release and half, and the shares that it lends.
 type announced struct {
 	mixerapi.Release
+	half   mixerapi.Half
 	shares []election.Hash
 }
 
@@ -31,6 +32,11 @@ func (m *mixer) listen(ctx context.Context) error {
 					for _, loan := range status.Lent {
 						if loan.Box >= 0 && loan.Box < len(m.boxes) {
 							m.boxes[loan.Box].hearLoan(other, loan)
+						}
+					}
+					for _, half := range status.Halves {
+						if half.Box >= 0 && half.Box < len(m.boxes) {
+							m.boxes[half.Box].hear(other, func(a *announced) { a.half = half })
 						}
 					}
 					for _, release := range status.Released {

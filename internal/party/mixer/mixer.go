@@ -4,7 +4,7 @@
 // After the close, the mixers shuffle in a fixed
 // order. Each starts as soon as the previous mixer's output exists, without waiting for
 // its proof. It hands its own output to the next mixer, and only then proves it. So the
-// slow proofs overlap. If an earlier shuffle turns
+// slow proofs overlap. So do the hops, since a list travels by halves. If an earlier shuffle turns
 // out wrong, the mixer abandons its attempt and starts another.
 //
 // When the chain is complete the mixer decrypts, under the rules of package keyholder.
@@ -139,7 +139,7 @@ func RunWith(ctx context.Context, n *node.Node, options Options) error {
 	for i, checks := range view.Verifier.Boxes {
 		b := &box{mixer: m, index: i, checks: checks}
 		m.boxes = append(m.boxes, b)
-		tasks = append(tasks, b.prepareTables, b.shuffles, b.moves, b.decryptions, b.logMilestones, b.noteHeadway)
+		tasks = append(tasks, b.prepareTables, b.shuffles, b.takeHalf, b.moves, b.decryptions, b.logMilestones, b.noteHeadway)
 	}
 	n.WatchSwarm(view.Swarm, view.State.Summary)
 	n.WatchState(view.State.Summary)

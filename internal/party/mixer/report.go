@@ -32,7 +32,7 @@ type report struct {
 
 	mu     sync.Mutex
 	status mixerapi.Report
-	// lengths holds those of status.Released and status.Lent at each serial number so far.
+	// lengths holds those of status.Released, status.Halves and status.Lent at each serial number so far.
 	lengths []lengths
 	// The status shows the progress of the largest box, and largest is its number of
 	// ballots.
@@ -41,7 +41,7 @@ type report struct {
 	closedAt time.Time
 }
 
-type lengths struct{ released, lent int }
+type lengths struct{ released, halves, lent int }
 
 func newReport(n *node.Node, view *keyholder.View) *report {
 	promauto.With(n.Metrics).NewCounterFunc(prometheus.CounterOpts{
@@ -78,12 +78,16 @@ func (r *report) announce(change func(*mixerapi.Report)) {
 	defer r.mu.Unlock()
 	change(&r.status)
 	r.status.Serial++
-	r.lengths = append(r.lengths, lengths{len(r.status.Released), len(r.status.Lent)})
+	r.lengths = append(r.lengths, lengths{len(r.status.Released), len(r.status.Halves), len(r.status.Lent)})
 	r.changed.Raise()
 }
 
 func (r *report) released(release mixerapi.Release) {
 	r.announce(func(s *mixerapi.Report) { s.Released = append(s.Released, release) })
+}
+
+func (r *report) halfReleased(half mixerapi.Half) {
+	r.announce(func(s *mixerapi.Report) { s.Halves = append(s.Halves, half) })
 }
 
 func (r *report) lent(loan mixerapi.Loan) {
@@ -109,6 +113,7 @@ func (r *report) since(after uint32) (mixerapi.Report, <-chan struct{}) {
 		status.Lent = status.Lent[:unseen[maxNews-1].lent]
 	}
 	status.Released = status.Released[had.released:]
+	status.Halves = status.Halves[had.halves:]
 	status.Lent = status.Lent[had.lent:]
 	return status, r.changed.Next()
 }

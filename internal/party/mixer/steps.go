@@ -42,8 +42,8 @@ func (s steps) Put(name string, data []byte) {
 
 // The names that any release has given to the folders of steps, and to the steps in them.
 var (
-	stepsFolder = regexp.MustCompile(`^(box-\d+-)?(attempt|decryption)(-\d+)+$`)
-	stepFile    = regexp.MustCompile(`^(output|(shuffle|shares|proof-(a|b|b0|e|ends|f|sums|v|z))(-\d+)+)$`)
+	stepsFolder = regexp.MustCompile(`^(box-\d+-)?(half|(attempt|decryption)(-\d+)+)$`)
+	stepFile    = regexp.MustCompile(`^(output|half|(shuffle|shares|proof-(a|b|b0|e|ends|f|sums|v|z))(-\d+)+)$`)
 )
 
 // clear deletes the steps, and their folder unless someone keeps other files there.

@@ -13,11 +13,11 @@ import (
 )
 
 // The data folder already has a folder named steps, with the operator's own files. The list is long
-// enough for the proof to store steps too.
+// enough to travel by halves, and for the proof to store steps too.
 func TestOnlyStepsAreDeleted(t *testing.T) {
 	t.Parallel()
-	c := mixtest.New(t, mixtest.Config{Config: electiontest.Config{Contests: wideContests, Mixers: 1}, Ballots: 920})
-	keys, data := c.Folders(mixtest.Mixer(0))
+	c := mixtest.New(t, mixtest.Config{Config: electiontest.Config{Contests: wideContests, Mixers: 2}, Ballots: 920})
+	keys, data := c.Folders(mixtest.Mixer(1))
 	root := filepath.Join(data, "steps")
 	want := []string{"box-1-attempt-1/notes.txt", "dance/output", "plan.txt"}
 	for _, name := range want {
@@ -27,8 +27,8 @@ func TestOnlyStepsAreDeleted(t *testing.T) {
 	}
 	c.StopPoll()
 	c.Verify()
-	c.Stop(0)
-	c.Check(mixer.Erase(c.Ctx, c.Identity(mixtest.Mixer(0)), nil, keys, data))
+	c.Stop(1)
+	c.Check(mixer.Erase(c.Ctx, c.Identity(mixtest.Mixer(1)), nil, keys, data))
 
 	var left []string
 	c.Check(fs.WalkDir(os.DirFS(root), ".", func(path string, entry fs.DirEntry, err error) error {

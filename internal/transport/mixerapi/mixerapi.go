@@ -24,13 +24,15 @@ type Report struct {
 	// Released lists the outputs and proofs that the mixer has published since it
 	// started, oldest first. With ?after=SERIAL, it lists only the later ones.
 	Released []Release `json:"released"`
+	// Halves lists, in the same way, the first halves of outputs that it has stored.
+	Halves []Half `json:"halves,omitempty"`
 	// Lent lists, in the same way, what it has lent to the other mixers.
 	Lent []Loan `json:"lent,omitempty"`
 	// Entry is the last signed entry with blobs that the mixer sent to the board.
 	Entry []byte `json:"entry,omitempty"`
 	// Troubles names the peers that fail to supply the mixer with bulk data.
 	Troubles []relay.Trouble `json:"troubles,omitempty"`
-	// Serial changes with Released, Lent and Entry. GET /status?after=SERIAL waits up
+	// Serial changes with Released, Halves, Lent and Entry. GET /status?after=SERIAL waits up
 	// to 10 s for that.
 	Serial uint32 `json:"serial"`
 }
@@ -42,6 +44,13 @@ type Release struct {
 	Attempt int           `json:"attempt"`
 	Output  election.Hash `json:"output"`
 	Proof   election.Hash `json:"proof,omitzero"`
+}
+
+// Half names the first half of an attempt's output, which has no name yet. The next mixer only fetches it.
+type Half struct {
+	Box     int           `json:"box,omitempty"`
+	Attempt int           `json:"attempt"`
+	Index   election.Hash `json:"index"`
 }
 
 // Loan names a chunk of a mixer's decryption shares, or last their index, which it serves to the other mixers.

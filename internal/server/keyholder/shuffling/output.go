@@ -38,12 +38,13 @@ func (p Prover) Shuffle(ctx context.Context, t Task, work lists.Work) (*Output, 
 		output = &Output{Store: p.Store, Blob: p.Input(t.Shuffling)}
 		output.Hashes = make([]election.Hash, output.Blob.Chunks())
 		mix := p.BoxStatus(t.Box).Mix
-		err := p.shuffleTo(ctx, t, work, func(i int, data, roots []byte) error {
+		put := func(i int, data, roots []byte) error {
 			made := chunk.Name(data)
 			output.Hashes[i] = made.Hash()
 			mix.KeepRoots(made.Hash(), roots) // Once the chunk is stored, the verifier would take them again.
 			return p.Store.Add(made)
-		})
+		}
+		err := p.shuffleTo(ctx, t, work, halving(t, output, put))
 		if err != nil {
 			return nil, err
 		}

@@ -39,6 +39,8 @@ type Task struct {
 	// Made, if set, is the digest of the output that this very seed made before a restart. A proof
 	// against any other list could show where a row went.
 	Made election.Hash
+	// HalfMade, if set, hears of the output's first half as soon as that is stored.
+	HalfMade func(half *Output)
 }
 
 // Statement returns what the party would shuffle at a position of a box's chain.
