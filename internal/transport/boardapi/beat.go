@@ -1,6 +1,7 @@
 package boardapi
 
 import (
+	"slices"
 	"sync"
 	"time"
 
@@ -15,14 +16,14 @@ const (
 )
 
 const (
-	// voterEntries is a claim and a ballot.
-	voterEntries = 2
+	// voterEntries is a claim and a ballot, and fewEntries is about the most that one voter after another can send in a usual beat.
+	voterEntries, fewEntries = 2, 6
 	// roundEntries is how many entries cost the board as much to check as a round costs it in itself.
 	roundEntries = 100
 	// growthTime is the time over which the log's growth is measured.
-	growthTime = 500 * time.Millisecond
-	// A beat lasts at least lateFactor times the wait for a core, which is averaged over about lateSamples batches.
-	lateFactor, lateSamples = 10, 8
+	growthTime = 250 * time.Millisecond
+	// forgetAfter is about how many answers it takes to forget that the board was once quicker.
+	forgetAfter = 1024
 )
 
 // A rhythm says when a client sends voters' entries: at the multiples of a beat, by the wall clock.
@@ -31,26 +32,33 @@ const (
 // and an entry waits for no other pace. A client whose clock is wrong loses only that. See journal/one-beat.md.
 type rhythm struct {
 	mu sync.Mutex
-	// The last answer showed the size latest, at latestAt. alone says that the log had grown too little for a beat to gather anything.
-	latest   int64
-	latestAt time.Time
-	alone    bool
-	// The log had size entries at sizeAt. Before that, it was busy if it filled the shortest beats.
-	size   int64
-	sizeAt time.Time
-	busy   bool
-	// due is the beat that a batch waits for, or zero, and late is how long after their beats batches have started.
-	due  time.Time
-	late time.Duration
+	// latest is from the last answer. alone says that the log had grown too little for a beat to gather anything.
+	latest sighting
+	alone  bool
+	// growth is the log's entries a second, until measured.
+	measured sighting
+	growth   float64
+	// answers holds the times that the last answers took, and quickest is the least of a longer while.
+	answers  [3]time.Duration
+	quickest time.Duration
 }
 
-// beat is short if a round has enough entries to share its cost. It is long if the machine is short of cores.
+// A sighting is the size of the log at some time.
+type sighting struct {
+	size int64
+	at   time.Time
+}
+
+func (r *rhythm) entriesIn(beat time.Duration) float64 { return r.growth * beat.Seconds() }
+
+// beat is short if a round then has enough entries to share its cost. If rounds have too few,
+// it grows while every answer is slower than the board can be, as when cores are short.
 func (r *rhythm) beat() time.Duration {
-	beat := usualBeat
-	if r.busy {
-		beat = shortestBeat
+	if r.entriesIn(shortestBeat) >= roundEntries {
+		return shortestBeat
 	}
-	for beat < min(lateFactor*r.late, longestBeat) {
+	beat, queued := usualBeat, slices.Min(r.answers[:])-r.quickest
+	for beat < min(2*queued, longestBeat) && r.entriesIn(beat) < roundEntries {
 		beat *= 2
 	}
 	return beat
@@ -61,38 +69,37 @@ func (r *rhythm) untilBeat() time.Duration {
 	defer r.mu.Unlock()
 	if r.alone {
 		r.alone = false
-		return 0 // There is nobody to wait for.
+		return 0
 	}
-	delay := wait.UntilBeat(r.beat())
-	r.due = time.Now().Add(delay)
-	return delay
+	return wait.UntilBeat(r.beat())
 }
 
-// woke notes that a batch has started. A full one may do so before its beat.
-func (r *rhythm) woke() {
+// answered notes how long a batch took.
+func (r *rhythm) answered(took time.Duration) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.due.IsZero() || time.Now().Before(r.due) {
-		return
+	copy(r.answers[1:], r.answers[:])
+	r.answers[0] = took
+	if r.quickest == 0 || took < r.quickest {
+		r.quickest = took
 	}
-	// One long pause, as of a collection, must not count for much.
-	late := min(time.Since(r.due), longestBeat/lateFactor)
-	r.late += (late - r.late) / lateSamples
-	r.due = time.Time{}
+	r.quickest += (took - r.quickest) / forgetAfter
 }
 
 // saw notes the size of a checkpoint that has just come.
 func (r *rhythm) saw(size int64) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.alone = size > r.latest && size-r.latest <= voterEntries+int64(time.Since(r.latestAt)/usualBeat)
-	r.latestAt = time.Now()
-	r.latest = max(r.latest, size)
-	passed := time.Since(r.sizeAt)
-	if passed < growthTime {
+	if size <= r.latest.size {
 		return
 	}
-	r.busy = (size-r.size)/roundEntries >= int64(passed/shortestBeat)
-	r.size = size
-	r.sizeAt = time.Now()
+	now := sighting{size, time.Now()}
+	passed := now.at.Sub(r.measured.at)
+	if passed >= growthTime {
+		r.growth = float64(size-r.measured.size) / passed.Seconds()
+		r.measured = now
+	}
+	beats := int64(now.at.Sub(r.latest.at) / usualBeat)
+	r.alone = size-r.latest.size <= voterEntries+beats && r.entriesIn(usualBeat) < fewEntries
+	r.latest = now
 }

@@ -6,26 +6,29 @@ import (
 	"time"
 )
 
-// A client sends for 5 s. Its batches are due at the multiples of a beat, which depends on the log's growth and on how late they start.
+// A client that was once answered in 10 ms sends for 5 s.
+// Its batches are due at the multiples of a beat, which depends on the log's growth and on how long answers take.
 func TestBeat(t *testing.T) {
 	const ms = time.Millisecond
 	for name, c := range map[string]struct {
 		perSecond  int64
-		late, beat time.Duration
+		took, beat time.Duration
 	}{
-		"quiet":          {3000, ms, 50 * ms},
-		"busy":           {6000, ms, 25 * ms},
-		"short of cores": {6000, 8 * ms, 100 * ms},
-		"starved":        {1000, 70 * ms, 200 * ms},
+		"quiet":                            {800, 20 * ms, 50 * ms},
+		"short of cores":                   {800, 45 * ms, 100 * ms},
+		"starved":                          {800, 150 * ms, 200 * ms},
+		"slow, since its rounds are large": {3000, 45 * ms, 50 * ms},
+		"busy":                             {6000, 20 * ms, 25 * ms},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			var r rhythm
+			r.answered(10 * ms)
 			var due, before time.Time
 			for began := time.Now(); time.Since(began) < 5*time.Second; {
 				before = due
 				due = time.Now().Add(r.untilBeat())
-				time.Sleep(time.Until(due) + c.late)
-				r.woke()
+				time.Sleep(time.Until(due) + c.took)
+				r.answered(c.took)
 				r.saw(time.Since(began).Milliseconds() * c.perSecond / 1000)
 			}
 			if due.Sub(before) != c.beat || time.Duration(due.UnixNano())%c.beat != 0 {

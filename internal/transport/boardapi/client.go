@@ -77,8 +77,12 @@ func NewClient(e *election.Election, replicas []remote.Peer) *Client {
 	}
 	for i := range replicas {
 		c.queues = append(c.queues, batch.New(options, func(entries [][]byte) []reply {
-			c.rhythm.woke()
-			return c.send(context.Background(), i, entries, hedge.SubmitTime)
+			began := time.Now()
+			replies := c.send(context.Background(), i, entries, hedge.SubmitTime)
+			if slices.ContainsFunc(replies, func(r reply) bool { return r.receipt != nil }) {
+				c.rhythm.answered(time.Since(began))
+			}
+			return replies
 		}))
 	}
 	return c
