@@ -8,8 +8,15 @@ import (
 )
 
 // syncData leaves out a file's times, which would cost a second write whenever its bytes are only replaced.
-// Its size and a folder's names are still synced.
+// Its size is still synced. A folder gets the full sync, since before Linux 6.4 the other may leave out its names.
 func syncData(f *os.File) error {
+	info, err := f.Stat()
+	if err != nil {
+		return err
+	}
+	if !info.Mode().IsRegular() {
+		return f.Sync() //nolint:forbidigo // This is the one place.
+	}
 	conn, err := f.SyscallConn()
 	if err != nil {
 		return err
