@@ -69,7 +69,7 @@ The file goes at the close, long before a mixer's disk peaks, and it mends any c
 | --- | --- |
 | The file is cut, damaged or another party's. | Its HMACs end it at the last good seal. |
 | It is ahead of a rolled-back log, head or note. | It is cut back to that size. |
-| It is of another branch. | A replica compares the seal with its own log, and a mixer with the board's. Both then begin again. An issuer treats it as a head that it once had, and signs nothing on a log that does not extend it. |
+| It is of another branch. | A replica compares the seal with its own log, and a mixer with the board's. Both then begin again. An issuer used to stop signing for good. It now sees that the file conflicts with its stored head, deletes it, and starts again. |
 | A replica's old entries are damaged. | Every read is checked against hashes that lead to the log's root. A scrub reads them all after the start, in 6.6 s, or 18 s from a cold disk. If it fails, the replica deletes the saved log and starts again, as it would have at once before. Until then `/healthz` fails, so nobody takes it for a whole copy. |
 
 `TestEverySealGivesTheCheckedState` compares whole states by reflection, at every seal of twelve random elections. It failed when I added a field that counted the bytes of voters' entries.

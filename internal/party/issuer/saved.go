@@ -8,6 +8,7 @@ import (
 
 	"hustings/internal/protocol/chunk"
 	"hustings/internal/protocol/election"
+	"hustings/internal/protocol/record"
 	"hustings/internal/protocol/replay"
 	"hustings/internal/server/node/savedlog"
 	"hustings/internal/transport/relay"
@@ -33,6 +34,19 @@ func (is *issuer) resume(ctx context.Context, dir string) error {
 		is.Log.Info("has read its saved log", "entries", c.N, "seconds", time.Since(began).Seconds())
 	}
 	return err
+}
+
+// savedOtherBranch reports whether the saved log is shown to conflict with the stored head, which alone binds the issuer to one log.
+func (is *issuer) savedOtherBranch(ctx context.Context) bool {
+	if is.follower.saved.Checkpoint.N == 0 {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, headTimeout)
+	defer cancel()
+	tail := is.Board.NewTail()
+	tail.Resume(is.storedHead)
+	_, err := tail.Require(ctx, is.follower.saved.Checkpoint)
+	return errors.As(err, new(*record.Fork))
 }
 
 // recallFirsts takes some saved claims, with their digests.

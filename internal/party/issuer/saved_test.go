@@ -2,6 +2,7 @@ package issuer_test
 
 import (
 	"encoding/binary"
+	"errors"
 	"io/fs"
 	"math/rand/v2"
 	"os"
@@ -10,6 +11,7 @@ import (
 	"testing"
 
 	"hustings/internal/protocol/record"
+	"hustings/internal/server/node"
 	"hustings/internal/testkit/electiontest"
 )
 
@@ -115,6 +117,38 @@ func TestIssuersWhoseHeadsAreDeletedLeaveTheSavedBranch(t *testing.T) {
 	}, everyone...)
 	if made, _ := b.credential(r, b.claim(2, r)); !made {
 		t.Error("the issuers did not take up the new log")
+	}
+}
+
+// Somebody puts back the saved folders from before the issuers left a lost branch. Their heads are of the new one.
+func TestASavedBranchThatTheHeadHasLeftIsDropped(t *testing.T) {
+	b := newLyingBoard(t, electiontest.Config{})
+	lost, first, saved := b.request(), b.request(), map[string][]byte{}
+	b.saveAll(b.after(b.claim(1, lost)))
+	b.restart(false, func() {
+		for _, i := range everyone {
+			path := filepath.Join(b.savedFolder(i), "entries")
+			saved[path] = must(os.ReadFile(path))
+			b.Check(os.Remove(b.headFile(i)))
+		}
+		b.show(b.after(b.claim(1, first), b.claim(2, b.request())), everyone...)
+	}, everyone...)
+	b.restart(false, func() {
+		for path, file := range saved {
+			b.Check(os.WriteFile(path, file, 0o600))
+		}
+	}, everyone...)
+	for _, i := range everyone {
+		if ended := b.ended[i].Load(); ended == nil || !errors.Is(*ended, node.ErrRestart) {
+			t.Fatalf("issuer %d did not ask to start again", i+1)
+		}
+	}
+	b.restart(false, func() {}, everyone...)
+	if _, shares := b.credential(lost, b.claim(1, lost)); shares > 0 {
+		t.Errorf("%d issuers signed the lost branch's claim", shares)
+	}
+	if made, _ := b.credential(first, b.claim(1, first)); !made {
+		t.Error("the slot's first claim got no credential")
 	}
 }
 
