@@ -17,3 +17,5 @@ I tried two changes, with one rehearsal each of 10 s at that rate, on three core
 I had expected fewer views to gain most, and they gained nothing. The wait before the call now grows with the board's lag, as its other timers do, and a replica compresses the page ahead only in older polls.
 
 The two scenarios that had failed then held. **The waits in them still reach 11 to 13 s,** so they are near their limit. The profile is flat: the board's streams take a tenth of the time, and the checks of small batches a twelfth.
+
+[One beat](one-beat.md) later brought those waits to 3.4 s, and full cores now serve more voters than in the fourth release.
