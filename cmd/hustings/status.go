@@ -68,6 +68,8 @@ type boardView struct {
 	replicas []remote.Peer
 	files    node.Files
 	election election.Hash
+	// codePages are those of this folder's manifest. No server chooses what the watch connects to.
+	codePages []election.CodePage
 }
 
 // replicaFlags adds --network, and returns a function that gives the replicas at some URLs, or else all those in the address book.
@@ -88,6 +90,7 @@ func replicaFlags(cmd *cobra.Command) func(urls []string) (boardView, error) {
 			v.files = node.Files{Manifest: filepath.Join(dir, setup.Files.Manifest), Network: *path, KeyDir: filepath.Join(dir, setup.Files.KeyDir), AllowInsecure: true}
 			if e, err := v.files.Election(); err == nil {
 				v.election = e.ID
+				v.codePages = e.CodePages
 			} else if !errors.Is(err, fs.ErrNotExist) {
 				return v, err
 			}

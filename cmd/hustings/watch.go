@@ -95,6 +95,9 @@ func lookAtElection(ctx context.Context, replicas func() (boardView, error)) (lo
 	if err == nil {
 		look.List, err = checklist.Fetch(ctx, view.replicas, view.election)
 	}
+	if err == nil && look.Status.Phase == election.Voting {
+		look.CodePages = checklist.AskCodePages(ctx, view.codePages)
+	}
 	look.At = time.Now()
 	look.Err = err
 	return look

@@ -10,6 +10,7 @@ import (
 	"hustings/internal/protocol/election"
 	"hustings/internal/testkit/electiontest"
 	"hustings/internal/testkit/mixtest"
+	"hustings/internal/transport/boardapi"
 	"hustings/internal/util/wait"
 )
 
@@ -31,6 +32,9 @@ func TestStandInUnderTheSeal(t *testing.T) {
 		status, err := officer.Status(c.Ctx, c.Officer)
 		c.Check(err)
 		if status.CountRests && status.WaitingFor[0].What == election.OwesMarks {
+			if status.Mixers[3].Stage == boardapi.StageDecrypted {
+				t.Error("the status says that the lost mixer has decrypted sealed ballots")
+			}
 			break
 		}
 		wait.Sleep(c.Ctx, 20*time.Millisecond)

@@ -29,6 +29,8 @@ type Look struct {
 	Status *boardapi.Status
 	List   *List
 	Err    error
+	// CodePages is empty unless the poll is open.
+	CodePages []CodePage
 	// Free and Size are those of this machine's disk, in bytes.
 	Free, Size float64
 }
@@ -36,7 +38,7 @@ type Look struct {
 // An Alert is the beginning or the end of a trouble.
 type Alert struct {
 	// Name is cannot-vote, count-stopped, few-voters or disk, or else down or certificate with a party, as in "down mixer:3",
-	// or page with an address.
+	// or page or codes with an address.
 	Name    string
 	Began   bool
 	Message string
@@ -163,6 +165,11 @@ func (w *Watch) noteElection(found map[string]string, look Look) {
 		// A host that some replicas cannot reach for a while is no reason to wake anyone, since its members have spare links.
 		if h.Caught != 0 {
 			found["page "+strings.Join(strings.Fields(record.Printable(h.Address)), "")] = hostLines([]Host{h})
+		}
+	}
+	for _, page := range look.CodePages {
+		if page.Err != nil {
+			found["codes "+page.Address] = fmt.Sprintf("Members cannot get their code at %s, so %v", page.Address, page.Err)
 		}
 	}
 }

@@ -13,13 +13,14 @@ import (
 func (r *Reporter) mixerStage(party election.Party, phase election.Phase, mix verifier.Status) boardapi.MixerStage {
 	stages := []boardapi.MixerStage{boardapi.StageWaiting, boardapi.StageShuffling, boardapi.StageChecking, boardapi.StageShuffled, boardapi.StageDecrypting, boardapi.StageDecrypted}
 	own := func(link verifier.Link) bool { return link.Party == party }
+	sealed := r.State.Summary().Sealed
 	least := len(stages) - 1
 	for i, box := range mix.Boxes {
 		stage := boardapi.StageWaiting
 		switch {
-		case phase == election.Final || box.Complete && !slices.Contains(box.Undecrypted, party):
+		case phase == election.Final || box.Complete && !sealed && !slices.Contains(box.Undecrypted, party):
 			stage = boardapi.StageDecrypted
-		case box.Complete && !r.State.Summary().Sealed:
+		case box.Complete && !sealed:
 			stage = boardapi.StageDecrypting
 		case slices.ContainsFunc(box.Chain, own):
 			stage = boardapi.StageShuffled

@@ -1,0 +1,69 @@
+package checklist
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"strings"
+	"sync"
+	"time"
+
+	"hustings/internal/protocol/election"
+	"hustings/internal/transport/remote"
+)
+
+// codePagePatience is how long a code page, or its portal, may take to answer.
+const codePagePatience = 5 * time.Second
+
+// A CodePage is what was found at one.
+type CodePage struct {
+	Address string
+	// Err says why members can get no code there.
+	Err error
+}
+
+// AskCodePages asks each page, and its portal, from this machine. No replica knows how they are.
+func AskCodePages(ctx context.Context, pages []election.CodePage) []CodePage {
+	found := make([]CodePage, len(pages))
+	var asking sync.WaitGroup
+	for i, page := range pages {
+		asking.Go(func() { found[i] = CodePage{page.Address, askCodePage(ctx, page)} })
+	}
+	asking.Wait()
+	return found
+}
+
+// askCodePage asks for what a member would, since a proxy may pass nothing else on.
+func askCodePage(ctx context.Context, page election.CodePage) error {
+	err := checkAnswers(ctx, page.Address+"/")
+	if err != nil {
+		return fmt.Errorf("check that 'hustings code-page' and 'hustings roll serve' both run: %w", err)
+	}
+	if page.Portal == "" {
+		return nil
+	}
+	err = checkAnswers(ctx, strings.TrimSuffix(page.Portal, "/")+"/.well-known/openid-configuration")
+	if err != nil {
+		return fmt.Errorf("check the portal: %w", err)
+	}
+	return nil
+}
+
+func checkAnswers(ctx context.Context, url string) error {
+	ctx, cancel := context.WithTimeout(ctx, codePagePatience)
+	defer cancel()
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
+	if err != nil {
+		return err
+	}
+	response, err := remote.Direct.Do(request)
+	if err != nil {
+		return err
+	}
+	// A page is "gone" once its registrar knows that the poll is ending.
+	if response.StatusCode >= http.StatusBadRequest && response.StatusCode != http.StatusGone {
+		err = fmt.Errorf("%s answers %d", url, response.StatusCode)
+	}
+	return errors.Join(err, response.Body.Close())
+}

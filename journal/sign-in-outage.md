@@ -1,0 +1,14 @@
+# An outage of sign-in does not put off the close
+
+This is open. A member who signs in needs the portal, the code page and the registrar's `roll serve`. Each is one process, which the replicas know nothing of. If one is down in the last hour, the poll closes on time, and members who had not signed in lose their vote.
+
+| option | why it was or was not taken |
+| --- | --- |
+| Replicas ask the page, and hold the poll open while it fails. | Not built. One registrar, or one portal's owner, could then keep the poll open at will. Today that takes a majority of the issuers, or all the intake nodes. |
+| `roll serve` reports its outage on the log. | Not built. It gives the same power, and a dead process reports nothing. |
+| The night watch asks the page and the portal, and a person extends the poll. | Built. It changes no format, and an extension is public. |
+
+The watch asks for the page's own address and not `/healthz`, since a proxy may pass only one path. It asks for the portal's settings too, because the page redirects members to a dead portal as readily as to a live one.
+It takes those addresses only from the manifest in its folder, so no replica can aim it at another machine.
+
+It cannot sign in, so a portal that refuses everyone looks well to it. `roll serve` prints a warning if the portal refuses the client's secret.
