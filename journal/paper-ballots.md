@@ -48,6 +48,20 @@ One rehearsal of a million members, with 500,000 voting and 498,993 envelopes, o
 
 No replica, mixer or checker passed 350 MiB, and `verify` took 0.8 s.
 
+## What a trial from the guides found
+
+Someone who had not read the code held a three-party election with every feature, a club, and one with custodians. The log's rules held throughout. The faults were all between the log and the physical envelopes.
+
+| fault | cause | fix |
+| --- | --- | --- |
+| Clerks were told to open two envelopes of one member. | A letter that is printed again has the same codes. A bureau's later row was taken for the desk's envelope, which was open already, and replaced it. | An envelope is its number and its codes. The desk's go before a file's new ones, and the desk refuses a member who is marked. |
+| A new email address voided a posted paper, and nobody was told. | The envelope was in no member's history, so the desk even said that nobody had used the code. | It is an event of its member. The registrar is warned, and every replacement's mail says to vote again. |
+| A contest's papers were attested twice, from a BLT file and a CSV column. | BLT papers have no numbers, and half of the envelopes had no paper in the file. | A contest may not have more papers than its box has numbered rows. |
+| An old copy of `roll/` dropped three envelopes, and a motion missed its quorum. | Only the envelopes themselves show what a copy lacks. | `accept-copy` says so, and `paper mark` has clerks count them. |
+
+It looked simple to let a registrar skip an envelope that another had refused. But a refusal may be for a typing mistake that is then corrected, and the file would say "open" for a slot that one registrar had never listed.
+So two bad envelopes, each with one good code, still make a mark with no paper. That adds one to the turnout, and nothing to any vote or quorum.
+
 ## Left open
 
 Papers are public from the officer's entry on, which comes before the unsealing. To publish them afterwards would let the officer withhold them after seeing the online votes. With a held result, the officer publishes them at the meeting.

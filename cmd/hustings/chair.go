@@ -29,7 +29,7 @@ func newChairCommand() *cobra.Command {
 	return cmd
 }
 
-func prepareDirection(_ context.Context, id *node.Identity, args []string) (officer.Change, error) {
+func prepareDirection(ctx context.Context, id *node.Identity, args []string) (officer.Change, error) {
 	contest, err := officer.ContestIndex(id.Election.Contests, args[0])
 	if err != nil {
 		return officer.Change{}, err
@@ -41,6 +41,15 @@ func prepareDirection(_ context.Context, id *node.Identity, args []string) (offi
 	at := slices.IndexFunc(names, func(name string) bool { return strings.EqualFold(name, args[1]) })
 	if at < 0 {
 		return officer.Change{}, cli.Usagef("a direction is for, against or abstain, not %.40q", args[1])
+	}
+	earlier, err := id.Board.AllEntries(ctx, election.KindDirection)
+	if err != nil {
+		return officer.Change{}, err
+	}
+	for _, entry := range earlier {
+		if given := entry.(*election.Direction); given.Contest == contest && given.Option != at+1 {
+			return officer.Change{}, fmt.Errorf("the votes that are left to the chair in %s already count as %s, and that cannot be changed", args[0], names[given.Option-1])
+		}
 	}
 	effect := fmt.Sprintf("Every vote that is left to the chair counts as %s in: %s.", names[at], id.Election.Contests[contest].Title)
 	return officer.Change{

@@ -103,6 +103,7 @@ func adviseOnEnvelopes(out io.Writer, file string, actions []paper.Action) {
 	for _, action := range actions {
 		counts[action]++
 	}
+	fmt.Fprintf(out, "Count the numbered envelopes. %s has %d, and one that it lacks is not counted.\n", file, len(actions))
 	if counts[paper.Wait] > 0 {
 		fmt.Fprintf(out, "Open no inner envelope yet. Give %s to the next registrar, who runs 'hustings paper mark' on it.\n", file)
 		return

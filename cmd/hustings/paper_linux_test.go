@@ -35,6 +35,9 @@ func TestABureausPapers(t *testing.T) {
 	})
 	e.contains(e.run(second, "hustings paper mark --yes envelopes.csv --out checked.csv"), "Envelopes to open: 1.")
 	e.run(first+"/chair", "hustings chair direct --yes rules for")
+	e.refused(first+"/chair", "hustings chair direct --yes rules against", "already count as For")
+	e.await("the shuffles", func() bool { return strings.Contains(e.run(officer, "hustings status "+e.replica()), "stay sealed") })
+	e.refused(officer, "hustings verify "+e.replica(), "still sealed")
 
 	const files = " --yes papers.csv board=board.blt"
 	e.refused(first, "hustings paper attest --yes stuffed.csv board=board.blt", "more papers")

@@ -177,6 +177,8 @@ func withChange(cmd *cobra.Command, change func(*registrar.Book, context.Context
 			fmt.Fprintf(cmd.ErrOrStderr(), "Member %s: %s\n", m.ID, m.Describe())
 			if m.State == registrar.Claimed {
 				fmt.Fprintln(cmd.ErrOrStderr(), "  has used their code, and keeps that vote")
+			} else if m.HasPosted {
+				fmt.Fprintln(cmd.ErrOrStderr(), "  has posted an envelope, which will then not count")
 			}
 		}
 		if err := confirm(question); err != nil {

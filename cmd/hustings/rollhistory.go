@@ -103,6 +103,9 @@ func newRollAcceptCopyCommand() *cobra.Command {
 			return err
 		case accepted:
 			fmt.Fprintln(cmd.ErrOrStderr(), "The copy is accepted. Before you send any code, import the latest list, and make the later corrections again.")
+			if p.Election.TakesPaper() {
+				fmt.Fprintln(cmd.ErrOrStderr(), "Clerks must record the later envelopes again, with new numbers, or those votes are lost. They must also key any later papers again.")
+			}
 		default:
 			fmt.Fprintln(cmd.ErrOrStderr(), "This folder has all its changes, so there is nothing to accept.")
 		}

@@ -61,7 +61,7 @@ func (p Paper) printContest(w io.Writer, index int) {
 	contest := p.Contests[index]
 	fmt.Fprintf(w, "\n%s\n", strings.TrimSpace(contest.Title+"\n"+contest.Text))
 	if contest.Rule == count.Motion {
-		fmt.Fprintln(w, count.MotionRule(contest.Majority, contest.Quorum))
+		fmt.Fprintln(w, count.MotionRule(contest.Majority, contest.Quorum, contest.ChairDecides))
 	}
 	for _, rule := range contest.OwnRules(p.Contests) {
 		fmt.Fprintln(w, rule)

@@ -37,6 +37,8 @@ const longExtension = 31 * 24 * 60 * 60
 // ErrLong refuses an extension beyond that.
 var ErrLong = errors.New("that is more than a month, so the date may be a slip")
 
+const endsHold = " The hold on the result is over by then, so the chair, if there is one, must give any direction before the close."
+
 // Extension prepares to move the closing time later. Unless the officer is sure, it refuses one that looks like a slip.
 func Extension(ctx context.Context, id *node.Identity, closes time.Time, sure bool) (Change, error) {
 	current, err := timetable(ctx, id)
@@ -56,6 +58,10 @@ func Extension(ctx context.Context, id *node.Identity, closes time.Time, sure bo
 		return c, nil // An earlier run may have stopped before it had its receipt.
 	}
 	moves := fmt.Sprintf("This moves the closing time %s later, to %s.", formatLength(added), when)
+	if held := id.Election.HeldUntil; held != 0 && closes.Unix() >= held {
+		c.Effect += endsHold
+		moves += endsHold
+	}
 	c.Question = moves + " It cannot be moved back. Go on?"
 	if added > longExtension && !sure {
 		return Change{}, fmt.Errorf("%w. %s", ErrLong, moves)

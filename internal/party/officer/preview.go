@@ -108,7 +108,7 @@ func (p Preview) writeContest(out io.Writer, c election.Contest) {
 	}
 	switch c.Rule {
 	case count.Motion:
-		fmt.Fprintln(out, count.MotionRule(c.Majority, c.Quorum))
+		fmt.Fprintln(out, count.MotionRule(c.Majority, c.Quorum, c.ChairDecides))
 		fmt.Fprintln(out, "Mark one.\n  [ ]", strings.Join(c.OptionNames(), "\n  [ ] "))
 	case count.Approval:
 		fmt.Fprintf(out, "%s. Mark %s.\n", plural(c.Seats, prize), c.Counting().MarksRule(0))

@@ -22,6 +22,10 @@ func (b *Book) advise(m member, events []store.Event) (tell, do string) {
 		return "Because of a mistake in the roll, your codes do not work. You need new ones.", "Tell the registrar that " + dispute + "."
 	case m.state == Struck:
 		return "You were struck off the roll, and cannot vote in this election.", "Only the returning officer can hear an appeal."
+	case v.LastCall && m.hasPosted():
+		return "The poll has closed. Your codes were not used online, and an envelope with your return code has come.", ""
+	case v.LastCall && e.TakesPaper():
+		return "The poll has closed. Your codes were not used online, and this desk has recorded no envelope with your present return code.", ""
 	case v.LastCall:
 		return "The poll has closed. Your codes were not used, so nobody voted in your name.", ""
 	case v.Stopped:
@@ -31,7 +35,7 @@ func (b *Book) advise(m member, events []store.Event) (tell, do string) {
 	case m.state == Unpublished:
 		return "You are not on the roll yet. Your code will come once you are.", "Run 'hustings roll status' to see whom the roll waits for."
 	}
-	tell, do = b.adviseOnCode(m, events)
+	tell, do = m.adviseOnEnvelope(b.adviseOnCode(m, events))
 	if m.state == Striking {
 		tell = "This registrar has asked for you to be struck off the roll, but you are still on it. " + tell
 		do = "The codes work until every registrar has asked the same, and the officer has agreed. Ask the registrar whether this was meant. " + do

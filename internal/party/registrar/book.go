@@ -249,7 +249,7 @@ func (b *Book) eachID(file *slotIndex, use func(holding) error) error {
 func (b *Book) Members(ids []string) (list []Standing, err error) {
 	found, err := b.findAll(ids)
 	for _, m := range found {
-		list = append(list, Standing{Member: m.Member(), State: m.state})
+		list = append(list, Standing{Member: m.Member(), State: m.state, HasPosted: m.hasPosted()})
 	}
 	return list, err
 }

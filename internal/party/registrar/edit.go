@@ -129,6 +129,9 @@ func (e *edit) update(was store.Entry, now members.Row, history []store.Event) b
 	if e.isExposed(revision{was, now}, history) {
 		e.replace(was)
 		e.countChange(lineReplaced, was.Row, now)
+		if e.view.member(was, sumUp(history)).hasPosted() {
+			e.note(lineVoided, was.Row, "")
+		}
 		return true
 	}
 	if now != was.Row {

@@ -12,6 +12,24 @@ import (
 	"hustings/internal/protocol/election"
 )
 
+// returned says that the desk recorded an envelope with a version of the member's return code. Its detail is the envelope's number.
+const returned State = "returned"
+
+// hasPosted reports whether the desk has an envelope with the member's present return code.
+func (m member) hasPosted() bool { return m.sent.hasEnvelope && int(m.sent.returned) == m.version }
+
+// adviseOnEnvelope adds to the advice for a member who can vote.
+func (m member) adviseOnEnvelope(tell, do string) (string, string) {
+	switch {
+	case m.hasPosted():
+		return "An envelope with your return code has come. If you also use your code online, it will be set aside.",
+			"Replacing the code voids that envelope. Do so if the member did not post it. " + do
+	case m.sent.hasEnvelope:
+		return "An envelope came with your earlier return code, and will not count, since that code was replaced. Please vote again. " + tell, do
+	}
+	return tell, do
+}
+
 // withPaper adds the ballot paper, as it now reads, to the first registrar's form.
 func (b *Book) withPaper(ctx context.Context, form *letter.Form) error {
 	if !b.id.Election.TakesPaper() || b.id.Self.Index != 0 {
@@ -38,16 +56,23 @@ func (v *boardView) paperSlot(slot int) paper.Slot {
 }
 
 // RecordEnvelope notes a returned envelope, and returns the number to write on it. If one with the same codes has come before, it returns that one's.
-func (b *Book) RecordEnvelope(typed []string) (number int, isNew bool, err error) {
+func (b *Book) RecordEnvelope(ctx context.Context, typed []string) (number int, isNew bool, err error) {
 	codes, err := paper.Check(b.id, b.view().paperSlot, typed)
 	if err != nil {
 		return 0, false, &RefusedEnvelope{err}
+	}
+	own := codes[b.id.Self.Index]
+	if b.view().isEnding() {
+		err = paper.CheckInTime(ctx, b.id, own.Slot)
+	}
+	if err != nil {
+		return 0, false, err
 	}
 	var spelt []string
 	for _, code := range codes {
 		spelt = append(spelt, code.Format(b.id.Election))
 	}
-	return b.db.AddEnvelope(store.Envelope{Codes: strings.Join(spelt, " "), Clerk: b.clerk})
+	return b.db.AddEnvelope(store.Envelope{Codes: strings.Join(spelt, " "), Clerk: b.clerk}, b.event(returned, own.Slot, own.Version, ""))
 }
 
 // RefusedEnvelope is the error of recording an envelope that cannot count.

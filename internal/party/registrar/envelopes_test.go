@@ -38,9 +38,12 @@ func (o *office) mark(envelopes []paper.Envelope) []paper.Envelope {
 	return must(paper.ReadEnvelopes(o.id.Election, file.Bytes()))
 }
 
-// Member 0 claims after posting, member 1 has a code replaced and posts again, and member 2's envelope follows
-// one that the first registrar has made up. Member 3's comes twice, to a bureau.
-func TestEnvelopes(t *testing.T) {
+func (o *office) recordEnvelope(codes ...string) error {
+	_, _, err := o.RecordEnvelope(o.t.Context(), codes)
+	return err
+}
+
+func newPaperPoll(t *testing.T) *poll {
 	t.Parallel()
 	p := &poll{Poll: votertest.StartWithoutRoll(t, election.TestSmall, electiontest.TakePaper), t: t}
 	p.first = newOffice(t, p.Registrar(0))
@@ -48,11 +51,15 @@ func TestEnvelopes(t *testing.T) {
 	p.add(numbered(0, 4))
 	p.Open()
 	p.first.send(registrar.Selection{})
+	return p
+}
+
+// Member 0 claims after posting, member 1 has a code replaced and posts again, and member 2's envelope follows
+// one that the first registrar has made up. Member 3's comes twice, to a bureau.
+func TestEnvelopes(t *testing.T) {
+	p := newPaperPoll(t)
 	e, ctx := p.first.id.Election, t.Context()
-	record := func(codes ...string) error {
-		_, _, err := p.first.RecordEnvelope(codes)
-		return err
-	}
+	record := p.first.recordEnvelope
 	genuine := p.slips("m2")
 	guessed := paper.Code{Slot: must(paper.ParseCode(e, genuine[0])).Slot, Registrar: 1}
 	for _, codes := range [][]string{p.slips("m0"), p.slips("m1"), {guessed.Format(e), genuine[0]}, genuine} {
@@ -76,13 +83,71 @@ func TestEnvelopes(t *testing.T) {
 		t.Error("one registrar's check opens an envelope")
 	}
 	envelopes = p.second.mark(p.second.mark(envelopes))
-	want := []paper.Action{paper.Open, paper.Repeated, paper.SetAside, paper.SetAside, paper.SetAside, paper.Open, paper.Open}
+	want := []paper.Action{paper.SetAside, paper.SetAside, paper.SetAside, paper.Open, paper.Open, paper.Open, paper.Repeated}
 	if got := paper.Actions(e, envelopes); !slices.Equal(got, want) {
 		t.Errorf("got %q for %q", got, envelopes)
 	}
-	_, err = p.first.CheckEnvelopes(ctx, envelopes[1:2])
+	_, err = p.first.CheckEnvelopes(ctx, envelopes[6:])
 	wantError(t, err, "lacks envelopes")
 	p.signForThreePapers()
+	wantError(t, record(genuine...), "has published")
+}
+
+// Member 0's envelope is opened from the desk, and member 1's from a bureau. Each then has a second, with the same codes, at the other place.
+func TestALateEnvelopeIsASecond(t *testing.T) {
+	p := newPaperPoll(t)
+	e := p.first.id.Election
+	zero, one := p.slips("m0"), p.slips("m1")
+	markAll := func(filed []paper.Envelope) (marked []paper.Envelope, actions string) {
+		marked = p.second.mark(p.first.mark(paper.WithRecorded(e, filed, must(p.first.Envelopes()), p.first.id.Self)))
+		for i, action := range paper.Actions(e, marked) {
+			actions += fmt.Sprintf("%.1s %s. ", marked[i].Number, action)
+		}
+		return marked, actions
+	}
+	check(p.first.recordEnvelope(zero...))
+	p.Close()
+	earlier := p.second.mark(p.first.mark(must(p.first.Envelopes())))
+
+	bureau := func() []paper.Envelope {
+		return must(paper.ReadEnvelopes(e, fmt.Appendf(nil, "envelope,code_1,code_2\nA,%s\nB,%s\n", strings.Join(zero, ","), strings.Join(one, ","))))
+	}
+	last, _ := markAll(bureau())
+	for _, filed := range [][]paper.Envelope{bureau(), slices.Concat(earlier, bureau()), last} {
+		if _, got := markAll(filed); got != "1 open. A set aside: second envelope. B open. " {
+			t.Errorf("the clerks are told: %s", got)
+		}
+	}
+	wantError(t, p.first.recordEnvelope(one...), "marked already")
+}
+
+// A new email address replaces the code, and so voids an envelope that has come. The registrar and the member must both hear of that.
+func TestAVoidedEnvelopeIsTold(t *testing.T) {
+	p := newPaperPoll(t)
+	o, ctx := p.first, t.Context()
+	says := func(said any, want string) {
+		t.Helper()
+		if !strings.Contains(fmt.Sprint(said), want) {
+			t.Errorf("%.2000v lacks %q", said, want)
+		}
+	}
+	check(o.recordEnvelope(p.slips("m0")...))
+	says(must(o.History(ctx, "m0")).Events, "Envelope 1")
+	says(must(o.History(ctx, "m0")).Tell, "An envelope with your return code has come")
+	if tally := must(o.Remind(ctx, o.server(), 1, letter.Options{})); tally.Sent != 3 {
+		t.Errorf("%d members are told that they have not voted", tally.Sent)
+	}
+
+	moved := must(o.Import(list(strings.Replace(numbered(0, 4), "m0@", "new@", 1)), confirmed(nil)))
+	says(slices.Collect(moved.Lines()), "envelope")
+	check(o.Settle(ctx))
+	says(must(o.History(ctx, "m0")).Tell, "will not count")
+	o.send(registrar.Selection{})
+	mails := o.smtp.Messages()
+	says(mails[len(mails)-1].Body, "will not count")
+	files, _, err := o.Letters(ctx, t.TempDir(), registrar.Selection{Members: []string{"m0"}}, letter.Options{})
+	check(err)
+	says(read(files[0]), "will not count")
 }
 
 // signForThreePapers has one registrar attest a wrong file first.
@@ -99,6 +164,12 @@ func (p *poll) signForThreePapers() {
 	wantError(p.t, err, "than envelopes were marked, which is 3")
 	_, err = returnOf("paper number,board\n1,1\n")
 	wantError(p.t, err, "none for audit")
+	twice := paper.NewBatch(officer.Election)
+	check(twice.AddCSV([]byte("paper number,board,audit,merger\n1,1,,for\n")))
+	check(twice.AddBLT(0, "", []byte("4 2\n1 1 0\n0\n\"Candidate 1\"\n\"Candidate 2\"\n\"Candidate 3\"\n\"Candidate 4\"\n\"Board\"\n")))
+	_, err = paper.NewReturn(ctx, officer, twice)
+	wantError(p.t, err, "given twice")
+	wantError(p.t, twice.AddCSV([]byte("paper number,board\n001,1\n")), "has come before")
 	check(must(returnOf(three)).Attest(ctx, p.first.id))
 	check(must(returnOf(two)).Attest(ctx, p.second.id))
 	wantError(p.t, must(returnOf(three)).Publish(ctx, officer), "registrar:2 has not attested")

@@ -172,6 +172,7 @@ func describe(e store.Event, confirmed bool) string {
 		signedIn:         "Someone signed in as the member, and got " + code + ".",
 		askedForMail:     "Someone asked on the public form for " + code + " to be mailed again.",
 		askedForCopy:     "Someone asked on the public form for " + code + " to be written out again.",
+		returned:         "Envelope " + e.Detail + " came back, with the return code that goes with " + code + ".",
 		noticed:          "A letter is to tell the old postal address of the change.",
 		Mailed:           "The mail server took " + code + to,
 		Printed:          "A letter with " + code + " was written.",

@@ -171,7 +171,7 @@ func (b *Book) Remind(ctx context.Context, server *mailer.Server, round int, o l
 		return Tally{}, fmt.Errorf("the round must be from 1 to %d", math.MaxUint8)
 	}
 	r, err := b.begin(ctx, reminding, nil, o, func(m member) bool {
-		return m.state.isMailedUnasked() && !m.state.Undelivered() && int(m.sent.round) < round && !m.sent.mailbox.hasFailed() && m.hasEmail()
+		return m.state.isMailedUnasked() && !m.state.Undelivered() && int(m.sent.round) < round && !m.sent.mailbox.hasFailed() && m.hasEmail() && !m.hasPosted()
 	})
 	if err != nil {
 		return Tally{}, err

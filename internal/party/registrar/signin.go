@@ -21,9 +21,11 @@ var ErrNotReady = errors.New("the member's code cannot go out yet")
 // hasPortal reports whether members get this registrar's code by signing in.
 func (b *Book) hasPortal() bool { return b.id.Election.CodePageOf(b.id.Self.Index).Portal != "" }
 
-// needsOnlySignIn reports whether nothing need be sent to a member who is waiting. One who may vote by post needs a letter's return code.
+// needsOnlySignIn reports whether nothing need be sent to a member who is waiting. One who may vote by post needs a letter's return code,
+// and must be told if one that they have had is replaced.
 func (b *Book) needsOnlySignIn(m member) bool {
-	return b.hasPortal() && (m.hasEmail() || !b.id.Election.TakesPaper())
+	wasSentOne := m.sent.state != 0
+	return b.hasPortal() && (!b.id.Election.TakesPaper() || m.hasEmail() && !wasSentOne)
 }
 
 // ReportSignIn tells the board that the codes can be had, unless it knows. That counts the whole roll, so no member should wait for it.

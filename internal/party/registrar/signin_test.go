@@ -106,6 +106,13 @@ func TestSignInCountsAsSent(t *testing.T) {
 	if s := must(p.first.Status(t.Context())); s.CanSignIn != 2 || s.NeedLetters != 1 {
 		t.Errorf("the status is %+v", s)
 	}
+
+	// A member who has had a letter may have posted it, and has no reason to sign in.
+	p.first.printed(registrar.Selection{Members: []string{"m0"}})
+	must(p.first.Reissue(t.Context(), []string{"m0"}))
+	if s := must(p.first.Status(t.Context())); s.CanSignIn != 1 {
+		t.Errorf("after a letter's code is replaced, the status is %+v", s)
+	}
 }
 
 // A thief who has a member's account changes its address, and the change comes to both registrars in the next list.

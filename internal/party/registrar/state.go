@@ -124,6 +124,9 @@ type sending struct {
 	isResumed bool
 	// wantsCopy says that the member has asked for their letter again, since the code last went out.
 	wantsCopy bool
+	// hasEnvelope says that the desk has recorded one, and returned is the version of the last one's code.
+	hasEnvelope bool
+	returned    uint8
 	// at is the number of the event that set state.
 	at uint32
 }
@@ -173,6 +176,9 @@ func (s *sending) apply(e store.Event) {
 		s.isResumed = kind == resumed
 	case askedForCopy:
 		s.wantsCopy = true
+	case returned:
+		s.hasEnvelope = true
+		s.returned = max(s.returned, uint8(e.Number))
 	}
 	// A reissue that was only begun may have failed, and been made again after this folder was copied.
 	isTaken := kind == reissueTaken || kind == reissued && e.Detail != onlyBegun

@@ -95,6 +95,8 @@ type Standing struct {
 	State State
 	// Reason is what the mail server said, if it refused or deferred the code, or why the member must be named or added again.
 	Reason string
+	// HasPosted says that the desk has an envelope with the member's present return code. Only Members gives it.
+	HasPosted bool `json:"-"`
 }
 
 // List reads the board, and gives use the members whose state passes keep, in the order of their ids.

@@ -32,6 +32,9 @@ func checkOutcome(state *election.State, boxes []*verifier.Box, s verifier.Statu
 		}
 	}
 	for i, box := range s.Boxes {
+		if !box.Opened && summary.Sealed {
+			return verifier.Failf(verifier.CheckDecrypted, verifier.JoinParties(box.Undecrypted), "they may not decrypt yet, since the ballots are still sealed")
+		}
 		if !box.Opened {
 			return verifier.Failf(verifier.CheckDecrypted, verifier.JoinParties(box.Undecrypted), "there is no valid decryption of the last list%s%s",
 				boxes[i].Suffix(), lastRejection(box, box.Undecrypted...))

@@ -12,18 +12,22 @@ import (
 func MotionOptions() []string { return []string{"For", "Against", "Abstain"} }
 
 // MotionRule says in a sentence what a motion needs to be carried.
-func MotionRule(majority Share, quorum Quorum) string {
+func MotionRule(majority Share, quorum Quorum, chairDecides bool) string {
 	rule := "To be carried, it needs more votes for it than against"
 	if majority != "" {
 		rule = fmt.Sprintf("To be carried, it needs at least %s of the votes for and against", majority)
+	}
+	marks := "For, Against or Abstain"
+	if chairDecides {
+		marks += ", or leave it to the chair"
 	}
 	switch {
 	case quorum == "":
 		return rule + "."
 	case membersForm.MatchString(string(quorum)):
-		return fmt.Sprintf("%s, and at least %s members must mark For, Against or Abstain.", rule, quorum)
+		return fmt.Sprintf("%s, and at least %s members must mark %s.", rule, quorum, marks)
 	}
-	return fmt.Sprintf("%s, and at least %s of its electorate must mark For, Against or Abstain.", rule, quorum)
+	return fmt.Sprintf("%s, and at least %s of its electorate must mark %s.", rule, quorum, marks)
 }
 
 // Title is the name of an STV rule for people.

@@ -187,7 +187,7 @@ func (r *ContestResult) Notes(names []string) []string {
 func (r *ContestResult) noteMotion(notes *sentences) {
 	m, votes := r.Motion, r.Stages[0].Votes
 	met := map[bool]string{true: "met", false: "NOT met"}
-	notes.say("%s", MotionRule(m.Majority, m.Quorum))
+	notes.say("%s", MotionRule(m.Majority, m.Quorum, m.Chair != nil))
 	notes.say("Majority %s: %s of %s votes were for, and %s.", met[m.MajorityMet], votes[For-1].Short(), (votes[For-1] + votes[Against-1]).Short(), needed(m.VotesNeeded))
 	if m.Quorum != "" {
 		notes.say("Quorum %s: %d of %d members took part, and %s.", met[m.QuorumMet], r.Valid, r.Electorate, needed(m.MembersNeeded))

@@ -62,10 +62,15 @@ func (r *Reporter) mixWaits(mix verifier.Status) (string, []election.Owed) {
 
 // sealWaits says what keeps shuffled ballots from being decrypted.
 func (r *Reporter) sealWaits() (string, []election.Owed) {
+	isHeld := r.Now().Unix() < r.Election.HeldUntil
 	if owed := r.State.PapersOwed(); owed != nil {
-		return "The online ballots are shuffled. They stay sealed until the paper ballots are on the record.", owed
+		text := "The online ballots are shuffled. They stay sealed until the paper ballots are on the record."
+		if isHeld {
+			text += " The result is also held until " + utc(r.Election.HeldUntil) + "."
+		}
+		return text, owed
 	}
-	if r.Now().Unix() < r.Election.HeldUntil {
+	if isHeld {
 		return "The ballots are shuffled. The result is held until " + utc(r.Election.HeldUntil) + ", and nothing is decrypted before then.", nil
 	}
 	return "The ballots are due to be unsealed.", r.unendorsed("sign the unsealing")

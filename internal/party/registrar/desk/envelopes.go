@@ -6,6 +6,7 @@ import (
 	"net/http"
 
 	"hustings/internal/party/registrar"
+	"hustings/internal/party/registrar/paper"
 	"hustings/internal/protocol/election"
 )
 
@@ -38,9 +39,12 @@ func (d *desk) recordEnvelope(w http.ResponseWriter, r *http.Request, p page) {
 		d.fail(w, p, err)
 		return
 	}
-	switch number, isNew, err := d.bookOf(p).RecordEnvelope(r.PostForm["code"]); {
+	switch number, isNew, err := d.bookOf(p).RecordEnvelope(r.Context(), r.PostForm["code"]); {
 	case errors.As(err, new(*registrar.RefusedEnvelope)):
 		p.Problem = fmt.Sprintf("The envelope was not recorded, since %v. If the codes are as printed, set it aside with its inner envelope unopened.", err)
+		d.show(w, http.StatusConflict, p)
+	case errors.Is(err, paper.ErrMarked) || errors.Is(err, paper.ErrPublished):
+		p.Problem = fmt.Sprintf("The envelope was not recorded, since %v. If it has no number yet, set it aside with its inner envelope unopened.", err)
 		d.show(w, http.StatusConflict, p)
 	case err != nil:
 		d.fail(w, p, err)

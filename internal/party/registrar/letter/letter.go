@@ -112,15 +112,23 @@ type paragraph struct {
 	IsLink      bool
 }
 
+// Personal says whose the code is, and what it replaces.
+func (l Letter) Personal() string {
+	text := l.Say("personal")
+	if l.Reissued {
+		text += " " + l.Say("reissued")
+	}
+	if l.Reissued && l.e.TakesPaper() {
+		text += " " + l.Say("paper_reissued")
+	}
+	return text
+}
+
 // Mail returns the letter as a mail.
 func (l Letter) Mail() mailer.Mail {
-	personal := l.Say("personal")
-	if l.Reissued {
-		personal += " " + l.Say("reissued")
-	}
 	return l.mail("subject",
 		paragraph{Text: l.Introduction}, paragraph{Text: l.Say("invitation") + "\n" + l.Say("times")},
-		paragraph{Text: l.Say("code"), Value: l.Code}, paragraph{Text: personal})
+		paragraph{Text: l.Say("code"), Value: l.Code}, paragraph{Text: l.Personal()})
 }
 
 // Reminder returns the mail to a member who has not used their code. Its link

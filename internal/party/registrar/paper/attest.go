@@ -27,6 +27,9 @@ func NewReturn(ctx context.Context, id *node.Identity, b *Batch) (*Return, error
 	if err != nil {
 		return nil, err
 	}
+	if err := b.checkBLT(); err != nil {
+		return nil, err
+	}
 	piles := b.Piles()
 	r := &Return{entries: b.e.NewPapers(piles), trail: t}
 	r.hash = b.e.PapersHash(r.entries[0])
@@ -45,7 +48,8 @@ func (t *trail) unagreed() (warnings string) {
 			listed += len(entry.Slots)
 		}
 		if listed > t.Marked() {
-			warnings += fmt.Sprintf("LEFT OUT: %s that registrar:%d accepts, and another registrar has not marked.\n", count.Plural(listed-t.Marked(), "envelope"), i+1)
+			warnings += fmt.Sprintf("Left out: %s that registrar:%d accepts, and another has refused or not yet checked. The last envelope file must say 'wait' for none.\n",
+				count.Plural(listed-t.Marked(), "envelope"), i+1)
 		}
 	}
 	return warnings

@@ -2,6 +2,7 @@ package paper
 
 import (
 	"encoding/binary"
+	"fmt"
 	"maps"
 	"slices"
 
@@ -16,6 +17,8 @@ type Batch struct {
 	// numbers holds those of the papers that came from CSV files, and files the digest of each BLT file with its contest and box.
 	numbers map[string]bool
 	files   map[pileKey]bool
+	// hasBLT holds each box and contest that has papers from a BLT file.
+	hasBLT map[[2]int]bool
 }
 
 type pileKey struct {
@@ -25,7 +28,7 @@ type pileKey struct {
 
 // NewBatch returns an empty batch.
 func NewBatch(e *election.Election) *Batch {
-	return &Batch{e: e, piles: map[pileKey]election.Pile{}, numbers: map[string]bool{}, files: map[pileKey]bool{}}
+	return &Batch{e: e, piles: map[pileKey]election.Pile{}, numbers: map[string]bool{}, files: map[pileKey]bool{}, hasBLT: map[[2]int]bool{}}
 }
 
 // boxOf returns the index of the box in which a class votes in a contest, or -1.
@@ -54,6 +57,28 @@ func (b *Batch) add(box, contest int, options []int, copies int) {
 	if pile.Copies > 0 {
 		b.piles[key] = pile
 	}
+}
+
+// checkBLT refuses papers that a CSV file has too. A BLT file numbers none, but no contest can have more than the rows for the box's others.
+func (b *Batch) checkBLT() error {
+	papers := map[[2]int]int{}
+	rows := make([]int, len(b.e.Boxes))
+	for key, pile := range b.piles {
+		at := [2]int{key.box, key.contest}
+		papers[at] += pile.Copies
+		if !b.hasBLT[at] {
+			rows[key.box] = max(rows[key.box], papers[at])
+		}
+	}
+	for _, box := range b.e.Boxes {
+		for _, contest := range box.Contests {
+			if n, most := papers[[2]int{box.Index, contest}], rows[box.Index]; most > 0 && n > most {
+				return fmt.Errorf("box %d has %d numbered papers, but the files have %d for %s: see that none is given twice, as in a BLT file and a CSV column",
+					box.Index+1, most, n, b.e.Contests[contest].ID)
+			}
+		}
+	}
+	return nil
 }
 
 // Piles returns them in the record's order.

@@ -117,23 +117,32 @@ func pickCells(cells, names, wanted []string) []string {
 
 // WithRecorded adds to a file's envelopes those from a registrar's desk that it lacks, so that none is forgotten.
 // Their numbers name that registrar, since the file may use the same ones.
+//
+// A member's first envelope is the one to open, and any at the desk may be open already. So they go before the file's new ones.
 func WithRecorded(e *election.Election, filed, recorded []Envelope, registrar election.Party) []Envelope {
 	if len(recorded) == 0 {
 		return filed
 	}
+	atDesk := fmt.Sprintf(" at the desk of %s", registrar)
+	// A letter that is printed again has the same codes, so only the number tells its envelope from the first.
 	name := func(envelope Envelope) string {
 		codes, err := ParseCodes(e, envelope.Codes)
-		return fmt.Sprint(codes, err)
+		return fmt.Sprint(strings.TrimSuffix(envelope.Number, atDesk), codes, err)
 	}
 	known := map[string]bool{}
 	for _, envelope := range filed {
 		known[name(envelope)] = true
 	}
+	var lacking []Envelope
 	for _, envelope := range recorded {
 		if !known[name(envelope)] {
-			envelope.Number = fmt.Sprintf("%s at the desk of %s", envelope.Number, registrar)
-			filed = append(filed, envelope)
+			envelope.Number += atDesk
+			lacking = append(lacking, envelope)
 		}
 	}
-	return filed
+	firstNew := slices.IndexFunc(filed, func(envelope Envelope) bool { return strings.Join(envelope.Checks, "") == "" })
+	if firstNew < 0 {
+		firstNew = len(filed)
+	}
+	return slices.Concat(filed[:firstNew], lacking, filed[firstNew:])
 }

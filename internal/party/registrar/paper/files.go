@@ -125,9 +125,12 @@ func (b *Batch) AddCSV(data []byte) error {
 }
 
 func (b *Batch) addRow(at paperColumns, cells []string) error {
-	number := cells[at.number]
-	if number == "" || b.numbers[number] {
-		return fmt.Errorf("each paper needs a number of its own, in all the files together, and %.40q is none", number)
+	if cells[at.number] == "" {
+		return errors.New("each paper needs a number of its own, and this one has none")
+	}
+	number := strings.TrimLeft(cells[at.number], "0") // A spreadsheet drops those from a copy of the file.
+	if b.numbers[number] {
+		return fmt.Errorf("each paper needs a number of its own, in all the files together, and %.40q has come before", cells[at.number])
 	}
 	b.numbers[strings.Clone(number)] = true
 	classID := ""
@@ -194,6 +197,7 @@ func (b *Batch) AddBLT(contest int, classID string, data []byte) error {
 		return errors.New("the same file has been given already")
 	}
 	b.files[key] = true
+	b.hasBLT[[2]int{box, contest}] = true
 	file, err := blt.Read(bytes.NewReader(data))
 	if err != nil {
 		return err

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"time"
 
 	"hustings/internal/protocol/election"
 	"hustings/internal/server/node"
@@ -46,6 +47,40 @@ func readTrail(ctx context.Context, id *node.Identity) (*trail, error) {
 		}
 	}
 	return t, nil
+}
+
+// The refusals of CheckInTime.
+var (
+	ErrPublished = errors.New("the officer has published the papers")
+	ErrMarked    = errors.New("an envelope of its member has been marked already")
+)
+
+// CheckInTime refuses an envelope for a slot once the log shows that it can no longer be opened.
+func CheckInTime(ctx context.Context, id *node.Identity, slot int) error {
+	const patience = 10 * time.Second // A clerk is waiting.
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	published, err := id.Board.Entries(ctx, 0, 0, election.KindPapers)
+	if err != nil {
+		return err
+	}
+	if len(published) > 0 {
+		return ErrPublished
+	}
+	entries, err := id.Board.AllEntries(ctx, election.KindMarks)
+	if err != nil {
+		return err
+	}
+	listings := 0
+	for _, entry := range entries {
+		if slices.Contains(entry.(*election.Marks).Slots, slot) {
+			listings++
+		}
+	}
+	if listings == len(id.Election.Registrars) {
+		return ErrMarked
+	}
+	return nil
 }
 
 // A Marking is a registrar's check of all the envelopes, ready for the log.

@@ -2,6 +2,7 @@ package store
 
 import (
 	"errors"
+	"strconv"
 
 	"github.com/ncruces/go-sqlite3"
 )
@@ -21,13 +22,18 @@ type Envelope struct {
 func (e Envelope) sum() int64 { return checksum(0, e.Codes, e.Clerk) }
 
 // AddEnvelope stores an envelope, unless an earlier one has the same codes. It returns the number of whichever is stored.
-func (d *DB) AddEnvelope(e Envelope) (n int, added bool, err error) {
+// A new one's arrival is stored with it, and gets that number as its detail.
+func (d *DB) AddEnvelope(e Envelope, arrival Event) (n int, added bool, err error) {
 	err = d.counted(func(c *sqlite3.Conn) error {
 		err := execute(c, "INSERT OR IGNORE INTO envelopes VALUES (NULL, ?, ?, ?)", []Envelope{e}, 1, func(s *sqlite3.Stmt, _ int, e Envelope) error {
 			return errors.Join(s.BindText(1, e.Codes), s.BindText(2, e.Clerk), s.BindInt64(3, e.sum()))
 		})
 		added = c.Changes() == 1
-		return err
+		if err != nil || !added {
+			return err
+		}
+		arrival.Detail = strconv.FormatInt(c.LastInsertRowID(), 10)
+		return Change{Events: []Event{arrival}}.apply(c)
 	})
 	if err != nil {
 		return 0, false, err
