@@ -62,6 +62,9 @@ Someone who had not read the code held a three-party election with every feature
 It looked simple to let a registrar skip an envelope that another had refused. But a refusal may be for a typing mistake that is then corrected, and the file would say "open" for a slot that one registrar had never listed.
 So two bad envelopes, each with one good code, still make a mark with no paper. That adds one to the turnout, and nothing to any vote or quorum.
 
+That trial missed a fault which the judge found. A mixer that first read the close after the chair had directed saved that direction with the closed poll. At each later start it read it again from the log,
+refused it as a second one and exited, so there was no result. The saved poll now ends at the close, as `TestResumeAfterALateDirection` shows.
+
 ## Left open
 
 Papers are public from the officer's entry on, which comes before the unsealing. To publish them afterwards would let the officer withhold them after seeing the online votes. With a held result, the officer publishes them at the meeting.

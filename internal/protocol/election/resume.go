@@ -37,9 +37,10 @@ func (s *State) ClosedPoll() (ClosedPoll, bool) {
 		case *Close:
 			poll.Summary.Phase = Mixing
 			poll.Summary.Size = n.Index + 1
+			return poll, true // A party that resumes reads every later entry from the log.
 		}
 	}
-	return poll, true
+	return poll, false
 }
 
 // Resume returns the state just after the Close entry. That state knows no slots or

@@ -164,6 +164,28 @@ func TestResumeUnderTheSeal(t *testing.T) {
 	}
 }
 
+// A mixer that was down at the close saves its note only after the chair has directed at the meeting. The log then gives it that direction again.
+func TestResumeAfterALateDirection(t *testing.T) {
+	s := sealedPoll(t, election.TestSmall)
+	s.Post(&election.Direction{Contest: 3, Option: count.Against})
+	s.Close()
+	s.Post(&election.Direction{Contest: 2, Option: count.For})
+	poll, _ := s.State.ClosedPoll()
+	resumed, err := election.Resume(s.Election, poll)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, c := range resumed.Check(s.Entries[poll.Summary.Size:]) {
+		refusal := resumed.Apply(c).Refusal
+		if refusal != nil {
+			t.Fatal(refusal)
+		}
+	}
+	if got := resumed.Facts().Directions; got[2] != count.For || got[3] != count.Against {
+		t.Errorf("the directions are %v", got)
+	}
+}
+
 // Papers that need several entries are held to the order and to the marks across all of them.
 func TestManyPapers(t *testing.T) {
 	const members = 3000

@@ -32,9 +32,11 @@ func (*Reporter) Describe(out chan<- *prometheus.Desc) {
 // Collect exports the checklist, so that one replica's operator can watch over every party.
 func (r *Reporter) Collect(out chan<- prometheus.Metric) {
 	list := r.checklist()
+	rests := 0.0
 	if r.Status().CountRests {
-		out <- prometheus.MustNewConstMetric(countRests, prometheus.GaugeValue, 1)
+		rests = 1
 	}
+	out <- prometheus.MustNewConstMetric(countRests, prometheus.GaugeValue, rests)
 	for _, host := range list.Hosts {
 		if host.Caught != 0 {
 			out <- prometheus.MustNewConstMetric(pageChanged, prometheus.GaugeValue, 1, host.Address)
