@@ -1,6 +1,6 @@
 # The fifth release's board and mix on separate machines
 
-**Six million ballots took 65 and 70 s from the close to a verified result, against a goal of 35.** The mixers' processors are still the limit. Hops by halves gained nothing, and are not in the program.
+**Six million ballots took 65 and 70 s from the close to a verified result, against a goal of 35.** The mixers' processors are still the limit. Hops by halves gained nothing, and were removed. [Later runs](the-mix-beside-the-fourth.md) go on from here.
 
 ## The question
 

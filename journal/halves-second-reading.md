@@ -1,7 +1,7 @@
 # A second reading of hops by halves
 
 A reader who had written none of the mix tried to expose a row of [hops by halves](hops-by-halves.md), with real mixers on loopback and a puppet as the mixer before. No row was exposed, and no honest mixer was named or moved.
-The design was then removed for want of a gain, so these tests exist only at 1010b665.
+It was then removed, and came back with these tests in 4611ad34. Each half is now also hinted to everyone, which this reading did not cover.
 
 ## Why it holds
 

@@ -1,6 +1,6 @@
 # Hops by halves
 
-**This design is not in the program,** since it [gained nothing on separate machines](fifth-mix-on-separate-machines.md#why-halves-did-not-gain). Its code is at 1010b665, and 89804453 removes it.
+This design [gained nothing at first](fifth-mix-on-separate-machines.md#why-halves-did-not-gain), and 89804453 removed it. 4611ad34 brings it back, since it [shortens the hops of a faster shuffle](the-mix-beside-the-fourth.md#each-change). A gain in the whole time is still not shown.
 
 ## The problem
 
