@@ -3,6 +3,7 @@ package admission
 import (
 	"context"
 	"errors"
+	"math"
 	"slices"
 	"sort"
 	"sync"
@@ -69,9 +70,17 @@ func (r *Room) waiting() int {
 // Full reports whether the room should take no more.
 func (r *Room) Full() bool { return r.waiting() >= RoomSize }
 
-// Supplied reports whether enough wait to fill the window again. A line of that length moves within
-// about a hedge.LineHedge, so few of its devices connect to another front.
-func (r *Room) Supplied() bool { return r.waiting() >= r.window().Size }
+// Wanted returns how many newcomers a second should be let in. That is all who come while nobody waits, as many as are
+// served while half a window waits, and none from a whole one on. So the line moves within a hedge.LineHedge, and few of its
+// devices connect to another front. If newcomers came in bursts, greeting them would take the time that the claims need.
+func (r *Room) Wanted() float64 {
+	w, waiting := r.window(), r.waiting()
+	if waiting == 0 {
+		return math.MaxInt32
+	}
+	served := float64(w.Size) / hedge.AnswerTime.Seconds()
+	return served * float64(max(w.Size-waiting, 0)) / float64(waiting)
+}
 
 // Open reports whether a newcomer may claim without waiting.
 func (r *Room) Open() bool {

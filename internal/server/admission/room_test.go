@@ -133,3 +133,22 @@ func TestClaimsSlowDownWhileBallotsWait(t *testing.T) {
 		}
 	})
 }
+
+// The front serves 50 a second.
+func TestALongerLineWantsFewerNewcomers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		room := admission.NewRoom(prometheus.NewRegistry(), func() admission.Window { return admission.Window{Size: 100} })
+		if room.Wanted() < 1e6 {
+			t.Errorf("an empty room wants only %v a second", room.Wanted())
+		}
+		for quarter, want := range []int{150, 50, 16, 0, 0} {
+			for range 25 {
+				go room.Wait(t.Context(), 0)
+			}
+			synctest.Wait()
+			if int(room.Wanted()) != want {
+				t.Errorf("with %d in line it wants %v a second, not %d", 25*(quarter+1), room.Wanted(), want)
+			}
+		}
+	})
+}

@@ -88,9 +88,8 @@ func TestAFullRoleHoldsHandshakesButNotOpenConnections(t *testing.T) {
 // While enough members wait, a node greets more only until its processors first fall behind.
 func TestAStrainedNodeSparesHandshakes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		var supplied atomic.Bool
-		var room, in atomic.Int64
-		g := &gate{room: func(int) int { return int(room.Load()) }, supplied: supplied.Load}
+		var room, wanted, in atomic.Int64
+		g := &gate{room: func(int) int { return int(room.Load()) }, wanted: func() float64 { return float64(wanted.Load()) }}
 		arrive := func() {
 			for range 100 {
 				go func() {
@@ -106,7 +105,6 @@ func TestAStrainedNodeSparesHandshakes(t *testing.T) {
 				t.Errorf("%s, %d had come in", when, in.Load())
 			}
 		}
-		supplied.Store(true)
 		room.Store(1000)
 		arrive()
 		expect("with idle processors", 100, 100)
@@ -117,7 +115,10 @@ func TestAStrainedNodeSparesHandshakes(t *testing.T) {
 		room.Store(1000)
 		expect("after a strain", 110, 120)
 
-		supplied.Store(false)
+		wanted.Store(40)
+		expect("while the line shrank", 150, 175)
+
+		wanted.Store(1e9)
 		expect("once the line was short", 200, 200)
 	})
 }
