@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"maps"
+	"math"
 	"math/rand/v2"
 	"net/http"
 	"reflect"
@@ -22,6 +23,9 @@ import (
 // lookEvery is how often a Server looks at its replica, whose health also changes by the mere passing of time.
 const lookEvery = 50 * time.Millisecond
 
+// leastWanted newcomers a second are always greeted.
+const leastWanted = 16
+
 // A Server reads the other parts of a replica, and changes none.
 type Server struct {
 	State   *election.State
@@ -29,7 +33,11 @@ type Server struct {
 	CanCast func() bool
 	// BallotsWait reports whether no intake node is well.
 	BallotsWait func() bool
+	// ClaimsWait reports whether too few issuers are.
+	ClaimsWait func() bool
 
+	// wanted is 0 for no limit.
+	wanted  wait.Value[float64]
 	current wait.Value[boardapi.Outlook]
 	flow    flow
 }
@@ -54,6 +62,7 @@ func (s *Server) Run(ctx context.Context) error {
 		if now.CanCast && s.BallotsWait() {
 			now.Cutback = cutback
 		}
+		s.ration(now.CanCast && (s.BallotsWait() || s.ClaimsWait()))
 		if !reflect.DeepEqual(now, last) {
 			now.Serial++
 			s.current.Set(now)
@@ -63,10 +72,24 @@ func (s *Server) Run(ctx context.Context) error {
 	return nil
 }
 
+// ration sets Wanted, to a little less than this replica's share of the ballots while members wait.
+func (s *Server) ration(membersWait bool) {
+	wanted := 0.0
+	if membersWait {
+		wanted = max(0.9*float64(s.flow.ballots)/float64(len(s.State.Election().Replicas)), leastWanted)
+	}
+	s.wanted.Set(wanted)
+}
+
+// Wanted returns the newcomers a second that the replica should greet if it is short of processor time. While members
+// wait further on, a visitor either takes time from their entries or comes to join their queue.
+func (s *Server) Wanted() float64 { return cmp.Or(s.wanted.Load(), math.MaxInt32) }
+
 // A flow compares the claims and the ballots of each second.
 type flow struct {
 	at      time.Time
 	last    election.Summary
+	ballots int
 	percent int
 }
 
@@ -75,8 +98,8 @@ type flow struct {
 func (f *flow) cutback(now election.Summary) int {
 	if time.Since(f.at) >= time.Second {
 		claims := max(now.Claims-f.last.Claims, 1)
-		ballots := now.Ballots - f.last.Ballots
-		f.percent = cmp.Or(max(100-90*ballots/claims, -100), 1)
+		f.ballots = now.Ballots - f.last.Ballots
+		f.percent = cmp.Or(max(100-90*f.ballots/claims, -100), 1)
 		f.at = time.Now()
 		f.last = now
 	}
