@@ -11,6 +11,8 @@ import (
 type seeker interface {
 	// seek returns the least number of one that is not below from, or noMore. from never falls.
 	seek(from int) int
+	// restart begins another segment.
+	restart()
 }
 
 const noMore = 1 << numberBits
@@ -36,7 +38,6 @@ func (r *segmentReader) seeker(q query) seeker {
 		some := make(anySeeker, len(q.any))
 		for i, part := range q.any {
 			some[i].seeker = r.seeker(part)
-			some[i].at = -1
 		}
 		return some
 	}
@@ -70,6 +71,8 @@ func (s *termSeeker) seek(from int) int {
 	return int(min(at-s.first, noMore))
 }
 
+func (s *termSeeker) restart() { s.last = 0 }
+
 func (s *termSeeker) load(wanted posting) {
 	s.at = s.first + noMore
 	s.last = s.at
@@ -101,6 +104,13 @@ func (parts anySeeker) seek(from int) int {
 	return least
 }
 
+func (parts anySeeker) restart() {
+	for i := range parts {
+		parts[i].restart()
+		parts[i].at = -1
+	}
+}
+
 // An allSeeker asks each part only about the members who match all before it. The parts that leap
 // furthest move to the front, so little is read of a common word beside rare ones.
 type allSeeker []struct {
@@ -125,4 +135,10 @@ func (parts allSeeker) seek(from int) int {
 		i = 0
 	}
 	return from
+}
+
+func (parts allSeeker) restart() {
+	for _, part := range parts {
+		part.restart()
+	}
 }

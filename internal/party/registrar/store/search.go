@@ -15,36 +15,52 @@ import (
 // Search returns up to limit members whose id, name and addresses have each of a text's words, whatever their case, accents,
 // punctuation and leading zeros. Before those come any whose email address is the text, and after them those whose names only begin so.
 func (d *DB) Search(text string, limit int) ([]Entry, error) {
-	var queries []query
-	if strings.Contains(text, "@") {
-		queries = append(queries, query{term: emailTerm(strings.TrimSpace(text))})
+	open, ok := queryFor(text, true)
+	if !ok {
+		return nil, nil
 	}
-	for _, byBeginnings := range []bool{false, true} {
-		if q, ok := queryFor(text, byBeginnings); ok {
-			queries = append(queries, q)
+	whole, _ := queryFor(text, false)
+	var exact []Entry
+	found, err := d.search(open, limit)
+	if err == nil && strings.Contains(text, "@") {
+		exact, err = d.WithEmail(strings.TrimSpace(text), limit)
+	}
+	// The costly searches are those that find few. The wider one has then found all that the other would.
+	better := slices.DeleteFunc(slices.Clone(found), func(e Entry) bool { return !whole.matches(appendTerms(nil, e.Row)) })
+	if err == nil && len(found) == limit && len(better) < limit {
+		better, err = d.search(whole, limit)
+	}
+	if err != nil {
+		return nil, err
+	}
+	var ranked []Entry
+	for _, e := range slices.Concat(exact, better, found) {
+		if len(ranked) < limit && !slices.Contains(ranked, e) {
+			ranked = append(ranked, e)
 		}
 	}
-	return d.search(queries, limit)
+	return ranked, nil
 }
 
 // WithEmail returns up to limit members who have an email address. It needs Index, and its time does not depend on the address.
 func (d *DB) WithEmail(address string, limit int) ([]Entry, error) {
-	found, err := d.search([]query{{term: emailTerm(address)}}, limit)
+	found, err := d.search(query{term: emailTerm(address)}, limit)
 	// Anyone can make an address with another's term.
 	return slices.DeleteFunc(found, func(e Entry) bool { return !members.SameEmail(e.Member().Email, address) }), err
 }
 
 // A finding is the answer to a search so far.
 type finding struct {
+	query query
 	found []Entry
 	limit int
 	terms []term
 }
 
-// offer takes a member who matches a query. It returns errFull once there are enough.
-func (f *finding) offer(q query, e Entry) error {
+// offer takes a member who matches the query. It returns errFull once there are enough.
+func (f *finding) offer(e Entry) error {
 	f.terms = appendTerms(f.terms[:0], e.Row)
-	if q.matches(f.terms) && !slices.Contains(f.found, e) {
+	if f.query.matches(f.terms) && !slices.Contains(f.found, e) {
 		f.found = append(f.found, e)
 	}
 	if len(f.found) >= f.limit {
@@ -53,7 +69,7 @@ func (f *finding) offer(q query, e Entry) error {
 	return nil
 }
 
-func (d *DB) search(queries []query, limit int) ([]Entry, error) {
+func (d *DB) search(q query, limit int) ([]Entry, error) {
 	if err := d.CatchUp(); err != nil {
 		return nil, err
 	}
@@ -63,14 +79,12 @@ func (d *DB) search(queries []query, limit int) ([]Entry, error) {
 		changed = append(changed, u.Entry)
 		return nil
 	})
-	f := &finding{limit: limit}
-	for _, q := range queries {
-		for i := 0; i < len(changed) && err == nil; i++ {
-			err = f.offer(q, changed[i])
-		}
-		if err == nil {
-			err = d.connected(func(c *sqlite3.Conn) error { return f.searchSegments(c, q) })
-		}
+	f := &finding{query: q, limit: limit}
+	for i := 0; i < len(changed) && err == nil; i++ {
+		err = f.offer(changed[i])
+	}
+	if err == nil {
+		err = d.connected(f.searchSegments)
 	}
 	if err != nil && !errors.Is(err, errFull) {
 		return nil, err
@@ -78,7 +92,7 @@ func (d *DB) search(queries []query, limit int) ([]Entry, error) {
 	return f.found, nil
 }
 
-func (f *finding) searchSegments(c *sqlite3.Conn, q query) (err error) {
+func (f *finding) searchSegments(c *sqlite3.Conn) (err error) {
 	segments, _, errCount := number(c, countSegments)
 	blocks, _, errBlocks := c.Prepare(blockQuery)
 	keys, _, errKeys := c.Prepare("SELECT substr(keys, 8 * ? + 1, 8) FROM indexed WHERE segment = ? AND first = ?")
@@ -92,7 +106,7 @@ func (f *finding) searchSegments(c *sqlite3.Conn, q query) (err error) {
 		if err != nil {
 			return err
 		}
-		return f.offer(q, e)
+		return f.offer(e)
 	}
 	offerKey := func(row *sqlite3.Stmt) error {
 		key := row.ColumnRawBlob(0)
@@ -101,9 +115,11 @@ func (f *finding) searchSegments(c *sqlite3.Conn, q query) (err error) {
 		}
 		return eachRow(rows, []int64{int64(binary.BigEndian.Uint64(key))}, offerRow)
 	}
+	r := &segmentReader{blocks: blocks}
+	candidates := r.seeker(f.query)
 	for segment := range segments {
-		r := &segmentReader{blocks: blocks, segment: segment}
-		candidates := r.seeker(q)
+		r.segment = segment
+		candidates.restart()
 		for n := candidates.seek(0); n < noMore; n = candidates.seek(n + 1) {
 			place := n % keysPerBlock
 			if err := eachRow(keys, []int64{int64(place), segment, int64(n - place)}, offerKey); err != nil {

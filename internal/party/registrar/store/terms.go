@@ -43,7 +43,7 @@ func appendTerms(terms []term, row members.Row) []term {
 	for _, name := range appendWords(words, m.Name) {
 		terms = append(terms, wordTerm(name))
 		beginning := nameBeginning
-		for i := range len(name) {
+		for i := range len(name) - 1 {
 			beginning = beginning.then(name[i : i+1])
 			if i+1 >= leastBeginning {
 				terms = append(terms, beginning)
