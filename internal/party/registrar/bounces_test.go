@@ -17,6 +17,7 @@ import (
 	"hustings/internal/party/registrar/mailer"
 	"hustings/internal/party/registrar/smtptest"
 	"hustings/internal/protocol/election"
+	"hustings/internal/util/cputime"
 )
 
 // printed writes the letters of a selection, and returns their codes.
@@ -204,7 +205,9 @@ func BenchmarkMailing(b *testing.B) {
 	postfix := smtptest.StartPostfix(b, "virtual_transport = discard")
 	server := must(mailer.New(mailer.Config{URLs: []string{postfix.URL}, Roots: postfix.Roots, From: "vote@example.org", Rate: 1e6, Connections: 32}))
 	b.ResetTimer()
+	used := must(cputime.Used())
 	tally := must(o.Send(b.Context(), server, everyone, letter.Options{}))
+	b.ReportMetric(float64((must(cputime.Used())-used).Microseconds())/float64(tally.Sent), "own-cpu-µs/mail")
 	b.ReportMetric(float64(tally.Sent)/b.Elapsed().Seconds(), "mails/s")
 }
 

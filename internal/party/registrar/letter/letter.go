@@ -92,13 +92,42 @@ func (l Letter) Say(phrase string) string {
 	if phrase == "greeting" && l.Name == "" {
 		phrase = "plain_greeting"
 	}
-	if !strings.Contains(l.phrases[phrase], "{") {
-		return l.phrases[phrase]
+	pieces := strings.Split(l.phrases[phrase], "{")
+	for i, piece := range pieces[1:] {
+		blank, rest, isClosed := strings.Cut(piece, "}")
+		if filling, isBlank := l.fill(blank); isClosed && isBlank {
+			pieces[i+1] = filling + rest
+		} else {
+			pieces[i+1] = "{" + piece
+		}
 	}
-	return strings.NewReplacer(
-		"{name}", l.Name, "{member}", l.ID, "{title}", l.Title, "{opens}", l.Opens, "{closes}", l.Closes, "{registrar}", l.Registrar,
-		"{others}", strings.Join(l.Others, "; "), "{portal}", strings.Join(l.Portals, "; "), "{addresses}", strings.Join(l.Fallbacks(), ", "), "{contact}", l.Contact,
-	).Replace(l.phrases[phrase])
+	return strings.Join(pieces, "")
+}
+
+func (l Letter) fill(blank string) (filling string, isBlank bool) {
+	switch blank {
+	case "name":
+		return l.Name, true
+	case "member":
+		return l.ID, true
+	case "title":
+		return l.Title, true
+	case "opens":
+		return l.Opens, true
+	case "closes":
+		return l.Closes, true
+	case "registrar":
+		return l.Registrar, true
+	case "others":
+		return strings.Join(l.Others, "; "), true
+	case "portal":
+		return strings.Join(l.Portals, "; "), true
+	case "addresses":
+		return strings.Join(l.Fallbacks(), ", "), true
+	case "contact":
+		return l.Contact, true
+	}
+	return "", false
 }
 
 // Command is how to vote in an election that has no page.

@@ -15,7 +15,7 @@ import (
 func (h *header) checkLineBreaks(cells []string) error {
 	for i, text := range cells {
 		switch {
-		case !strings.ContainsAny(text, "\r\n"):
+		case !strings.Contains(text, "\n") && !strings.Contains(text, "\r"):
 		case i >= len(h.columns):
 			return fmt.Errorf("cell %d has a line break, so a stray quotation mark may hide other rows in it", i+1)
 		case !h.allowsLines(h.columns[i]):
