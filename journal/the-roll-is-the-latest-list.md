@@ -42,4 +42,4 @@ Two rows with one name and address, a listing of the roll, and a column that mar
 
 One person who is on the list twice, under two names or addresses, has two votes. So has a voter who returns with a new id and a new name or address, if the registrar confirms `--claimed` wrongly, or has confirmed their leaving before.
 
-The book streams past the list, and only the members who differ are kept. The parsed list itself is still held in memory, as is a slot file. For 60 million members, the list must be parsed into a table of the database, and its duplicates found there.
+The book streams past the list, and only the members who differ are kept. The parsed list and a slot file were still held in memory, until they were [sorted on the disk](a-registrar-of-sixty-million.md).

@@ -40,7 +40,12 @@ func newRollCommand() *cobra.Command {
 }
 
 // limitRollMemory has the collector work harder, and not let the heap double, as a registrar's command nears 4 GiB.
-func limitRollMemory() { debug.SetMemoryLimit(min(3<<30, debug.SetMemoryLimit(-1))) }
+// A process that goes on to serve another role must lift the limit.
+func limitRollMemory() (lift func()) {
+	before := debug.SetMemoryLimit(-1)
+	debug.SetMemoryLimit(min(3<<30, before))
+	return func() { debug.SetMemoryLimit(before) }
+}
 
 // withBook makes cmd open the registrar's book, and run with it.
 func withBook(cmd *cobra.Command, run func(*registrar.Book, []string) error) *cobra.Command {

@@ -60,7 +60,7 @@ func newRollDeskCommand() *cobra.Command {
 		}
 		defer listener.Close()
 		err = book.Index(cmd.Context(), func() {
-			fmt.Fprintln(cmd.ErrOrStderr(), "Indexing the members' names. This is done once, takes minutes for millions, and holds up any mailing.")
+			fmt.Fprintln(cmd.ErrOrStderr(), "Indexing the members' names. This is done once, and takes a few seconds for each million.")
 		})
 		if err != nil {
 			return err

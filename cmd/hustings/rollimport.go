@@ -162,6 +162,8 @@ func (im *importer) read(cmd *cobra.Command, path string) (err error) {
 
 // into imports the list with the slot file and the approval that o gives, and says what that did.
 func (im *importer) into(ctx context.Context, cmd *cobra.Command, book *registrar.Book, o registrar.ImportOptions) (*registrar.Difference, error) {
+	lift := limitRollMemory()
+	defer lift()
 	o.TrustSlots = im.TrustSlots
 	o.SkipProblems = im.reading.Lenient
 	o.Decide = im.Decide

@@ -221,7 +221,7 @@ func describePlan(p registrar.Plan, rate float64, relays int, now time.Time) (te
 func showProgress(cmd *cobra.Command, book *registrar.Book, describe func(registrar.Tally) string) {
 	reported := time.Now()
 	book.Progress = func(t registrar.Tally) {
-		if time.Since(reported) > 10*time.Second {
+		if min(time.Since(reported), time.Since(t.Began)) > 10*time.Second {
 			reported = time.Now()
 			t.Troubles = nil
 			fmt.Fprintf(cmd.ErrOrStderr(), "%s At this pace, it will finish on %s.\n", describe(t), t.Finish().Format(momentLayout))

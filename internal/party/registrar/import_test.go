@@ -2,6 +2,9 @@ package registrar_test
 
 import (
 	"fmt"
+	"io"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -12,6 +15,7 @@ import (
 	"hustings/internal/server/node"
 	"hustings/internal/testkit/electiontest"
 	"hustings/internal/transport/addressbook"
+	"hustings/internal/util/durable"
 )
 
 // offline returns the two registrars of an election that has no board.
@@ -31,6 +35,20 @@ func (o *office) slots() []string {
 		ids = append(ids, strings.Fields(line)[0])
 	}
 	return ids
+}
+
+// An import that was killed has left most of a database under a temporary name.
+func TestImportAfterAKill(t *testing.T) {
+	o, _ := offline(t)
+	var left string
+	check(durable.WriteStream(filepath.Join(t.TempDir(), "any"), 0o600, func(w io.Writer) error {
+		left = write(filepath.Join(o.dir, filepath.Base(w.(*os.File).Name())), "Ann Lee")
+		return nil
+	}))
+	must(o.Import(list(numbered(0, 3)), registrar.ImportOptions{}))
+	if _, err := os.Stat(left); err == nil || o.Len() != 3 {
+		t.Errorf("%s is still there, or there are %d members", left, o.Len())
+	}
 }
 
 func TestSlotsAreRandomAndNeverMove(t *testing.T) {

@@ -51,21 +51,15 @@ func (b *Book) gather(keep func(member) bool, rank func(member) uint8) (roster, 
 	const slotSize = 4
 	records, v := spill.NewSorter(b.dir), b.view()
 	var record []byte
-	err = b.db.MembersInBatches(func(batch []store.Entry) error {
-		for _, e := range batch {
-			m := v.member(e, l.of(e.Slot))
-			if !keep(m) {
-				continue
-			}
-			record = append(record[:0], rank(m))
-			record = append(record, e.Row...)
-			record = append(record, 0)
-			record = binary.BigEndian.AppendUint32(record, uint32(e.Slot))
-			if err := records.Add(record); err != nil {
-				return err
-			}
+	err = b.eachAsOf(l, v, func(m member) error {
+		if !keep(m) {
+			return nil
 		}
-		return nil
+		record = append(record[:0], rank(m))
+		record = append(record, m.Row...)
+		record = append(record, 0)
+		record = binary.BigEndian.AppendUint32(record, uint32(m.Slot))
+		return records.Add(record)
 	})
 	if err != nil {
 		records.Drop()

@@ -268,15 +268,18 @@ func inOrder(list []member) []member {
 
 // ledger is what the events of all slots add up to.
 type ledger struct {
-	slots []sending
+	// pages holds the slots. In one piece, 60 million would overshoot the limit on memory before the collector could run.
+	pages []*[ledgerPage]sending
 	// reasons holds what the mail server last said against each code that has not gone out since.
 	reasons map[int]string
 	// last is the number of the last event, and repeated that of the last of its kind.
 	last, repeated int64
 }
 
+const ledgerPage = 1 << 12
+
 func (b *Book) readLedger() (*ledger, error) {
-	l := &ledger{slots: make([]sending, 0, b.Len()), reasons: map[int]string{}}
+	l := &ledger{reasons: map[int]string{}}
 	return l, b.db.EventsAfter(0, func(e store.Event) {
 		l.last = e.N
 		if State(e.Kind) == repeated {
@@ -285,10 +288,10 @@ func (b *Book) readLedger() (*ledger, error) {
 		if e.Slot == noSlot {
 			return
 		}
-		if missing := e.Slot + 1 - len(l.slots); missing > 0 {
-			l.slots = append(l.slots, make([]sending, missing)...)
+		for e.Slot/ledgerPage >= len(l.pages) {
+			l.pages = append(l.pages, new([ledgerPage]sending))
 		}
-		l.slots[e.Slot].apply(e)
+		l.pages[e.Slot/ledgerPage][e.Slot%ledgerPage].apply(e)
 		switch State(e.Kind) {
 		case Failed, deferred, overQuota:
 			l.reasons[e.Slot] = e.Detail
@@ -301,10 +304,10 @@ func (b *Book) readLedger() (*ledger, error) {
 }
 
 func (l *ledger) of(slot int) sending {
-	if slot >= len(l.slots) {
+	if slot/ledgerPage >= len(l.pages) {
 		return sending{}
 	}
-	return l.slots[slot]
+	return l.pages[slot/ledgerPage][slot%ledgerPage]
 }
 
 // each gives every member to use, and returns the ledger that their states come from.
@@ -313,8 +316,28 @@ func (b *Book) each(use func(member)) (*ledger, error) {
 	if err != nil {
 		return nil, err
 	}
-	v := b.view()
-	return l, b.db.Members(func(e store.Entry) { use(v.member(e, l.of(e.Slot))) })
+	return l, b.eachAsOf(l, b.view(), func(m member) error {
+		use(m)
+		return nil
+	})
+}
+
+// eachAsOf gives use every member as a ledger and a view have them, until that fails.
+func (b *Book) eachAsOf(l *ledger, v *boardView, use func(member) error) error {
+	var sent []sending
+	return b.db.MembersInBatches(func(batch []store.Entry) error {
+		// In a large ledger each of these misses the processor's cache. With nothing between them, the misses overlap.
+		sent = sent[:0]
+		for _, e := range batch {
+			sent = append(sent, l.of(e.Slot))
+		}
+		for i, e := range batch {
+			if err := use(v.member(e, sent[i])); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
 }
 
 // where returns the members who pass keep, in the order of their ids. They must be few enough for the memory, or else need gather.

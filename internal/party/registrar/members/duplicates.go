@@ -42,10 +42,10 @@ func (m Member) likenesses() []likeness {
 // unpadded is an id as a spreadsheet leaves it after reading it as a number.
 func unpadded(id string) string { return strings.TrimLeft(id, "0") }
 
-// addLikenesses sorts each of a row's likenesses, followed by its line, so that rows which are alike come together.
+// addLikenesses sorts each of a row's likenesses, followed by its line and its place in the row, so that rows which are alike come together.
 func (l *List) addLikenesses(r *parsedRow) error {
-	for _, hash := range r.likenesses {
-		var entry [12]byte
+	for place, hash := range r.likenesses {
+		entry := [13]byte{12: byte(place)}
 		binary.BigEndian.PutUint64(entry[:], uint64(hash))
 		binary.BigEndian.PutUint32(entry[8:], uint32(r.line))
 		if err := l.likenesses.Add(entry[:]); err != nil {
@@ -62,7 +62,7 @@ type suspect struct {
 	isDistinct bool
 	// sameID is the first row with its key, if that is another. alike holds the latest earlier row with each of its likenesses.
 	sameID *suspect
-	alike  []*suspect
+	alike  [maxLikenesses]*suspect
 	// loadedAs is the row itself, or the one that it repeats.
 	loadedAs *suspect
 }
@@ -90,8 +90,7 @@ func (l *List) findAlike(all suspects) error {
 	return l.likenesses.Each(func(entry []byte) error {
 		hash, line := binary.BigEndian.Uint64(entry), int(binary.BigEndian.Uint32(entry[8:]))
 		if lastLine != 0 && hash == lastHash && line != lastLine {
-			s := all.at(line)
-			s.alike = append(s.alike, all.at(lastLine))
+			all.at(line).alike[entry[12]] = all.at(lastLine)
 		}
 		lastHash = hash
 		lastLine = line
@@ -165,9 +164,10 @@ func (l *List) judgeSuspect(s *suspect) *suspect {
 // judgeAlike refuses a row that may be the same person as an earlier one, who would then have two votes.
 // A parent and child may share a name and an address, so the list can say that they are two.
 func (l *List) judgeAlike(s *suspect) *suspect {
-	// The order of the hashes differs in each run, and a message should not.
-	slices.SortFunc(s.alike, func(a, b *suspect) int { return a.line - b.line })
 	for _, other := range s.alike {
+		if other == nil {
+			continue
+		}
 		earlier := other.loadedAs
 		if s.isDistinct && earlier.isDistinct {
 			continue
