@@ -197,7 +197,7 @@ ${generate(3, (i) => `[[contest]]\nid = "m${i}"\nrule = "motion"\ntitle = "Motio
     await cast(proxy);
     await voteAll(club, { m3: "accounts=4 rules=4", m4: "accounts=2", m5: "accounts=2" });
     await club.chair("direct", "accounts", "for");
-    await assert.rejects(club.chair("direct", "accounts", "against"), /came first/);
+    await assert.rejects(club.chair("direct", "accounts", "against"), /already count as For/);
 
     const { board, declaration } = await declare(club);
     assert.match(board, /chair: 2\. The chair chose “For”.*chair: 2\. The chair gave no direction/);
