@@ -51,6 +51,7 @@ At 400 voters a second on three full cores, in turn, the median wait was 1.2, 0.
 Two things are still worse. At 80 voters a second the median wait is 140 ms against 101, which is the price of the beat. And the set-up on one core took 7.0 s against 5.1.
 
 `BenchmarkEntries` held 40,000 entries a second at a p99 of 200 ms. At 60,000 it gave 51,000 with the last waits, at a p99 of 1.0 s. An entry costs each replica about 90 µs there, so five need 27 of the 32 cores, beside the load.
+A last sitting, at d1b5609b on a host that was short of cores, was worse: a p99 of 222 ms at 30,000, and only 37,800 a second of 60,000 offered for 10 s. I did not find out whether the host or the newer beat did that.
 
 ## What failed, or was not built
 
@@ -66,10 +67,11 @@ Two things are still worse. At 80 voters a second the median wait is 140 ms agai
 ## A refill
 
 `BenchmarkRefill` in `board/ledger` fetched, stored and applied 4 million entries at 750,000 a second on six busy cores, which also served them. That is 1.3 Gbit/s.
+On the quiet machine, 30 million entries and a roll of 60 million took 41 s. Neither run had a network, or checked the proofs.
 Sixteen ranges in flight would allow only 180 Mbit/s over a round trip of 40 ms, so their number now grows to 128 while each takes under 100 ms.
 
 The later check of the proofs used to fill every core in bursts, and kept to three quarters only on average. It now runs in waves on the spare cores alone, and a roll's keys take a third of the cores.
-It checked 300,000 production entries in 2.2 s on six cores.
+It checked 300,000 production entries in 2.2 s on six cores. At 3,000 voters a second, a replica was wiped when the log had 180,000 entries, and p99 of the next 10 s was 460 ms.
 
 ## The two sightings
 
