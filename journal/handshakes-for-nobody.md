@@ -23,8 +23,9 @@ The same queue kept two issuers from hearing the other three for 28 s after the 
 | The queue stays short until 3 s of calm. A client that has left gets no handshake. Issuers keep in touch. | 140 | 135% of the limit, so it drained | 25%, in a run with 7 s of slow disk | no waves |
 | the same, with the nodes' folders in memory | 213 | 102% | 70% | not counted |
 | that, and a strained front lets newcomers in at an even rate | 199 | 93% | 73% | 1.05 for each page |
+| that, with the rest of this entry, at 4c99f2c7 | 154 | over 140%, so it drained | 113% | not counted |
 
-**So the scenario still fails here.** What is left has no waves, and is about as large as the swings of the machine itself. It needs a run on quiet cores.
+**Only the last run held, and it had measured a low limit.** Its slowest 10 s would be 82% of the highest limit above. What is left has no waves, and is about as large as the swings of the machine itself. It needs a run on quiet cores.
 
 The even rate shows no gain in that table. Under ten times the limit, on a separate machine of 32 cores, it served 303, 251 and 266 ballots a second, against 219, 305 and 264 without it.
 The fastest and slowest 10 s of a run differed by 2 to 12%, against 9 to 27%. That host was busy too. I kept it, since members think for far longer than a line lasts, and a gate that is only open or shut must then swing.
