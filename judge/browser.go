@@ -23,7 +23,8 @@ const browserPatience = 120
 
 // browse has members vote in one browser, one after another, until more says no. It returns how many got a receipt.
 // One in three reloads the page as it sends the claim, and another as it sends the ballot.
-func (c *cluster) browse(more func() bool) (saved int) {
+// Their first links lead only to the first so many hosts.
+func (c *cluster) browse(hosts int, more func() bool) (saved int) {
 	source := filepath.Dir(filepath.Dir(c.bin))
 	certificate, _ := pem.Decode(must(os.ReadFile(c.path("cert.pem"))))
 	key := base64.StdEncoding.EncodeToString(digest(must(x509.ParseCertificate(certificate.Bytes)).RawSubjectPublicKeyInfo))
@@ -38,6 +39,9 @@ func (c *cluster) browse(more func() bool) (saved int) {
 	defer func() { in.Close(); _ = cmd.Wait() }() // Its failures are in the transcript.
 	for more() {
 		member := int(c.load.next.Add(1)) - 1
+		for c.load.codes(member)[0].Slot%len(c.load.hosts) >= hosts {
+			member = int(c.load.next.Add(1)) - 1
+		}
 		code := c.load.codes(member)[0]
 		var links, notes []string
 		for _, host := range c.load.links(code.Slot) {
@@ -80,7 +84,7 @@ func browsers(c *cluster) {
 	var done atomic.Bool
 	for range 2 {
 		wg.Go(func() {
-			saved := c.browse(func() bool { return !done.Load() })
+			saved := c.browse(len(c.load.hosts), func() bool { return !done.Load() })
 			say("step", "a browser got %d receipts", saved)
 			c.expect(saved >= 5, "set-up each browser serves five members")
 		})

@@ -66,16 +66,25 @@ var falsehoods = []struct {
 }
 
 // front sends the voters' new connections to a node through a proxy, which tells the current falsehood and counts how often.
-func (c *cluster) front(name string, current *atomic.Pointer[falsehood], told *atomic.Int64) {
+func (c *cluster) front(name string, current *atomic.Pointer[falsehood], toPage *atomic.Pointer[pageLie], told *atomic.Int64) {
 	n, own := c.nodes[name], fmt.Sprint(subnet, firstGenerator)
 	proxy := httputil.NewSingleHostReverseProxy(must(url.Parse(n.url)))
 	proxy.Transport = &http.Transport{ForceAttemptHTTP2: true, DialContext: (&net.Dialer{LocalAddr: &net.TCPAddr{IP: net.ParseIP(own)}}).DialContext}
 	proxy.ErrorLog = log.New(io.Discard, "", 0)
+	proxy.ModifyResponse = func(answer *http.Response) error {
+		lie := toPage.Load()
+		if lie == nil || lie.path != answer.Request.URL.Path || answer.StatusCode != http.StatusOK {
+			return nil
+		}
+		told.Add(1)
+		return lie.change(answer)
+	}
 	var last atomic.Pointer[[]byte]
 	last.Store(new([]byte))
 	server := &http.Server{ErrorLog: proxy.ErrorLog, Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		tell := current.Load()
 		if r.Method != http.MethodPost {
+			r.Header.Del("Accept-Encoding") // A lie must be able to read the answer.
 			proxy.ServeHTTP(w, r)
 			return
 		}
@@ -103,13 +112,15 @@ func (c *cluster) front(name string, current *atomic.Pointer[falsehood], told *a
 }
 
 // falseFronts has the two issuers and the two intake nodes that most voters ask first tell each falsehood for 8 s.
+// The issuers then lie to the real page.
 func falseFronts(c *cluster) {
 	liars := names("s1 s2 t1 t2")
 	var current atomic.Pointer[falsehood]
+	var toPage atomic.Pointer[pageLie]
 	var told atomic.Int64
 	c.load.keepReceipts.Store(true)
 	for _, name := range liars {
-		c.front(name, &current, &told)
+		c.front(name, &current, &toPage, &told)
 	}
 	c.episode("to end the voters' old connections, kill -9", c.kill, c.up, 0, liars...)
 	for _, f := range falsehoods {
@@ -119,8 +130,9 @@ func falseFronts(c *cluster) {
 		sleep(8)
 		c.expect(told.Load() > 0, "set-up the falsehood is told")
 	}
-	say("case", "    they are honest again")
 	current.Store(nil)
+	c.lieToThePage(&toPage, &told)
+	say("case", "    they are honest again")
 	sleep(5)
 	c.stopPoll()
 }
