@@ -95,7 +95,7 @@ type Group interface {
 	EncodeMul(dst [][]byte, k []Scalar, src Points)
 	// TranslateVarTime writes to dst the encoding of each element of src plus k[i] times the table's base. It
 	// takes roots and fails as DecodeWithRoots does. If it comes by the roots that decode dst at no cost, it
-	// writes them to dstRoots, and says so.
+	// writes them to dstRoots, and says so. They equal Roots(dst), so they show nothing of src or k.
 	TranslateVarTime(dst, dstRoots, src, roots []byte, table Table, k []Scalar) (rooted bool, err error)
 	// MultiMulVarTime sets the one element of dst to the sum of k[i]·p[i]. Its
 	// cost is in proportion to the length of the longest scalar.

@@ -25,18 +25,19 @@ func translated(t *testing.T, g Group, src, roots []byte, table Table, k []Scala
 	return dst, dstRoots
 }
 
-func absolute(t *testing.T, roots []byte) (all []byte) {
+func negated(t *testing.T, roots []byte) (all []byte) {
 	for root := range slices.Chunk(roots, ElementSize) {
 		e, err := new(field.Element).SetBytes(root)
 		if err != nil {
 			t.Fatal(err)
 		}
-		all = append(all, e.Absolute(e).Bytes()...)
+		all = append(all, e.Negate(e).Bytes()...)
 	}
 	return all
 }
 
 // The lengths reach both kinds of table, cross a batch, and end inside a vector. The identity is an input, and 0 a scalar.
+// The roots must be those that anyone can take from the output, sign and all, since a mixer stores them unsealed.
 func TestTranslate(t *testing.T) {
 	forEachGroup(t, func(t *testing.T, g Group) {
 		tuned := t.Name() == "TestTranslate/avx512" || t.Name() == "TestTranslate/avx2"
@@ -47,9 +48,9 @@ func TestTranslate(t *testing.T) {
 			logs[0] = Scalar{}
 			k[1] = Scalar{}
 			src := encoded(g, timesG(g, logs...))
-			for _, guess := range [][]byte{nil, g.Roots(src), randomBytes(seeded(4), len(src))} {
+			for _, guess := range [][]byte{nil, g.Roots(src), negated(t, g.Roots(src)), randomBytes(seeded(4), len(src))} {
 				dst, roots := translated(t, g, src, guess, table, k)
-				if tuned && !bytes.Equal(absolute(t, roots), g.Roots(dst)) {
+				if tuned && !bytes.Equal(roots, g.Roots(dst)) {
 					t.Errorf("the roots of %d sums are wrong", n)
 				}
 			}

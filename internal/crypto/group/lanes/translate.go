@@ -146,5 +146,7 @@ func (w *workspace[E]) finishTranslating(dst, roots []byte, p *Point[E], sum *do
 	w.Square(root, root)
 	w.Mul(factor, factor, &w.oneQuarter)
 	w.Mul(root, root, factor)
+	// Its sign depends on the input element, and would show one bit of where a shuffled row came from.
+	w.absolute(root, root)
 	w.Store(roots, root)
 }
