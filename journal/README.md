@@ -10,7 +10,7 @@ Language models wrote the code and the journal. Every "tester", "review" and "se
 
 | area | files |
 | --- | --- |
-| the close and the mix | [absences that added up](absences-added-up.md), [the mixers' deadline](a-turn-kept-by-doing-nothing.md#the-traffic-clock-is-gone), [the critical path](critical-path.md), [window sums](window-sums.md), [encoding without roots](encoding-without-roots.md), [many boxes](many-boxes.md), [lists by column](lists-by-column.md), [a second reading](mix-second-reading.md), [processor time](processor-time-of-the-mix.md), [hops by halves](hops-by-halves.md), [their second reading](halves-second-reading.md) |
+| the close and the mix | [absences that added up](absences-added-up.md), [the mixers' deadline](a-turn-kept-by-doing-nothing.md#the-traffic-clock-is-gone), [the critical path](critical-path.md), [window sums](window-sums.md), [encoding without roots](encoding-without-roots.md), [many boxes](many-boxes.md), [lists by column](lists-by-column.md), [a second reading](mix-second-reading.md), [processor time](processor-time-of-the-mix.md), [hops by halves](hops-by-halves.md), [their second reading](halves-second-reading.md), [a second reading of sums and roots](sums-second-reading.md) |
 | measuring the rush | [cheap devices, and what a connection costs](cheap-devices.md), [what a new device costs](what-a-device-costs.md), [the release timed on one machine](fifth-release-on-one-machine.md) |
 | a vote | [the check after the cast](check-after-the-cast.md), [claims that name changes](claims-name-changes.md), [shared devices](shared-or-own-device.md), [boxes with few ballots](thin-boxes.md), [five requests](five-requests.md), [the waiting room](waiting-room.md), [what a waiting device costs](what-a-waiting-device-costs.md), [handshakes for nobody](handshakes-for-nobody.md) |
 | the board | [one published protocol](hotstuff.md), [how it was checked](hotstuff-checks.md), [a second reading](hotstuff-second-reading.md), [what linking it found](hotstuff-linking.md), [liars and faults on real processes](hotstuff-on-real-processes.md), [one beat for all its clients](one-beat.md), [the judge on the whole release](judging-the-fifth-release.md) |

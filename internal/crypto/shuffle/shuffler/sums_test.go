@@ -3,6 +3,7 @@ package shuffler
 import (
 	"bytes"
 	"slices"
+	"sync/atomic"
 	"testing"
 
 	"hustings/internal/crypto/group"
@@ -87,6 +88,30 @@ func TestEveryWindowIsChecked(t *testing.T) {
 		if m.passesBy(true, m.before.output, moved) {
 			t.Errorf("a false sum at byte %d passed", at)
 		}
+	}
+}
+
+// watched is a group that shows the first weight of each pass over a list.
+type watched struct {
+	group.Group
+	first *atomic.Value
+}
+
+func (g watched) WindowSumsVarTime(dst group.Points, k []group.Scalar, p group.Points) {
+	g.first.Store(k[0])
+	g.Group.WindowSumsVarTime(dst, k, p)
+}
+
+// The factors meet code whose time depends on them, so what one try shows must be of no use in the next.
+func TestEachTryHasNewFactors(t *testing.T) {
+	g := watched{group.TestSmall(), new(atomic.Value)}
+	m := newMiddle(t, g)
+	sums, _ := m.aloud(true, m.before.output)
+	m.passesBy(true, m.before.output, sums)
+	earlier := g.first.Load()
+	m.passesBy(true, m.before.output, sums)
+	if g.first.Load() == earlier {
+		t.Error("two tries folded a weight under the same factors")
 	}
 }
 
