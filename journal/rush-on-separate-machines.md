@@ -26,3 +26,7 @@ The load's machines were 67% to 90% busy, and started 1% of all devices over 0.9
 - The queues of new connections overflowed at five of the six ballot fronts, while a third of their processor time was idle.
 
 A first try was lost, because the profiler that we had linked in killed a few processes as they replaced themselves by the second program.
+
+## The second question
+
+With both serial stages removed, do 240 cores hold [30,000 a second for two minutes](../docs/workloads/rush-30000.json), while a front and then a replica are killed?
