@@ -20,6 +20,7 @@ import (
 	"hustings/internal/party/registrar/members"
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
+	"hustings/internal/server/node"
 	"hustings/internal/transport/hedge"
 	"hustings/internal/transport/remote"
 	"hustings/internal/util/durable"
@@ -204,7 +205,7 @@ const busyPatience = time.Minute
 // latest returns the board's checkpoint, of at least some entries.
 func (b *Book) latest(ctx context.Context, log *record.Log, least int64) (record.Checkpoint, error) {
 	for try, began := 0, time.Now(); ; try++ {
-		least = max(least, b.longestLog(ctx))
+		least = max(least, longestLog(ctx, b.id, lastReplicaWait))
 		checkpoint, err := log.Latest(ctx)
 		for err == nil && checkpoint.N < least {
 			checkpoint, err = log.Next(ctx)
@@ -276,23 +277,31 @@ func (b *Book) glance(ctx context.Context) error {
 	return b.sync(ctx)
 }
 
-// longestLog returns the longest signed size among the first majority of
-// replicas to answer. Any one replica may lag, and hide a claim or a reissue.
-func (b *Book) longestLog(ctx context.Context) (longest int64) {
+// lastReplicaWait is how long the other replicas may take, once a majority have answered.
+const lastReplicaWait = 500 * time.Millisecond
+
+// longestLog returns the longest signed size that a replica shows. Any one may lag, and hide a claim or a reissue.
+// For a moment after a receipt, only the replica that gave it need have its checkpoint, so a majority is not enough.
+func longestLog(ctx context.Context, id *node.Identity, linger time.Duration) (longest int64) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	replicas := b.id.Peers(election.Board)
+	replicas := id.Peers(election.Board)
 	sizes := make(chan int64, len(replicas))
 	for i := range replicas {
 		go func() {
-			checkpoint, _ := remote.NewLog(b.id.Election, replicas[i:i+1]).Latest(ctx) // A failure counts as no answer.
+			checkpoint, _ := remote.NewLog(id.Election, replicas[i:i+1]).Latest(ctx) // A failure counts as no answer.
 			sizes <- checkpoint.N
 		}()
 	}
-	for asked, heard := 0, 0; asked < len(replicas) && heard < election.Majority(len(replicas)); asked++ {
-		if size := <-sizes; size > 0 {
+	heard := 0
+	for range replicas {
+		size := <-sizes
+		if size > 0 {
 			longest = max(longest, size)
 			heard++
+			if heard == election.Majority(len(replicas)) {
+				time.AfterFunc(linger, cancel)
+			}
 		}
 	}
 	return longest

@@ -21,3 +21,5 @@ func (b *Book) NoteReissueBegun(id string) error {
 
 // HasRead reports whether the book's view of the board accounts for an entry.
 func (b *Book) HasRead(index int64) bool { return b.view().Read > index }
+
+var LongestLog = longestLog
