@@ -34,8 +34,8 @@ const (
 	proved = 6
 	// indexed finds its claim and its credential again.
 	indexed = 100
-	// shuffled is what a mixer holds for it, at any width, while it proves a shuffle.
-	shuffled = 200
+	// checked is what a node holds for it, at any width, while it checks a shuffle, and shuffled while it proves one.
+	checked, shuffled = 100, 200
 )
 
 // Needs lists the roles whose needs grow with the poll.
@@ -47,10 +47,10 @@ func (p Poll) Needs() []Need {
 	mix := p.Mixers*(list+p.Ballots*proved) + 4*list
 	following := gib/2 + p.Members*8 + p.Ballots*indexed
 	return []Need{
-		{Role: "replica", Memory: following + gib/2, Disk: roll + log + mix},
+		{Role: "replica", Memory: following + gib/2 + p.Ballots*checked, Disk: roll + log + mix},
 		{Role: "issuer", Memory: following, Disk: roll},
-		{Role: "mixer", Memory: following + gib/2 + p.Ballots*shuffled, Disk: roll + mix + list},
-		{Role: "checker", Memory: following + gib/2, Disk: roll + mix},
+		{Role: "mixer", Memory: following + gib/2 + p.Ballots*shuffled, Disk: roll + mix + 3*list},
+		{Role: "checker", Memory: following + gib/2 + p.Ballots*checked, Disk: roll + mix},
 	}
 }
 
