@@ -3,7 +3,7 @@
 ## The problem
 
 In the first release a voter cost 1,410 µs at the issuers and 690 µs at intake. The aim was 1,100 µs for both together, and 3,000 voters a second on machines of two cores
-with a new TLS connection for each request. The current figures are in [Performance](../docs/performance.md#the-highest-rate).
+with a new TLS connection for each request. The current figures are in [Performance](../docs/performance.md#a-voters-wait).
 
 ## What lowered the cost
 

@@ -5,7 +5,7 @@
 The rehearsal's voters shared connections, and one in a hundred loaded the page, over plain HTTP. Real voters each bring an empty cache and their own TLS connections. Once the generator did
 the same, 3,000 a second gave a p99 of 4.2 s on machines of 4 cores, and the replicas' processors were full. Their links were at 60 to 70%.
 
-All runs here are on the machines that [Performance](../docs/performance.md#a-voters-wait) describes. The tunnel that carries a machine's traffic took a quarter of a replica's busy time, and the host held back
+All runs here are on virtual machines of 4 vCPUs and 1 Gbit/s, which docs/performance.md describes at 3dc2007e. The tunnel that carries a machine's traffic took a quarter of a replica's busy time, and the host held back
 up to half a core more, so a replica had about 2.3 cores for itself. The same work took up to a third longer in some quarters of an hour than in others. Only runs that follow one another compare well.
 
 ## Keeping the generator honest

@@ -30,3 +30,17 @@ A first try was lost, because the profiler that we had linked in killed a few pr
 ## The second question
 
 With both serial stages removed, do 240 cores hold [30,000 a second for two minutes](../docs/workloads/rush-30000.json), while a front and then a replica are killed?
+
+## The second answer
+
+They do, in one run at 4aba3737. [The manual](../docs/performance.md#a-voters-wait) has the waits. Five replicas had 8 cores, five issuers 4, nine machines for ballots 8, and thirteen machines for 26 claim fronts 8. Twenty more made the load.
+Of 59 such machines we had left out the four whose host took most of their time. The nodes cost 4.2 ms a voter, or 84 X: claim fronts 1.65, ballot fronts and intake nodes 1.0, replicas 0.70, mixers 0.50 and issuers 0.37. No server was over 67% busy.
+
+The whole run's p99 is just under the goal of 1 s, but **the 30 s around the jump are not,** at 1.1, 2.2 and 1.2 s. The generators were up to 2.5 s late in the worst of those seconds, and the waits include that. We did not separate their part from the nodes'.
+The queues of new connections no longer overflowed at the three ballot fronts that we looked at. We did not repeat the run, since the hosts had become busy by then.
+
+## Ten times the limit, with the load on other machines
+
+On one machine the load's cores may slow the nodes', which would explain [that miss](handshakes-for-nobody.md). So we gave the nodes their seven cores on two machines, and the load four others. The two were among those that we had left out above.
+In rising steps the limit was about 400 a second, and service stayed at 354 or more up to 900 arrivals a second. Under 3,000 a second it was 260 to 315 in each 10 s, or 66% to 79%. So the guess was wrong, or not the whole cause.
+That run was cut off after 50 s of the crowd, and has no history check.
