@@ -106,6 +106,7 @@ func (b *backend) Snapshot(ctx context.Context, serial uint64) (*front.Snapshot,
 
 // publish replaces the snapshot whenever it would differ. The replicas' heartbeats wake it for a change of address.
 func (b *backend) publish(ctx context.Context) error {
+	ready := b.is.shares.Done()
 	for {
 		news, changed := b.watch.News.Watch()
 		last := b.snapshot.Load()
@@ -114,7 +115,11 @@ func (b *backend) publish(ctx context.Context) error {
 			next.Serial++
 			b.snapshot.Set(next)
 		}
-		if !wait.For(ctx, changed) {
+		select {
+		case <-changed:
+		case <-ready:
+			ready = nil
+		case <-ctx.Done():
 			return nil
 		}
 	}
@@ -123,8 +128,10 @@ func (b *backend) publish(ctx context.Context) error {
 func (b *backend) takeSnapshot(news boardapi.News, serial uint64) *front.Snapshot {
 	s := &front.Snapshot{
 		Serial: serial, Network: b.is.Addresses().Public().Bytes(),
-		Poll: news.Receipts, PollCount: news.Count, CanCast: news.CanCast, FewBallots: news.FewBallots, Cutback: news.Cutback,
+		Poll: news.Receipts, PollCount: news.Count, FewBallots: news.FewBallots, Cutback: news.Cutback,
 	}
+	// An issuer that is still reading the roll would only hold claims up, so its members go to the other groups at once.
+	s.CanCast = news.CanCast && b.unready() == nil
 	if news.Heard < election.Majority(len(b.is.Election.Replicas)) {
 		s.Behind = errFewReplicas.Message
 	}

@@ -36,6 +36,9 @@ func (a *Awaited[T]) Ready() error {
 	}
 }
 
+// Done returns a channel that is closed once the value is set.
+func (a *Awaited[T]) Done() <-chan struct{} { return a.set }
+
 // Wait returns the value, or the reason if ctx ends before it is set.
 func (a *Awaited[T]) Wait(ctx context.Context) (value T, err error) {
 	if !wait.For(ctx, a.set) {
