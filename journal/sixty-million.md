@@ -31,7 +31,8 @@ The hosts were quiet when we chose the machines. During the poll, most machines 
 | A p99 under 500 ms beside that refill | Met at 5,000 a second. **Missed at 24,000,** with 1.0 to 3.5 s, where the p99 without a fault was already above 0.5 s. |
 
 - **A site that returns hurt more than one that was gone.** Both returns gave a p99 of 3.2 to 3.5 s. An issuer that was still reading its roll told its fronts that a ballot could be saved, so they said `go`, and took claims that it could not sign.
-  They now say `shut`. On one machine, at 400 devices a second, with a wiped issuer on a narrow link, that took the p99 from 3,210 ms to 255, in one run each. It has not run at 60 million.
+  We first had them say `shut`. On one machine, at 400 devices a second, with a wiped issuer on a narrow link, that took the p99 from 3,210 ms to 255, in one run each.
+  A second reader saw that this would count towards the majority at which a page gives up, so that two lying fronts and one restart could shut members out. They now refuse as `busy`. That has not run at 60 million.
 - **A wiped replica was still checking entries during the mix,** 309 s after its start, since it uses only spare cores. It had the highest peak of memory, and counted as early as the others.
 - **Before this run we shortened the first wait for `start`** from 1 s to what the site's files suggest, for a page from a content network. Without that, a silent site costs a fifth of the members a whole second. The rehearsal takes that network to answer at once, and so waits 300 ms. Its gain was not timed by itself.
 - The estimate of a replica's memory was 3 GiB, and one took 4.1, so `preview` now allows for checking the mix.

@@ -128,10 +128,9 @@ func (b *backend) publish(ctx context.Context) error {
 func (b *backend) takeSnapshot(news boardapi.News, serial uint64) *front.Snapshot {
 	s := &front.Snapshot{
 		Serial: serial, Network: b.is.Addresses().Public().Bytes(),
-		Poll: news.Receipts, PollCount: news.Count, FewBallots: news.FewBallots, Cutback: news.Cutback,
+		Poll: news.Receipts, PollCount: news.Count, CanCast: news.CanCast, FewBallots: news.FewBallots, Cutback: news.Cutback,
+		Unready: b.unready() != nil,
 	}
-	// An issuer that is still reading the roll would only hold claims up, so its members go to the other groups at once.
-	s.CanCast = news.CanCast && b.unready() == nil
 	if news.Heard < election.Majority(len(b.is.Election.Replicas)) {
 		s.Behind = errFewReplicas.Message
 	}

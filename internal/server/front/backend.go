@@ -41,8 +41,10 @@ type Snapshot struct {
 	// Poll is a JSON array of the receipts for the first PollCount entries of boardapi.PollKinds.
 	Poll      json.RawMessage `json:"poll"`
 	PollCount int             `json:"poll_count"`
-	// CanCast is some replica's word that a ballot could be saved now. It is false while the issuer cannot sign.
+	// CanCast is some replica's word that a ballot could be saved now.
 	CanCast bool `json:"can_cast"`
+	// Unready says that the issuer has halted, or has not yet read the log since its start.
+	Unready bool `json:"unready"`
 	// FewBallots has, for each class with a thin box, the number of ballots in its emptiest one.
 	FewBallots map[int]int `json:"few_ballots"`
 	// Cutback is as in a boardapi.Outlook.

@@ -48,6 +48,8 @@ func (f *Front) serveReady(w http.ResponseWriter, r *http.Request) error {
 	switch {
 	case !v.CanCast:
 		ready.Turn = frontapi.Shut
+	case v.Unready:
+		return errUnready
 	case !admitted:
 		ready.Turn = frontapi.Wait
 	}
