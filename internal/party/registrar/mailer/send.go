@@ -82,17 +82,17 @@ func Send[T any](ctx context.Context, s *Server, mails iter.Seq2[T, Mail], done 
 	m := &mailing[T]{Server: s, done: done, offers: make(chan *job[T]), returns: make(chan *job[T])}
 	m.relaysLeft.Store(int64(len(s.relays)))
 	group, running := errgroup.WithContext(ctx)
-	running, finish := context.WithCancel(running)
-	defer finish()
+	running, finish := context.WithCancelCause(running)
+	defer finish(nil)
 	for _, r := range s.relays {
 		shared := new(standing)
 		shared.connected.Store(int64(s.connections))
 		for range s.connections {
-			group.Go(func() error { return m.work(running, &connection{relay: r}, shared) })
+			group.Go(func() error { return m.work(running, finish, &connection{relay: r}, shared) })
 		}
 	}
 	group.Go(func() error {
-		defer finish()
+		defer finish(nil)
 		return m.dispatch(running, mails)
 	})
 	err := group.Wait()
@@ -175,7 +175,7 @@ func (m *mailing[T]) reportHeld() error {
 }
 
 // work sends mails over one connection. dispatch reports an interrupt.
-func (m *mailing[T]) work(ctx context.Context, c *connection, s *standing) error {
+func (m *mailing[T]) work(ctx context.Context, stop context.CancelCauseFunc, c *connection, s *standing) error {
 	defer c.quit()
 	for pushedBack := 0; ; {
 		var j *job[T]
@@ -194,10 +194,12 @@ func (m *mailing[T]) work(ctx context.Context, c *connection, s *standing) error
 			return nil
 		}
 		again, err := m.settle(c, s, j, at, failure)
-		m.returns <- again
 		if err != nil {
+			stop(err) // Another connection would otherwise take the mail, and meet the same refusal.
+			m.returns <- again
 			return err
 		}
+		m.returns <- again
 		if failure == nil || judge(failure, at) != busy && s.failedInARow.Load() < maxFailedInARow {
 			pushedBack = 0
 			continue
