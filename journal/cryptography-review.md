@@ -192,7 +192,7 @@ Each holds in the code. [Removing each](mutations.md#version-3) shows which test
 
 ### Left as it is
 
-These were found by reading, and none was tried. [The promises](../docs/promises.md#what-hustings-does-not-promise) now give each with its reason.
+These were found by reading, and none was tried. [The promises](../docs/security.md) now give each with its reason.
 
 - A group can sign another URL of its intake node for each voter whose address book it supplies, and so match claim and cast.
 - A group can hide a change to the ballot from a member whose second opinion is slow, or comes from the same group under another name.
