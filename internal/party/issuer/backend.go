@@ -26,6 +26,9 @@ import (
 // However many devices want to be sure, the replicas get few questions: those who ask while one is under way share the next.
 var catchUpOptions = batch.Options{Size: 1 << 20, Pace: 50 * time.Millisecond, Workers: 1}
 
+// lookEvery is how often an issuer looks at its addresses and its health, which also changes by the mere passing of time.
+const lookEvery = 500 * time.Millisecond
+
 // maxLookups is the most claims whose receipts an issuer asks the replicas for at once.
 const maxLookups = 8
 
@@ -104,7 +107,7 @@ func (b *backend) Snapshot(ctx context.Context, serial uint64) (*front.Snapshot,
 	return snapshot, ctx.Err()
 }
 
-// publish replaces the snapshot whenever it would differ. The replicas' heartbeats wake it for a change of address.
+// publish replaces the snapshot whenever it would differ.
 func (b *backend) publish(ctx context.Context) error {
 	ready := b.is.shares.Done()
 	for {
@@ -119,6 +122,7 @@ func (b *backend) publish(ctx context.Context) error {
 		case <-changed:
 		case <-ready:
 			ready = nil
+		case <-wait.Beat(lookEvery):
 		case <-ctx.Done():
 			return nil
 		}
@@ -129,7 +133,7 @@ func (b *backend) takeSnapshot(news boardapi.News, serial uint64) *front.Snapsho
 	s := &front.Snapshot{
 		Serial: serial, Network: b.is.Addresses().Public().Bytes(),
 		Poll: news.Receipts, PollCount: news.Count, CanCast: news.CanCast, FewBallots: news.FewBallots, Cutback: news.Cutback,
-		Unready: b.unready() != nil,
+		Unready: b.is.health() != nil,
 	}
 	if news.Heard < election.Majority(len(b.is.Election.Replicas)) {
 		s.Behind = errFewReplicas.Message

@@ -1,7 +1,9 @@
 package issuer
 
 import (
+	"context"
 	"testing"
+	"time"
 
 	"hustings/internal/crypto/dkg"
 	"hustings/internal/protocol/election"
@@ -13,11 +15,11 @@ import (
 	"hustings/internal/transport/boardapi"
 )
 
-// The board is well, but this issuer is still reading the roll. Its fronts must not call members until it can sign.
+// The board is well, but this issuer is still reading the roll, or later catches up after a pause. Its fronts must not call members until it can sign.
 func TestFrontsHearWhenReady(t *testing.T) {
 	c := clustertest.New(t, electiontest.Config{})
 	n := node.New(c.Identity(election.Party{Role: election.Issuer}), c.Log())
-	is := &issuer{Node: n, halted: t.Context(), shares: admission.NewAwaited[[]dkg.Scalar]("reading")}
+	is := &issuer{Node: n, halted: t.Context(), follower: new(follower), shares: admission.NewAwaited[[]dkg.Scalar]("reading")}
 	b := newBackend(is)
 	b.watch.News.Set(boardapi.News{CanCast: true, Count: 1})
 	go func() { _ = b.publish(t.Context()) }() // It never fails.
@@ -25,6 +27,18 @@ func TestFrontsHearWhenReady(t *testing.T) {
 	if !snapshot.Unready || !snapshot.CanCast {
 		t.Fatalf("the fronts must hear that only the issuer is unready, and hear %+v", snapshot)
 	}
+	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+	defer cancel()
+	expect := func(unready bool, when string) { // No news from a replica is needed.
+		_, heard := b.snapshot.Until(ctx, func(s *front.Snapshot) bool { return s.Unready == unready })
+		if !heard {
+			t.Fatal("the fronts hear nothing when", when)
+		}
+	}
 	is.shares.Set(nil)
-	b.snapshot.Until(t.Context(), func(s *front.Snapshot) bool { return !s.Unready }) // No news is needed for that.
+	expect(false, "the issuer has its keys")
+	is.follower.readStarted.Set(time.Now().Add(-time.Minute))
+	expect(true, "it falls behind")
+	is.follower.readStarted.Set(time.Time{})
+	expect(false, "it has caught up")
 }

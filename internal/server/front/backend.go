@@ -43,7 +43,7 @@ type Snapshot struct {
 	PollCount int             `json:"poll_count"`
 	// CanCast is some replica's word that a ballot could be saved now.
 	CanCast bool `json:"can_cast"`
-	// Unready says that the issuer has halted, or has not yet read the log since its start.
+	// Unready says that the issuer has halted, or is still catching up with the log.
 	Unready bool `json:"unready"`
 	// FewBallots has, for each class with a thin box, the number of ballots in its emptiest one.
 	FewBallots map[int]int `json:"few_ballots"`

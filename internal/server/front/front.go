@@ -22,9 +22,6 @@ import (
 
 var errNoIssuer = remote.Problemf(remote.Busy, "this front does not hear its issuer")
 
-// errUnready sends a member on to another group. The answer shut would instead count towards the majority at which a device gives up.
-var errUnready = remote.Problemf(remote.Busy, "this front's issuer cannot sign now")
-
 // Front answers devices on a node's public listener.
 type Front struct {
 	// ReadRate paces the page and its pictures, as site.Site.Handler says. It may be changed before Run.

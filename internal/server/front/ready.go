@@ -10,6 +10,7 @@ import (
 	"hustings/internal/server/node"
 	"hustings/internal/transport/frontapi"
 	"hustings/internal/transport/hedge"
+	"hustings/internal/transport/remote"
 )
 
 // window is the claims' window, cut back while ballots wait. A member who has claimed has a secret to lose, so the crowd must stay before the claim.
@@ -20,6 +21,23 @@ func (f *Front) window() admission.Window {
 		w.Cutback = v.Cutback
 	}
 	return w
+}
+
+var errUnready = remote.Problemf(remote.Busy, "this front's issuer cannot sign now")
+
+// usableView fails if the fault may be this group's own, which sends a member on to another. The answer
+// shut would instead count towards the majority at which a device gives up, so it needs the word of most replicas.
+func (f *Front) usableView() (*view, error) {
+	v := f.view.Load()
+	switch {
+	case v == nil:
+		return nil, errNoIssuer
+	case v.CanCast && v.Unready:
+		return nil, errUnready
+	case !v.CanCast && v.Behind != "":
+		return nil, remote.Problemf(remote.Busy, "%s", v.Behind)
+	}
+	return v, nil
 }
 
 // serveReady answers GET /ready. A device's first question is answered at once, so that it can tell a full front from a dead one.
@@ -33,23 +51,24 @@ func (f *Front) serveReady(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	v := f.view.Load()
+	v, err := f.usableView()
+	if err != nil {
+		return err
+	}
 	admitted := f.room.Open()
-	if !admitted && query.Has("waited") && v != nil && v.CanCast {
+	if !admitted && query.Has("waited") && v.CanCast {
 		ctx, cancel := context.WithTimeout(r.Context(), hedge.HoldTime)
 		defer cancel()
 		admitted = f.room.Wait(ctx, time.Duration(waited)*time.Millisecond)
-		v = f.view.Load()
-	}
-	if v == nil {
-		return errNoIssuer
+		v, err = f.usableView()
+		if err != nil {
+			return err
+		}
 	}
 	ready := frontapi.Ready{Turn: frontapi.Go, ClaimMS: f.claims.Window().Usual.Milliseconds()}
 	switch {
 	case !v.CanCast:
 		ready.Turn = frontapi.Shut
-	case v.Unready:
-		return errUnready
 	case !admitted:
 		ready.Turn = frontapi.Wait
 	}
