@@ -59,12 +59,11 @@ Someone who had not read the code held a three-party election with every feature
 | A contest's papers were attested twice, from a BLT file and a CSV column. | BLT papers have no numbers, and half of the envelopes had no paper in the file. | A contest may not have more papers than its box has numbered rows. |
 | An old copy of `roll/` dropped three envelopes, and a motion missed its quorum. | Only the envelopes themselves show what a copy lacks. | `accept-copy` says so, and `paper mark` has clerks count them. |
 
-It looked simple to let a registrar skip an envelope that another had refused. But a refusal may be for a typing mistake that is then corrected, and the file would say "open" for a slot that one registrar had never listed.
-So two bad envelopes, each with one good code, still make a mark with no paper. That adds one to the turnout, and nothing to any vote or quorum.
+The second and the last of those fixes were only warnings. [Lost paper votes](lost-paper-votes.md) removes their causes.
 
 That trial missed a fault which the judge found. A mixer that first read the close after the chair had directed saved that direction with the closed poll. At each later start it read it again from the log,
 refused it as a second one and exited, so there was no result. The saved poll now ends at the close, as `TestResumeAfterALateDirection` shows.
 
 ## Left open
 
-Papers are public from the officer's entry on, which comes before the unsealing. To publish them afterwards would let the officer withhold them after seeing the online votes. With a held result, the officer publishes them at the meeting.
+Papers are public from the officer's entry on, which comes before the unsealing. To publish them afterwards would let the officer withhold them after seeing the online votes. With a held result, the commands that sign for them [wait for the meeting](lost-paper-votes.md#a-held-result).

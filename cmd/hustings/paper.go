@@ -20,6 +20,8 @@ import (
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
 	"hustings/internal/util/durable"
+	"hustings/internal/util/wait"
+	"hustings/internal/util/zone"
 )
 
 func newPaperCommand() *cobra.Command {
@@ -29,7 +31,7 @@ func newPaperCommand() *cobra.Command {
 		Long: "After the close, each registrar in turn marks the envelopes. Clerks then open those that count, and key their papers.\n" +
 			"Each registrar attests the papers, and the officer publishes them with 'hustings officer papers'. The result follows.",
 	}
-	cmd.AddCommand(newPaperMarkCommand(), newPaperKeyedCommand(), newPaperAttestCommand())
+	cmd.AddCommand(newPaperMarkCommand(), newPaperKeyedCommand(), newPaperAttestCommand(), newPaperNumberedCommand(), newPaperWriteOffCommand(), newPaperDecideCommand())
 	return cmd
 }
 
@@ -131,9 +133,10 @@ func newPaperKeyedCommand() *cobra.Command {
 const paperFilesHelp = "Each of PAPERS is a CSV file, or CONTEST=FILE for a BLT file, or CONTEST/CLASS=FILE if the contest's votes have different weights."
 
 // withReturn completes a command that reads all the papers, shows how they compare with the marks, and then signs for them.
-func withReturn(cmd *cobra.Command, role election.Role, question func(party) string, sign func(context.Context, party, *paper.Return) error) *cobra.Command {
+func withReturn(cmd *cobra.Command, role election.Role, question string, sign func(context.Context, party, *paper.Return) error) *cobra.Command {
 	// --none lets the count go on without papers, and is off so that forgotten files drop no votes. Turn it on if no envelope is to be opened. See journal/paper-ballots.md.
 	none := cmd.Flags().Bool("none", false, "say that there are no papers at all")
+	missing := cmd.Flags().Int("missing", 0, "the `number` of marked envelopes that were found to hold no paper")
 	confirm := yesFlag(cmd)
 	cmd.Args = func(_ *cobra.Command, args []string) error {
 		if *none != (len(args) == 0) {
@@ -143,6 +146,7 @@ func withReturn(cmd *cobra.Command, role election.Role, question func(party) str
 	}
 	return onBoard(cmd, role, rollWait, func(ctx context.Context, p party) error {
 		batch := paper.NewBatch(p.Election)
+		batch.Missing = *missing
 		for _, arg := range cmd.Flags().Args() {
 			if err := addPapers(batch, p.Election, arg); err != nil {
 				return fmt.Errorf("%s: %w", arg, err)
@@ -153,13 +157,37 @@ func withReturn(cmd *cobra.Command, role election.Role, question func(party) str
 			return err
 		}
 		fmt.Fprint(cmd.ErrOrStderr(), papers.Account)
-		if err := confirm(question(p)); err != nil {
+		if err := confirm(question); err != nil {
+			return err
+		}
+		if p.Election.HeldUntil != 0 {
+			papers, err = awaitMeeting(cmd, p, batch)
+		}
+		if err != nil {
 			return err
 		}
 		ctx, cancel := startWait(cmd)
 		defer cancel()
 		return sign(ctx, p, papers)
 	})
+}
+
+// awaitMeeting waits until a held result is due, and checks the papers against the log again.
+// An attestation must wait too: it names the papers by a hash, and the totals of a short ballot can be guessed from that.
+func awaitMeeting(cmd *cobra.Command, p party, batch *paper.Batch) (*paper.Return, error) {
+	isHeld := func() bool { return time.Now().Unix() < p.Election.HeldUntil }
+	if isHeld() {
+		fmt.Fprintf(cmd.ErrOrStderr(), "The result is held, so nothing is signed before %s. Leave this running, or stop it and give it again then.\n",
+			officer.FormatTime(p.Election.HeldUntil, zone.Location(p.Election.TimeZone)))
+	}
+	for isHeld() { // One long sleep would not count the time for which a laptop is shut.
+		if !wait.Sleep(cmd.Context(), time.Second) {
+			return nil, context.Cause(cmd.Context())
+		}
+	}
+	ctx, cancel := startWait(cmd)
+	defer cancel()
+	return paper.NewReturn(ctx, p.Identity, batch)
 }
 
 func addPapers(batch *paper.Batch, e *election.Election, arg string) error {
@@ -189,11 +217,9 @@ func newPaperAttestCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "attest PAPERS...",
 		Short: "Sign for the papers of the marked envelopes",
-		Long:  paperFilesHelp + "\nUntil the officer has published them, running this again replaces what you signed for.",
+		Long:  paperFilesHelp + "\nUntil the officer has published them, running this again replaces what you signed for.\nIf the result is held, it waits for that time.",
 	}
-	question := func(party) string {
-		return "Do you attest that these are all the papers of the marked envelopes, as members marked them?"
-	}
+	const question = "Do you attest that these are all the papers of the marked envelopes, as members marked them?"
 	return withReturn(cmd, election.Registrar, question, func(ctx context.Context, p party, papers *paper.Return) error {
 		err := papers.Attest(ctx, p.Identity)
 		if err == nil {
@@ -207,19 +233,19 @@ func newOfficerPapersCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:     "papers PAPERS...",
 		Short:   "Publish the paper ballots that every registrar has attested",
-		Long:    paperFilesHelp + "\nNo online ballot is decrypted before this. In a club, it attests the papers too.",
+		Long:    paperFilesHelp + "\nNo online ballot is decrypted before this. If the result is held, it waits for that time. In a club, it attests the papers too.",
 		Example: "  hustings officer papers papers.csv\n  hustings officer papers board=board.blt motions.csv",
 	}
-	question := func(p party) string {
-		if time.Now().Unix() < p.Election.HeldUntil {
-			return "The result is held, but THE PAPER VOTES BECOME PUBLIC NOW. To hold them too, run this at the meeting. Publish them now?"
-		}
-		return "The papers become public, and no paper can be added or changed afterwards. Publish them?"
-	}
+	const question = "The papers become public, and no paper can be added or changed afterwards. Publish them?"
 	return withReturn(cmd, election.Officer, question, func(ctx context.Context, p party, papers *paper.Return) error {
 		clubsRegistrar, err := club.Party(election.Registrar, p.Identity, p.files.KeyDir)
 		if err == nil && clubsRegistrar != nil {
 			err = papers.Attest(ctx, clubsRegistrar)
+		}
+		if err == nil && p.Election.HeldUntil != 0 { // The registrars' commands have waited for the same moment.
+			err = papers.AwaitAttestations(ctx, p.Identity, func(registrar election.Party) {
+				fmt.Fprintf(cmd.ErrOrStderr(), "Waiting for %s to run 'hustings paper attest' on the same files.\n", registrar)
+			})
 		}
 		if err != nil {
 			return err

@@ -3,9 +3,11 @@ package main
 import (
 	"encoding/csv"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 )
 
 // TestABureausPapers has two registrars take a scanning bureau's files, and a chair who joins with their group.
@@ -46,6 +48,25 @@ func TestABureausPapers(t *testing.T) {
 	e.run(second, "hustings paper attest"+files)
 	e.run(officer, "hustings officer papers"+files)
 	e.contains(e.run(officer, "hustings results --follow "+e.replica()), "Elected: Third Nominee", "The motion is carried", "Verified", "Members left 2 votes to the chair")
+}
+
+// The result is held for a day after the close. Neither the papers nor their hash may reach the log before then.
+func TestPapersWaitForTheMeeting(t *testing.T) {
+	c := newPlainClub(t, 3, true)
+	day := func(n int) string { return time.Now().AddDate(0, 0, n).UTC().Format(time.RFC3339) }
+	times := fmt.Sprintf("closes = %q\nhold_result_until = %q", day(1), day(2))
+	file := regexp.MustCompile(`(?m)^closes = .*$`).ReplaceAllString(c.read("election.toml"), times)
+	c.write("election.toml", file+"\n[paper]\nreturn_address = \"1 Quay Street\"\n")
+	c.restart("Leave this running")
+	c.run("club", "hustings officer stop --keys keys/officer --yes")
+	c.await("the close", func() bool { return strings.Contains(c.read("said"), "waits for the paper ballots") })
+	for _, command := range []string{"paper attest --keys keys/registrar", "officer papers --keys keys/officer"} {
+		c.write("club/signing", "")
+		c.start("club", "hustings "+command+" --none --yes >signing 2>&1; echo ended >>signing")
+		c.await(command, func() bool { return regexp.MustCompile("ended|Leave this running").MatchString(c.read("club/signing")) })
+		c.contains(c.read("club/signing"), "nothing is signed before")
+	}
+	c.refused("club", "hustings verify "+c.url(), "still sealed")
 }
 
 // returnCode reads one from the file that a registrar would give a printer.

@@ -157,7 +157,20 @@ func reportStrikes(_ int, after []registrar.Standing) (text string) {
 
 func newRollReissueCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "reissue ID...", Short: "Replace the code of members who have not used theirs"}
-	return withChange(cmd, (*registrar.Book).Reissue, "Replace the codes of these members? Their present ones stop working.", func(n int, _ []registrar.Standing) string {
+	// --cancel-paper keeps a thief's envelope from counting, and is off since the member's own may be in the post. Turn it on if a letter has gone astray.
+	// See journal/lost-paper-votes.md.
+	cancelsPaper := cmd.Flags().Bool("cancel-paper", false, "also cancel the ballot papers of their earlier letters, which someone else may have")
+	reissue := func(book *registrar.Book, ctx context.Context, ids []string) (int, error) {
+		if *cancelsPaper {
+			return book.CancelPaper(ctx, ids)
+		}
+		n, err := book.Reissue(ctx, ids)
+		if n > 0 && book.Identity().Election.TakesPaper() {
+			fmt.Fprintln(cmd.ErrOrStderr(), "A ballot paper from an earlier letter still counts. If someone else may have that letter, run this again with --cancel-paper.")
+		}
+		return n, err
+	}
+	return withChange(cmd, reissue, "Replace the codes of these members? Their present ones stop working.", func(n int, _ []registrar.Standing) string {
 		return fmt.Sprintf("Codes replaced: %d. Send the new ones with 'hustings roll send' or 'hustings roll letters'.\n", n)
 	})
 }
@@ -183,7 +196,7 @@ func withChange(cmd *cobra.Command, change func(*registrar.Book, context.Context
 			if m.State == registrar.Claimed {
 				fmt.Fprintln(cmd.ErrOrStderr(), "  has used their code, and keeps that vote")
 			} else if m.HasPosted {
-				fmt.Fprintln(cmd.ErrOrStderr(), "  has posted an envelope, which will then not count")
+				fmt.Fprintln(cmd.ErrOrStderr(), "  has posted an envelope")
 			}
 		}
 		if err := confirm(question); err != nil {

@@ -104,7 +104,7 @@ func newRollAcceptCopyCommand() *cobra.Command {
 		case accepted:
 			fmt.Fprintln(cmd.ErrOrStderr(), "The copy is accepted. Before you send any code, import the latest list, and make the later corrections again.")
 			if p.Election.TakesPaper() {
-				fmt.Fprintln(cmd.ErrOrStderr(), "Clerks must record the later envelopes again, with new numbers, or those votes are lost. They must also key any later papers again.")
+				fmt.Fprintln(cmd.ErrOrStderr(), "The desk's page \"Envelopes\" asks for any that the copy lacks, and nothing can be marked without them. Clerks must also key any later papers again.")
 			}
 		default:
 			fmt.Fprintln(cmd.ErrOrStderr(), "This folder has all its changes, so there is nothing to accept.")

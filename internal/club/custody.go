@@ -11,6 +11,7 @@ import (
 	"golang.org/x/mod/sumdb/tlog"
 
 	"hustings/internal/party/board"
+	"hustings/internal/party/registrar"
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
 	"hustings/internal/server/node"
@@ -41,6 +42,9 @@ func (c *club) takeCustody() error {
 	}
 	if accepted {
 		c.Say("Going on from this copy, as you have asked. Any ballot that it lacks is lost: ask the members to check their receipts.")
+		if err := registrar.ForgetEnvelopeCount(c.keyDir(election.Registrar), c.e); err != nil {
+			return err
+		}
 		return c.hold(c.issuerHead()) // A still older copy then needs a consent of its own, also if this one fails to start.
 	}
 	if c.AcceptRisk != "" {

@@ -101,7 +101,7 @@ test("paper ballots beside online ones", async () => {
   for (const member of [2, 3, 4, 5]) assert.match(await scan(ann, code(member)), RegExp(`Write ${member - 1} on the`));
   assert.match(await scan(ann, code(3).toLowerCase()), /already recorded, as envelope 2/);
   assert.match(await scan(ann, code(3).slice(0, 15) + code(6).slice(15)), /typing mistake/);
-  await club.roll("reissue", "m6");
+  await club.roll("reissue", "--cancel-paper", "m6");
   await inspect(ann, "desk-envelopes");
 
   await club.vote("m1", "--mark", "board=1", "--mark", "merger=2");

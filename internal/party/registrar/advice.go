@@ -25,7 +25,7 @@ func (b *Book) advise(m member, events []store.Event) (tell, do string) {
 	case v.LastCall && m.hasPosted():
 		return "The poll has closed. Your codes were not used online, and an envelope with your return code has come.", ""
 	case v.LastCall && e.TakesPaper():
-		return "The poll has closed. Your codes were not used online, and this desk has recorded no envelope with your present return code.", ""
+		return "The poll has closed. Your codes were not used online, and this desk has recorded no envelope from you that can count.", ""
 	case v.LastCall:
 		return "The poll has closed. Your codes were not used, so nobody voted in your name.", ""
 	case v.Stopped:

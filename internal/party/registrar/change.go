@@ -77,6 +77,11 @@ func (b *Book) publishAfter(ctx context.Context, earlier ...*record.Receipt) err
 	if err := b.db.Write(change); err != nil {
 		return err
 	}
+	if first == 0 && b.id.Election.TakesPaper() {
+		if err := b.CountEnvelopes(0); err != nil {
+			return err
+		}
+	}
 	receipt, err := publish(ctx, b.id, first, size-first, func(slot int) int { return int(classes[slot]) }, draw)
 	// An interrupted run may have landed fewer slots since the board was read.
 	if taken, raced := errors.AsType[*boardapi.TakenError](err); raced {
@@ -116,15 +121,19 @@ func (b *Book) strikeEntry(slot int) election.Entry {
 
 // Reissue replaces this registrar's code for members who have not claimed, by a public entry for each, and returns
 // how many it replaced. It also replaces a code that has no record of going out, since the book cannot know that it has not.
+// A paper that is posted with an earlier return code still counts.
 func (b *Book) Reissue(ctx context.Context, ids []string) (int, error) {
-	return b.change(ctx, ids, func(m member) (election.Entry, error) {
-		if !m.state.canVote() && m.state != Held {
-			return nil, m.unfit()
-		} else if err := b.view().tooLate(); err != nil {
-			return nil, fmt.Errorf("no code was replaced: %w", err)
-		}
-		return b.reissueEntry(m.Entry, m.version+1), nil
-	})
+	return b.change(ctx, ids, b.nextCode)
+}
+
+func (b *Book) nextCode(m member) (election.Entry, error) {
+	if !m.state.canVote() && m.state != Held {
+		return nil, m.unfit()
+	}
+	if err := b.view().tooLate(); err != nil {
+		return nil, fmt.Errorf("no code was replaced: %w", err)
+	}
+	return b.reissueEntry(m.Entry, m.version+1), nil
 }
 
 // reissueEntry needs the slot's member, since a code's key depends on their class.
@@ -136,23 +145,36 @@ func (b *Book) reissueEntry(e store.Entry, version int) election.Entry {
 // change posts the entry, if any, that decide gives for each member. It posts
 // none if decide refuses any member.
 func (b *Book) change(ctx context.Context, ids []string, decide func(m member) (election.Entry, error)) (int, error) {
-	if err := b.sync(ctx); err != nil {
+	requests, err := b.requestsFor(ctx, ids, decide)
+	if err != nil {
 		return 0, err
+	}
+	return b.postNamed(ctx, requests)
+}
+
+func (b *Book) requestsFor(ctx context.Context, ids []string, decide func(m member) (election.Entry, error)) ([]request, error) {
+	if err := b.sync(ctx); err != nil {
+		return nil, err
 	}
 	list, err := b.findAll(ids)
 	if err != nil {
-		return 0, err
+		return nil, err
 	}
 	var requests []request
 	for _, m := range list {
 		entry, err := decide(m)
 		if err != nil {
-			return 0, err
+			return nil, err
 		}
 		if entry != nil {
 			requests = append(requests, request{id: m.ID(), slot: m.Slot, entry: entry})
 		}
 	}
+	return requests, nil
+}
+
+// postNamed is postAll with an error that names each member whose request failed.
+func (b *Book) postNamed(ctx context.Context, requests []request) (int, error) {
 	n, err := b.postAll(ctx, requests)
 	var errs []error
 	for _, r := range requests {

@@ -258,7 +258,7 @@ func (c *comparison) judge(p pair) error {
 		c.Unchanged++
 		return nil
 	}
-	history, err := c.history(p.Slot)
+	history, err := c.book.eventsOf(p.Slot)
 	if err != nil {
 		return err
 	}
@@ -340,7 +340,7 @@ func (c *comparison) leave(e store.Entry, isListed bool) error {
 	if c.view.isStruck(e.Slot) {
 		return nil
 	}
-	history, err := c.history(e.Slot)
+	history, err := c.book.eventsOf(e.Slot)
 	if err != nil {
 		return err
 	}

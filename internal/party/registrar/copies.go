@@ -6,14 +6,19 @@ import (
 	"path/filepath"
 
 	"hustings/internal/party/registrar/store"
+	"hustings/internal/protocol/election"
 	"hustings/internal/server/node"
 )
 
 // forgot says that the book may lack some history of as many slots as its number. The last such event holds. It has no slot.
 const forgot State = "forgot"
 
-// countsDir is where the book's commits are counted: outside its folder, so that an old copy of that is noticed.
-func (b *Book) countsDir() string { return filepath.Join(b.keyDir, b.id.Election.ID.String()+".roll") }
+// countsIn is where a book's commits and envelopes are counted: outside its folder, so that an old copy of that is noticed.
+func countsIn(keyDir string, e *election.Election) string {
+	return filepath.Join(keyDir, e.ID.String()+".roll")
+}
+
+func (b *Book) countsDir() string { return countsIn(b.keyDir, b.id.Election) }
 
 // AcceptCopy lets a book open again that may lack its latest changes, and reports whether it was one.
 // confirm is called first, and its error stops that. Any other copy is refused afterwards.

@@ -90,6 +90,7 @@ func (b *Book) letterTo(m member, form *letter.Form) letter.Letter {
 	code := b.code(m.Slot, m.Row, m.version)
 	l := form.Letter(m.Member(), code)
 	l.ReturnCode = b.returnCode(code)
+	l.PaperCancelled = m.oldestReturnCode() > 0
 	return l
 }
 

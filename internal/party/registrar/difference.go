@@ -137,7 +137,7 @@ var lineFormats = [...]string{
 	lineUnconfirmed:   "confirm  %q keeps (%s), though the list has (%s)",
 	lineChanged:       "change   %q from (%s) to (%s)",
 	lineReplaced:      "replace  %q: a new code, since (%s) becomes (%s)",
-	lineVoided:        "void     %q (%s) has posted an envelope, which the new code voids%s",
+	lineVoided:        "void     %q (%s) has posted an envelope, which will not count, since its letter had that name and address%s",
 	lineUndone:        "undo     %q, who was corrected to (%s), becomes (%s)",
 	lineStranger:      "replace  %q (%s): a new code, since the id had another name or address%s",
 	lineVoterStranger: "claimed  %q (%s) has used their code, and had another name or address%s",

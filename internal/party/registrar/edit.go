@@ -74,11 +74,11 @@ func (e *edit) readBoard(ctx context.Context) error {
 	return err
 }
 
-func (e *edit) history(slot int) (events []store.Event, err error) {
-	if e.book.db == nil {
+func (b *Book) eventsOf(slot int) (events []store.Event, err error) {
+	if b.db == nil {
 		return nil, nil
 	}
-	err = e.book.db.EventsOf(slot, func(event store.Event) { events = append(events, event) })
+	err = b.db.EventsOf(slot, func(event store.Event) { events = append(events, event) })
 	return events, err
 }
 
@@ -126,10 +126,10 @@ func wasDecided(history []store.Event, detail string) bool {
 // update gives a slot's member other details. It reports whether that replaces their code.
 func (e *edit) update(was store.Entry, now members.Row, history []store.Event) bool {
 	e.rewrite(was, now)
-	if e.isExposed(revision{was, now}, history) {
-		e.replace(was)
+	if exposed := e.exposure(revision{was, now}, history); exposed != nothingExposed {
+		e.replace(was, exposed)
 		e.countChange(lineReplaced, was.Row, now)
-		if e.view.member(was, sumUp(history)).hasPosted() {
+		if exposed == letterExposed && e.view.member(was, sumUp(history)).hasPosted() {
 			e.note(lineVoided, was.Row, "")
 		}
 		return true
@@ -141,8 +141,11 @@ func (e *edit) update(was store.Entry, now members.Row, history []store.Event) b
 	return false
 }
 
-func (e *edit) replace(holder store.Entry) {
+func (e *edit) replace(holder store.Entry, exposed exposure) {
 	version := e.view.Versions[holder.Slot] + 1
+	if exposed == letterExposed && e.book.id.Election.TakesPaper() {
+		e.change.Events = append(e.change.Events, e.book.event(paperCancelled, holder.Slot, version, ""))
+	}
 	event := e.book.event(recalled, holder.Slot, version, "")
 	event.Was = holder.Row
 	e.change.Events = append(e.change.Events, event)
@@ -177,22 +180,43 @@ func differences(was, now members.Member) changes {
 
 func (c changes) any() bool { return c != changes{} }
 
-// isExposed reports whether a code that still works may have gone to a name or address that a revision takes away.
-func (e *edit) isExposed(r revision, history []store.Event) bool {
+// An exposure is what someone other than the member may hold.
+type exposure int
+
+const (
+	nothingExposed exposure = iota
+	// mailExposed is no use by post, since the first registrar mails no return code.
+	mailExposed
+	// letterExposed is everything that was sent.
+	letterExposed
+)
+
+// exposure says whether a code that still works may have gone to a name or address that a revision takes away.
+func (e *edit) exposure(r revision, history []store.Event) exposure {
 	if r.Slot >= e.view.Size || e.view.claimed(r.Slot) || e.view.isStruck(r.Slot) {
-		return false
+		return nothingExposed
+	}
+	m := e.view.member(r.Entry, sumUp(history))
+	oldest := m.version
+	if e.book.id.Election.TakesPaper() {
+		oldest = m.oldestReturnCode()
 	}
 	went := func(kinds ...State) bool {
 		return r.Slot < e.forgotten || slices.ContainsFunc(history, func(event store.Event) bool {
-			return event.Number == e.view.Versions[r.Slot] && slices.Contains(kinds, State(event.Kind))
+			return oldest <= event.Number && event.Number <= m.version && slices.Contains(kinds, State(event.Kind))
 		})
 	}
 	was := r.Member()
 	// A mail is noted only after it has gone. So once any mailing has begun, nothing shows that a member has had none.
 	byMail := went(Mailed, Exported) || e.facts.Tested && was.Mailbox() != ""
 	byPost := went(Printed, Exported)
-	changed := differences(was, r.now.Member())
-	return changed.email && was.Email != "" && byMail || changed.address && was.Address != "" && byPost || changed.name && was.Name != "" && (byMail || byPost || went(signedIn))
+	switch changed := differences(was, r.now.Member()); {
+	case changed.address && was.Address != "" && byPost, changed.name && was.Name != "" && (byMail || byPost || went(signedIn)):
+		return letterExposed
+	case changed.email && was.Email != "" && byMail:
+		return mailExposed
+	}
+	return nothingExposed
 }
 
 // apply has the edit confirmed, and stores it.
@@ -263,11 +287,11 @@ func (e *edit) checkCurrent(ctx context.Context) error {
 		return e.view.claimed(d.Slot) || d.Version > 0 && d.Version != e.view.Versions[d.Slot]+1
 	})
 	for _, r := range e.unexposed {
-		history, err := e.history(r.Slot)
+		history, err := e.book.eventsOf(r.Slot)
 		if err != nil {
 			return err
 		}
-		overtaken = overtaken || e.isExposed(r, history)
+		overtaken = overtaken || e.exposure(r, history) != nothingExposed
 	}
 	if overtaken {
 		return fmt.Errorf("%w, or their code was sent or used: try again", store.ErrChanged)

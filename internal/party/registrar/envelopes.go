@@ -15,17 +15,19 @@ import (
 // returned says that the desk recorded an envelope with a version of the member's return code. Its detail is the envelope's number.
 const returned State = "returned"
 
-// hasPosted reports whether the desk has an envelope with the member's present return code.
-func (m member) hasPosted() bool { return m.sent.hasEnvelope && int(m.sent.returned) == m.version }
+// hasPosted reports whether the desk has an envelope from the member, whose return code was not cancelled.
+func (m member) hasPosted() bool {
+	return m.sent.hasEnvelope && int(m.sent.returned) >= m.oldestReturnCode()
+}
 
 // adviseOnEnvelope adds to the advice for a member who can vote.
 func (m member) adviseOnEnvelope(tell, do string) (string, string) {
 	switch {
 	case m.hasPosted():
 		return "An envelope with your return code has come. If you also use your code online, it will be set aside.",
-			"Replacing the code voids that envelope. Do so if the member did not post it. " + do
+			"If the member did not post it, replace the code and cancel the paper. " + do
 	case m.sent.hasEnvelope:
-		return "An envelope came with your earlier return code, and will not count, since that code was replaced. Please vote again. " + tell, do
+		return "An envelope came with your earlier return code, and will not count, since that code was cancelled. Please vote again. " + tell, do
 	}
 	return tell, do
 }
@@ -51,28 +53,36 @@ func (b *Book) returnCode(c election.Code) string {
 	return paper.NewCode(b.id, c.Slot, c.Version, c.Class).Format(b.id.Election)
 }
 
-func (v *boardView) paperSlot(slot int) paper.Slot {
-	return paper.Slot{OnRoll: slot < v.Size && !v.isStruck(slot), Claimed: v.claimed(slot), Version: v.Versions[slot]}
-}
-
 // RecordEnvelope notes a returned envelope, and returns the number to write on it. If one with the same codes has come before, it returns that one's.
 func (b *Book) RecordEnvelope(ctx context.Context, typed []string) (number int, isNew bool, err error) {
-	codes, err := paper.Check(b.id, b.view().paperSlot, typed)
+	if err := b.HasAllEnvelopes(); err != nil {
+		return 0, false, err
+	}
+	// If a replacement is unexplained, the registrar decides before it marks.
+	roll, _, err := b.paperRoll([]paper.Envelope{{Codes: typed}})
+	if err != nil {
+		return 0, false, err
+	}
+	codes, err := paper.Check(b.id, roll, typed)
 	if err != nil {
 		return 0, false, &RefusedEnvelope{err}
 	}
-	own := codes[b.id.Self.Index]
 	if b.view().isEnding() {
-		err = paper.CheckInTime(ctx, b.id, own.Slot)
+		err = paper.CheckInTime(ctx, b.id, codes[0].Slot)
 	}
 	if err != nil {
 		return 0, false, err
 	}
+	return b.addEnvelope(0, codes)
+}
+
+func (b *Book) addEnvelope(number int, codes []paper.Code) (stored int, isNew bool, err error) {
 	var spelt []string
 	for _, code := range codes {
 		spelt = append(spelt, code.Format(b.id.Election))
 	}
-	return b.db.AddEnvelope(store.Envelope{Codes: strings.Join(spelt, " "), Clerk: b.clerk}, b.event(returned, own.Slot, own.Version, ""))
+	own := codes[b.id.Self.Index]
+	return b.db.AddEnvelope(store.Envelope{N: number, Codes: strings.Join(spelt, " "), Clerk: b.clerk}, b.event(returned, own.Slot, own.Version, ""))
 }
 
 // RefusedEnvelope is the error of recording an envelope that cannot count.
@@ -88,7 +98,7 @@ func (b *Book) Envelopes() (envelopes []paper.Envelope, err error) {
 		codes := strings.Fields(e.Codes)
 		envelopes = append(envelopes, paper.Envelope{Number: strconv.Itoa(e.N), Codes: codes, Checks: make([]string, len(codes))})
 	}
-	return envelopes, err
+	return envelopes, withRemedy(err)
 }
 
 // CheckEnvelopes checks envelopes against the log of a closed poll.
@@ -108,5 +118,12 @@ func (b *Book) CheckEnvelopes(ctx context.Context, envelopes []paper.Envelope) (
 	if err := b.sync(ctx, receipts...); err != nil {
 		return nil, err
 	}
-	return paper.NewMarking(ctx, b.id, b.view().paperSlot, envelopes)
+	roll, unexplained, err := b.paperRoll(envelopes)
+	if err != nil {
+		return nil, err
+	}
+	if len(unexplained) > 0 {
+		return nil, b.askToDecide(unexplained)
+	}
+	return paper.NewMarking(ctx, b.id, roll, envelopes)
 }

@@ -54,7 +54,7 @@ func newPaperPoll(t *testing.T) *poll {
 	return p
 }
 
-// Member 0 claims after posting, member 1 has a code replaced and posts again, and member 2's envelope follows
+// Member 0 claims after posting, member 1 has a return code cancelled and posts again, and member 2's envelope follows
 // one that the first registrar has made up. Member 3's comes twice, to a bureau.
 func TestEnvelopes(t *testing.T) {
 	p := newPaperPoll(t)
@@ -69,7 +69,7 @@ func TestEnvelopes(t *testing.T) {
 	wantError(t, record(genuine[0], p.slips("m3")[1]), "different members")
 	wantError(t, record(e.FormatCode(p.first.code("m2")), genuine[1]), "a return code has 24")
 	check(p.claimAs("m0"))
-	must(p.second.Reissue(ctx, []string{"m1"}))
+	must(p.second.CancelPaper(ctx, []string{"m1"}))
 	check(record(p.slips("m1")...))
 	copied := strings.Join(p.slips("m3"), ",")
 	filed := must(paper.ReadEnvelopes(e, fmt.Appendf(nil, "envelope,code_1,code_2\nA,%s\nB,%[1]s\n", copied)))
@@ -121,7 +121,7 @@ func TestALateEnvelopeIsASecond(t *testing.T) {
 	wantError(t, p.first.recordEnvelope(one...), "marked already")
 }
 
-// A new email address replaces the code, and so voids an envelope that has come. The registrar and the member must both hear of that.
+// A letter under another name may have reached another person, so its envelope is void. The registrar and the member must both hear of that.
 func TestAVoidedEnvelopeIsTold(t *testing.T) {
 	p := newPaperPoll(t)
 	o, ctx := p.first, t.Context()
@@ -138,7 +138,7 @@ func TestAVoidedEnvelopeIsTold(t *testing.T) {
 		t.Errorf("%d members are told that they have not voted", tally.Sent)
 	}
 
-	moved := must(o.Import(list(strings.Replace(numbered(0, 4), "m0@", "new@", 1)), confirmed(nil)))
+	moved := must(o.Import(list(strings.Replace(numbered(0, 4), "Member 0", "Somebody Else", 1)), confirmed(nil)))
 	says(slices.Collect(moved.Lines()), "envelope")
 	check(o.Settle(ctx))
 	says(must(o.History(ctx, "m0")).Tell, "will not count")
@@ -153,8 +153,10 @@ func TestAVoidedEnvelopeIsTold(t *testing.T) {
 // signForThreePapers has one registrar attest a wrong file first.
 func (p *poll) signForThreePapers() {
 	ctx, officer := p.t.Context(), p.Cluster().Officer
+	missing := 0
 	returnOf := func(file string) (*paper.Return, error) {
 		batch := paper.NewBatch(officer.Election)
+		batch.Missing = missing
 		check(batch.AddCSV([]byte(file)))
 		return paper.NewReturn(ctx, officer, batch)
 	}
@@ -162,6 +164,9 @@ func (p *poll) signForThreePapers() {
 	const three = two + "3,,,against\n"
 	_, err := returnOf(three + "4,,,\n")
 	wantError(p.t, err, "than envelopes were marked, which is 3")
+	_, err = returnOf(two) // An old copy of the roll would write such a file.
+	wantError(p.t, err, "no paper for 1 of the marked envelopes")
+	missing = 2
 	_, err = returnOf("paper number,board\n1,1\n")
 	wantError(p.t, err, "none for audit")
 	twice := paper.NewBatch(officer.Election)
@@ -173,6 +178,14 @@ func (p *poll) signForThreePapers() {
 	check(must(returnOf(three)).Attest(ctx, p.first.id))
 	check(must(returnOf(two)).Attest(ctx, p.second.id))
 	wantError(p.t, must(returnOf(three)).Publish(ctx, officer), "registrar:2 has not attested")
+	var awaited []election.Party
+	check(must(returnOf(three)).AwaitAttestations(ctx, officer, func(registrar election.Party) {
+		awaited = append(awaited, registrar)
+		check(must(returnOf(three)).Attest(ctx, p.second.id))
+	}))
+	if !slices.Equal(awaited, []election.Party{p.second.id.Self}) {
+		p.t.Errorf("the officer waited for %v", awaited)
+	}
 	for range 2 {
 		check(must(returnOf(three)).Attest(ctx, p.second.id))
 		check(must(returnOf(three)).Publish(ctx, officer))

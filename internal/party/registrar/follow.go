@@ -234,7 +234,7 @@ func (c *comparison) takeOver(a *arrivals) error {
 		case c.view.claimed(e.Slot):
 			c.decide(lineVoterStranger, e, "", "class "+c.book.slotClass(e.Row))
 		case !c.view.isStruck(e.Slot) && e.Slot < c.view.Size:
-			c.replace(e)
+			c.replace(e, letterExposed)
 			c.note(lineStranger, e.Row, "")
 		}
 	}

@@ -35,6 +35,8 @@ type History struct {
 	Version int `json:"-"`
 	// Zone is the election's time zone.
 	Zone *time.Location `json:"-"`
+	// PaperCancelled says that the last replacement of the code cancelled the earlier return codes.
+	PaperCancelled bool `json:"-"`
 }
 
 // Action is something that a clerk does for a member.
@@ -74,6 +76,7 @@ func (b *Book) History(ctx context.Context, id string) (*History, error) {
 		return nil, err
 	}
 	h := &History{Member: m.Member(), State: m.state, Version: m.version, Events: []Happening{}, CanVote: (m.state.canVote() || m.state == Held) && !b.view().isEnding(), Seen: b.view().asked}
+	h.PaperCancelled = m.version > 0 && m.oldestReturnCode() == m.version
 	h.Zone = zone.Location(b.id.Election.TimeZone)
 	events = withoutAnsweredOffers(events)
 	for i, e := range events {
@@ -173,6 +176,8 @@ func describe(e store.Event, confirmed bool) string {
 		askedForMail:     "Someone asked on the public form for " + code + " to be mailed again.",
 		askedForCopy:     "Someone asked on the public form for " + code + " to be written out again.",
 		returned:         "Envelope " + e.Detail + " came back, with the return code that goes with " + code + ".",
+		paperCancelled:   "The return codes from before " + code + " were cancelled, so a paper that is posted with one does not count.",
+		paperKept:        "The registrar decided that the replacements which this folder had missed cancelled no return code.",
 		noticed:          "A letter is to tell the old postal address of the change.",
 		Mailed:           "The mail server took " + code + to,
 		Printed:          "A letter with " + code + " was written.",

@@ -127,6 +127,8 @@ type sending struct {
 	// hasEnvelope says that the desk has recorded one, and returned is the version of the last one's code.
 	hasEnvelope bool
 	returned    uint8
+	// cancelled is the version before which return codes are cancelled.
+	cancelled uint8
 	// at is the number of the event that set state.
 	at uint32
 }
@@ -176,6 +178,8 @@ func (s *sending) apply(e store.Event) {
 		s.isResumed = kind == resumed
 	case askedForCopy:
 		s.wantsCopy = true
+	case paperCancelled:
+		s.cancelled = max(s.cancelled, uint8(e.Number))
 	case returned:
 		s.hasEnvelope = true
 		s.returned = max(s.returned, uint8(e.Number))

@@ -95,7 +95,7 @@ type Standing struct {
 	State State
 	// Reason is what the mail server said, if it refused or deferred the code, or why the member must be named or added again.
 	Reason string
-	// HasPosted says that the desk has an envelope with the member's present return code. Only Members gives it.
+	// HasPosted says that the desk has an envelope from the member that can count. Only Members gives it.
 	HasPosted bool `json:"-"`
 }
 

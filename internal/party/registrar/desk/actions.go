@@ -51,8 +51,10 @@ func (d *desk) do(ctx context.Context, book *registrar.Book, id string, action r
 		return errors.New("you have changed an address, so first save it, or change it back")
 	case !form.Has(boxes[action]):
 		return errors.New("first tick the box beside that button")
+	case action == registrar.Reissuing && d.election().TakesPaper() && !form.Has("paper"):
+		return errors.New("first choose whether a ballot paper from an earlier letter still counts")
 	case action == registrar.Reissuing:
-		_, err, _ := d.replacing.Do(id, func() (any, error) { return nil, replace(ctx, book, id, form.Get("shown-version")) })
+		_, err, _ := d.replacing.Do(id, func() (any, error) { return nil, replace(ctx, book, id, form) })
 		return err
 	}
 	switch h, err := book.History(ctx, id); {
@@ -125,18 +127,24 @@ func plain(address string) string {
 }
 
 // replace replaces the code that the clerk's page showed, so that a double click or an old page does not replace the next one too.
-func replace(ctx context.Context, book *registrar.Book, id, shown string) error {
+func replace(ctx context.Context, book *registrar.Book, id string, form url.Values) error {
+	shown := form.Get("shown-version")
+	cancels := form.Get("paper") == "cancel"
 	ctx, cancel := context.WithTimeout(ctx, boardTime)
 	defer cancel()
 	switch h, err := book.History(ctx, id); {
 	case err != nil:
 		return err
-	case shown == strconv.Itoa(h.Version-1) && h.Last == registrar.Reissuing:
+	case shown == strconv.Itoa(h.Version-1) && h.Last == registrar.Reissuing && h.PaperCancelled == cancels:
 		return nil
 	case shown != "" && shown != strconv.Itoa(h.Version):
 		return errors.New("the code has been replaced since you opened this page, so check it again")
 	}
-	replaced, err := book.Reissue(ctx, []string{id})
+	reissue := book.Reissue
+	if cancels {
+		reissue = book.CancelPaper
+	}
+	replaced, err := reissue(ctx, []string{id})
 	if replaced == 0 {
 		return err
 	}

@@ -35,6 +35,8 @@ type Letter struct {
 	Reissued bool
 	// ReturnCode goes back with a paper ballot. It is empty if the election takes none.
 	ReturnCode string
+	// PaperCancelled says that an earlier return code no longer counts.
+	PaperCancelled bool
 
 	class int
 }
@@ -147,7 +149,7 @@ func (l Letter) Personal() string {
 	if l.Reissued {
 		text += " " + l.Say("reissued")
 	}
-	if l.Reissued && l.e.TakesPaper() {
+	if l.PaperCancelled {
 		text += " " + l.Say("paper_reissued")
 	}
 	return text

@@ -3,12 +3,15 @@ package paper
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 	"text/tabwriter"
+	"time"
 
 	"hustings/internal/protocol/count"
 	"hustings/internal/protocol/election"
 	"hustings/internal/server/node"
+	"hustings/internal/util/wait"
 )
 
 // A Return is all of an election's papers, checked against its marks and ready to be signed for.
@@ -36,7 +39,7 @@ func NewReturn(ctx context.Context, id *node.Identity, b *Batch) (*Return, error
 	if err := t.Admits(r.entries); err != nil {
 		return nil, err
 	}
-	r.Account, err = r.account(b.e, piles)
+	r.Account, err = r.account(b.e, piles, b.Missing)
 	return r, err
 }
 
@@ -55,7 +58,7 @@ func (t *trail) unagreed() (warnings string) {
 	return warnings
 }
 
-func (r *Return) account(e *election.Election, piles []election.Pile) (string, error) {
+func (r *Return) account(e *election.Election, piles []election.Pile, known int) (string, error) {
 	type sum struct{ papers, blank, spoiled int }
 	sums := map[[2]int]sum{}
 	most := make([]int, len(e.Boxes))
@@ -70,6 +73,9 @@ func (r *Return) account(e *election.Election, piles []election.Pile) (string, e
 		}
 		sums[at] = s
 		most[pile.Box] = max(most[pile.Box], s.papers)
+	}
+	if err := r.trail.checkMissing(e, most, known); err != nil {
+		return "", err
 	}
 	var text, warnings strings.Builder
 	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
@@ -90,6 +96,45 @@ func (r *Return) account(e *election.Election, piles []election.Pile) (string, e
 	warnings.WriteString(r.trail.unagreed())
 	err := table.Flush()
 	return fmt.Sprintf("%s%sThe papers' fingerprint, which is the same for all who sign: %s\n", &text, &warnings, election.Spell(r.hash[:10])), err
+}
+
+// checkMissing refuses the numbers of papers in the boxes if more of any contest's envelopes have none than is known.
+func (t *trail) checkMissing(e *election.Election, papers []int, known int) error {
+	missing := make([]int, len(e.Contests))
+	for _, box := range e.Boxes {
+		for _, contest := range box.Contests {
+			missing[contest] += t.BoxMarks(box.Index) - papers[box.Index]
+		}
+	}
+	if most := slices.Max(missing); most > known {
+		return fmt.Errorf("the files have no paper for %d of the marked envelopes: key those papers, or give their file too. "+
+			"If some envelopes were found empty, say how many with --missing", most)
+	}
+	return nil
+}
+
+// AwaitAttestations returns once every registrar has attested the papers. It tells waiting of each that has yet to.
+func (r *Return) AwaitAttestations(ctx context.Context, id *node.Identity, waiting func(election.Party)) error {
+	t, err := readTrail(ctx, id)
+	if err != nil {
+		return err
+	}
+	for i := range id.Election.Registrars {
+		registrar := election.Party{Role: election.Registrar, Index: i}
+		if t.Attested(i) != r.hash {
+			waiting(registrar)
+		}
+		for t.Attested(i) != r.hash {
+			if !wait.Sleep(ctx, time.Second) {
+				return fmt.Errorf("%s has not attested these papers: %w", registrar, context.Cause(ctx))
+			}
+			t, err = readTrail(ctx, id)
+			if err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 // Attest puts a registrar's word for the papers on the log, unless it stands there.

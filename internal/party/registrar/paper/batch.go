@@ -12,6 +12,9 @@ import (
 
 // A Batch sorts opened papers into piles. It keeps neither their order, nor which marks in different contests were on one paper.
 type Batch struct {
+	// Missing is the number of marked envelopes that are known to have no paper in it.
+	Missing int
+
 	e     *election.Election
 	piles map[pileKey]election.Pile
 	// numbers holds those of the papers that came from CSV files, and files the digest of each BLT file with its contest and box.

@@ -1,9 +1,9 @@
 // Package paper takes paper ballots from their envelopes to the record. docs/paper.md describes the steps.
 //
-//  1. An envelope counts only if it holds every registrar's current return code for one slot, and that slot has no claim at the close.
-//  2. At most one envelope of a slot is opened.
+//  1. An envelope counts only if it holds every registrar's return code for one slot, none of them cancelled, and that slot has no claim at the close.
+//  2. At most one envelope of a slot is opened, and a slot is marked only if one is.
 //  3. A return code cannot be used to vote online, so clerks may read it while the poll is open.
-//  4. Nobody signs for papers that the log would refuse in any part.
+//  4. Nobody signs for papers that the log would refuse in any part, or for fewer than were marked without saying so.
 package paper
 
 import (
@@ -99,30 +99,41 @@ func ParseCodes(e *election.Election, typed []string) ([]Code, error) {
 // A Slot is what a registrar knows of one place on the roll, from the log.
 type Slot struct {
 	OnRoll, Claimed bool
-	// Version is that of the registrar's current code.
-	Version int
+	// Oldest is the first version of the registrar's return code that was not cancelled.
+	Oldest int
 }
 
 // A Roll looks a slot up.
 type Roll func(slot int) Slot
 
-// Check returns the codes of an envelope, or else why a registrar does not accept it.
-func Check(registrar *node.Identity, roll Roll, typed []string) ([]Code, error) {
+// CheckGenuine is ParseCodes for a registrar, which also refuses a code in its name that it never gave out.
+func CheckGenuine(registrar *node.Identity, typed []string) ([]Code, error) {
 	codes, err := ParseCodes(registrar.Election, typed)
 	if err != nil {
 		return nil, err
 	}
 	own := codes[registrar.Self.Index]
 	genuine := NewCode(registrar, own.Slot, own.Version, own.Class)
-	switch slot := roll(own.Slot); {
-	case !hmac.Equal(own.tag[:], genuine.tag[:]):
+	if !hmac.Equal(own.tag[:], genuine.tag[:]) {
 		return nil, fmt.Errorf("%s never gave out that return code", registrar.Self)
+	}
+	return codes, nil
+}
+
+// Check returns the codes of an envelope, or else why a registrar does not accept it.
+func Check(registrar *node.Identity, roll Roll, typed []string) ([]Code, error) {
+	codes, err := CheckGenuine(registrar, typed)
+	if err != nil {
+		return nil, err
+	}
+	own := codes[registrar.Self.Index]
+	switch slot := roll(own.Slot); {
 	case !slot.OnRoll:
 		return nil, errors.New("its member is not on the roll")
 	case slot.Claimed:
 		return nil, errors.New("its member has used their code online")
-	case own.Version != slot.Version:
-		return nil, errors.New("its code has been replaced")
+	case own.Version < slot.Oldest:
+		return nil, errors.New("its return code has been cancelled")
 	}
 	return codes, nil
 }

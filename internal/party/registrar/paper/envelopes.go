@@ -6,6 +6,7 @@ import (
 	"io"
 	"slices"
 	"strings"
+	"unicode"
 
 	"hustings/internal/protocol/election"
 	"hustings/internal/util/sheet"
@@ -98,10 +99,21 @@ func ReadEnvelopes(e *election.Election, data []byte) (envelopes []Envelope, err
 			return errors.New("each envelope needs a number of its own")
 		}
 		seen[number] = true
-		envelopes = append(envelopes, Envelope{number, pickCells(cells, names, codeColumns), pickCells(cells, names, checkColumns)})
+		codes := pickCells(cells, names, codeColumns)
+		if !strings.ContainsFunc(number+strings.Join(codes, ""), unicode.IsDigit) && !holdsCode(e, codes) {
+			return errors.New("it has neither a number nor a return code: remove it if it is a row of units or a second heading")
+		}
+		envelopes = append(envelopes, Envelope{number, codes, pickCells(cells, names, checkColumns)})
 		return nil
 	})
 	return envelopes, err
+}
+
+func holdsCode(e *election.Election, cells []string) bool {
+	return slices.ContainsFunc(cells, func(cell string) bool {
+		_, err := ParseCode(e, cell)
+		return err == nil
+	})
 }
 
 // pickCells returns a row's cells in some columns. That of a column which the file lacks is empty.

@@ -147,6 +147,20 @@ func FuzzPapers(f *testing.F) {
 	})
 }
 
+func TestARowOfUnitsIsNoEnvelope(t *testing.T) {
+	e := twoClasses(t).Election
+	for _, row := range []string{"-,,", "(number),(code),(code)"} {
+		_, err := paper.ReadEnvelopes(e, []byte("envelope,code_1,code_2\n"+row+"\n"))
+		if !strings.Contains(fmt.Sprint(err), "line 2: it has neither a number nor a return code") {
+			t.Errorf("%s: %v", row, err)
+		}
+	}
+	// An envelope that came without its codes is still one.
+	if envelopes, err := paper.ReadEnvelopes(e, []byte("envelope,code_1,code_2\n7,,\n")); len(envelopes) != 1 {
+		t.Errorf("got %q: %v", envelopes, err)
+	}
+}
+
 func FuzzEnvelopes(f *testing.F) {
 	e := twoClasses(f).Election
 	f.Add(fmt.Appendf(nil, "Envelope;code_1;code_2;check_2\n=1;%s;%s;ok\n2;;x;\n", paper.Code{}.Format(e), paper.Code{Registrar: 1}.Format(e)))

@@ -87,7 +87,7 @@ func CheckInTime(ctx context.Context, id *node.Identity, slot int) error {
 type Marking struct {
 	// Accepted is the number of members who have an envelope that the registrar accepts.
 	Accepted int
-	// Refused counts the other envelopes, by reason.
+	// Refused counts the envelopes that it refuses, by reason.
 	Refused map[string]int
 
 	registrar *node.Identity
@@ -103,11 +103,17 @@ func NewMarking(ctx context.Context, registrar *node.Identity, roll Roll, envelo
 	self := registrar.Self.Index
 	m := &Marking{Refused: map[string]int{}, registrar: registrar}
 	classes := map[int]int{} // by slot
+	completes := t.awaitOnly(self, len(registrar.Election.Registrars))
 	for i, code := range checkAll(registrar, roll, envelopes) {
-		if check := envelopes[i].Checks[self]; check == accepted {
+		checks := envelopes[i].Checks
+		switch {
+		case checks[self] != accepted:
+			m.Refused[checks[self]]++
+		case completes(code.Slot) && slices.ContainsFunc(checks, func(check string) bool { return check != accepted }):
+			// The others may have listed the slot for another envelope. This one is left unchecked, so it waits for this registrar if they come to accept it.
+			checks[self] = ""
+		default:
 			classes[code.Slot] = code.Class
-		} else {
-			m.Refused[check]++
 		}
 	}
 	m.Accepted = len(classes)
@@ -122,6 +128,20 @@ func NewMarking(ctx context.Context, registrar *node.Identity, roll Roll, envelo
 	}
 	m.list(classes, len(t.marks[self]))
 	return m, nil
+}
+
+// awaitOnly returns a test for the slots that all of some registrars have listed, except one.
+func (t *trail) awaitOnly(last, registrars int) func(slot int) bool {
+	listers := map[int]uint{}
+	for registrar, entries := range t.marks {
+		for _, entry := range entries {
+			for _, slot := range entry.Slots {
+				listers[slot] |= 1 << registrar
+			}
+		}
+	}
+	others := uint(1)<<registrars - 1 - 1<<last
+	return func(slot int) bool { return listers[slot] == others }
 }
 
 // checkAll returns the registrar's code in each envelope that it accepts.
