@@ -33,10 +33,17 @@ Two planted bugs passed every test of sums: fixed factors, and a `γ` that hashe
 
 The specification said that each failed try gets a shuffle rejected. But a cheat can replace its preview before the verdict, up to the limit of eight, and a restart gives it more tries. So that sentence is gone.
 
-Two limits stay.
+One limit stays. A snapshot that repeated the kernel's randomness would repeat the factors. A cheat would still have to read them from timing, and a mixer already needs a machine of its own.
 
-- The first answer wins, and a false one is not held against its replica. So one quick liar takes away the whole gain, silently, and adds a third of a weighing. One silent replica costs the full wait whenever the others have no such sums.
-- A snapshot that repeated the kernel's randomness would repeat the factors. A cheat would still have to read them from timing, and a mixer already needs a machine of its own.
+## One bad replica took the gain away
+
+The reading also found that the first answer won. So one quick liar made every mixer weigh every list in full. And if the honest replicas had no such sums, one silent replica cost the whole wait,
+which is 26 s a list at 6 million ballots. `TestSumsChangeNoVerdict` now puts such replicas behind the real client, and showed both faults.
+
+A mixer now tries each answer as it comes, and gives up when a majority has none that passes. A replica that is down does not count towards that majority, or two of those and a liar would end the wait.
+Sums that fail prove no lie, since the true sums of a wrong shuffle fail too. They do once another answer passes, and the mixer then stops asking their replica until its own restart.
+
+My first version gave five colluding replicas five chances of 2⁻⁶⁴, where the promise is one. So every answer after the first is checked twice, under different factors. A liar causes that only once.
 
 ## Halves
 

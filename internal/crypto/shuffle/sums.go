@@ -96,6 +96,16 @@ func (p *Params) MaxSumsSize() int { return MaxQuestions * fullWindows * p.RowSi
 // WeighBySums is WeighAloud at a third of the cost, given what anyone says are the sums of each question
 // in turn. False sums only keep it from passing.
 func (p *Params) WeighBySums(ctx context.Context, list lists.List, work lists.Work, questions []Question, sums []byte) (passed bool, err error) {
+	return p.weighBySums(ctx, list, work, questions, sums, 1)
+}
+
+// WeighByOtherSums is WeighBySums for a list of which some sums have failed. It checks twice,
+// so that further tries add next to nothing to the chance of false sums.
+func (p *Params) WeighByOtherSums(ctx context.Context, list lists.List, work lists.Work, questions []Question, sums []byte) (passed bool, err error) {
+	return p.weighBySums(ctx, list, work, questions, sums, 2)
+}
+
+func (p *Params) weighBySums(ctx context.Context, list lists.List, work lists.Work, questions []Question, sums []byte, passes int) (passed bool, err error) {
 	var folds []fold
 	for _, q := range questions {
 		w, ok := p.publicWeights(q)
@@ -108,10 +118,24 @@ func (p *Params) WeighBySums(ctx context.Context, list lists.List, work lists.Wo
 			return false, nil
 		}
 		sums = sums[size:]
-		folds = append(folds, fold{w, claimed, randomFactors(w.windows)})
+		folds = append(folds, fold{publicWeights: w, claimed: claimed})
 	}
 	if len(folds) == 0 || len(folds) > MaxQuestions || len(sums) > 0 {
 		return false, nil
+	}
+	for range passes {
+		passed, err = p.checkFolds(ctx, list, work, folds)
+		if !passed {
+			return false, err
+		}
+	}
+	return true, p.passAll(questions...)
+}
+
+// checkFolds compares the claimed sums with the list in one pass, under new factors.
+func (p *Params) checkFolds(ctx context.Context, list lists.List, work lists.Work, folds []fold) (bool, error) {
+	for i := range folds {
+		folds[i].factors = randomFactors(folds[i].windows)
 	}
 	made, err := p.windowSums(work.Start(ctx), list, folds[0].count, foldedWindows, func(lo, hi int) vector {
 		folded := scalar.NewFolds(hi - lo)
@@ -128,7 +152,7 @@ func (p *Params) WeighBySums(ctx context.Context, list lists.List, work lists.Wo
 			return false, nil
 		}
 	}
-	return true, p.passAll(questions...)
+	return true, nil
 }
 
 // A fold is the sums that are claimed for a question, and a secret factor for each window.

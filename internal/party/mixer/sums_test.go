@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"hustings/internal/protocol/election"
+	"hustings/internal/protocol/verifier"
 	"hustings/internal/server/keyholder"
 	"hustings/internal/testkit/electiontest"
 	"hustings/internal/testkit/mixtest"
@@ -20,13 +21,20 @@ func TestAReplicaServesSums(t *testing.T) {
 	first := c.Await(2, election.KindCompletion)[0].(*election.Completion)
 	const sidesLeft, windows = 2, 13
 	sides := []election.Hash{sha256.Sum256(append([]byte{sidesLeft}, c.Encode(first)...))}
-	ask := keyholder.AskReplicas(c.Identity(mixtest.Mixer(0)))
-	answer, err := ask(c.Ctx, 0, sides, 1<<20, time.Minute)
-	if err != nil || len(answer) != 1+windows*first.Output.RowSize {
-		t.Errorf("the answer has %d bytes: %v", len(answer), err)
+	ask := keyholder.AskReplicas(c.Identity(mixtest.Mixer(0)).Peers(election.Board))
+	answerTo := func(box int, sides []election.Hash) (first []byte) {
+		_, err := ask(c.Ctx, verifier.SumsRequest{Box: box, Sides: sides, Limit: 1 << 20, Timeout: time.Minute}, func(answer []byte) (bool, error) {
+			first = answer
+			return true, nil
+		})
+		c.Check(err)
+		return first
+	}
+	if answer := answerTo(0, sides); len(answer) != 1+windows*first.Output.RowSize {
+		t.Errorf("the answer has %d bytes", len(answer))
 	}
 	for box, sides := range map[int][]election.Hash{-1: sides, 1: sides, 0: nil} {
-		if _, err := ask(c.Ctx, box, sides, 1<<20, time.Minute); err == nil {
+		if answerTo(box, sides) != nil {
 			t.Errorf("box %d has sums for %d sides", box, len(sides))
 		}
 	}

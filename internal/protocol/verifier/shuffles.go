@@ -3,6 +3,7 @@ package verifier
 import (
 	"context"
 	"slices"
+	"sync"
 
 	"hustings/internal/crypto/shuffle"
 	"hustings/internal/crypto/shuffle/lists"
@@ -77,19 +78,22 @@ func (b *Box) weigh(ctx context.Context, src chunk.Source, checks []check) error
 	if err != nil {
 		return b.reject(checks[0].item, err)
 	}
-	answer := b.askSums(ctx, checks)
 	// No later link reads a link's input.
 	lastUse := b.v.roots != nil && slices.ContainsFunc(checks, func(c check) bool { return c.shuffle.Input == name })
-	if lastUse {
-		b.v.roots.takeNoMore(list.(blobList).Hashes)
-	}
+	beginPass := sync.OnceFunc(func() {
+		if lastUse {
+			b.v.roots.takeNoMore(list.(blobList).Hashes)
+		}
+	})
 	var passed bool
 	if b.v.config.KeepsSums && b.input.Rows >= leastSummed {
+		beginPass()
 		passed, err = b.weighAloud(ctx, list, checks, sides)
-	} else if len(answer) > 0 {
-		passed, err = b.weighBySums(ctx, list, checks, sides, answer)
+	} else if b.asksForSums() {
+		passed, err = b.weighBySums(ctx, list, checks, sides, beginPass)
 	}
 	if err == nil && !passed {
+		beginPass()
 		err = b.mix.Params.Weigh(ctx, list, b.progress(checks[0].item), sides...)
 	}
 	if err != nil {

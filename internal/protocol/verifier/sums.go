@@ -32,8 +32,18 @@ const (
 // ErrNoSums says that a verifier will never have the sums that are asked for.
 var ErrNoSums = errors.New("the list was not weighed for exactly those sides")
 
-// AskSums returns some replica's answer from Box.Sums, of at most limit bytes. It gives up after the timeout.
-type AskSums func(ctx context.Context, box int, sides []election.Hash, limit int, timeout time.Duration) ([]byte, error)
+// A SumsRequest asks replicas for their answers from Box.Sums.
+type SumsRequest struct {
+	Box   int
+	Sides []election.Hash
+	// An answer must have at most Limit bytes, and come within Timeout.
+	Limit   int
+	Timeout time.Duration
+}
+
+// AskSums gives replicas' answers to try, one at a time, and reports whether one has passed.
+// It fails only if try does, or ctx ends.
+type AskSums func(ctx context.Context, request SumsRequest, try func(answer []byte) (passed bool, err error)) (bool, error)
 
 // weighing is one pass over a list, for the sides with these names. It has no sums if the list was malformed.
 type weighing struct {
@@ -58,29 +68,32 @@ func question(names []election.Hash, sides []shuffle.Side) shuffle.Question {
 func (b *Box) asksForSums() bool { return b.v.config.AskSums != nil && b.input.Rows >= leastSummed }
 
 // weighBySums reports whether some replica's sums show that the list meets the next side of every check.
-func (b *Box) weighBySums(ctx context.Context, list lists.List, checks []check, sides []shuffle.Side, answer []byte) (bool, error) {
+// It calls beginPass before it reads the list.
+func (b *Box) weighBySums(ctx context.Context, list lists.List, checks []check, sides []shuffle.Side, beginPass func()) (bool, error) {
 	names := nextSides(checks)
-	questions := []shuffle.Question{question(names, sides)}
-	if answer[0] == singly {
-		questions = nil
-		for i := range sides {
-			questions = append(questions, question(names[i:i+1], sides[i:i+1]))
+	timeout := min(sumsWait+time.Duration(b.elements())*sumsWaitPerElement, b.longestDelay())
+	request := SumsRequest{Box: b.Index, Sides: names, Limit: 1 + b.mix.Params.MaxSumsSize(), Timeout: timeout}
+	weigh := b.mix.Params.WeighBySums
+	return b.v.config.AskSums(ctx, request, func(answer []byte) (bool, error) {
+		if len(answer) == 0 {
+			return false, nil
 		}
-	}
-	return b.mix.Params.WeighBySums(ctx, list, b.progress(checks[0].item), questions, answer[1:])
+		beginPass()
+		passed, err := weigh(ctx, list, b.progress(checks[0].item), questions(answer[0], names, sides), answer[1:])
+		weigh = b.mix.Params.WeighByOtherSums
+		return passed, err
+	})
 }
 
-// askSums returns a replica's answer for the next side of every check, or nil.
-func (b *Box) askSums(ctx context.Context, checks []check) []byte {
-	if !b.asksForSums() {
-		return nil
+// questions returns those that an answer is about, given its first byte.
+func questions(form byte, names []election.Hash, sides []shuffle.Side) (all []shuffle.Question) {
+	if form != singly {
+		return []shuffle.Question{question(names, sides)}
 	}
-	timeout := min(sumsWait+time.Duration(b.elements())*sumsWaitPerElement, b.longestDelay())
-	answer, err := b.v.config.AskSums(ctx, b.Index, nextSides(checks), 1+b.mix.Params.MaxSumsSize(), timeout)
-	if err != nil {
-		return nil // The list is then weighed in full.
+	for i := range sides {
+		all = append(all, question(names[i:i+1], sides[i:i+1]))
 	}
-	return answer
+	return all
 }
 
 func nextSides(checks []check) (names []election.Hash) {

@@ -108,7 +108,7 @@ func Open(id *node.Identity, keyDir, dataDir string, logger *slog.Logger) (*View
 	}
 	v.Verifier = verifier.New(verifier.Config{
 		State: v.State, Put: store.Put, Chunks: v.Swarm, Scope: verifier.ScopeChain, Pause: v.Cores.Pause,
-		Store: store, Memory: validShuffles{v, store.Beside("verified")}, AskSums: AskReplicas(id),
+		Store: store, Memory: validShuffles{v, store.Beside("verified")}, AskSums: AskReplicas(id.Peers(election.Board)),
 	})
 	if resumed {
 		err = v.Verifier.Resume(saved.Inputs)
