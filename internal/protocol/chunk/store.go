@@ -54,6 +54,7 @@ type file struct {
 	checked time.Time // when this process last saw its bytes match its name
 	tag     tag       // of those bytes
 	synced  bool
+	named bool // whether the folder has been synced since the file got its name
 	offered bool
 }
 
@@ -314,9 +315,36 @@ func (s *Store) Sync(ctx context.Context, blobs ...election.Blob) error {
 	if err := s.syncFiles(hashes); err != nil {
 		return err
 	}
+	return s.syncNames(hashes)
+}
+
+// syncNames syncs the folder, unless that has been done since all the chunks entered it.
+func (s *Store) syncNames(hashes []election.Hash) error {
+	var unnamed []*file
+	for _, h := range hashes {
+		f, was := s.file(h)
+		if f == nil {
+			return missing(h)
+		}
+		if !was.named {
+			unnamed = append(unnamed, f)
+		}
+	}
+	if unnamed == nil {
+		return nil
+	}
 	s.syncing <- struct{}{}
 	defer func() { <-s.syncing }()
-	return durable.SyncDir(s.folder.dir())
+	err := durable.SyncDir(s.folder.dir())
+	if err != nil {
+		return err
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, f := range unnamed {
+		f.named = true
+	}
+	return nil
 }
 
 // CheckSizes checks the length of every chunk, as size reports it. After a start that means hashing them all, so it uses every core.
