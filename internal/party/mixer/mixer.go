@@ -102,6 +102,8 @@ type box struct {
 	begun []byte
 	// tables is nil unless they have been prepared.
 	tables atomic.Pointer[shuffler.Tables]
+	// sorted lets all the box's tasks share one sorting of its entries into attempts.
+	sorted atomic.Pointer[sortedAttempts]
 	// heard holds what each other mixer has announced.
 	heard wait.Value[announcements]
 	// shares holds the chunks of the mixer's shares so far, and last their index.
@@ -194,7 +196,8 @@ func (b *box) publish(ctx context.Context, entry election.Entry) error {
 func (b *box) logMilestones(ctx context.Context) error {
 	var links, rejected int
 	_, err := b.await(ctx, func(s snapshot) bool {
-		if all, _ := b.Verifier.Status(); all.Closed && b.report.closed() {
+		if s.Closed && b.report.closed() { // All boxes close in one step.
+			all, _ := b.Verifier.Status()
 			b.report.note("poll closed and verified", time.Time{}, "ballots", b.State.Summary().Ballots, "digest", keyholder.BallotsDigest(all))
 		}
 		for ; links < len(s.Chain); links++ {

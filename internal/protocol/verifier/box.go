@@ -30,6 +30,7 @@ type Box struct {
 	// The Verifier's lock guards the fields below.
 	changed  wait.Broadcast
 	status   *BoxStatus // nil while it is out of date
+	outlook *outlook // likewise
 	mix      *Mix
 	ballots  int
 	prepared int // the number of ballots for which the generators are ready
@@ -106,7 +107,7 @@ func (b *Box) run(ctx context.Context, src chunk.Source) error {
 	)
 	for {
 		b.v.mu.Lock()
-		next, changed, fresh := b.plan(b.previews), b.changed.Next(), b.logged[fetched:]
+		next, changed, fresh := b.plan(), b.changed.Next(), b.logged[fetched:]
 		b.v.mu.Unlock()
 		fetched += len(fresh)
 		b.fetch(ctx, &wg, fresh)
@@ -157,7 +158,7 @@ func (b *Box) start(ctx context.Context, j *job, src chunk.Source) error {
 		}
 	}
 	b.v.mu.Lock()
-	now := b.plan(b.previews)
+	now := b.plan()
 	b.v.mu.Unlock()
 	if now == nil || len(now.items) != len(j.items) {
 		return nil

@@ -29,16 +29,17 @@ type side struct {
 
 // ownCheck is the check whose verdict is the entry's.
 func ownCheck(it item) check {
-	s := ShuffleStatement(it.author, it.shuffle)
-	sides := []side{{s.Input, (*shuffle.Obligation).Input}, {s.Output, (*shuffle.Obligation).Output}}
-	if s.Role != shuffle.Alone {
+	input, output := provedLists(it.shuffle)
+	sides := []side{{input, (*shuffle.Obligation).Input}, {output, (*shuffle.Obligation).Output}}
+	if it.shuffle.Role != shuffle.Alone {
 		sides = sides[1:]
 	}
 	return check{it, []item{it}, sides}
 }
 
 func middleCheck(it item) check {
-	c := check{it, []item{it}, []side{{ShuffleStatement(it.author, it.shuffle).Input, (*shuffle.Obligation).Input}}}
+	middle, _ := provedLists(it.shuffle)
+	c := check{it, []item{it}, []side{{middle, (*shuffle.Obligation).Input}}}
 	c.key += "middle"
 	return c
 }

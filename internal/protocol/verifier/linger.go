@@ -62,7 +62,7 @@ func (b *Box) linger(ctx context.Context, j *job) error {
 	over := time.After(j.linger)
 	for {
 		b.v.mu.Lock()
-		now, changed := b.plan(b.previews), b.changed.Next()
+		now, changed := b.plan(), b.changed.Next()
 		b.v.mu.Unlock()
 		if now == nil || now.linger == 0 {
 			return nil

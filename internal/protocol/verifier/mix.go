@@ -97,13 +97,16 @@ func (m *Mix) SharesStatement(entry election.Entry) (decryption.Statement, error
 
 // ShuffleStatement is what the proof in a completion by author proves.
 func ShuffleStatement(author election.Party, c *election.Completion) shuffle.Statement {
-	s := shuffle.Statement{
-		Prover: author.String(), Position: c.Position, Count: c.Output.Rows, Rows: c.Rows,
-		Input: c.Input, Output: c.Output.Index, Role: c.Role,
-	}
+	s := shuffle.Statement{Prover: author.String(), Position: c.Position, Count: c.Output.Rows, Rows: c.Rows, Role: c.Role}
+	s.Input, s.Output = provedLists(c)
 	copy(s.Salt[:], c.Salt)
-	if c.Role == shuffle.First {
-		s.Input, s.Output = s.Output, s.Input
-	}
 	return s
+}
+
+// provedLists returns the lists in the statement of a completion's proof. A first partner proves backwards.
+func provedLists(c *election.Completion) (input, output election.Hash) {
+	if c.Role == shuffle.First {
+		return c.Output.Index, c.Input
+	}
+	return c.Input, c.Output.Index
 }

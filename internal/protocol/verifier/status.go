@@ -73,6 +73,7 @@ func (v *Verifier) Status() (Status, <-chan struct{}) {
 	defer v.mu.Unlock()
 	if v.status == nil {
 		s, opened := &Status{Size: v.size, Closed: true, Complete: true, Settled: true}, true
+		s.Boxes = make([]*BoxStatus, 0, len(v.Boxes))
 		for _, b := range v.Boxes {
 			box := b.snapshot()
 			s.Boxes = append(s.Boxes, box)
@@ -104,10 +105,10 @@ func (b *Box) snapshot() *BoxStatus {
 	if b.status != nil {
 		return b.status
 	}
-	r := b.chain(b.logged)
+	r := b.lookAtLog().chain
 	s := &BoxStatus{
 		Mix: b.mix, Ballots: b.ballots, Closed: b.closed, Input: b.input, Last: b.input,
-		Order: r.order, Complete: r.complete(), Settled: b.plan(nil) == nil,
+		Order: r.order, Complete: r.complete(), Settled: b.settled(),
 	}
 	for i, it := range r.links {
 		link := Link{it.Index, it.author, b.Index + 1, it.paired, !it.paired || b.verdicts.accepted(middleCheck(it.item).item), it.shuffle}
@@ -128,6 +129,7 @@ func (b *Box) snapshot() *BoxStatus {
 			s.Undecrypted = missing
 		}
 	}
+	s.Entries = slices.Grow(s.Entries, len(b.logged))
 	for _, it := range b.logged {
 		s.Entries = append(s.Entries, it.Notice)
 		// A holder's decryption may have been judged before the lost mixer's own made it needless.

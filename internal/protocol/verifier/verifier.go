@@ -104,6 +104,7 @@ func (v *Verifier) update(change func(), boxes ...*Box) {
 	v.changed.Raise()
 	for _, b := range boxes {
 		b.status = nil
+		b.outlook = nil
 		b.changed.Raise()
 	}
 }

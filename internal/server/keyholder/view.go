@@ -126,12 +126,15 @@ func (v *View) Tasks() []func(context.Context) error {
 // to come. Later hints are for shares or plaintexts, which only the parties that count
 // need.
 func (v *View) prefetch(ctx context.Context) error {
+	fetching := false
 	_, err := v.Verifier.Wait(ctx, func(s verifier.Status) bool {
-		if s.Closed && slices.ContainsFunc(s.Boxes, func(b *verifier.BoxStatus) bool { return len(b.Chain)+len(b.Pending) < len(b.Order) }) {
+		toCome := s.Closed && slices.ContainsFunc(s.Boxes, func(b *verifier.BoxStatus) bool { return len(b.Chain)+len(b.Pending) < len(b.Order) })
+		if toCome && !fetching {
 			v.Swarm.Prefetch(s.Inputs()...)
-		} else {
+		} else if fetching && !toCome {
 			v.Swarm.Prefetch()
 		}
+		fetching = toCome
 		return s.Complete
 	})
 	return err
@@ -210,11 +213,23 @@ func (v *View) Post(ctx context.Context, entry election.Entry) error {
 // AwaitDecided waits until the party's view of the log holds an entry, or has moved on
 // so that the entry no longer fits.
 func (v *View) AwaitDecided(ctx context.Context, entry election.Entry) error {
-	if err := v.Await(ctx, func(election.Summary) bool { return v.State.Peek(entry).Refusal != nil }); err != nil {
+	err := v.awaitRefused(ctx, entry)
+	if err != nil {
 		return err
 	}
 	// The state machine takes each entry a moment before the boxes do.
 	now := v.State.Summary()
-	_, err := v.Verifier.Wait(ctx, func(s verifier.Status) bool { return now.Phase < election.Mixing || s.Size >= now.Size })
+	_, err = v.Verifier.Wait(ctx, func(s verifier.Status) bool { return now.Phase < election.Mixing || s.Size >= now.Size })
+	return err
+}
+
+// awaitRefused waits until the state machine would refuse an entry. No other box's entries can bring that about, so they do not wake it.
+func (v *View) awaitRefused(ctx context.Context, entry election.Entry) error {
+	refused := func() bool { return v.State.Peek(entry).Refusal != nil }
+	box, inOne := election.BoxOf(entry)
+	if !inOne {
+		return v.Await(ctx, func(election.Summary) bool { return refused() })
+	}
+	_, err := v.Verifier.Boxes[box].Wait(ctx, func(verifier.BoxStatus) bool { return refused() })
 	return err
 }
