@@ -14,6 +14,9 @@ import (
 // lingerPerElement is more than a hop takes for each element of its list, even on a crowded machine.
 const lingerPerElement = 15 * time.Microsecond
 
+// lingerPerBox is about what each other box adds to a hop, or to the wait for the result, since all are mixed at once.
+const lingerPerBox = 40 * time.Millisecond
+
 // resultDelay is more than the replicas usually take from the last proof of the slices to the result.
 const resultDelay = 3 * time.Second
 
@@ -35,7 +38,7 @@ func (b *Box) lingerForResult() time.Duration {
 	if b.v.config.Scope >= ScopeCount {
 		return 0
 	}
-	return min(b.longestLinger(), resultDelay)
+	return min(b.longestLinger(), resultDelay+b.lingerForOthers())
 }
 
 // longestLinger is 0 unless the verifier follows a live log.
@@ -43,8 +46,10 @@ func (b *Box) longestLinger() time.Duration {
 	if b.v.config.Store == nil {
 		return 0
 	}
-	return min(time.Duration(b.elements())*lingerPerElement, b.longestDelay())
+	return min(time.Duration(b.elements())*lingerPerElement+b.lingerForOthers(), b.longestDelay())
 }
+
+func (b *Box) lingerForOthers() time.Duration { return time.Duration(len(b.v.Boxes)-1) * lingerPerBox }
 
 // elements is the number of elements in each of the box's lists.
 func (b *Box) elements() int { return b.input.Rows * (b.Width() + 1) }
