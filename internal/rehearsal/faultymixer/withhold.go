@@ -23,14 +23,21 @@ type withholding struct {
 
 func (h withholding) HandleFunc(pattern string, handler func(http.ResponseWriter, *http.Request)) {
 	h.routes.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
-		for strings.HasPrefix(r.URL.Path, "/chunk/") {
-			if orders, _ := os.ReadDir(h.folder); len(orders) == 0 { // A missing folder holds none.
-				break
-			}
+		if h.ordered() { // The feed would otherwise bring short chunks.
+			query := r.URL.Query()
+			query.Del("enclose")
+			r.URL.RawQuery = query.Encode()
+		}
+		for strings.HasPrefix(r.URL.Path, "/chunk/") && h.ordered() {
 			if !wait.Sleep(r.Context(), 100*time.Millisecond) {
 				return
 			}
 		}
 		handler(w, r)
 	})
+}
+
+func (h withholding) ordered() bool {
+	orders, _ := os.ReadDir(h.folder) // A missing folder holds none.
+	return len(orders) > 0
 }

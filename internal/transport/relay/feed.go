@@ -2,13 +2,10 @@ package relay
 
 import (
 	"context"
-	"crypto/sha256"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
 	"net/http"
-	"slices"
 	"time"
 
 	"hustings/internal/protocol/chunk"
@@ -20,11 +17,6 @@ import (
 // This file is how nodes learn which chunks their peers hold, and follow their hints.
 
 const (
-	feedVersion    = 1
-	pageHeaderSize = 1 + 8 + 4
-	itemSize       = 1 + sha256.Size
-	maxPageSize    = pageHeaderSize + chunk.MaxPageItems*itemSize
-
 	// feedWait is how long a request for the feed waits for news.
 	feedWait = 5 * time.Second
 	// feedPause is the least wait between two reads of a feed, so that each read brings
@@ -32,6 +24,9 @@ const (
 	// grows until all the reads take a fiftieth of it, or the wait is a second.
 	feedPause = 20 * time.Millisecond
 	readCost  = 400
+	// With many boxes a node has other work meanwhile, and the feeds always have news. So the
+	// wait is at least pausePerBox for each box, up to longestBoxPause.
+	pausePerBox, longestBoxPause = time.Millisecond, 200 * time.Millisecond
 	// leastListed bounds what one peer's feed can make a Swarm remember, until Prefetch makes room for the mix.
 	leastListed = 1 << 18
 	// listsPerMixer limits how much one mixer's hints can make a node fetch, as a
@@ -47,6 +42,7 @@ func (s *Swarm) Prefetch(lists ...election.Blob) {
 	const proofsAndIndexes = 8
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	s.boxes = max(s.boxes, len(lists))
 	s.quota = 0
 	for _, list := range lists {
 		s.quota += listsPerMixer * (list.Chunks() + proofsAndIndexes)
@@ -63,9 +59,11 @@ func (s *Swarm) follow(ctx context.Context, p *peer) {
 	var at chunk.Cursor
 	for ctx.Err() == nil {
 		asked := time.Now()
-		got, err := readFeed(ctx, p.Peer, at)
+		got, err := readFeed(ctx, p.Peer, at, s.wantsEnclosed(p))
+		answered := time.Now()
+		s.takeEnclosed(p, got)
 		s.mu.Lock()
-		pause := min(max(feedPause, s.timeFor(50*readCost*len(s.peers))), time.Second)
+		pause := s.pauseBetweenReads()
 		s.note(p, &p.feedTrouble, err)
 		if err == nil && p.chunkTrouble != nil && p.chunkTrouble.Cause == NoAnswer {
 			p.chunkTrouble = nil
@@ -79,7 +77,7 @@ func (s *Swarm) follow(ctx context.Context, p *peer) {
 		default:
 			if got.Cursor != at {
 				s.forget(p)
-				p.answered(asked, time.Time{}, time.Now()) // A first page is sent at once, mostly over an idle link.
+				p.answered(asked, time.Time{}, answered) // A first page is sent at once, mostly over an idle link.
 			}
 			p.caughtUp = len(got.Items) < chunk.MaxPageItems
 			if room := s.maxListed - p.listed; len(got.Items) > room {
@@ -93,6 +91,38 @@ func (s *Swarm) follow(ctx context.Context, p *peer) {
 		s.wake()
 		s.mu.Unlock()
 		wait.Sleep(ctx, pause)
+	}
+}
+
+func (s *Swarm) pauseBetweenReads() time.Duration {
+	forBoxes := min(time.Duration(s.boxes)*pausePerBox, longestBoxPause)
+	forLink := min(s.timeFor(50*readCost*len(s.peers)), time.Second)
+	return max(feedPause, forBoxes, forLink)
+}
+
+// wantsEnclosed reports whether to ask a peer for its short chunks with its feed. One box has too few to matter.
+func (s *Swarm) wantsEnclosed(p *peer) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.boxes > 1 && s.store != nil && p.Mixer && p.spent < s.quota
+}
+
+// takeEnclosed stores the chunks that a page has brought. They use up the peer's quota as its other hints do.
+func (s *Swarm) takeEnclosed(p *peer, got page) {
+	for i := range got.Items {
+		short, enclosed := got.enclosed[i]
+		if !enclosed || !s.wantsEnclosed(p) || s.store.Has(short.Hash()) {
+			continue
+		}
+		s.mu.Lock()
+		p.spent++
+		s.mu.Unlock()
+		s.gained.Add(int64(len(short.Bytes())))
+		err := s.store.Add(short)
+		if err != nil {
+			s.end(err)
+			return
+		}
 	}
 }
 
@@ -147,8 +177,11 @@ func (s *Swarm) forget(p *peer) {
 	}
 }
 
-func readFeed(ctx context.Context, from remote.Peer, at chunk.Cursor) (got chunk.Page, err error) {
+func readFeed(ctx context.Context, from remote.Peer, at chunk.Cursor, enclose bool) (got page, err error) {
 	path := fmt.Sprintf("/chunks?epoch=%d&from=%d", at.Epoch, at.From)
+	if enclose {
+		path += "&enclose=1"
+	}
 	err = request{to: from, path: path}.do(ctx, func(resp *http.Response) error {
 		data, err := io.ReadAll(io.LimitReader(resp.Body, maxPageSize+1))
 		if err == nil {
@@ -157,35 +190,4 @@ func readFeed(ctx context.Context, from remote.Peer, at chunk.Cursor) (got chunk
 		return err
 	})
 	return got, err
-}
-
-func encodePage(p chunk.Page) []byte {
-	out := append(make([]byte, 0, pageHeaderSize+len(p.Items)*itemSize), feedVersion)
-	out = binary.BigEndian.AppendUint64(out, p.Epoch)
-	out = binary.BigEndian.AppendUint32(out, p.From)
-	for _, it := range p.Items {
-		var kind byte
-		if it.Hint {
-			kind = 1
-		}
-		out = append(append(out, kind), it.Hash[:]...)
-	}
-	return out
-}
-
-var errBadFeed = errors.New("the feed of chunks is malformed")
-
-func parsePage(data []byte) (chunk.Page, error) {
-	if len(data) < pageHeaderSize || len(data) > maxPageSize || data[0] != feedVersion ||
-		(len(data)-pageHeaderSize)%itemSize != 0 {
-		return chunk.Page{}, fmt.Errorf("%w: a page has a wrong length or version", errBadFeed)
-	}
-	p := chunk.Page{Cursor: chunk.Cursor{Epoch: binary.BigEndian.Uint64(data[1:]), From: binary.BigEndian.Uint32(data[9:])}}
-	for raw := range slices.Chunk(data[pageHeaderSize:], itemSize) {
-		if raw[0] > 1 {
-			return chunk.Page{}, fmt.Errorf("%w: a page has an item of unknown kind", errBadFeed)
-		}
-		p.Items = append(p.Items, chunk.Item{Hash: election.Hash(raw[1:]), Hint: raw[0] == 1})
-	}
-	return p, nil
 }

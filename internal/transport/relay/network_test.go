@@ -211,7 +211,9 @@ func holds(nd *node, hashes []election.Hash) (count int) {
 }
 
 func FuzzParsePage(f *testing.F) {
-	f.Add(encodePage(chunk.Page{Cursor: chunk.Cursor{Epoch: 1, From: 2}, Items: []chunk.Item{{Hash: election.Hash{1}}, {Hash: election.Hash{2}, Hint: true}}}))
+	listed := chunk.Page{Cursor: chunk.Cursor{Epoch: 1, From: 2}, Items: []chunk.Item{{Hash: election.Hash{1}}, {Hash: election.Hash{2}, Hint: true}}}
+	f.Add(encodePage(page{Page: listed}))
+	f.Add(encodePage(page{listed, map[int]chunk.Checked{1: chunk.Name([]byte("short"))}}))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if p, err := parsePage(data); err == nil && !bytes.Equal(encodePage(p), data) {
 			t.Fatal("a page has two encodings")

@@ -75,7 +75,7 @@ func (s *Server) Public(mux Routes) { s.mount(mux, false) }
 func (s *Server) Peer(mux Routes) { s.mount(mux, true) }
 
 func (s *Server) mount(mux Routes, party bool) {
-	mux.HandleFunc("GET /chunks", s.serveFeed)
+	mux.HandleFunc("GET /chunks", func(w http.ResponseWriter, r *http.Request) { s.serveFeed(w, r, party) })
 	mux.HandleFunc("GET /chunk/{hash}", func(w http.ResponseWriter, r *http.Request) { s.serveChunk(w, r, party) })
 }
 
@@ -231,7 +231,7 @@ func (s *Server) serveChunk(w http.ResponseWriter, r *http.Request, party bool) 
 	}
 }
 
-func (s *Server) serveFeed(w http.ResponseWriter, r *http.Request) {
+func (s *Server) serveFeed(w http.ResponseWriter, r *http.Request, party bool) {
 	// A cursor that is absent or unreadable starts the feed from its beginning.
 	epoch, _ := strconv.ParseUint(r.URL.Query().Get("epoch"), 10, 64)
 	from, _ := strconv.ParseUint(r.URL.Query().Get("from"), 10, 32)
@@ -239,7 +239,32 @@ func (s *Server) serveFeed(w http.ResponseWriter, r *http.Request) {
 	defer cancel()
 	w.Header().Set("Content-Type", "application/octet-stream")
 	w.Header().Set("Cache-Control", "no-store")
-	_, _ = w.Write(encodePage(s.swarm.store.AwaitFeed(ctx, chunk.Cursor{Epoch: epoch, From: uint32(from)}))) // The reader asks again.
+	news := page{Page: s.swarm.store.AwaitFeed(ctx, chunk.Cursor{Epoch: epoch, From: uint32(from)})}
+	if party && r.URL.Query().Has("enclose") {
+		news.enclosed = s.shortChunks(r.Context(), news.Items)
+	}
+	_, _ = w.Write(encodePage(news)) // The reader asks again.
+}
+
+// shortChunks returns the chunks to enclose with some items.
+func (s *Server) shortChunks(ctx context.Context, items []chunk.Item) map[int]chunk.Checked {
+	enclosed, room := map[int]chunk.Checked{}, maxEnclosed
+	for i, it := range items {
+		if !it.Hint {
+			continue
+		}
+		// A chunk that cannot be read here fails again when it is asked for.
+		size, err := s.swarm.store.Size(it.Hash)
+		if err != nil || size > min(maxShort, room) {
+			continue
+		}
+		data, err := s.swarm.store.Get(ctx, it.Hash)
+		if err == nil {
+			enclosed[i] = chunk.Name(data)
+			room -= size
+		}
+	}
+	return enclosed
 }
 
 // refuse answers in the form of remote.Problem, which this package lies below.
