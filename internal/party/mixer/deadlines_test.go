@@ -1,7 +1,6 @@
 package mixer_test
 
 import (
-	"fmt"
 	"sync"
 	"testing"
 	"time"
@@ -16,11 +15,6 @@ import (
 func TestAMixerAtWorkOnOtherBoxesKeepsItsTurn(t *testing.T) {
 	t.Parallel()
 	const boxes, deadline = 10, 8
-	var classes []election.ClassSpec
-	for i := range boxes {
-		name := fmt.Sprint("class-", i)
-		classes = append(classes, election.ClassSpec{ID: name, Title: name, Weight: i + 1, OpenVotes: true})
-	}
 	var oneAtATime sync.Mutex
 	slow := mixer.Options{Progress: func(_ int, stage mixer.Stage, fraction float64) {
 		if stage == mixer.Shuffle && fraction == 0 {
@@ -29,7 +23,7 @@ func TestAMixerAtWorkOnOtherBoxesKeepsItsTurn(t *testing.T) {
 			time.Sleep(time.Second)
 		}
 	}}
-	c := mixtest.New(t, mixtest.Config{Config: electiontest.Config{Classes: classes}, Ballots: boxes, DeadlineSeconds: deadline, Options: map[int]mixer.Options{0: slow}})
+	c := mixtest.New(t, mixtest.Config{Config: electiontest.Config{Classes: boxedClasses(boxes)}, Ballots: boxes, DeadlineSeconds: deadline, Options: map[int]mixer.Options{0: slow}})
 	c.StopPoll()
 	c.Verify()
 	if moves := c.Await(0, election.KindMove); len(c.Boxes) != boxes || len(moves) > 0 {

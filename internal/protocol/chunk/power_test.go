@@ -2,6 +2,7 @@ package chunk_test
 
 import (
 	"bytes"
+	"errors"
 	"runtime"
 	"sync"
 	"testing"
@@ -53,5 +54,26 @@ func TestManyBlobsShareALimitedNumberOfSyncs(t *testing.T) {
 		}
 		resume()
 		calls.Wait()
+	})
+}
+
+// A replica asks for each blob three times, and again at every scrub.
+func TestASyncedBlobNeedsNoSecondSync(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		disk := disktest.New(t)
+		store := must(chunk.OpenStore(disk.Dir))
+		blob := must(chunktest.Write(store.Put, 64, noise(1, 64)))
+		synced := make(chan error, 2)
+		synced <- store.Sync(t.Context(), blob)
+		resume := disk.Stall("chunk")
+		go func() { synced <- store.Sync(t.Context(), blob) }()
+		synctest.Wait()
+		if len(synced) != 2 {
+			t.Error("the second call waits for the disk")
+		}
+		resume()
+		if err := errors.Join(<-synced, <-synced); err != nil {
+			t.Error(err)
+		}
 	})
 }

@@ -54,7 +54,7 @@ type file struct {
 	checked time.Time // when this process last saw its bytes match its name
 	tag     tag       // of those bytes
 	synced  bool
-	named bool // whether the folder has been synced since the file got its name
+	named   bool // whether the folder has been synced since the file got its name
 	offered bool
 }
 

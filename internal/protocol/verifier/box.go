@@ -30,7 +30,7 @@ type Box struct {
 	// The Verifier's lock guards the fields below.
 	changed  wait.Broadcast
 	status   *BoxStatus // nil while it is out of date
-	outlook *outlook // likewise
+	outlook  *outlook   // likewise
 	mix      *Mix
 	ballots  int
 	prepared int // the number of ballots for which the generators are ready

@@ -58,11 +58,11 @@ func TestALongFeedIsReadToItsEnd(t *testing.T) {
 		nodes := newNetwork(t, 2)
 		nodes[0].serve(func(w http.ResponseWriter, r *http.Request) {
 			from := must(strconv.Atoi(r.FormValue("from")))
-			page := chunk.Page{Cursor: chunk.Cursor{Epoch: 2, From: uint32(from)}}
+			news := chunk.Page{Cursor: chunk.Cursor{Epoch: 2, From: uint32(from)}}
 			for i := from; i < min(from+chunk.MaxPageItems, listed); i++ {
-				page.Items = append(page.Items, chunk.Item{Hash: numbered(i)})
+				news.Items = append(news.Items, chunk.Item{Hash: numbered(i)})
 			}
-			must(w.Write(encodePage(page)))
+			must(w.Write(encodePage(page{Page: news})))
 		})
 		swarm := nodes[1].swarm
 		remembered := func() int {

@@ -49,7 +49,7 @@ type Swarm struct {
 	asked      int // counts wants, to order them
 	urgent     int // counts callers' interests of priority First
 	quota      int
-	boxes int // how many lists Prefetch has been given
+	boxes      int // how many lists Prefetch has been given
 	maxListed  int
 	// usualChunk is about the length of the longest recent chunk.
 	usualChunk int

@@ -115,6 +115,23 @@ func TestEachTryHasNewFactors(t *testing.T) {
 	}
 }
 
+// Each replica gets a try, and together they must have no better chance than one.
+func TestLaterSumsAreCheckedTwice(t *testing.T) {
+	g := watched{group.TestSmall(), new(atomic.Value)}
+	m := newMiddle(t, g)
+	sums, _ := m.aloud(true, m.before.output)
+	weights := map[any]bool{}
+	work := lists.Work{Progress: func(fraction float64) {
+		if fraction == 1 {
+			weights[g.first.Load()] = true
+		}
+	}}
+	p, questions := m.ask(true)
+	if !must(p.WeighByOtherSums(t.Context(), m.list(m.before.output), work, questions, sums)) || len(weights) != 2 {
+		t.Errorf("true sums failed, or passed under %d sets of factors", len(weights))
+	}
+}
+
 // One proof is wrong about its output, or the other about its input.
 func TestSumsHideNoWrongProof(t *testing.T) {
 	for _, together := range []bool{true, false} {

@@ -1,0 +1,55 @@
+package relay
+
+import (
+	"net/http"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"hustings/internal/protocol/election"
+)
+
+// The maker answers no request for a chunk, so all that arrives has come with its feed:
+// the short chunks that it hints at, up to its quota, and only in an election with several boxes.
+func TestAFeedEnclosesShortChunks(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		nodes := (&network{}).start(t, 3, 1)
+		maker, ofOne, ofTwo := nodes[0], nodes[1], nodes[2]
+		maker.serveChunks(http.NotFound)
+		list := election.Blob{RowSize: 64}
+		ofOne.swarm.Prefetch(list)
+		ofTwo.swarm.Prefetch(list, list)
+		time.Sleep(2 * feedWait)
+		others := []election.Hash{must(maker.store.Offer(noise(0, maxShort+1))), must(maker.store.Put(noise(1, 1)))}
+		time.Sleep(time.Second)
+		var short []election.Hash
+		for i := range 200 {
+			short = append(short, must(maker.store.Offer(noise(byte(i), 10*i+10))))
+		}
+		time.Sleep(time.Second)
+		if got := holds(ofTwo, short); got != ofTwo.swarm.quota-1 { // The long hint has taken one.
+			t.Errorf("%d chunks came under a quota of %d", got, ofTwo.swarm.quota)
+		}
+		if got := holds(ofTwo, others) + holds(ofOne, short); got != 0 {
+			t.Errorf("%d chunks came that were long, not hinted at, or not asked for", got)
+		}
+	})
+}
+
+func TestWhatAPageCannotEncloseIsFetched(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const extra = 3
+		nodes := (&network{}).start(t, 2, 1)
+		list := election.Blob{RowSize: 64}
+		nodes[1].swarm.Prefetch(list, list)
+		synctest.Wait() // The reader has had the first page, and pauses.
+		var hashes []election.Hash
+		for i := range maxEnclosed/maxShort + extra {
+			hashes = append(hashes, must(nodes[0].store.Offer(noise(byte(i), maxShort))))
+		}
+		await(hashes, nodes[1])
+		if got := nodes[1].chunkBytes.Load(); got != extra*maxShort {
+			t.Errorf("%d bytes were fetched by request", got)
+		}
+	})
+}
