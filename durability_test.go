@@ -25,7 +25,7 @@ func TestPowerCutTestsCatchLostDurability(t *testing.T) {
 		"a new segment's name is not synced":       {wal, "return durable.SyncDir(l.dir)", "return nil"},
 		"the log is not synced":                    {"internal/party/board/logstore/store.go", "err := s.file.Sync()", "err := error(nil)"},
 		"chunks are not synced":                    {chunk, "durable.Sync(handle), ", ""},
-		"chunks' names are not synced":             {chunk, "return durable.SyncDir(s.folder.dir())", "return nil"},
+		"chunks' names are not synced":             {chunk, "durable.SyncDir(s.folder.dir())", "error(nil)"},
 		"a replica signs for a blob that it lacks": {"internal/party/board/blobs/holding.go", "k.Fetch(ctx, entry,", "func(int) error { return ctx.Err() }("},
 	} {
 		t.Run(name, func(t *testing.T) {
