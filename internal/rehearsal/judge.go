@@ -101,6 +101,16 @@ func (c *coordinator) names(party string) bool {
 	return slices.ContainsFunc(c.checker.Rejected, func(f *audit.Finding) bool { return f.Party == party })
 }
 
+// expectLies tells the history check for how long a replica had the order to lie.
+func (c *coordinator) expectLies(f workload.Fault, firing fault.Firing) {
+	end := firing.After + fault.OrderPatience
+	if !firing.PassedOn {
+		end += f.Length()
+	}
+	// A reader's request that began during the lie may be answered much later.
+	c.check.ExpectLies(firing.Node, history.MillisOf(firing.After), history.MillisOf(end+readTimeout))
+}
+
 func (c *coordinator) judgeFaults(r *report.Report, firings []fault.Firing) {
 	cheats := map[string]bool{}
 	for i, f := range c.workload.Faults {
@@ -109,14 +119,16 @@ func (c *coordinator) judgeFaults(r *report.Report, firings []fault.Firing) {
 			if firing.Fault != i {
 				continue
 			}
+			if f.Do == workload.Lie && c.check != nil {
+				c.expectLies(f, firing)
+			}
+			if firing.PassedOn {
+				continue
+			}
 			if line.Fired {
 				r.Violations = append(r.Violations, fmt.Sprintf("the fault %q at %s hit both %s and %s", f.Do, f.At, line.Hit, firing.Node))
 			}
 			line.Fired, line.Hit, line.FiredAt = true, firing.Node.String(), rounded(firing.After)
-			if f.Do == workload.Lie && c.check != nil {
-				// A reader's request that began during the lie may be answered much later.
-				c.check.ExpectLies(firing.Node, history.MillisOf(firing.After), history.MillisOf(firing.After+fault.OrderPatience+f.Length()+readTimeout))
-			}
 		}
 		if !line.Fired {
 			r.Violations = append(r.Violations, fmt.Sprintf("not tested: the fault %q on %s at %s never fired", f.Do, f.Node, f.At))

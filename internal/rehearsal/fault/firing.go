@@ -15,20 +15,24 @@ type Firing struct {
 	Node  election.Party
 	// After is the time since the start of the first segment.
 	After time.Duration
+	// PassedOn marks a replica that had the order for OrderPatience, and could not show that it took effect.
+	// That does not count as the fault's firing.
+	PassedOn bool
 }
 
 // UnmarshalJSON also takes a front, which is no party of the manifest.
 func (f *Firing) UnmarshalJSON(data []byte) error {
 	var text struct {
-		Fault int
-		Node  string
-		After time.Duration
+		Fault    int
+		Node     string
+		After    time.Duration
+		PassedOn bool
 	}
 	if err := json.Unmarshal(data, &text); err != nil {
 		return err
 	}
 	node, err := workload.ParseNode(text.Node)
-	*f = Firing{text.Fault, node, text.After}
+	*f = Firing{text.Fault, node, text.After, text.PassedOn}
 	return err
 }
 

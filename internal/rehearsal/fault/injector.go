@@ -247,14 +247,19 @@ func (d *Injector) withhold(ctx context.Context, path string) (undo func(), err 
 }
 
 func (d *Injector) note(ctx context.Context, i int, node election.Party, at time.Time) error {
+	d.env.Logf("fault at %s: %s %s", d.w.Faults[i].At, d.w.Faults[i].Do, node)
+	return d.keep(ctx, Firing{Fault: i, Node: node}, at)
+}
+
+func (d *Injector) keep(ctx context.Context, firing Firing, at time.Time) error {
 	start, err := d.env.Start(ctx)
 	if err != nil {
 		return err
 	}
-	d.env.Logf("fault at %s: %s %s", d.w.Faults[i].At, d.w.Faults[i].Do, node)
+	firing.After = at.Sub(start)
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	d.fired = append(d.fired, Firing{i, node, at.Sub(start)})
+	d.fired = append(d.fired, firing)
 	return nil
 }
 

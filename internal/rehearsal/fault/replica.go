@@ -59,9 +59,13 @@ func (d *Injector) misbehave(ctx context.Context, i int) error {
 			now := time.Now()
 			outcome = new(r.carryOut(ctx, f, order))
 			if *outcome {
-				if err := d.note(ctx, i, node, now); err != nil {
-					return err
-				}
+				err = d.note(ctx, i, node, now)
+			} else {
+				d.env.Logf("%s could not show its %s in time, and passes it on", node, f.Do)
+				err = d.keep(ctx, Firing{Fault: i, Node: node, PassedOn: true}, now)
+			}
+			if err != nil {
+				return err
 			}
 		}
 		if done, err := d.env.Share(ctx, round, outcome); done || err != nil {
