@@ -123,15 +123,16 @@ func CheckReceipt(e *Election, text []byte) (*Receipt, *Ballot, error) {
 }
 
 // ReceiptFile returns a ballot's receipt below a heading for its voter, with today's date. No signature covers the heading.
+// The words are those that the voting page saves in English, so that the page recognises the file.
 func ReceiptFile(e *Election, receipt *Receipt) ([]byte, error) {
 	ballot, err := BallotOf(e, receipt)
 	if err != nil {
 		return nil, err
 	}
 	today := time.Now().In(zone.Location(e.checked.TimeZone)).Format(time.DateOnly)
-	return fmt.Appendf(nil, "%s\nElection fingerprint: %s\nBallot fingerprint: %s\nDate: %s\n"+
-		"Your ballot is saved, as entry %d of the public record. The text below proves it, and does not show your vote.\n\n%s",
-		e.Title, e.checked.Fingerprint(), Fingerprint(ballot.Ciphertext), today, receipt.Index, receipt.Text()), nil
+	return fmt.Appendf(nil, "%s\nElection reference: %s\nBallot reference: %s\nDate: %s\n\n"+
+		"Your ballot is saved\nA receipt proves that a ballot is saved. It does not show the vote.\n\n%s",
+		e.Title, e.checked.Fingerprint(), Fingerprint(ballot.Ciphertext), today, receipt.Text()), nil
 }
 
 // BallotOf returns the ballot that a checked receipt is for.

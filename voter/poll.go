@@ -101,7 +101,7 @@ func (c *Client) castAfterClose(ctx context.Context, ballot *Ballot) (*Receipt, 
 	receipt, err := c.FindReceipt(ctx, ballot.Credential)
 	switch {
 	case errors.Is(err, boardapi.ErrNone):
-		return nil, &Refusal{Reason: TooLate, Message: "the poll has closed, and the board holds no ballot of yours"}
+		return nil, &Refusal{Reason: TooLate, Message: "the poll has closed, and the public record holds no ballot of yours"}
 	case err != nil:
 		return c.Cast(ctx, ballot, AnyNode)
 	case !bytes.Equal(receipt.Entry, c.e.Encode(ballot)):

@@ -35,8 +35,8 @@ voting codes. The command asks for the check code that came with your receipt.
 It tells no server who you are or how you voted.
 
 If it fails, or shows choices that you did not make, tell the election officer.`,
-		Example: `  hustings check 'https://board.example.org/#e=ELECTION&s=417&k=0'
-  hustings check --board https://board.example.org --election FINGERPRINT`,
+		Example: `  hustings check 'https://vote.example.org/#e=ELECTION&s=417&k=0'
+  hustings check --board https://vote.example.org --election REFERENCE`,
 		Args: cobra.MaximumNArgs(1),
 		RunE: o.run,
 	}
@@ -115,7 +115,7 @@ func (o *checkOptions) print(cmd *cobra.Command, client *voter.Client, code vote
 		return err
 	}
 	out := cmd.OutOrStdout()
-	fmt.Fprintf(out, "Your ballot is saved, as entry %d of the public record, and holds these choices.\n\n", code.Index)
+	fmt.Fprintf(out, "Your ballot is saved, as number %d in the public record, and holds these choices.\n\n", code.Index)
 	prompt.Paper{Class: client.Class(), Wording: wording}.PrintMarks(out, marks)
 	_, err = fmt.Fprintln(out, "\nIf they are not the ones that you made, your vote was changed: report this to the election officer.")
 	return err

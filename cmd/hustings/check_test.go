@@ -39,5 +39,5 @@ func TestCheckCommand(t *testing.T) {
 	if err != nil || strings.Contains(string(kept), code) {
 		t.Errorf("the receipt holds the check code, or is unreadable: %v", err)
 	}
-	ann.find(string(kept), `Date: \d{4}-\d\d-\d\d\nYour ballot is saved`)
+	ann.find(string(kept), `Date: \d{4}-\d\d-\d\d\n\nYour ballot is saved`)
 }

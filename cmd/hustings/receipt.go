@@ -23,7 +23,7 @@ func newReceiptCommand() *cobra.Command {
 		Use:   "receipt FILE",
 		Short: "Check that a receipt proves a saved ballot",
 		Long: `Check a ballot's receipt. With --manifest alone, this needs no network. With
---board or --network, it also checks that the board holds the ballot now.
+--board or --network, it also checks that the public record holds the ballot now.
 
 If you have lost the receipt, --recovery-code fetches it into FILE.`,
 		Args: cobra.ExactArgs(1),
@@ -67,7 +67,7 @@ func recoverReceipt(cmd *cobra.Command, client *voter.Client, recovery, path str
 	}
 	receipt, err := client.FindReceipt(cmd.Context(), secret.Credential(client.Election()).Key)
 	if err != nil {
-		return cli.WithHint(fmt.Errorf("no replica gave a receipt: %w", err), "if the poll is still open, vote with this recovery code; a ballot cannot count twice")
+		return cli.WithHint(fmt.Errorf("no server gave a receipt: %w", err), "if the poll is still open, vote with this recovery code; a ballot cannot count twice")
 	}
 	text, err := voter.ReceiptFile(client.Election(), receipt)
 	if err != nil {
@@ -91,7 +91,7 @@ func checkReceiptFile(cmd *cobra.Command, e *voter.Election, client *voter.Clien
 		err = errors.New("it has signed a different history")
 	}
 	if err != nil {
-		return nil, cli.WithHint(fmt.Errorf("the receipt is good, but the board does not show its ballot: %w", err),
+		return nil, cli.WithHint(fmt.Errorf("the receipt is good, but the servers do not show its ballot: %w", err),
 			"keep the receipt, which proves that the ballot was saved; if this lasts, show it to the election officer")
 	}
 	return receipt, nil
@@ -119,11 +119,11 @@ func (s savedBallot) print(cmd *cobra.Command, e *voter.Election, asJSON bool) e
 		}
 		return cli.PrintJSON(cmd, fields)
 	}
-	text := fmt.Sprintf("Your ballot is saved, as entry %d of the public record.\n"+
-		"Election:           %s\nBallot fingerprint: %s\nReceipt:            %s\n",
+	text := fmt.Sprintf("Your ballot is saved, as number %d in the public record.\n"+
+		"Election:         %s\nBallot reference: %s\nReceipt:          %s\n",
 		s.receipt.Index, e.Title, fingerprint, s.path)
 	if s.checkCode != "" {
-		text += "Check code:         " + s.checkCode + "\n\n" +
+		text += "Check code:       " + s.checkCode + "\n\n" +
 			"To see that the saved ballot holds your choices, give the check code to your letter's check link\n" +
 			"or to 'hustings check', on another device. It is not stored, and it shows your vote to anyone who has it.\n"
 	}

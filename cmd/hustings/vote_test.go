@@ -125,7 +125,7 @@ func TestVoterCommands(t *testing.T) {
 		check := func(path string) transcript { return term.run(newReceiptCommand(), "", path, "--manifest", manifest) }
 		term.find(check(saved.Receipt).stdout, saved.Fingerprint)
 		term.find(check(saved.Receipt).stderr, "none of the file's other words")
-		if file, err := os.ReadFile(saved.Receipt); !strings.Contains(string(file), "Ballot fingerprint: "+saved.Fingerprint) {
+		if file, err := os.ReadFile(saved.Receipt); !strings.Contains(string(file), "Ballot reference: "+saved.Fingerprint) {
 			t.Errorf("the receipt lacks the ballot's fingerprint: %v\n%s", err, file)
 		}
 		term.find(term.run(newReceiptCommand(), "", term.online(saved.Receipt)...).stdout, "Your ballot is saved")
@@ -148,7 +148,7 @@ func TestVoterCommands(t *testing.T) {
 		away.find(away.voteByFlags("--mark", "audit=1").failure, "already used.*--recovery-code")
 		away.dir = t.TempDir()
 		away.find(away.voteByFlags("--mark", "audit=1", "--recovery-code", home.codes[0]).failure, "this is a voting code")
-		fingerprint := away.find(away.voteByFlags("--mark", "audit=1", "--recovery-code", recovery).stdout, `Ballot fingerprint: (\S+)`)
+		fingerprint := away.find(away.voteByFlags("--mark", "audit=1", "--recovery-code", recovery).stdout, `Ballot reference: (\S+)`)
 		home.find(home.run(newReceiptCommand(), "", home.online(filepath.Join(home.dir, "found"), "--recovery-code", recovery)...).stdout, fingerprint)
 		home.find(home.voteByFlags("--mark", "audit=2").failure, "already voted")
 	})

@@ -35,8 +35,8 @@ type voterSource struct {
 
 func (s *voterSource) addFlags(cmd *cobra.Command) {
 	flags := cmd.Flags()
-	flags.StringArrayVar(&s.boards, "board", nil, "a `URL` from your letter, or that of a board replica; repeat it to have others to fall back on")
-	flags.StringVar(&s.identity, "election", "", "the election's `fingerprint` or hash, from your letter")
+	flags.StringArrayVar(&s.boards, "board", nil, "a `URL` from your letter, or that of a server that keeps the record; repeat it to have others to fall back on")
+	flags.StringVar(&s.identity, "election", "", "the election's `reference` from your letter, or its whole hash")
 	flags.StringVar(&s.manifest, "manifest", "", "the election's manifest `file`, in place of --election")
 	flags.StringVar(&s.network, "network", "", "the address book `file`, in place of --board")
 	cli.InsecureFlag(cmd, &s.allowInsecure)
@@ -121,7 +121,7 @@ func fromAnyBoard[T any](cmd *cobra.Command, s *voterSource, fetch func(ctx cont
 		return value, err
 	})
 	if err != nil {
-		err = cli.WithHint(err, "nothing was sent; check the address and the fingerprint against your letter, or give another of its addresses")
+		err = cli.WithHint(err, "nothing was sent; check the address and the reference against your letter, or give another of its addresses")
 	}
 	return value, err
 }

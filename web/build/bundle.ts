@@ -65,7 +65,7 @@ ${head}<title>${title}</title>
 <style>${style}</style>
 </head>
 <body>
-<noscript>This page needs JavaScript, because it does all its cryptography on your own device.</noscript>
+<noscript>This page needs JavaScript. Allow it, or open your letter’s link in another browser.</noscript>
 <script>${script}</script>
 <iframe hidden sandbox="allow-scripts" srcdoc='${frameSource}'></iframe>
 </body>
@@ -90,7 +90,7 @@ export async function votingPage(): Promise<string> {
 /** Builds the public board page. */
 export async function boardPage(): Promise<string> {
   const define = { WORKER_SOURCE: JSON.stringify(await compile("board/worker.ts")) };
-  return page("Public board", await compile("board/main.tsx", { define }), await compile("board/style.css"), [
+  return page("Results page", await compile("board/main.tsx", { define }), await compile("board/style.css"), [
     "worker-src blob:",
   ]);
 }

@@ -20,7 +20,7 @@ function isGenuine(given: string) {
   return isAsSaved(given, { text, receipt: verifyReceipt(signed, text) }, facts);
 }
 
-const { en, ar } = RECEIPT_WORDS;
+const { en, es, ar } = RECEIPT_WORDS;
 const saved = receiptFile({ title, election, ballot }, (key) => en[key], false, proof);
 const entry = `Your ballot is saved, as entry ${index} of the public record. The text below proves it, and does not show your vote.`;
 const commands = `${title}\nElection fingerprint: ${election}\nBallot fingerprint: ${ballot}\n${entry}\n\n${proof}`;
@@ -30,11 +30,12 @@ test("every file that this release or the last saves is genuine", () => {
     proof,
     saved,
     commands,
-    commands.replace(entry, `Date: 2027-01-31\n${entry}`),
+    saved.replaceAll(" reference:", " fingerprint:"),
+    `${title}\nHuella de la elección: ${election}\nHuella de la papeleta: ${ballot}\n\n${es.savedTitle}\n${es.receiptHelp}\n\n${proof}`,
     receiptFile({ title, election, ballot, date: "2027-01-31" }, (key) => ar[key], true, proof),
     `\n${saved.replaceAll("\n", "\r\n")}\n`,
     receiptFile({ title: "Junta anual", election, ballot }, (key) => ar[key], true, proof),
-    `${title}\n${ar.fingerprint}: ${election}\n\n${ar.savedTitle}\n${ar.receiptHelp}\n\n${proof}`,
+    `${title}\nبصمة الانتخابات: ${election}\n\n${ar.savedTitle}\n${ar.receiptHelp}\n\n${proof}`,
     `${title}\nElection fingerprint: ${election}\n${entry}\n\n${proof}`,
   ]) {
     assert.ok(isGenuine(text), text);

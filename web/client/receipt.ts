@@ -1,5 +1,5 @@
 /** The file in which a member keeps a receipt. No signature covers the words above its proof. */
-import { RECEIPT_WORDS } from "../locale/receipt.ts";
+import { ALL_RECEIPT_WORDS, OLD_RECEIPT_WORDS, type RECEIPT_WORDS } from "../locale/receipt.ts";
 import type { Receipt } from "../protocol/checkpoint.ts";
 import { squeeze } from "../protocol/receipt.ts";
 
@@ -29,10 +29,10 @@ export function receiptFile(facts: Facts, words: Words, rtl: boolean, proof: str
   return [...heading(facts, words, rtl), "", words("savedTitle"), words("receiptHelp"), "", proof].join("\n");
 }
 
-/** Returns the file that `hustings vote` saves. */
+/** Returns the file that `hustings vote` saved before release 5. It now saves the same as the page. */
 function commandsFile(facts: Facts, index: number, proof: string): string {
   const saved = `Your ballot is saved, as entry ${index} of the public record. The text below proves it, and does not show your vote.`;
-  return [...heading(facts, (key) => RECEIPT_WORDS.en[key], false), saved, "", proof].join("\n");
+  return [...heading(facts, (key) => OLD_RECEIPT_WORDS[key], false), saved, "", proof].join("\n");
 }
 
 /**
@@ -54,7 +54,7 @@ export function isAsSaved(
     .flatMap((title) => [{ ballot, date }, { ballot }, {}].map((details) => ({ title, election, ...details })))
     .flatMap((facts) => [
       commandsFile(facts, receipt.index, proof),
-      ...Object.values(RECEIPT_WORDS).flatMap((words) =>
+      ...ALL_RECEIPT_WORDS.flatMap((words) =>
         [false, true].map((rtl) => receiptFile(facts, (key) => words[key], rtl, proof)),
       ),
     ]);
@@ -68,7 +68,7 @@ export function misprints(text: string, { election, ballot }: Required<Pick<Fact
     const following = squeezed.split(squeeze(label)).slice(1);
     return following.flatMap((rest) => /^:?((?:\w{4}-){7}\w{4})/.exec(rest)?.[1] ?? []);
   }
-  return Object.values(RECEIPT_WORDS).some(
+  return ALL_RECEIPT_WORDS.some(
     (words) =>
       printedUnder(words.fingerprint).some((printed) => printed !== election) ||
       printedUnder(words.ballotFingerprint).some((printed) => printed !== ballot),

@@ -13,12 +13,13 @@ export const en = {
   continue: "Continue",
   done: "Done",
   check: "Check",
-  fingerprintHelp: "It must be the same in each of your letters as it is here.",
+  fingerprintHelp: "This is not a voting code. It must be the same in each of your letters.",
   pageHash: "SHA-256 of the voting page",
   about: "About this page",
   technical: "Technical details",
   poweredBy: "Run on Hustings. No cookies, no trackers.",
-  publicBoard: "Public board",
+  translated: "Translated from English by an AI model.",
+  publicBoard: "Results page",
   opens: "Opens",
   closes: "Closes",
   for: "For",
@@ -29,19 +30,19 @@ export const en = {
     "The chair casts all the votes that are left to them one way. If they do not, those votes are abstentions.",
   paperToo:
     "Once you vote here, a paper ballot from you will not be counted. Online votes are published apart from paper ones, so if very few vote online, the result may show your vote.",
-  slow: "This is taking longer than usual. The page keeps trying by itself. Check that you are online.",
+  slow: "This is taking longer than usual. The page keeps trying. If other websites do not open either, check your connection.",
   findTitle: "Find your election",
   findHelp: "Open the link in your letter, or copy these two details from it.",
-  findBoard: "Address of the public board",
-  findBadBoard: "Give an address such as https://board.example.org.",
-  findBadFingerprint: "A fingerprint has 32 letters and digits.",
+  findBoard: "Web address",
+  findBadBoard: "Give an address such as https://vote.example.org.",
+  findBadFingerprint: "A reference has 32 letters and digits.",
   findUnreachable:
-    "The election’s servers have not answered yet. The page keeps trying by itself. Check that you are online. If this lasts, open a spare link in your letter.",
+    "The election’s servers have not answered yet. The page keeps trying. If other websites do not open either, check your connection. If this lasts, open a spare link in your letter.",
   findElsewhere: "Use another address from your letter",
-  findWrong: "That server does not hold the election that your letter names. Your code was not sent to it.",
+  findWrong: "That address does not hold the election that your letter names. Your code was not sent.",
   findUnsigned:
-    "That server names addresses that the election’s parties have not signed, so your code was not sent. Use another address from your letter, and tell the election officer.",
-  findInsecure: "INSECURE: this is a test election whose cryptography anyone can break. This page refuses it.",
+    "That address failed this page’s checks. Your code was not sent. Use another address from your letter, and tell the election officer.",
+  findInsecure: "INSECURE: this is a test election, in which no vote is secret or safe. This page refuses it.",
   codeLength: "A code has 32 letters and digits. Check that none is missing or doubled.",
   codeChecksum: "This code has a typing mistake, or is for another election. Compare it with your letter.",
   chooseFile: "Choose the file",
@@ -58,19 +59,19 @@ export const en = {
     "The signatures prove those details. The text is not a receipt exactly as it was saved. That is usual for a printout or a mail, but anyone could have changed its other words or added some. No receipt shows a vote.",
   receiptAltered: "This text has been altered",
   receiptAlteredText:
-    "A code that is printed on it is not the one that was signed. The true details are below. Compare them with the copy that you saved yourself.",
+    "A reference on it is not the one that was signed. The true details are below. Compare them with the copy that you saved.",
   receiptElection: "Election",
-  receiptAsking: "Asking the board for this ballot…",
-  receiptOnBoard: "The board holds this ballot now.",
-  receiptNotOnBoard: "The board did not show this ballot. Keep the receipt. If this lasts, tell the election officer.",
+  receiptAsking: "Looking for this ballot in the public record…",
+  receiptOnBoard: "The public record holds this ballot.",
+  receiptNotOnBoard:
+    "The servers did not show this ballot. Keep the receipt. If this lasts, tell the election officer.",
   receiptOffline:
-    "Its signatures prove that the ballot was saved. The board could not be reached just now, so check that you are online if you want to ask it too.",
-  entry: "Entry in the public record",
-  ballotFingerprintHelp:
-    "It names this encrypted ballot, and will be on your receipt. It is not the fingerprint in your letter.",
+    "Its signatures prove that the ballot was saved. This page cannot reach the servers just now, to ask them too.",
+  entry: "Number in the public record",
+  ballotFingerprintHelp: "It names this sealed ballot, and will be on your receipt.",
   signedBy: "Signed by",
-  signedByValue: "{n} of {total} replicas of the board",
-  signedByWitnesses: "{n} of {total} replicas of the board. Witnesses who also signed: {witnesses}.",
+  signedByValue: "{n} of the {total} servers that keep the record",
+  signedByWitnesses: "{n} of the {total} servers that keep the record. Other servers that signed: {witnesses}.",
   corrected: "The election officer corrected this. It was:",
   correctedAdded: "The election officer added this in a correction.",
   changeWithdrawn: "Withdrawn from “{contest}”: {names}.",
@@ -82,7 +83,7 @@ export const en = {
   // The voting page: signing in
   stepsLabel: "Your progress",
   stepCode: "Code",
-  stepMark: "Mark",
+  stepMark: "Choose",
   stepReview: "Review",
   stepReceipt: "Receipt",
   welcomeTitle: "Cast your vote",
@@ -99,7 +100,7 @@ export const en = {
     "If you saw a receipt, your ballot is saved and there is nothing more to do. If you did not, or to see it again, open the link in your other letter too.",
   welcomeAway:
     "It locked itself while you were away, so that nobody else can see your ballot. Use your letter again to go on where you were.",
-  welcomeClosed: "No more ballots can be cast. You can follow the count on the public board.",
+  welcomeClosed: "No more ballots can be cast. You can follow the count on the results page.",
   welcomeLookUp: "See how my vote stands",
   code: "Voting code",
   codeNumbered: "Voting code {n}",
@@ -112,7 +113,7 @@ export const en = {
   mismatchText:
     "One of them may be false, so the page has stopped. Your codes were not sent. Tell the election officer.",
   promiseSecret: "Secret",
-  promiseSecretText: "Your ballot is encrypted on this device, and cannot be tied to your name.",
+  promiseSecretText: "Your ballot is sealed on this device, and cannot be tied to your name.",
   promiseReceipt: "Saved for certain",
   promiseReceiptText: "You get a signed receipt, which you can check at any time.",
   promiseOpen: "Counted in the open",
@@ -127,11 +128,11 @@ export const en = {
     "Your ballot is saved, and there is nothing more to do. To see your receipt, use your letter again in this browser.",
   leftUncastTitle: "You left without casting a ballot",
   leftUncastText:
-    "No ballot was sent. Your marks are locked in this browser, and only your code opens them. To vote, use your letter again before the poll closes.",
+    "No ballot was sent. Your choices are locked in this browser, and only your code opens them. To vote, use your letter again before voting closes.",
   leftClaimedText:
-    "To vote, use your letter again in this browser before the poll closes. Anywhere else, you also need your recovery code.",
+    "To vote, use your letter again in this browser before voting closes. Anywhere else, you also need your recovery code.",
   leftClosedText:
-    "The poll has closed, and this browser did not cast a ballot for you. Only your code opens your details.",
+    "Voting has closed, and this browser did not cast a ballot for you. Only your code opens your details.",
   leftUnconfirmedTitle: "Your ballot may not be saved yet",
   leftUnconfirmedText:
     "You left before the receipt came. Use your letter again in this browser, and the page will finish if there is still time. Anywhere else, you also need your recovery code.",
@@ -149,7 +150,7 @@ export const en = {
   weighted: "Your ballot has a weight of {n} votes.",
   openVotesTitle: "Your vote may not be secret",
   openVotesText:
-    "Few members share your ballot box, and its papers are published. So others may be able to work out how you voted.",
+    "Your ballot is counted with those of only a few members, and they are published without names. So the result may show how you voted.",
   fewTitle: "Few members have voted so far",
   fewText:
     "Ballots in the group that yours is counted with: {n}. If few others vote before the close, the published result may show how you voted.",
@@ -161,9 +162,10 @@ export const en = {
 
   // Marking
   contestOf: "Part {n} of {total}",
-  resumed: "Welcome back. Your marks are as you left them.",
-  resumedChanged: "Welcome back. A candidate whom you chose has withdrawn, and is no longer in your marks.",
-  rankHelp: "Select your first choice, then your second, and so on.",
+  resumed: "Welcome back. Your choices are as you left them.",
+  resumedChanged: "Welcome back. A candidate whom you chose has withdrawn, and is taken out of your choices.",
+  rankHelp:
+    "Select your first choice to give it number 1, then your second, and so on. Select a name again to remove it.",
   rankAny: "You can stop whenever you like.",
   seatsToFill: "Seats to fill: {n}.",
   answersHelp: "Choose the answers you support.",
@@ -188,7 +190,7 @@ export const en = {
     "The rules are Meek’s, in which a winner keeps just enough of every ballot that reaches them, and passes on the rest.",
   aboutErs97:
     "The rules are the Electoral Reform Society’s of 1997, in which the last ballots to reach a winner pass on the spare votes.",
-  aboutApproval: "Each mark is one vote, and the most votes win.",
+  aboutApproval: "Each choice is one vote, and the most votes win.",
   aboutLimits: "The count passes over a candidate whose election would break a limit on the seats.",
   aboutDeclaredTie: "A final tie is not drawn by lot. It is announced, and settled under the organisation’s own rules.",
   motionsTitle: "Motions",
@@ -228,16 +230,16 @@ export const en = {
   undone: "Your last change is undone.",
   next: "Next",
   toReview: "Review my ballot",
-  closesIn: "The poll closes in {time}",
+  closesIn: "Voting closes in {time}",
   closesSoon: "Your ballot counts only if you cast it before the close.",
-  closesByHand: "The election officer can end this poll at any moment.",
-  closingTitle: "The poll is closing",
-  closingText: "You have your credential, so you can still vote. Cast your ballot at once.",
+  closesByHand: "The election officer can end voting at any moment.",
+  closingTitle: "Voting is closing",
+  closingText: "Your ballot is reserved, so you can still vote. Cast it at once.",
   reserveTitle: "Need more time?",
   reserveText:
-    "Get your credential now, and you can cast for {time} after the close. You must then finish in this browser or with your recovery code: without one of them, you cannot vote.",
-  reserveDo: "Get my credential now",
-  reserved: "You have your credential, which gives you a short time more. Finish in this browser.",
+    "Reserve your ballot now, and you can cast it for {time} after the close. You must then finish in this browser or with your recovery code: without one of them, you cannot vote.",
+  reserveDo: "Reserve my ballot now",
+  reserved: "Your ballot is reserved, which gives you a short time more. Finish in this browser.",
 
   // Review and casting
   reviewTitle: "Review your ballot",
@@ -253,9 +255,10 @@ export const en = {
   blankConfirm: "I mean to leave it blank",
   blankUnconfirmed: "Confirm that you mean to leave it blank, or change your choices.",
   cast: "Cast my ballot",
-  encrypting: "Encrypting your ballot…",
-  claiming: "Getting your anonymous credential…",
-  claimed: "Your anonymous credential is ready. Finish in this browser, or take your recovery code with you.",
+  encrypting: "Sealing your ballot…",
+  claiming: "Reserving your ballot…",
+  claimed:
+    "Your ballot is reserved, and counts only if you cast it. Finish in this browser, or take your recovery code with you.",
   recoveryTitle: "Finish on another device",
   recoveryText:
     "If this page closes before you have a receipt, use your letter again in this browser. Anywhere else, you can finish only with this code as well. Keep it secret.",
@@ -263,10 +266,9 @@ export const en = {
   recoveryNoReceipt: "This is not a receipt. It does not show that you have voted.",
   recoveryDownload: "Save it as a file",
   elsewhereTitle: "Did I finish on another device?",
-  elsewhereText:
-    "The page can ask the board. The server that answers may learn which encrypted ballot is yours, but never your vote.",
-  elsewhereDo: "Ask the board",
-  elsewhereNone: "The board holds no ballot of yours.",
+  elsewhereText: "The server that looks for your ballot may learn which sealed ballot is yours, but never your vote.",
+  elsewhereDo: "Look for my ballot",
+  elsewhereNone: "The public record holds no ballot of yours.",
   slotUnknown: "Too few servers answered. Try again in a moment.",
   copy: "Copy",
   copied: "Copied.",
@@ -286,15 +288,15 @@ export const en = {
   castingSend: "Sending your ballot, and waiting for its receipt",
   castingSlow: "This is taking longer than usual",
   castingStalled:
-    "Your ballot is not confirmed as saved. The voting servers are down or busy, or this page cannot reach them. It keeps trying, and your ballot cannot count twice. If other websites do not open either, check your connection.",
+    "Your ballot is not confirmed as saved. The election’s servers are down or busy, or this page cannot reach them. It keeps trying, and your ballot cannot count twice. If other websites do not open either, check your connection.",
   castingOffline:
     "Your ballot is not confirmed as saved, because this device is offline. Connect it again, and the page will go on. Your ballot cannot count twice.",
-  castingClosed: "The poll has closed, and this page has no receipt. Your ballot may still have arrived in time.",
+  castingClosed: "Voting has closed, and this page has no receipt. Your ballot may still have arrived in time.",
   castingOther:
     "Cast was pressed first in another tab, with other choices. That ballot is being cast, and the choices that you saw here are not.",
   savedText: "Thank you for voting. Your ballot will be counted.",
   sameText:
-    "It was cast from another tab, with the choices that you last saw here, and will be counted. Its fingerprint is the one that the other tab showed.",
+    "It was cast from another tab, with the choices that you last saw here, and will be counted. Its reference is the one that the other tab showed.",
   earlierTitle: "You have already voted",
   earlierText: "Your ballot is saved, and cannot be changed. Here is its receipt.",
   olderText:
@@ -347,23 +349,24 @@ export const en = {
   forgetAnyway: "Erase without downloading",
 
   // When a member cannot go on
-  earlyTitle: "The poll is not open yet",
-  earlyText: "Your code is on the roll. Come back once it opens, or keep this page open and it will tell you.",
+  earlyTitle: "Voting is not open yet",
+  earlyText:
+    "Your code is on the list of voters. Come back once voting opens, or keep this page open and it will tell you.",
   earlyRead: "Read the ballot",
-  earlyClaimTitle: "Get your credential early",
+  earlyClaimTitle: "Reserve your ballot, and vote later",
   earlyClaimText:
-    "For more privacy, get your anonymous credential now and vote days later. You must then use this browser or your recovery code: without one of them, you cannot vote.",
+    "For more privacy, reserve your ballot now and cast it days later. You must then finish in this browser or with your recovery code: without one of them, you cannot vote.",
   earlyClaimStart: "Show my recovery code",
   earlyClaimWritten: "I have written it down",
   earlyClaimType: "From what you wrote down, type the 8 characters that are missing above",
-  earlyClaimDo: "Get my credential",
+  earlyClaimDo: "Reserve my ballot",
   recoveryBad: "This is not the right recovery code. Compare it with what you wrote down.",
-  closedTitle: "The poll has closed",
+  closedTitle: "Voting has closed",
   closedText: "No more ballots can be cast, and this browser did not cast one for you.",
-  lateText: "The poll closed before this ballot reached the board. It was not saved, and will not be counted.",
+  lateText: "Voting closed before this ballot arrived. It was not saved, and will not be counted.",
   lateClaimedText:
-    "The poll closed before the ballot from this browser reached the board. If you finished on another device, that ballot is saved and counts.",
-  seeResult: "Follow the count on the public board",
+    "Voting closed before the ballot from this browser arrived. If you finished on another device, that ballot is saved and counts.",
+  seeResult: "Follow the count on the results page",
   usedTitle: "Your code has already been used",
   usedText:
     "If you saw a receipt, your ballot is saved and there is nothing more to do. Without a receipt, it may not be saved. To keep your vote secret, this page cannot look it up from your code.",
@@ -373,26 +376,24 @@ export const en = {
   usedUnfinishedTitle: "I did not finish, or need my receipt",
   usedUnfinished:
     "Open your letter’s link again in the browser that you used. Or type your recovery code here, and you will see your receipt or can finish. With neither, nobody can finish or reset your vote.",
-  usedLookUp:
-    "The page will look for your ballot. The server that answers may learn which sealed ballot is yours, but never your vote.",
   usedNotYouTitle: "It was not me",
   usedNotYou:
-    "Tell the election officer at once. Say that your code was used in entry {n} of the public record. A receipt has a different number.",
+    "Tell the election officer at once. Say that the use of your code is number {n} in the public record. A receipt has a different number.",
   oldCodeTitle: "This code has been replaced",
   oldCodeText: "Nothing was cast. A newer code was issued for you, so use your latest letter.",
-  notOnRollTitle: "This code is not on the roll",
+  notOnRollTitle: "This code is not on the list of voters",
   notOnRollText: "Nothing was cast. Check that you have your own letters for this election, or ask whoever sent them.",
   faultTitle: "The election’s servers are at fault",
   faultText:
     "Their answers failed this page’s checks, and you have no receipt. Try again later, and tell the election officer.",
   excessText:
-    "Your ballot reached the public record, where it makes more ballots than credentials were claimed. That proves that credentials were forged, so no ballot can be counted. It is not your fault. Tell the election officer.",
+    "With yours, the public record holds more ballots than there are members who began to vote. That proves that some were forged, so no ballot can be counted. It is not your fault. Tell the election officer.",
   tryAgain: "Try again",
   storageTitle: "This browser cannot keep your progress",
   storageText:
     "The page has stopped, so that your vote cannot be lost. Allow site data and try again, or open your letter’s link in another browser.",
   randomTitle: "This browser cannot keep your vote secret",
-  randomText: "It has no secure randomness, so the page has stopped. Use an up-to-date browser.",
+  randomText: "It cannot seal your ballot safely, so the page has stopped. Use an up-to-date browser.",
   brokenTitle: "Something went wrong",
   brokenText: "You have no receipt yet. Try again: the page goes on where it was, and no ballot can count twice.",
 };

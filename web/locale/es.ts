@@ -10,12 +10,13 @@ export const es: Messages = {
   continue: "Continuar",
   done: "Listo",
   check: "Comprobar",
-  fingerprintHelp: "Debe coincidir con la de cada una de sus cartas.",
+  fingerprintHelp: "No es un código de votación. Debe coincidir con la de cada una de sus cartas.",
   pageHash: "SHA-256 de la página de votación",
   about: "Acerca de esta página",
   technical: "Detalles técnicos",
   poweredBy: "Funciona con Hustings. Sin cookies ni rastreadores.",
-  publicBoard: "Tablón público",
+  translated: "Traducido del inglés por un modelo de IA.",
+  publicBoard: "Página de resultados",
   opens: "Apertura",
   closes: "Cierre",
   for: "A favor",
@@ -26,21 +27,21 @@ export const es: Messages = {
     "La presidencia emite en un mismo sentido todos los votos que se le confían. Si no lo hace, cuentan como abstenciones.",
   paperToo:
     "Una vez que vote aquí, no se contará ninguna papeleta suya por correo. Los votos en línea se publican aparte, así que si votan muy pocos en línea, el resultado podría revelar su voto.",
-  slow: "Está tardando más de lo normal. La página sigue intentándolo. Compruebe su conexión.",
+  slow: "Está tardando más de lo normal. La página sigue intentándolo. Si tampoco se abren otros sitios web, revise su conexión.",
   findTitle: "Busque su elección",
   findHelp: "Abra el enlace de su carta o copie de ella estos dos datos.",
-  findBoard: "Dirección del tablón público",
-  findBadBoard: "Escriba una dirección como https://board.example.org.",
-  findBadFingerprint: "Una huella tiene 32 letras y cifras.",
+  findBoard: "Dirección web",
+  findBadBoard: "Escriba una dirección como https://vote.example.org.",
+  findBadFingerprint: "Una referencia tiene 32 letras y números.",
   findUnreachable:
-    "Los servidores de la elección aún no han respondido. La página sigue intentándolo. Compruebe su conexión. Si esto continúa, abra un enlace de reserva de su carta.",
+    "Los servidores de la elección aún no han respondido. La página sigue intentándolo. Si tampoco se abren otros sitios web, revise su conexión. Si esto continúa, abra un enlace de reserva de su carta.",
   findElsewhere: "Usar otra dirección de su carta",
-  findWrong: "Ese servidor no tiene la elección que indica su carta. No se le ha enviado su código.",
+  findWrong: "Esa dirección no tiene la elección que indica su carta. No se ha enviado su código.",
   findUnsigned:
-    "Ese servidor da direcciones que las partes de la elección no han firmado, así que no se ha enviado su código. Use otra dirección de su carta y avise a la junta electoral.",
+    "Esa dirección no supera las comprobaciones de esta página. No se ha enviado su código. Use otra dirección de su carta y avise a la junta electoral.",
   findInsecure:
-    "INSEGURA: es una elección de prueba cuya criptografía puede romper cualquiera. Esta página la rechaza.",
-  codeLength: "Un código tiene 32 letras y cifras. Compruebe que no falta ni sobra ninguna.",
+    "INSEGURA: es una elección de prueba, en la que ningún voto es secreto ni está protegido. Esta página la rechaza.",
+  codeLength: "Un código tiene 32 letras y números. Compruebe que no falta ni sobra ninguno.",
   codeChecksum: "Este código tiene una errata o es de otra elección. Compárelo con su carta.",
   chooseFile: "Elija el archivo",
   orPaste: "O pegue su texto",
@@ -56,19 +57,20 @@ export const es: Messages = {
     "Las firmas prueban esos datos. El texto no es un recibo tal como se guardó. Es lo normal en una impresión o un correo, pero cualquiera pudo cambiar sus demás palabras o añadir otras. Ningún recibo muestra un voto.",
   receiptAltered: "Este texto se ha alterado",
   receiptAlteredText:
-    "Un código impreso en él no es el que se firmó. Los datos verdaderos están abajo. Compárelos con la copia que usted guardó.",
+    "Una de sus referencias no es la que se firmó. Los datos verdaderos están abajo. Compárelos con la copia que usted guardó.",
   receiptElection: "Elección",
-  receiptAsking: "Consultando esta papeleta en el tablón…",
-  receiptOnBoard: "El tablón contiene esta papeleta.",
+  receiptAsking: "Buscando esta papeleta en el registro público…",
+  receiptOnBoard: "El registro público contiene esta papeleta.",
   receiptNotOnBoard:
-    "El tablón no ha mostrado esta papeleta. Conserve el recibo. Si sigue así, avise a la junta electoral.",
+    "Los servidores no han mostrado esta papeleta. Conserve el recibo. Si sigue así, avise a la junta electoral.",
   receiptOffline:
-    "Sus firmas prueban que la papeleta se guardó. Ahora no se pudo contactar con el tablón: compruebe su conexión si quiere consultarlo también.",
-  entry: "Entrada en el registro público",
-  ballotFingerprintHelp: "Identifica esta papeleta cifrada y figurará en su recibo. No es la huella de su carta.",
+    "Sus firmas prueban que la papeleta se guardó. Ahora esta página no llega a los servidores para consultarlos también.",
+  entry: "Número en el registro público",
+  ballotFingerprintHelp: "Identifica esta papeleta sellada y figurará en su recibo.",
   signedBy: "Firmado por",
-  signedByValue: "{n} de {total} réplicas del tablón",
-  signedByWitnesses: "{n} de {total} réplicas del tablón. Testigos que también firmaron: {witnesses}.",
+  signedByValue: "{n} de los {total} servidores que guardan el registro",
+  signedByWitnesses:
+    "{n} de los {total} servidores que guardan el registro. Otros servidores que firmaron: {witnesses}.",
   corrected: "La junta electoral lo corrigió. Antes decía:",
   correctedAdded: "La junta electoral lo añadió en una corrección.",
   changeWithdrawn: "Candidaturas retiradas de «{contest}»: {names}.",
@@ -79,7 +81,7 @@ export const es: Messages = {
 
   stepsLabel: "Su progreso",
   stepCode: "Código",
-  stepMark: "Marcar",
+  stepMark: "Elegir",
   stepReview: "Revisar",
   stepReceipt: "Recibo",
   welcomeTitle: "Emita su voto",
@@ -96,7 +98,7 @@ export const es: Messages = {
     "Si vio un recibo, su papeleta está guardada y no tiene que hacer nada más. Si no lo vio, o para verlo de nuevo, abra también el enlace de su otra carta.",
   welcomeAway:
     "Se bloqueó durante su ausencia para que nadie más vea su papeleta. Use de nuevo su carta para seguir donde estaba.",
-  welcomeClosed: "Ya no se pueden depositar papeletas. Puede seguir el recuento en el tablón público.",
+  welcomeClosed: "Ya no se pueden depositar papeletas. Puede seguir el recuento en la página de resultados.",
   welcomeLookUp: "Ver cómo está mi voto",
   code: "Código de votación",
   codeNumbered: "Código de votación {n}",
@@ -109,7 +111,7 @@ export const es: Messages = {
   mismatchText:
     "Una de ellas puede ser falsa, así que la página se ha detenido. Sus códigos no se han enviado. Avise a la junta electoral.",
   promiseSecret: "Secreto",
-  promiseSecretText: "Su papeleta se cifra en este dispositivo y no puede vincularse a su nombre.",
+  promiseSecretText: "Su papeleta se sella en este dispositivo y no puede vincularse a su nombre.",
   promiseReceipt: "Guardado con certeza",
   promiseReceiptText: "Obtiene un recibo firmado que puede comprobar cuando quiera.",
   promiseOpen: "Escrutinio abierto",
@@ -124,7 +126,7 @@ export const es: Messages = {
     "Su papeleta está guardada y no tiene que hacer nada más. Para ver su recibo, use de nuevo su carta en este navegador.",
   leftUncastTitle: "Ha salido sin depositar su papeleta",
   leftUncastText:
-    "No se ha enviado ninguna papeleta. Sus marcas quedan bloqueadas en este navegador y solo su código las abre. Para votar, use de nuevo su carta antes del cierre.",
+    "No se ha enviado ninguna papeleta. Sus opciones quedan bloqueadas en este navegador y solo su código las abre. Para votar, use de nuevo su carta antes del cierre.",
   leftClaimedText:
     "Para votar, use de nuevo su carta en este navegador antes del cierre. En cualquier otro necesita además su código de recuperación.",
   leftClosedText:
@@ -146,7 +148,7 @@ export const es: Messages = {
   weighted: "El peso de su papeleta, en votos, es {n}.",
   openVotesTitle: "Puede que su voto no sea secreto",
   openVotesText:
-    "Pocas personas comparten su urna, y sus papeletas se publican. Por eso otros podrían deducir cómo votó.",
+    "Su papeleta se cuenta con las de muy pocos miembros, y todas se publican sin nombres. Por eso el resultado podría revelar su voto.",
   fewTitle: "Hasta ahora han votado pocas personas",
   fewText:
     "Papeletas en el grupo con el que se cuenta la suya: {n}. Si votan pocas personas más antes del cierre, el resultado publicado podría revelar su voto.",
@@ -157,9 +159,10 @@ export const es: Messages = {
   ownDevice: "Este dispositivo es mío: no bloquear la página cuando salga de ella",
 
   contestOf: "Parte {n} de {total}",
-  resumed: "Sus marcas están como las dejó.",
-  resumedChanged: "Una candidatura que eligió se ha retirado y ya no está entre sus marcas.",
-  rankHelp: "Seleccione su primera opción, luego la segunda, y así sucesivamente.",
+  resumed: "Sus opciones están como las dejó.",
+  resumedChanged: "Una candidatura que eligió se ha retirado y ya no está entre sus opciones.",
+  rankHelp:
+    "Seleccione su primera opción para darle el número 1, luego la segunda, y así sucesivamente. Para quitar un nombre, selecciónelo otra vez.",
   rankAny: "Puede parar cuando quiera.",
   seatsToFill: "Puestos por cubrir: {n}.",
   answersHelp: "Elija las respuestas que apoya.",
@@ -184,7 +187,7 @@ export const es: Messages = {
     "Las reglas son las de Meek: quien gana se queda con lo justo de cada papeleta que le llega, y pasa el resto.",
   aboutErs97:
     "Las reglas son las de la Electoral Reform Society de 1997: las últimas papeletas que llegan a quien gana pasan sus votos sobrantes.",
-  aboutApproval: "Cada marca es un voto, y gana quien tiene más.",
+  aboutApproval: "Cada opción elegida es un voto, y gana quien tiene más.",
   aboutLimits: "El recuento omite la candidatura cuya elección incumpliría un límite de puestos.",
   aboutDeclaredTie: "Un empate final no se sortea. Se anuncia, y se resuelve según las reglas de la organización.",
   motionsTitle: "Mociones",
@@ -229,12 +232,12 @@ export const es: Messages = {
   closesSoon: "Su papeleta solo cuenta si la deposita antes del cierre.",
   closesByHand: "La junta electoral puede cerrar esta votación en cualquier momento.",
   closingTitle: "La votación se está cerrando",
-  closingText: "Tiene su credencial, así que aún puede votar. Deposite su papeleta de inmediato.",
+  closingText: "Su papeleta está reservada, así que aún puede votar. Deposítela de inmediato.",
   reserveTitle: "¿Necesita más tiempo?",
   reserveText:
-    "Obtenga ahora su credencial y podrá depositar hasta {time} después del cierre. Deberá terminar en este navegador o con su código de recuperación: sin uno de ellos no podrá votar.",
-  reserveDo: "Obtener mi credencial ahora",
-  reserved: "Tiene su credencial, que le da un poco más de tiempo. Termine en este navegador.",
+    "Reserve ahora su papeleta y podrá depositarla hasta {time} después del cierre. Deberá terminar en este navegador o con su código de recuperación: sin uno de ellos no podrá votar.",
+  reserveDo: "Reservar mi papeleta ahora",
+  reserved: "Su papeleta está reservada, lo que le da un poco más de tiempo. Termine en este navegador.",
 
   reviewTitle: "Revise su papeleta",
   notCast: "Su papeleta aún no se ha depositado",
@@ -249,9 +252,10 @@ export const es: Messages = {
   blankConfirm: "Quiero dejarla en blanco",
   blankUnconfirmed: "Confirme que quiere dejarla en blanco o cambie sus opciones.",
   cast: "Depositar mi papeleta",
-  encrypting: "Cifrando su papeleta…",
-  claiming: "Obteniendo su credencial anónima…",
-  claimed: "Su credencial anónima está lista. Termine en este navegador o llévese su código de recuperación.",
+  encrypting: "Sellando su papeleta…",
+  claiming: "Reservando su papeleta…",
+  claimed:
+    "Su papeleta está reservada, y solo cuenta si la deposita. Termine en este navegador o llévese su código de recuperación.",
   recoveryTitle: "Terminar en otro dispositivo",
   recoveryText:
     "Si esta página se cierra antes de que tenga un recibo, use de nuevo su carta en este navegador. En cualquier otro solo podrá terminar si tiene además este código. Guárdelo en secreto.",
@@ -259,10 +263,9 @@ export const es: Messages = {
   recoveryNoReceipt: "Esto no es un recibo. No demuestra que haya votado.",
   recoveryDownload: "Guardarlo en un archivo",
   elsewhereTitle: "¿Terminé en otro dispositivo?",
-  elsewhereText:
-    "La página puede consultar el tablón. El servidor que responda podría saber qué papeleta cifrada es la suya, pero nunca su voto.",
-  elsewhereDo: "Consultar el tablón",
-  elsewhereNone: "El tablón no contiene ninguna papeleta suya.",
+  elsewhereText: "El servidor que busque su papeleta podría saber qué papeleta sellada es la suya, pero nunca su voto.",
+  elsewhereDo: "Buscar mi papeleta",
+  elsewhereNone: "El registro público no contiene ninguna papeleta suya.",
   slotUnknown: "Han respondido muy pocos servidores. Inténtelo en un momento.",
   copy: "Copiar",
   copied: "Copiado.",
@@ -275,7 +278,7 @@ export const es: Messages = {
     "Mantenga esta página abierta. Suele tardar hasta {n} segundos. Hasta que tenga un recibo, puede que su papeleta no esté guardada.",
   queueLead: "Muchas personas están votando ahora mismo, así que usted está en una cola.",
   queueBusy: "Esperando su turno",
-  queueText: "Su papeleta aún no se ha emitido. Deje esta página abierta y se emitirá cuando llegue su turno.",
+  queueText: "Su papeleta aún no se ha depositado. Deje esta página abierta y se depositará cuando llegue su turno.",
   castingAsk: "Comprobando que los servidores pueden guardar su papeleta",
   castingClaim: "Confirmando que usted puede votar",
   castingWait: "Esperando un momento, lo que ayuda a mantener secreto su voto",
@@ -291,7 +294,7 @@ export const es: Messages = {
     "Se pulsó Depositar antes en otra pestaña, con otras opciones. Se está depositando esa papeleta, y no las opciones que vio aquí.",
   savedText: "Gracias por votar. Su papeleta se contará.",
   sameText:
-    "Se depositó desde otra pestaña, con las últimas opciones que vio aquí, y se contará. Su huella es la que mostró esa pestaña.",
+    "Se depositó desde otra pestaña, con las últimas opciones que vio aquí, y se contará. Su referencia es la que mostró esa pestaña.",
   earlierTitle: "Ya ha votado",
   earlierText: "Su papeleta está guardada y no puede cambiarse. Este es su recibo.",
   olderText:
@@ -320,7 +323,7 @@ export const es: Messages = {
     "Escriba el código de comprobación que apareció con su recibo para ver las opciones de su papeleta guardada.",
   checkHelpUnlinked:
     "Después de votar, abra el enlace de comprobación de su carta. O escriba aquí un código de votación de su carta y el código de comprobación que apareció con su recibo. Use una dirección distinta de aquella en la que votó, si su carta la indica.",
-  checkCodeLength: "Un código de comprobación tiene 40 letras y cifras. Compruebe que no falte ni se repita ninguna.",
+  checkCodeLength: "Un código de comprobación tiene 40 letras y números. Compruebe que no falta ni sobra ninguno.",
   checkCodeChecksum: "No es un código de comprobación de esta elección. Compárelo con el que se le mostró.",
   checkPrivacyTitle: "¿Quién puede ver mi voto si lo compruebo?",
   checkPrivacyText:
@@ -344,22 +347,23 @@ export const es: Messages = {
   forgetAnyway: "Borrar sin descargar",
 
   earlyTitle: "La votación aún no está abierta",
-  earlyText: "Su código está en el censo. Vuelva cuando se abra, o deje esta página abierta y le avisará.",
+  earlyText:
+    "Su código está en la lista de votantes. Vuelva cuando se abra la votación, o deje esta página abierta y le avisará.",
   earlyRead: "Leer la papeleta",
-  earlyClaimTitle: "Obtener su credencial por adelantado",
+  earlyClaimTitle: "Reservar su papeleta y votar más tarde",
   earlyClaimText:
-    "Para mayor privacidad, obtenga ahora su credencial anónima y vote días después. Deberá usar este navegador o su código de recuperación: sin uno de ellos no podrá votar.",
+    "Para mayor privacidad, reserve ahora su papeleta y deposítela días después. Deberá terminar en este navegador o con su código de recuperación: sin uno de ellos no podrá votar.",
   earlyClaimStart: "Mostrar mi código de recuperación",
   earlyClaimWritten: "Ya lo he anotado",
   earlyClaimType: "Según lo que anotó, escriba los 8 caracteres que faltan arriba",
-  earlyClaimDo: "Obtener mi credencial",
+  earlyClaimDo: "Reservar mi papeleta",
   recoveryBad: "No es el código de recuperación correcto. Compárelo con el que anotó.",
   closedTitle: "La votación se ha cerrado",
   closedText: "Ya no se pueden depositar papeletas, y este navegador no depositó ninguna suya.",
-  lateText: "La votación se cerró antes de que esta papeleta llegara al tablón. No se guardó y no se contará.",
+  lateText: "La votación se cerró antes de que llegara esta papeleta. No se guardó y no se contará.",
   lateClaimedText:
-    "La votación se cerró antes de que la papeleta de este navegador llegara al tablón. Si terminó en otro dispositivo, aquella papeleta está guardada y cuenta.",
-  seeResult: "Siga el recuento en el tablón público",
+    "La votación se cerró antes de que llegara la papeleta de este navegador. Si terminó en otro dispositivo, aquella papeleta está guardada y cuenta.",
+  seeResult: "Siga el recuento en la página de resultados",
   usedTitle: "Su código ya se ha usado",
   usedText:
     "Si vio un recibo, su papeleta está guardada y no tiene que hacer nada más. Sin recibo, puede que no lo esté. Para mantener el secreto, esta página no puede buscarla a partir de su código.",
@@ -369,27 +373,26 @@ export const es: Messages = {
   usedUnfinishedTitle: "No terminé, o necesito mi recibo",
   usedUnfinished:
     "Abra de nuevo el enlace de su carta en el navegador que usó. O escriba aquí su código de recuperación, y verá su recibo o podrá terminar. Sin ninguno de los dos, nadie puede terminar ni reiniciar su voto.",
-  usedLookUp:
-    "La página buscará su papeleta. El servidor que responda podría saber qué papeleta sellada es la suya, pero nunca su voto.",
   usedNotYouTitle: "No fui yo",
   usedNotYou:
-    "Avise de inmediato a la junta electoral. Diga que su código se usó en la entrada {n} del registro público. Un recibo lleva otro número.",
+    "Avise de inmediato a la junta electoral. Diga que el uso de su código es el número {n} del registro público. Un recibo lleva otro número.",
   oldCodeTitle: "Este código se ha sustituido",
   oldCodeText: "No se ha depositado nada. Se le emitió un código nuevo: use su carta más reciente.",
-  notOnRollTitle: "Este código no está en el censo",
+  notOnRollTitle: "Este código no está en la lista de votantes",
   notOnRollText:
     "No se ha depositado nada. Compruebe que son sus cartas de esta elección o consulte a quien las envió.",
   faultTitle: "Los servidores de la elección fallan",
   faultText:
     "Sus respuestas no superan las comprobaciones y usted no tiene recibo. Inténtelo más tarde y avise a la junta electoral.",
   excessText:
-    "Su papeleta llegó al registro público, y con ella hay más papeletas que credenciales solicitadas. Eso prueba que se falsificaron credenciales, así que no se puede contar ninguna papeleta. No es culpa suya. Avise a la junta electoral.",
+    "Con la suya, el registro público contiene más papeletas que miembros que empezaron a votar. Eso prueba que algunas son falsas, así que no se puede contar ninguna. No es culpa suya. Avise a la junta electoral.",
   tryAgain: "Intentar de nuevo",
   storageTitle: "Este navegador no puede guardar su progreso",
   storageText:
     "La página se ha detenido para no perder su voto. Permita los datos de sitios y vuelva a intentarlo, o abra el enlace de su carta en otro navegador.",
   randomTitle: "Este navegador no puede mantener su voto en secreto",
-  randomText: "No tiene aleatoriedad segura, así que la página se ha detenido. Use un navegador actualizado.",
+  randomText:
+    "No puede sellar su papeleta con seguridad, así que la página se ha detenido. Use un navegador actualizado.",
   brokenTitle: "Algo ha fallado",
   brokenText:
     "Aún no tiene recibo. Inténtelo de nuevo: la página sigue donde estaba y ninguna papeleta cuenta dos veces.",

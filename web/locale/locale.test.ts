@@ -4,6 +4,8 @@ import { test } from "node:test";
 import { chooseLanguage, LOCALES, Text, TEXTS, type Key } from "../ui/text.tsx";
 import { en as boardOnly } from "./board/en.ts";
 import { ar, en, es } from "./board/texts.ts";
+import { en as voting } from "./en.ts";
+import { jargonIn, type JARGON } from "./jargon.ts";
 
 Object.assign(TEXTS, { en, es, ar });
 
@@ -14,6 +16,16 @@ test("every language has its own words, and the same {names}, for each text", ()
     for (const [key, text] of Object.entries(texts)) {
       assert.deepEqual(names(text), names(en[key as Key]), `${language}: ${key}`);
       assert.equal(text === en[key as Key], language === "en", `${language}: ${key}`);
+    }
+  }
+});
+
+// The page's hash is shown only under "About this page", which is folded.
+test("the voting page has no technical word", () => {
+  const keys = (Object.keys(voting) as Key[]).filter((key) => key !== "pageHash");
+  for (const language of Object.keys(LOCALES) as (keyof typeof JARGON)[]) {
+    for (const key of keys) {
+      assert.equal(jargonIn(language, new Text(language).t(key)), undefined, `${language}: ${key}`);
     }
   }
 });

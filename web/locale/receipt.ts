@@ -1,24 +1,39 @@
 /** The words of a saved receipt. The page has them in every language, so that it can recognise any saved file. */
 export const RECEIPT_WORDS = {
   en: {
-    fingerprint: "Election fingerprint",
-    ballotFingerprint: "Ballot fingerprint",
+    fingerprint: "Election reference",
+    ballotFingerprint: "Ballot reference",
     receiptDate: "Date",
     savedTitle: "Your ballot is saved",
     receiptHelp: "A receipt proves that a ballot is saved. It does not show the vote.",
   },
   es: {
-    fingerprint: "Huella de la elección",
-    ballotFingerprint: "Huella de la papeleta",
+    fingerprint: "Referencia de la elección",
+    ballotFingerprint: "Referencia de la papeleta",
     receiptDate: "Fecha",
     savedTitle: "Su papeleta está guardada",
     receiptHelp: "Un recibo prueba que una papeleta está guardada. No muestra el voto.",
   },
   ar: {
-    fingerprint: "بصمة الانتخابات",
-    ballotFingerprint: "بصمة ورقة الاقتراع",
+    fingerprint: "مرجع الانتخابات",
+    ballotFingerprint: "مرجع ورقة الاقتراع",
     receiptDate: "التاريخ",
     savedTitle: "تم حفظ ورقتك",
     receiptHelp: "يثبت الإيصال أن ورقة الاقتراع محفوظة، ولا يكشف الصوت.",
   },
 };
+
+/** The labels that releases before the fifth saved, in English. */
+export const OLD_RECEIPT_WORDS = {
+  ...RECEIPT_WORDS.en,
+  fingerprint: "Election fingerprint",
+  ballotFingerprint: "Ballot fingerprint",
+};
+
+/** Every set of words in which some release has saved a receipt. */
+export const ALL_RECEIPT_WORDS = [
+  ...Object.values(RECEIPT_WORDS),
+  OLD_RECEIPT_WORDS,
+  { ...RECEIPT_WORDS.es, fingerprint: "Huella de la elección", ballotFingerprint: "Huella de la papeleta" },
+  { ...RECEIPT_WORDS.ar, fingerprint: "بصمة الانتخابات", ballotFingerprint: "بصمة ورقة الاقتراع" },
+];

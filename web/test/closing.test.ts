@@ -30,7 +30,7 @@ test("a member is warned of the close, can claim to finish in the grace period, 
   const { link } = cluster.member();
   await slow.goto(link);
   await start(slow);
-  await slow.locator(".pager").getByText("The poll closes in 20 minutes").waitFor();
+  await slow.locator(".pager").getByText("Voting closes in 20 minutes").waitFor();
   assert.equal(await slow.getByText(en.reserveDo).count(), 0);
   await setTime(slow, deadline - 4 * 60);
   await unfold(slow, "reserveTitle");

@@ -312,8 +312,8 @@ test("a receipt whose title or fingerprint was changed is not called genuine", (
     const proof = await run(() => document.querySelector("pre")?.textContent);
     const [election, ballot] = [await fact("fingerprint"), await fact("ballotFingerprint")];
     const receipt = `Harbourline Cooperative Federation
-Election fingerprint: ${election}
-Ballot fingerprint: ${ballot}
+Election reference: ${election}
+Ballot reference: ${ballot}
 
 ${en.savedTitle}
 ${en.receiptHelp}
@@ -329,6 +329,7 @@ ${proof}`;
       receipt.replace(ballot, other(ballot)),
       receipt.replace(ballot, election).replace(election, ballot),
       quoted(receipt.replace(ballot, other(ballot))),
+      receipt.replaceAll(" reference:", " fingerprint:").replace(ballot, other(ballot)), // As release 4 saved it.
     ];
     for (const text of altered) {
       await fill(en.orPaste, text);

@@ -41,7 +41,7 @@ test("a phone whose clock is slow is warned of the close", () =>
       };
     };
     await openAfter(cluster.member().link, change, 1000 * (election.manifest.closes - 20 * 60));
-    await says("The poll closes in");
+    await says("Voting closes in");
   }));
 
 test("a photograph that keeps failing holds back no other, and is shown once it comes", () =>

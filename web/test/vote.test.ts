@@ -615,7 +615,7 @@ test("a member goes on while the replica that served the page, another, two issu
   await again.getByRole("radio", { name: "Against" }).check();
   await press(again, "toReview");
   await finish(again, { board: ["Saltmarsh Pilots"], audit: ["Ice Plant"], ferry: "Against" });
-  assert.match(await fact(again, "signedBy"), /^3 of 5 replicas .* also signed: 2\.$/);
+  assert.match(await fact(again, "signedBy"), /^3 of the 5 servers .* that signed: 2\.$/);
   for (const party of dead) await cluster.restart(party);
   await context.close();
 });

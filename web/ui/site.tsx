@@ -167,6 +167,7 @@ export function Site({ arrivalBy, children }: SiteProps) {
         <div class="wrap">
           {board && <About board={board} />}
           <p>{text.t("poweredBy")}</p>
+          {text.locale !== "en" && <p>{text.t("translated")}</p>}
         </div>
       </footer>
     </TextContext.Provider>

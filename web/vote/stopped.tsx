@@ -68,7 +68,7 @@ function Restore({ vote, claim }: { vote: Vote; claim: Proved<"claim"> }) {
           <button class="button primary">{t("continue")}</button>
         </div>
         {looking && <Busy label="checking" />}
-        <p class="muted note">{t("usedLookUp")}</p>
+        <p class="muted note">{t("elsewhereText")}</p>
       </Form>
     </Disclosure>
   );

@@ -30,7 +30,7 @@ type Dialogue struct {
 
 // New returns a dialogue that reads answers from in until ctx ends.
 func New(ctx context.Context, e *voter.Election, in io.Reader, out io.Writer) *Dialogue {
-	fmt.Fprintf(out, "%s\nElection fingerprint: %s\n", e.Title, e.Fingerprint())
+	fmt.Fprintf(out, "%s\nElection reference: %s\n", e.Title, e.Fingerprint())
 	lines := Lines(in)
 	return &Dialogue{e: e, read: func() (string, error) { return lines(ctx) }, out: out}
 }
