@@ -6,7 +6,10 @@ import { fileURLToPath } from "node:url";
 import { build, type BuildOptions } from "esbuild";
 import { minify } from "terser";
 import { ar } from "../locale/ar.ts";
+import { de } from "../locale/de.ts";
 import { es } from "../locale/es.ts";
+import { fr } from "../locale/fr.ts";
+import { pt } from "../locale/pt.ts";
 
 const root = fileURLToPath(new URL("..", import.meta.url));
 
@@ -25,18 +28,24 @@ async function compile(entry: string, options: BuildOptions = {}): Promise<strin
   return outputFiles.map((file) => file.text).join("");
 }
 
+/** Terser only renames variables here. Its names compress 3% better than esbuild's. */
+async function renamed(script: string): Promise<string> {
+  const { code = "" } = await minify(script, { compress: false, ecma: 2020 });
+  return code;
+}
+
 const allow = (inline: string) => `'sha256-${createHash("sha256").update(inline).digest("base64")}'`;
 
 const hexHash = (text: string) => createHash("sha256").update(text).digest("hex");
 
-const LANGUAGES = Object.entries({ es, ar }).map(([tag, texts]) => [tag, JSON.stringify(texts)] as const);
+const LANGUAGES = Object.entries({ es, fr, de, pt, ar }).map(([tag, texts]) => [tag, JSON.stringify(texts)] as const);
 
 /** The files that the voting page names by hash, by their paths. */
 export const pageFiles = new Map(LANGUAGES.map(([, text]) => [`file/${hexHash(text)}`, text]));
 
 async function page(title: string, script: string, style: string, extraPolicy: string[], head = ""): Promise<string> {
   // The frame has the page's policy too.
-  const frame = await compile("client/frame.ts");
+  const frame = await renamed(await compile("client/frame.ts"));
   const frameSource = `<script>${frame}</script>`.replaceAll("&", "&amp;").replaceAll("'", "&#39;");
   if (/<\/script|<!--/i.test(script + frame) || /<\/style/i.test(style)) {
     throw new Error("the code holds text that would end its element");
@@ -65,7 +74,7 @@ ${head}<title>${title}</title>
 <style>${style}</style>
 </head>
 <body>
-<noscript>This page needs JavaScript. Allow it, or open your letter’s link in another browser.</noscript>
+<noscript>This page needs JavaScript. Allow it, or use another browser.</noscript>
 <script>${script}</script>
 <iframe hidden sandbox="allow-scripts" srcdoc='${frameSource}'></iframe>
 </body>
@@ -73,17 +82,24 @@ ${head}<title>${title}</title>
 `;
 }
 
-const SMALL_ELEMENTS: BuildOptions = {
+/** A class's fields are assigned without first being declared, which is smaller. */
+const SMALL: BuildOptions = {
   inject: ["build/elements.ts"],
-  tsconfigRaw: { compilerOptions: { strict: true, jsxFactory: "preactElement", jsxFragmentFactory: "PreactFragment" } },
+  tsconfigRaw: {
+    compilerOptions: {
+      strict: true,
+      jsxFactory: "preactElement",
+      jsxFragmentFactory: "PreactFragment",
+      useDefineForClassFields: false,
+    },
+  },
 };
 
 /** Builds the voting page. */
 export async function votingPage(): Promise<string> {
   const policy = ["require-trusted-types-for 'script'", "trusted-types 'none'"];
   const head = LANGUAGES.map(([tag, text]) => `<meta name="language-${tag}" content="${hexHash(text)}">\n`).join("");
-  // Terser only renames variables here. Its names compress 3% better than esbuild's.
-  const { code = "" } = await minify(await compile("vote/main.tsx", SMALL_ELEMENTS), { compress: false, ecma: 2020 });
+  const code = await renamed(await compile("vote/main.tsx", SMALL));
   return page("Vote", code, await compile("vote/style.css"), policy, head);
 }
 

@@ -1,7 +1,7 @@
 import type { Messages } from "./en.ts";
 import { RECEIPT_WORDS } from "./receipt.ts";
 
-/** The voting page's own text in Arabic. */
+/** The voting page's own text in Arabic. A model translated it. */
 export const ar: Messages = {
   ...RECEIPT_WORDS.ar,
   language: "اللغة",

@@ -29,7 +29,7 @@ export const en = {
   chairHelp:
     "The chair casts all the votes that are left to them one way. If they do not, those votes are abstentions.",
   paperToo:
-    "Once you vote here, a paper ballot from you will not be counted. Online votes are published apart from paper ones, so if very few vote online, the result may show your vote.",
+    "Once you vote here, your paper ballot will not be counted. Online votes are published apart, so if very few vote online, the result may show how you voted.",
   slow: "This is taking longer than usual. The page keeps trying. If other websites do not open either, check your connection.",
   findTitle: "Find your election",
   findHelp: "Open the link in your letter, or copy these two details from it.",
@@ -53,10 +53,10 @@ export const en = {
     "This is not a valid receipt for a ballot in this election. Check that all of its text is here, or use the saved file.",
   receiptGood: "Your ballot is saved",
   receiptGoodText:
-    "The receipt’s signatures are genuine. They prove only the details below, and none of the words around them. No receipt shows a vote, whatever its text may say.",
+    "The receipt’s signatures are genuine. They prove only the details below. No receipt shows a vote, whatever its text may say.",
   receiptCopy: "Rely only on the details below, and not on this text",
   receiptCopyText:
-    "The signatures prove those details. The text is not a receipt exactly as it was saved. That is usual for a printout or a mail, but anyone could have changed its other words or added some. No receipt shows a vote.",
+    "The signatures prove only the details below. This is not exactly the saved file. That is usual for a printout or an email, but anyone could have changed its other words. No receipt shows a vote, whatever its text may say.",
   receiptAltered: "This text has been altered",
   receiptAlteredText:
     "A reference on it is not the one that was signed. The true details are below. Compare them with the copy that you saved.",
@@ -65,8 +65,7 @@ export const en = {
   receiptOnBoard: "The public record holds this ballot.",
   receiptNotOnBoard:
     "The servers did not show this ballot. Keep the receipt. If this lasts, tell the election officer.",
-  receiptOffline:
-    "Its signatures prove that the ballot was saved. This page cannot reach the servers just now, to ask them too.",
+  receiptOffline: "Its signatures prove that the ballot was saved. This page cannot reach the servers just now.",
   entry: "Number in the public record",
   ballotFingerprintHelp: "It names this sealed ballot, and will be on your receipt.",
   signedBy: "Signed by",
@@ -78,7 +77,7 @@ export const en = {
   forgedTitle: "This election can have no result",
   replacedTitle: "This address now holds another election",
   replacedText:
-    "This page is about an earlier one, and can learn nothing more of it. For the new election, open the link in your latest letter.",
+    "This page is about an earlier one, and can learn nothing more. For the new election, open the link in your latest letter.",
 
   // The voting page: signing in
   stepsLabel: "Your progress",
@@ -88,7 +87,8 @@ export const en = {
   stepReceipt: "Receipt",
   welcomeTitle: "Cast your vote",
   welcomeOne: "Type the voting code from your letter.",
-  welcomeMany: "You have {n} letters, each with its own voting code. Type every code, or open each letter’s link.",
+  welcomeMany:
+    "You have {n} letters, each with its own voting code. Type every code, or open the link in each of your letters.",
   welcomeMoreTitle: "Now open the link in your other letter",
   welcomeMoreText: "You need the code from each of your letters. You can also type it here.",
   welcomeSignIn: "First sign in. You also need the code from your letter.",
@@ -99,14 +99,14 @@ export const en = {
   welcomeUsedText:
     "If you saw a receipt, your ballot is saved and there is nothing more to do. If you did not, or to see it again, open the link in your other letter too.",
   welcomeAway:
-    "It locked itself while you were away, so that nobody else can see your ballot. Use your letter again to go on where you were.",
+    "It locked while you were away, so that nobody else can see your ballot. Use your letter again to go on.",
   welcomeClosed: "No more ballots can be cast. You can follow the count on the results page.",
   welcomeLookUp: "See how my vote stands",
   code: "Voting code",
   codeNumbered: "Voting code {n}",
   codeFormat: "Capitals, spaces and dashes do not matter.",
   codeAccepted: "Typed correctly.",
-  codeMissing: "Type the code from your other letter here, or open that letter’s link.",
+  codeMissing: "Type the code from your other letter, or open the link in it.",
   codeRepeated: "You have already given the code from this letter. Use your other letter.",
   codeMismatch: "These codes belong to different members. Use only your own letters.",
   mismatchTitle: "Your letters name different elections",
@@ -137,7 +137,7 @@ export const en = {
   leftUnconfirmedText:
     "You left before the receipt came. Use your letter again in this browser, and the page will finish if there is still time. Anywhere else, you also need your recovery code.",
   leftStoppedText:
-    "You pressed Cast, but the page had to stop, and it has now locked. Use your letter again in this browser to see why, and to vote if there is still time.",
+    "You pressed Cast, but the page has stopped and locked. Use your letter again in this browser to see why, and to vote if there is still time.",
   forgottenText:
     "This page has erased your details. On a shared computer, also clear the browser’s history and downloads.",
   startAgain: "Go to the start",
@@ -153,11 +153,10 @@ export const en = {
     "Your ballot is counted with those of only a few members, and they are published without names. So the result may show how you voted.",
   fewTitle: "Few members have voted so far",
   fewText:
-    "Ballots in the group that yours is counted with: {n}. If few others vote before the close, the published result may show how you voted.",
+    "Ballots in the group that yours is counted with: {n}. If few others vote before the close, the result may show how you voted.",
   start: "Start on a shared device",
   startOwn: "Start on my own device",
-  sharedHelp:
-    "On a shared device, the page locks if you look away from it for 10 seconds, and then needs your letter again.",
+  sharedHelp: "On a shared device, the page locks if you leave it for 10 seconds, and then needs your letter again.",
   ownDevice: "This is my own device, so do not lock the page when I leave it",
 
   // Marking
@@ -180,7 +179,7 @@ export const en = {
   howCounted: "How this is counted",
   quickTitle: "Quick vote",
   quickText:
-    "The organisers recommend some choices. You can have them filled in wherever you have made none. You then see your whole ballot, and can change it before you cast it.",
+    "The organisers recommend some choices. You can fill them in wherever you have made none. You then review your ballot, and can change it before you cast it.",
   quickDo: "Fill in the recommended choices",
   aboutStv:
     "Each ballot counts for its first choice. It passes to later choices only when that choice has more votes than it needs, or too few to win.",
@@ -281,7 +280,7 @@ export const en = {
     "Keep this page open. This usually takes up to {n} seconds. Until you have a receipt, your ballot may not be saved.",
   queueLead: "Many members are voting just now, so you are in a queue.",
   queueBusy: "Waiting for your turn",
-  queueText: "Your ballot is not cast yet. Keep this page open, and it will be cast when your turn comes.",
+  queueText: "Your ballot is not cast yet. Keep this page open, and it will be cast when it is your turn.",
   castingAsk: "Checking that the servers can save your ballot",
   castingClaim: "Confirming that you may vote",
   castingWait: "Waiting a moment, which helps to keep your vote secret",
@@ -290,10 +289,10 @@ export const en = {
   castingStalled:
     "Your ballot is not confirmed as saved. The election’s servers are down or busy, or this page cannot reach them. It keeps trying, and your ballot cannot count twice. If other websites do not open either, check your connection.",
   castingOffline:
-    "Your ballot is not confirmed as saved, because this device is offline. Connect it again, and the page will go on. Your ballot cannot count twice.",
+    "Your ballot is not confirmed as saved. This device is offline. Connect it again: the page will go on, and your ballot cannot count twice.",
   castingClosed: "Voting has closed, and this page has no receipt. Your ballot may still have arrived in time.",
   castingOther:
-    "Cast was pressed first in another tab, with other choices. That ballot is being cast, and the choices that you saw here are not.",
+    "You pressed Cast first in another tab, with other choices. That ballot is being cast. The choices that you last saw here are not.",
   savedText: "Thank you for voting. Your ballot will be counted.",
   sameText:
     "It was cast from another tab, with the choices that you last saw here, and will be counted. Its reference is the one that the other tab showed.",
@@ -304,7 +303,7 @@ export const en = {
   otherText:
     "A ballot that you cast earlier is saved, and is the one that counts. The choices that you last saw here do not.",
   unknownText:
-    "A ballot that you cast earlier is saved, and is the one that counts. This page cannot see its choices, so it cannot tell whether they are the same as those that you made here.",
+    "A ballot that you cast earlier is saved, and is the one that counts. This page cannot tell whether it holds the choices that you last saw here.",
   yourReceipt: "Your receipt",
   receiptText: "Full text of the receipt",
   downloadReceipt: "Download receipt",
@@ -320,7 +319,7 @@ export const en = {
   checkCodeGoneTitle: "Where is my check code?",
   checkMissingTitle: "I have no check code",
   checkMissingText:
-    "The page that casts a ballot shows a check code with the receipt, and only that once, unless you leave it meanwhile on a shared device. Without it, your vote cannot be checked. If you saw your ballot being saved and got no code, report this to the election officer.",
+    "The check code is shown only once, with your receipt, and not at all if you leave the page meanwhile on a shared device. Without it, your vote cannot be checked. If you saw your ballot being saved and got no code, report this to the election officer.",
   checkHelp: "Type the check code that you were shown with your receipt, to see the choices in your saved ballot.",
   checkHelpUnlinked:
     "After you have voted, open the check link in your letter. Or type a voting code from your letter here, with the check code that you were shown with your receipt. Use another address than the one where you voted, if your letter gives one.",
@@ -328,19 +327,18 @@ export const en = {
   checkCodeChecksum: "This is not a check code for this election. Compare it with the one that you were shown.",
   checkPrivacyTitle: "Who can see my vote if I check it?",
   checkPrivacyText:
-    "This page sends your codes to nobody. But whoever runs its address could change it, and then learn who you are and how you voted. To avoid that, check with a copy of this page on your own disk, from someone you trust, or with the command “hustings check”.",
+    "This page sends your codes to nobody. But whoever runs its address could change it, and then learn who you are and how you voted. To avoid that, use a copy of this page on your own device, from someone you trust, or the command “hustings check”.",
   checkAsking: "Fetching your ballot…",
   checkedTitle: "Your saved ballot holds these choices",
   checkedText:
     "If they are the ones that you made, all is well. If not, your vote was changed: report this to the election officer.",
   checkFailedTitle: "The check has failed: report this",
   checkFailedText:
-    "You typed the code correctly, but it does not lead to a ballot of yours. Your vote may have been changed. Make sure that you used your own letter, and then tell the election officer where you voted.",
+    "You typed the code correctly, but it leads to no ballot of yours. Your vote may have been changed. Check that you have your own letter. Tell the election officer where you voted.",
   uncheckedTitle: "Not checked: report this",
   uncheckedText:
     "If you have copied the code exactly, the page that gave it may be hiding a changed vote. Tell the election officer where you voted.",
-  checkBroken:
-    "Your vote is not checked yet, since the servers would not give your ballot. Open the check link again later.",
+  checkBroken: "Your vote is not checked yet. The servers did not show your ballot. Open the check link again later.",
   forgetTitle: "Before you go",
   forgetText: "If anyone else uses this device, download or print your receipt, and then erase your details.",
   forget: "Erase and finish",
@@ -372,15 +370,15 @@ export const en = {
     "If you saw a receipt, your ballot is saved and there is nothing more to do. Without a receipt, it may not be saved. To keep your vote secret, this page cannot look it up from your code.",
   usedClosedText:
     "The poll has closed. If you saw a receipt, your ballot is in the count. Without a receipt, it may not be.",
-  usedChoices: "The choices made in this browser were not cast, and do not count.",
+  usedChoices: "The choices that you made in this browser were not cast, and do not count.",
   usedUnfinishedTitle: "I did not finish, or need my receipt",
   usedUnfinished:
-    "Open your letter’s link again in the browser that you used. Or type your recovery code here, and you will see your receipt or can finish. With neither, nobody can finish or reset your vote.",
+    "Use your letter again in the browser that you used. Or type your recovery code here, to see your receipt or to finish. With neither, nobody can finish or reset your vote.",
   usedNotYouTitle: "It was not me",
   usedNotYou:
     "Tell the election officer at once. Say that the use of your code is number {n} in the public record. A receipt has a different number.",
   oldCodeTitle: "This code has been replaced",
-  oldCodeText: "Nothing was cast. A newer code was issued for you, so use your latest letter.",
+  oldCodeText: "Nothing was cast. There is a newer code, so use your latest letter.",
   notOnRollTitle: "This code is not on the list of voters",
   notOnRollText: "Nothing was cast. Check that you have your own letters for this election, or ask whoever sent them.",
   faultTitle: "The election’s servers are at fault",
@@ -391,11 +389,11 @@ export const en = {
   tryAgain: "Try again",
   storageTitle: "This browser cannot keep your progress",
   storageText:
-    "The page has stopped, so that your vote cannot be lost. Allow site data and try again, or open your letter’s link in another browser.",
+    "The page has stopped, so that your vote cannot be lost. Allow site data and try again, or open the link in your letter in another browser.",
   randomTitle: "This browser cannot keep your vote secret",
   randomText: "It cannot seal your ballot safely, so the page has stopped. Use an up-to-date browser.",
   brokenTitle: "Something went wrong",
-  brokenText: "You have no receipt yet. Try again: the page goes on where it was, and no ballot can count twice.",
+  brokenText: "You have no receipt yet. Try again: the page will go on, and your ballot cannot count twice.",
 };
 
 /** The text of one language. */

@@ -1,7 +1,7 @@
 import type { Messages } from "./en.ts";
 import { RECEIPT_WORDS } from "./receipt.ts";
 
-/** The voting page's own text in Spanish. */
+/** The voting page's own text in Spanish. A model translated it. */
 export const es: Messages = {
   ...RECEIPT_WORDS.es,
   language: "Idioma",

@@ -3,16 +3,16 @@ import { readdirSync, readFileSync } from "node:fs";
 import { test } from "node:test";
 import { chooseLanguage, LOCALES, Text, TEXTS, type Key } from "../ui/text.tsx";
 import { en as boardOnly } from "./board/en.ts";
-import { ar, en, es } from "./board/texts.ts";
+import { ar, de, en, es, fr, pt } from "./board/texts.ts";
 import { en as voting } from "./en.ts";
 import { jargonIn, type JARGON } from "./jargon.ts";
 
-Object.assign(TEXTS, { en, es, ar });
+Object.assign(TEXTS, { en, es, fr, de, pt, ar });
 
 test("every language has its own words, and the same {names}, for each text", () => {
   const names = (text: string) => text.match(/\{\w+\}/g)?.sort();
-  assert.deepEqual(Object.keys(LOCALES), Object.keys({ en, es, ar }));
-  for (const [language, texts] of Object.entries({ en, es, ar })) {
+  assert.deepEqual(Object.keys(LOCALES), Object.keys({ en, es, fr, de, pt, ar }));
+  for (const [language, texts] of Object.entries({ en, es, fr, de, pt, ar })) {
     for (const [key, text] of Object.entries(texts)) {
       assert.deepEqual(names(text), names(en[key as Key]), `${language}: ${key}`);
       assert.equal(text === en[key as Key], language === "en", `${language}: ${key}`);

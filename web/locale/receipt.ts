@@ -21,6 +21,27 @@ export const RECEIPT_WORDS = {
     savedTitle: "تم حفظ ورقتك",
     receiptHelp: "يثبت الإيصال أن ورقة الاقتراع محفوظة، ولا يكشف الصوت.",
   },
+  fr: {
+    fingerprint: "Référence de l’élection",
+    ballotFingerprint: "Référence du bulletin",
+    receiptDate: "Date du reçu",
+    savedTitle: "Votre bulletin est enregistré",
+    receiptHelp: "Un reçu prouve qu’un bulletin est enregistré. Il ne montre pas le vote.",
+  },
+  de: {
+    fingerprint: "Kennung der Wahl",
+    ballotFingerprint: "Kennung des Stimmzettels",
+    receiptDate: "Datum",
+    savedTitle: "Ihr Stimmzettel ist gespeichert",
+    receiptHelp: "Ein Beleg beweist, dass ein Stimmzettel gespeichert ist. Er zeigt die Stimme nicht.",
+  },
+  pt: {
+    fingerprint: "Referência da eleição",
+    ballotFingerprint: "Referência da cédula",
+    receiptDate: "Data",
+    savedTitle: "Sua cédula está guardada",
+    receiptHelp: "Um comprovante prova que uma cédula está guardada. Não mostra o voto.",
+  },
 };
 
 /** The labels that releases before the fifth saved, in English. */

@@ -2,7 +2,10 @@
 import { render } from "preact";
 import { useState } from "preact/hooks";
 import { ar } from "../locale/ar.ts";
+import { de } from "../locale/de.ts";
 import { es } from "../locale/es.ts";
+import { fr } from "../locale/fr.ts";
+import { pt } from "../locale/pt.ts";
 import { Heading, Icon, Notice } from "../ui/parts.tsx";
 import { TEXTS } from "../ui/text.tsx";
 import { useListeners, useTask, useWatch } from "../ui/watch.ts";
@@ -12,7 +15,7 @@ import { Editor } from "./editor.ts";
 import { ProgressView } from "./progress.tsx";
 import { FormView, Problems, TextView } from "./writing.tsx";
 
-Object.assign(TEXTS, { es, ar });
+Object.assign(TEXTS, { es, fr, de, pt, ar });
 
 const PAUSE_MS = 3000;
 

@@ -9,6 +9,7 @@ import { fromHex } from "../protocol/bytes.ts";
 import { spell } from "../protocol/code.ts";
 import { at } from "../protocol/lists.ts";
 import { findReceipt } from "../protocol/receipt.ts";
+import { WORDLESS_MS } from "../ui/languages.ts";
 import {
   cast,
   comeBack,
@@ -273,6 +274,25 @@ test("a failed request and a reload on opening the link lose nothing, and the la
 
   await page.locator("header select").selectOption("ar");
   await heading(await context.open(cluster.member().link), ar.startTitle);
+  await context.close();
+});
+
+// A member who reads only Arabic should not meet English first, nor lose their codes by reloading meanwhile.
+test("the page waits for its language", async () => {
+  const context = await device(browser);
+  await context.route(new RegExp(`/file/(?!${cluster.election})`), (route) => route.abort());
+  const page = await context.newPage();
+  await page.addInitScript(holdTimers, WORDLESS_MS);
+  await page.goto(`${cluster.member().link}&l=ar`);
+  await page.waitForFunction(() => localStorage.length > 0); // It has found the election, and noted its hosts.
+  await page.reload();
+
+  const impatient = await context.open(`${cluster.page}&l=ar`);
+  await heading(impatient, en.welcomeTitle);
+  assert.equal(await page.locator("body").innerText(), "");
+  await context.unrouteAll();
+  await heading(page, ar.startTitle);
+  await page.getByText(ar.translated).waitFor();
   await context.close();
 });
 

@@ -270,6 +270,14 @@ test("a receipt keeps its date and its download in a new tab", async () => {
   await shows(later, "receiptGoodText");
 });
 
+test("the page knows the command's receipt", async () => {
+  const [, path = ""] = /Receipt: +(.+)/.exec(await cluster.vote(cluster.member().codes, "ferry=for")) ?? [];
+  const page = await (await device(browser)).open(cluster.page);
+  await press(page, "receiptTitle");
+  await page.getByLabel(en.chooseFile).setInputFiles(path);
+  await shows(page, "receiptGoodText");
+});
+
 /** Tells a page that it was frozen in the background for a minute, and has now been woken. */
 const wakeAfterAMinute = (page: Page) =>
   page.evaluate(() => {

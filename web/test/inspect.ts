@@ -8,10 +8,10 @@ import axe from "axe-core";
 import type { Page } from "playwright-core";
 import { PHONE } from "./browser.ts";
 
-/** The last is the one that the tests go on in. */
+/** German has the longest words. The last is the one that the tests go on in. */
 const SETTINGS = [
   { language: "cy", viewport: { width: 1200, height: 800 }, colorScheme: "light", textSize: "100%" },
-  { language: "es", viewport: { width: 320, height: 640 }, colorScheme: "light", textSize: "200%" },
+  { language: "de", viewport: { width: 320, height: 640 }, colorScheme: "light", textSize: "200%" },
   { language: "ar", viewport: PHONE, colorScheme: "dark", textSize: "100%" },
   { language: "en", viewport: PHONE, colorScheme: "light", textSize: "100%" },
 ] as const;

@@ -1,11 +1,14 @@
 /** Loads the page's own text in a language. The voting page holds only English, and names the others' files by hash. */
-import { useState } from "preact/hooks";
+import { useRef, useState } from "preact/hooks";
 import { folders, readByHash } from "../client/files.ts";
 import { first, parseJson, persist } from "../client/nodes.ts";
-import { primary, TEXTS } from "./text.tsx";
-import { useTask } from "./watch.ts";
+import { LOCALES, primary, TEXTS } from "./text.tsx";
+import { useElapsed, useTask } from "./watch.ts";
 
 const MAX_LANGUAGE_SIZE = 2 ** 20;
+
+/** After this long without the reader's language, English is better than nothing. */
+export const WORDLESS_MS = 4000;
 
 /** Tells whether the page has its text in a language yet. Until it does, it speaks English. */
 export function useLanguage(language: string, replicas: readonly string[]): boolean {
@@ -25,4 +28,14 @@ export function useLanguage(language: string, replicas: readonly string[]): bool
     [tag, urls.size],
   );
   return !!TEXTS[tag];
+}
+
+/** Tells whether the page should show no words yet, since its language is on the way. A screen that is `ready` and shown stays. */
+export function useWordless(language: string, ready: boolean): boolean {
+  const tag = primary(language);
+  const overdue = useElapsed(WORDLESS_MS);
+  const shown = useRef(false);
+  const wordless = !shown.current && !overdue && !!LOCALES[tag] && !TEXTS[tag];
+  if (ready && !wordless) shown.current = true;
+  return wordless;
 }

@@ -9,7 +9,7 @@ import { hex } from "../protocol/bytes.ts";
 import { spell } from "../protocol/code.ts";
 import { explain, find, FindElection } from "./find.tsx";
 import { fetchImages, useImages } from "./images.tsx";
-import { useLanguage } from "./languages.ts";
+import { useLanguage, useWordless } from "./languages.ts";
 import { Busy, Code, Disclosure, Fact, Icon } from "./parts.tsx";
 import { usePoll, type LivePoll } from "./poll.ts";
 import { guardTaps, watchTaps } from "./taps.ts";
@@ -89,14 +89,6 @@ export function Site({ arrivalBy, children }: SiteProps) {
     (error) => setFound({ problem: explain(error) }),
     [link.election, link.boards.join(), tries],
   );
-  useListeners(
-    (signal) => {
-      addEventListener("hashchange", () => setLink(takeLink()), { signal });
-      // Once the election is found, the page that is shown decides which codes outlast a reload.
-      if (!board) addEventListener("pagehide", () => keepForReload(link, link.codes), { signal });
-    },
-    [board, link],
-  );
   function retry(next: Link) {
     history.replaceState(null, "", publicFragment(next));
     setLink(next);
@@ -125,7 +117,17 @@ export function Site({ arrivalBy, children }: SiteProps) {
   useLayoutEffect(() => {
     Object.assign(document.documentElement, { lang: text.locale, dir: text.dir });
   }, [text]);
+  const wordless = useWordless(language, !!found);
+  useListeners(
+    (signal) => {
+      addEventListener("hashchange", () => setLink(takeLink()), { signal });
+      // Once the election is found, the page that is shown decides which codes outlast a reload.
+      if (!board || wordless) addEventListener("pagehide", () => keepForReload(link, link.codes), { signal });
+    },
+    [board, link, wordless],
+  );
 
+  if (wordless) return <main class="wrap busy" aria-busy />;
   return (
     <TextContext.Provider value={text}>
       <header class="masthead">

@@ -12,7 +12,14 @@ export type Key = keyof Messages | keyof BoardMessages;
 type Texts = Partial<Record<Key, string>>;
 
 /** The languages that the pages speak, and the direction of each. */
-export const LOCALES: Readonly<Record<string, "ltr" | "rtl" | undefined>> = { en: "ltr", es: "ltr", ar: "rtl" };
+export const LOCALES: Readonly<Record<string, "ltr" | "rtl" | undefined>> = {
+  en: "ltr",
+  es: "ltr",
+  fr: "ltr",
+  de: "ltr",
+  pt: "ltr",
+  ar: "rtl",
+};
 
 /** The page's own text, in the languages that are loaded. The board page puts in its larger one. */
 export const TEXTS: Record<string, Texts | undefined> = { en };
