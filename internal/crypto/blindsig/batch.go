@@ -65,20 +65,6 @@ func (s scheme[P, T]) dropOutsiders(b *batch[P]) {
 	}
 }
 
-// weighMembers is like dropOutsiders. It also returns random weights for the points
-// that remain, and their weighted sum. For a large batch, the check of membership
-// yields those at no extra cost.
-func (s scheme[P, T]) weighMembers(b *batch[P]) ([]weight, P) {
-	weights := randomWeights(len(b.points))
-	sum, ok := s.weighChecked(b.points, weights)
-	if ok {
-		return weights, sum
-	}
-	s.findOutsiders(b)
-	weights = weights[:len(b.points)]
-	return weights, s.weigh(b.points, weights)
-}
-
 // findOutsiders tests each point by itself.
 func (s scheme[P, T]) findOutsiders(b *batch[P]) {
 	points, places := b.points, b.places
@@ -93,15 +79,14 @@ func (s scheme[P, T]) findOutsiders(b *batch[P]) {
 }
 
 // markForged refuses each point of b that is not the signature on its hashed
-// message under its key. sum is the weighted sum of b's points.
+// message under its key. gap is that of all b's points.
 //
 // The gap of a range of members is the ratio of the two sides of their combined pairing
 // equation, and is 1 if all are valid. It is the product of the members' own gaps. So
 // when a range fails, one pairing check gives the gap of its first half, and a division
 // gives that of the second. Finding one forgery among n members costs log₂ n checks,
 // and finding n costs n.
-func (s scheme[P, T]) markForged(b *batch[P], hashed []P, keys []preparedKey, weights []weight, sum *P) {
-	gapOf := func(lo, hi int, sum *P) *T { return s.gapOf(hashed[lo:hi], keys[lo:hi], weights[lo:hi], sum) }
+func (s scheme[P, T]) markForged(b *batch[P], hashed []P, keys []preparedKey, weights []weight, gap *T) {
 	var search func(lo, hi int, gap *T)
 	search = func(lo, hi int, gap *T) {
 		switch {
@@ -110,36 +95,38 @@ func (s scheme[P, T]) markForged(b *batch[P], hashed []P, keys []preparedKey, we
 			b.errs[b.places[lo]] = ErrSignature
 		default:
 			mid := (lo + hi) / 2
-			first := gapOf(lo, mid, new(s.weigh(b.points[lo:mid], weights[lo:mid])))
+			first := s.gapOf(s.weigh(b.points[lo:mid], weights[lo:mid]), s.basesOf(hashed[lo:mid], keys[lo:mid], weights[lo:mid]))
 			search(lo, mid, first)
 			search(mid, hi, new(s.quotient(gap, first)))
 		}
 	}
-	if n := len(b.points); n > 0 {
-		search(0, n, gapOf(0, n, sum))
-	}
+	search(0, len(b.points), gap)
 }
 
-// markAllIfForged refuses every point of b, if markForged would refuse any.
-func (s scheme[P, T]) markAllIfForged(b *batch[P], hashed []P, keys []preparedKey, weights []weight, sum *P) {
-	if len(b.points) == 0 || s.isOne(s.gapOf(hashed, keys, weights, sum)) {
-		return
-	}
-	for _, place := range b.places {
-		b.errs[place] = ErrSignature
-	}
+// keyedPoints is points, each with the key that it is paired with.
+type keyedPoints[P any] struct {
+	points []P
+	keys   []preparedKey
 }
 
-func (s scheme[P, T]) gapOf(hashed []P, keys []preparedKey, weights []weight, sum *P) *T {
-	var bases []P // one for each run of members with the same key
-	var baseKeys []preparedKey
+func (k *keyedPoints[P]) add(p P, key preparedKey) {
+	k.points = append(k.points, p)
+	k.keys = append(k.keys, key)
+}
+
+// basesOf returns the weighted sum of the hashes in each run of members with the same key.
+func (s scheme[P, T]) basesOf(hashed []P, keys []preparedKey, weights []weight) (bases keyedPoints[P]) {
 	for lo, end := 0, 1; end <= len(keys); end++ {
 		if end == len(keys) || keys[end] != keys[lo] {
-			bases = append(bases, s.weighHashed(hashed[lo:end], weights[lo:end]))
-			baseKeys = append(baseKeys, keys[lo])
+			bases.add(s.weighHashed(hashed[lo:end], weights[lo:end]), keys[lo])
 			lo = end
 		}
 	}
-	s.clear(bases)
-	return new(s.gap(sum, bases, baseKeys))
+	return bases
+}
+
+// gapOf returns the gap of some members, given the weighted sum of their points. It overwrites their bases.
+func (s scheme[P, T]) gapOf(sum P, bases keyedPoints[P]) *T {
+	s.clear(bases.points)
+	return new(s.gap(&sum, bases.points, bases.keys))
 }

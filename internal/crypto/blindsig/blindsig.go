@@ -19,9 +19,8 @@
 //     afresh for each batch and never shown, so that chance cannot be searched for.
 //  5. Multiplication by xᵢ, b or b⁻¹ takes constant time.
 //
-// Every operation runs on the calling goroutine, and every type is safe for
-// concurrent use: callers spread batches over cores. A batch's fixed cost is
-// that of some 30 members, and batches of about BatchSize are the cheapest.
+// Every operation but Finish runs on the calling goroutine, and every type but Pending is safe for
+// concurrent use: callers spread batches over cores. Batches of about BatchSize are the cheapest.
 package blindsig
 
 import (
@@ -70,8 +69,6 @@ type Suite interface {
 	// BlindBatch prepares the request for a signature on each message. Its blinding factor
 	// derives from its secret, which only the voter may know.
 	BlindBatch(election [32]byte, messages, secrets [][32]byte) []*Request
-	// CheckBlindedBatch refuses the blinded messages that issuers must not sign. If roots are given, each must be its member's.
-	CheckBlindedBatch(blinded []Blinded, roots ...Root) []error
 	// RootOf returns a point's root, or zeros if the bytes encode no point.
 	RootOf(point [pointSize]byte) Root
 	// SignBatch checks each blinded message, and signs it with an issuer's secret share.
@@ -82,13 +79,22 @@ type Suite interface {
 
 	// NewVerifier checks the joint key, and prepares to verify under it.
 	NewVerifier(election [32]byte, joint Key) (Verifier, error)
-	// VerifyMixed checks that sigs[i] signs messages[i] for verifiers[i], which this suite
+
+	// BeginBlinded begins to check that issuers may sign some blinded messages. If roots are given, each must be its member's.
+	BeginBlinded(blinded []Blinded, roots ...Root) Pending
+	// BeginSigned begins to check that sigs[i] signs messages[i] for verifiers[i], which this suite
 	// made. It is fastest if the members that share a verifier are next to each other. If roots
 	// are given, each must be its signature's.
-	VerifyMixed(verifiers []Verifier, messages [][32]byte, sigs []Signature, roots ...Root) []error
-	// VerifyTogether is VerifyMixed without the search for culprits, which costs a pairing for each. One false signature fails them all.
-	VerifyTogether(verifiers []Verifier, messages [][32]byte, sigs []Signature, roots ...Root) []error
+	BeginSigned(verifiers []Verifier, messages [][32]byte, sigs []Signature, roots ...Root) Pending
+	// Finish returns the verdicts of each batch. They share one test for membership of G1 and one pairing
+	// check, which cost as much as beginning a hundred signatures. It may use several cores.
+	Finish(batches ...Pending) [][]error
+	// FinishTogether is Finish without the search for false signatures, which costs a pairing for each. One fails all the signatures.
+	FinishTogether(batches ...Pending) [][]error
 }
+
+// Pending is a batch whose check has begun. The suite that began it must finish it, once.
+type Pending interface{ verdicts() []error }
 
 // Verifier checks signatures under one election's joint key.
 type Verifier interface {

@@ -50,10 +50,16 @@ func blind(s Suite, election, message, secret [32]byte) *Request {
 	return s.BlindBatch(election, [][32]byte{message}, [][32]byte{secret})[0]
 }
 
-func checkBlinded(s Suite, blinded Blinded) error { return s.CheckBlindedBatch([]Blinded{blinded})[0] }
+func checkAllBlinded(s Suite, blinded []Blinded) []error { return s.Finish(s.BeginBlinded(blinded))[0] }
+
+func verifyMixed(s Suite, verifiers []Verifier, messages [][32]byte, sigs []Signature) []error {
+	return s.Finish(s.BeginSigned(verifiers, messages, sigs))[0]
+}
+
+func checkBlinded(s Suite, blinded Blinded) error { return checkAllBlinded(s, []Blinded{blinded})[0] }
 
 func (is *issuers) VerifyBatch(messages [][32]byte, sigs []Signature) []error {
-	return is.VerifyMixed(slices.Repeat([]Verifier{is.Verifier}, len(sigs)), messages, sigs)
+	return verifyMixed(is, slices.Repeat([]Verifier{is.Verifier}, len(sigs)), messages, sigs)
 }
 
 func (is *issuers) sign(t testing.TB, secret dkg.Scalar, r *Request) Share {
@@ -161,7 +167,7 @@ func TestEmptyBatches(t *testing.T) {
 	eachSuite(t, func(t *testing.T, is *issuers) {
 		shares, signErrs := is.SignBatch(is.secrets[1], nil)
 		sigs, unblindErrs := is.UnblindBatch(nil)
-		if len(shares)+len(signErrs)+len(sigs)+len(unblindErrs)+len(is.VerifyBatch(nil, nil))+len(is.CheckBlindedBatch(nil)) != 0 {
+		if len(shares)+len(signErrs)+len(sigs)+len(unblindErrs)+len(is.VerifyBatch(nil, nil))+len(checkAllBlinded(is, nil)) != 0 {
 			t.Error("an empty batch gave results")
 		}
 	})
@@ -275,7 +281,7 @@ func TestBadPointsAreRefused(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			blinded := slices.Repeat([]Blinded{request.Blinded()}, 50)
 			blinded[9] = bad
-			wantRefused(t, is.CheckBlindedBatch(blinded), 9)
+			wantRefused(t, checkAllBlinded(is, blinded), 9)
 			shares, errs := is.SignBatch(is.secrets[1], blinded)
 			wantRefused(t, errs, 9)
 			if shares[9] != (Share{}) || shares[10] != good {
@@ -338,7 +344,7 @@ func TestCredentialOfAnotherElectionIsRefused(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		wantRefused(t, is.VerifyMixed([]Verifier{other, other}, messages, sigs), 0, 1)
+		wantRefused(t, verifyMixed(is, []Verifier{other, other}, messages, sigs), 0, 1)
 	})
 }
 
@@ -383,14 +389,14 @@ func manyKeys(t testing.TB, s Suite, n, run int) (verifiers []Verifier, messages
 func TestASignatureInAMixedBatchCountsOnlyUnderItsOwnKey(t *testing.T) {
 	eachSuite(t, func(t *testing.T, is *issuers) {
 		verifiers, messages, sigs := manyKeys(t, is.Suite, 15, 3)
-		wantRefused(t, is.VerifyMixed(verifiers, messages, sigs))
-		wantRefused(t, is.VerifyTogether(verifiers, messages, sigs))
+		wantRefused(t, verifyMixed(is, verifiers, messages, sigs))
+		wantRefused(t, is.FinishTogether(is.BeginSigned(verifiers, messages, sigs))[0])
 		// Swapping two signatures leaves their unweighted sum as it was.
 		sigs[1], sigs[7] = sigs[7], sigs[1]
-		wantRefused(t, is.VerifyTogether(verifiers[:8], messages[:8], sigs[:8]), 0, 1, 2, 3, 4, 5, 6, 7)
+		wantRefused(t, is.FinishTogether(is.BeginSigned(verifiers[:8], messages[:8], sigs[:8]))[0], 0, 1, 2, 3, 4, 5, 6, 7)
 		verifiers[13] = verifiers[0]
 		sigs[3] = Signature{}
-		wantRefused(t, is.VerifyMixed(verifiers, messages, sigs), 1, 3, 7, 13)
+		wantRefused(t, verifyMixed(is, verifiers, messages, sigs), 1, 3, 7, 13)
 	})
 }
 
@@ -399,7 +405,7 @@ func BenchmarkMixedKeys(b *testing.B) {
 		verifiers, messages, sigs := manyKeys(b, BLS12381(), BatchSize, BatchSize/keys)
 		b.Run(fmt.Sprint(keys), func(b *testing.B) {
 			for b.Loop() {
-				BLS12381().VerifyMixed(verifiers, messages, sigs)
+				verifyMixed(BLS12381(), verifiers, messages, sigs)
 			}
 			b.ReportMetric(float64(b.Elapsed().Microseconds())/float64(b.N*BatchSize), "µs/member")
 		})
@@ -427,7 +433,7 @@ func BenchmarkCredential(b *testing.B) {
 			})
 		}
 		run("blind", func() { is.BlindBatch(is.election, messages, messages) })
-		run("check blinded", func() { is.CheckBlindedBatch(blinded) })
+		run("check blinded", func() { checkAllBlinded(is, blinded) })
 		run("sign", func() { is.SignBatch(is.secrets[1], blinded) })
 		run("unblind", func() { is.UnblindBatch(answers) })
 		run("verify", func() { is.VerifyBatch(messages, sigs) })

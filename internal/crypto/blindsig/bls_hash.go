@@ -55,7 +55,7 @@ func (c blsCurve) weighHashed(hashed []bls.G1Affine, w []weight) bls.G1Affine {
 	if len(hashed) <= weightDigits {
 		return c.weigh(c.land(hashed), w)
 	}
-	return fromDigitSums(c.land(digitSums(hashed, w, &sswuA)))
+	return c.fromDigitSums(c.land(digitSums(hashed, w, &sswuA)))
 }
 
 // simplifiedSWU maps each u to the isogenous curve y² = g(x) = x³ + Ax + B, as

@@ -25,6 +25,14 @@ func addAll(additions []addition, a *fp.Element) {
 	}
 }
 
+func (blsCurve) addEach(sums, terms []bls.G1Affine) {
+	additions := make([]addition, len(sums))
+	for i := range sums {
+		additions[i] = addition{&sums[i], terms[i]}
+	}
+	addAll(additions, &curveA)
+}
+
 func addSome(additions []addition, a *fp.Element) {
 	// Each slope is rise/run. A run is left at zero where there is no slope to find.
 	var rises, runs [additionsPerInversion]fp.Element

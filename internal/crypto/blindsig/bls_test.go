@@ -126,7 +126,7 @@ func TestWeighMatchesPlain(t *testing.T) {
 		for i := range points {
 			want.Add(&want, new(plainMul(points[i], big.NewInt(weights[i]))))
 		}
-		got, ok := blsCurve{}.weighChecked(points, weights)
+		got, ok := blsCurve{}.weigh(points, weights), blsCurve{}.allInGroup(points)
 		if !ok || !got.Equal(&want) {
 			t.Errorf("%d points: wrong sum, or in group = %v", n, ok)
 		}
@@ -181,13 +181,14 @@ func TestARootMustPutItsPointOnTheCurve(t *testing.T) {
 
 // With one sum for the whole batch, a point of order 3 would pass one time in three.
 func TestTorsionNeverPassesABatch(t *testing.T) {
+	var c blsCurve
 	for _, order := range []int64{3, 11} {
 		small := torsion(t, order)
 		points := somePoints(90)
 		points[17].Add(&points[17], &small)
 		points[44].Sub(&points[44], &small)
 		for range 40 {
-			if _, ok := (blsCurve{}).weighChecked(points, randomWeights(len(points))); ok || (blsCurve{}).allInGroup(points) {
+			if c.allInGroup(c.digitSums(points, randomWeights(len(points)))) || c.allInGroup(points) {
 				t.Fatalf("points with torsion of order %d passed", order)
 			}
 		}

@@ -10,24 +10,19 @@ import (
 	"hustings/internal/crypto/blindsig/g1"
 )
 
-func (blsCurve) weigh(points []bls.G1Affine, w []weight) bls.G1Affine {
-	return fromDigitSums(digitSums(points, w, &curveA))
+func (c blsCurve) weigh(points []bls.G1Affine, w []weight) bls.G1Affine {
+	return c.fromDigitSums(c.digitSums(points, w))
 }
 
-// weighChecked tests the digit sums for membership of G1, unless the points
-// themselves are fewer. If a point lies outside G1, its image in the quotient by
+func (blsCurve) digitSums(points []bls.G1Affine, w []weight) []bls.G1Affine {
+	return digitSums(points, w, &curveA)
+}
+
+// allInGroup tests digit sums, if the points are so many that computing them pays.
+// If a point lies outside G1, its image in the quotient by
 // G1 has an odd order, so the three multiples that a digit picks from are
 // distinct there. At most one of them puts that digit's sum in G1, and all the
 // sums lie in G1 with a chance of at most 3^−weightDigits.
-func (blsCurve) weighChecked(points []bls.G1Affine, w []weight) (bls.G1Affine, bool) {
-	sums := digitSums(points, w, &curveA)
-	if len(points) > len(sums) {
-		points = sums
-	}
-	return fromDigitSums(sums), g1.AllInGroup(points)
-}
-
-// allInGroup tests digit sums, as weighChecked does, if the points are so many that computing them pays.
 func (blsCurve) allInGroup(points []bls.G1Affine) bool {
 	if len(points) > 2*weightDigits {
 		points = digitSums(points, randomWeights(len(points)), &curveA)
@@ -35,7 +30,7 @@ func (blsCurve) allInGroup(points []bls.G1Affine) bool {
 	return g1.AllInGroup(points)
 }
 
-func fromDigitSums(sums []bls.G1Affine) (p bls.G1Affine) {
+func (blsCurve) fromDigitSums(sums []bls.G1Affine) (p bls.G1Affine) {
 	var total bls.G1Jac
 	for d := len(sums) - 1; d >= 0; d-- {
 		triple := total

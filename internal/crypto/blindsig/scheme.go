@@ -37,9 +37,12 @@ type curve[P, T any] interface {
 	combine(points []P, k []*big.Int) P
 	// weigh returns the sum of w[i]·points[i].
 	weigh(points []P, w []weight) P
-	// weighChecked is weigh for fresh random weights. It also reports whether
-	// every point lies in G1.
-	weighChecked(points []P, w []weight) (sum P, inGroup bool)
+	// digitSums and then fromDigitSums are weigh in two steps. Under fresh random weights, the
+	// digit sums lie in G1 only if the points do.
+	digitSums(points []P, w []weight) []P
+	fromDigitSums(sums []P) P
+	// addEach adds terms[i] to sums[i].
+	addEach(sums, terms []P)
 
 	// prepare checks a key, and does the part of a pairing that depends on it alone.
 	prepare(key Key) (preparedKey, error)
@@ -74,12 +77,6 @@ func (s scheme[P, T]) BlindBatch(election [32]byte, messages, secrets [][32]byte
 		requests[i] = &Request{blinded: s.encode(&points[i]), factor: factors[i], hashed: hashed[i]}
 	}
 	return requests
-}
-
-func (s scheme[P, T]) CheckBlindedBatch(blinded []Blinded, roots ...Root) []error {
-	b := decodeBatch(s, blinded, roots...)
-	s.dropOutsiders(b)
-	return b.errs
 }
 
 func (s scheme[P, T]) RootOf(point [pointSize]byte) Root {
@@ -132,33 +129,7 @@ type verifier[P, T any] struct {
 }
 
 func (v *verifier[P, T]) Verify(message [32]byte, sig Signature) error {
-	return v.VerifyMixed([]Verifier{v}, [][32]byte{message}, []Signature{sig})[0]
-}
-
-func (s scheme[P, T]) VerifyMixed(verifiers []Verifier, messages [][32]byte, sigs []Signature, roots ...Root) []error {
-	return s.verify(s.markForged, verifiers, messages, sigs, roots)
-}
-
-func (s scheme[P, T]) VerifyTogether(verifiers []Verifier, messages [][32]byte, sigs []Signature, roots ...Root) []error {
-	return s.verify(s.markAllIfForged, verifiers, messages, sigs, roots)
-}
-
-func (s scheme[P, T]) verify(mark func(*batch[P], []P, []preparedKey, []weight, *P), verifiers []Verifier, messages [][32]byte, sigs []Signature, roots []Root) []error {
-	if len(messages) != len(sigs) || len(verifiers) != len(sigs) {
-		panic("blindsig: verifiers, messages and signatures differ in number")
-	}
-	b := decodeBatch(s, sigs, roots...)
-	weights, sum := s.weighMembers(b)
-	inputs, keys := make([][]byte, len(b.places)), make([]preparedKey, len(b.places))
-	for i, place := range b.places {
-		v, ok := verifiers[place].(*verifier[P, T])
-		if !ok {
-			panic("blindsig: the verifier is from another suite")
-		}
-		inputs[i], keys[i] = hashInput(&v.election, &messages[place]), v.joint
-	}
-	mark(b, s.hash(inputs), keys, weights, &sum)
-	return b.errs
+	return v.Finish(v.BeginSigned([]Verifier{v}, [][32]byte{message}, []Signature{sig}))[0][0]
 }
 
 func (v *verifier[P, T]) UnblindBatch(answers []Answer) ([]Signature, []error) {
@@ -178,8 +149,11 @@ func (v *verifier[P, T]) UnblindBatch(answers []Answer) ([]Signature, []error) {
 	invertAll(factors)
 	v.mulSecret(b.points, factors)
 
-	weights := randomWeights(len(b.points))
-	v.markForged(b, hashed, slices.Repeat([]preparedKey{v.joint}, len(hashed)), weights, new(v.weigh(b.points, weights)))
+	if len(b.points) > 0 {
+		weights := randomWeights(len(b.points))
+		keys := slices.Repeat([]preparedKey{v.joint}, len(hashed))
+		v.markForged(b, hashed, keys, weights, v.gapOf(v.weigh(b.points, weights), v.basesOf(hashed, keys, weights)))
+	}
 	sigs := make([]Signature, len(answers))
 	for i, place := range b.places {
 		if b.errs[place] == nil {

@@ -113,8 +113,17 @@ func (smallCurve) weigh(points []scalar, w []weight) (sum scalar) {
 	return sum
 }
 
-func (c smallCurve) weighChecked(points []scalar, w []weight) (scalar, bool) {
-	return c.weigh(points, w), true
+// digitSums takes a whole weight for one digit, since no point lies outside the group.
+func (c smallCurve) digitSums(points []scalar, w []weight) []scalar {
+	return []scalar{c.weigh(points, w)}
+}
+
+func (smallCurve) fromDigitSums(sums []scalar) scalar { return sums[0] }
+
+func (smallCurve) addEach(sums, terms []scalar) {
+	for i := range sums {
+		sums[i].Add(&sums[i], &terms[i])
+	}
 }
 
 func (smallCurve) prepare(key Key) (preparedKey, error) {

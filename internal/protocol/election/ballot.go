@@ -53,23 +53,26 @@ func (k *ClassKeys) ballotStatement(b *Ballot) schnorr.Statement {
 	return schnorr.Statement{Transcript: t, Publics: append(publics, b.Credential), Proof: b.Proof}
 }
 
-// CheckBallots verifies parsed ballots of any classes as one batch, on the calling
-// goroutine, and returns nil for each good one. The cheap checks come first, so that a
-// malformed ballot never costs a pairing.
+// CheckBallots verifies parsed ballots of any classes as one batch, and returns nil for
+// each good one. The cheap checks come first, so that a ballot which fails one never costs a pairing.
 func (k *Keys) CheckBallots(ballots []*Ballot) []*Refusal {
-	return k.checkBallots(ballots, k.e.Blind.VerifyMixed)
+	return k.beginBallots(ballots).finishAlone(k.e)
 }
 
-// A credentialCheck is blindsig.Suite's VerifyMixed or VerifyTogether.
-type credentialCheck func([]blindsig.Verifier, [][32]byte, []blindsig.Signature, ...blindsig.Root) []error
-
-func (k *Keys) checkBallots(ballots []*Ballot, verify credentialCheck) []*Refusal {
+func (k *Keys) beginBallots(ballots []*Ballot) *begun {
 	verdicts := make(verdicts, len(ballots))
 	verdicts.note(k.checkCiphertexts(ballots), "the ballot's ciphertext")
 	statements := survivors(verdicts, ballots, func(b *Ballot) schnorr.Statement { return k.classes[b.Class].ballotStatement(b) })
 	verdicts.note(schnorr.VerifyBatch(k.e.Group, statements), "the ballot's proof")
-	verdicts.note(k.checkCredentials(survivors(verdicts, ballots, func(b *Ballot) *Ballot { return b }), verify), "the ballot's credential")
-	return verdicts
+	pending, order := k.beginCredentials(survivors(verdicts, ballots, func(b *Ballot) *Ballot { return b }))
+	return &begun{pending, func(sorted []error) []*Refusal {
+		errs := make([]error, len(sorted))
+		for j, err := range sorted {
+			errs[order[j]] = err
+		}
+		verdicts.note(errs, "the ballot's credential")
+		return verdicts
+	}}
 }
 
 // checkCiphertexts checks the elements that a ballot's proof does not: all but the first of each row.
@@ -93,9 +96,9 @@ func (k *Keys) checkCiphertexts(ballots []*Ballot) []error {
 	return errs
 }
 
-// checkCredentials verifies each ballot's credential under the key of its class.
-func (k *Keys) checkCredentials(ballots []*Ballot, verify credentialCheck) []error {
-	order := make([]int, len(ballots))
+// beginCredentials begins to verify each ballot's credential under the key of its class. The batch's member j is ballots[order[j]].
+func (k *Keys) beginCredentials(ballots []*Ballot) (pending blindsig.Pending, order []int) {
+	order = make([]int, len(ballots))
 	for i := range order {
 		order[i] = i
 	}
@@ -109,9 +112,5 @@ func (k *Keys) checkCredentials(ballots []*Ballot, verify credentialCheck) []err
 		messages[j] = ballots[i].Credential
 		signatures[j] = ballots[i].Signature
 	}
-	errs := make([]error, len(ballots))
-	for j, err := range verify(verifiers, messages, signatures, k.e.given(roots)...) {
-		errs[order[j]] = err
-	}
-	return errs
+	return k.e.Blind.BeginSigned(verifiers, messages, signatures, k.e.given(roots)...), order
 }

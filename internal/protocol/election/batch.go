@@ -3,6 +3,7 @@ package election
 import (
 	"errors"
 
+	"hustings/internal/crypto/blindsig"
 	"hustings/internal/crypto/group"
 )
 
@@ -34,6 +35,15 @@ func (v verdicts) note(errs []error, what string) {
 		errs = errs[1:]
 	}
 }
+
+// A begun is the check of some claims or ballots, all but its last step, which several can share.
+type begun struct {
+	pending blindsig.Pending
+	// conclude takes the outcome of that step, and returns nil for each good entry.
+	conclude func([]error) []*Refusal
+}
+
+func (b *begun) finishAlone(e *Election) []*Refusal { return b.conclude(e.Blind.Finish(b.pending)[0]) }
 
 var errElement = errors.New("an element is invalid or the identity")
 

@@ -39,7 +39,7 @@ type Manner int
 const (
 	// Thrifty makes batches so large that their fixed costs hardly count.
 	Thrifty Manner = iota
-	// Prompt makes batches of about 10 ms. That uses more cores, and half as much processor time again.
+	// Prompt makes batches of about 10 ms. That uses more cores, and a little more processor time.
 	Prompt
 	// Together is Prompt for a caller that needs all the entries or none. It does not search for false
 	// credentials, which is slow if there are many, so it may refuse good ballots along with a forged one.
@@ -65,10 +65,6 @@ func (s *State) Check(entries [][]byte) []Checked { return s.CheckIn(Thrifty, en
 
 // CheckIn is Check in some manner.
 func (s *State) CheckIn(manner Manner, entries [][]byte) []Checked {
-	verify := s.e.Blind.VerifyMixed
-	if manner == Together {
-		verify = s.e.Blind.VerifyTogether
-	}
 	checked := make([]Checked, len(entries))
 	var ballots, claims, notices []*Checked
 	for i, raw := range entries {
@@ -88,8 +84,34 @@ func (s *State) CheckIn(manner Manner, entries [][]byte) []Checked {
 	}
 	fewestBallots, fewestClaims := manner.fewest()
 	batches := slices.Concat(evenBatches(ballots, fewestBallots), evenBatches(claims, fewestClaims), evenBatches(notices, fewestNotices))
-	parallel.Do(len(batches), 1, func(i, _ int) { s.checkBatch(batches[i], verify) })
+	open := make([][]unsettled, len(batches))
+	parallel.Do(len(batches), 1, func(i, _ int) { open[i] = s.beginBatch(batches[i]) })
+	s.settle(manner, slices.Concat(open...))
 	return checked
+}
+
+// An unsettled is some claims or ballots, whose check has begun.
+type unsettled struct {
+	*begun
+	entries []*Checked
+}
+
+// settle finishes some checks in one step, and gives their entries the verdicts.
+func (s *State) settle(manner Manner, checks []unsettled) {
+	finish := s.e.Blind.Finish
+	if manner == Together {
+		finish = s.e.Blind.FinishTogether
+	}
+	pending := make([]blindsig.Pending, len(checks))
+	for i, check := range checks {
+		pending[i] = check.pending
+	}
+	for i, errs := range finish(pending...) {
+		for j, refusal := range checks[i].conclude(errs) {
+			checks[i].entries[j].Refusal = refusal
+			checks[i].entries[j].proved = true
+		}
+	}
 }
 
 // evenBatches cuts entries into a batch for each core, as far as their number allows.
@@ -99,7 +121,8 @@ func evenBatches(entries []*Checked, fewest int) [][]*Checked {
 	return slices.Collect(slices.Chunk(entries, max(1, size)))
 }
 
-func (s *State) checkBatch(checked []*Checked, verify credentialCheck) {
+// beginBatch checks parties' entries in full, and returns the checks that it has begun of the others.
+func (s *State) beginBatch(checked []*Checked) (checks []unsettled) {
 	for _, c := range checked {
 		c.Entry, c.Refusal = s.e.authenticate(c.Raw)
 		c.signed = true
@@ -113,7 +136,7 @@ func (s *State) checkBatch(checked []*Checked, verify credentialCheck) {
 		claims            []*Claim
 		places            [][]keyPlace
 		ballots           []*Ballot
-		claimAt, ballotAt []int
+		claimAt, ballotAt []*Checked
 	)
 	s.mu.RLock()
 	keys := s.setup.keys
@@ -123,29 +146,27 @@ func (s *State) checkBatch(checked []*Checked, verify credentialCheck) {
 			if k := s.roll.keyPlaces(entry); k != nil && keys != nil {
 				claims = append(claims, entry)
 				places = append(places, k)
-				claimAt = append(claimAt, i)
+				claimAt = append(claimAt, checked[i])
 			}
 		case *Ballot:
 			if keys != nil {
 				ballots = append(ballots, entry)
-				ballotAt = append(ballotAt, i)
+				ballotAt = append(ballotAt, checked[i])
 			}
 		}
 	}
 	s.mu.RUnlock()
 
-	settle := func(at []int, refusals []*Refusal) {
-		for j, refusal := range refusals {
-			checked[at[j]].Refusal = refusal
-			checked[at[j]].proved = true
+	if len(claims) > 0 {
+		check := s.judgeClaims(keys, claims, places)
+		if check != nil {
+			checks = append(checks, unsettled{check, claimAt})
 		}
 	}
-	if len(claims) > 0 {
-		settle(claimAt, s.judgeClaims(keys, claims, places))
-	}
 	if len(ballots) > 0 {
-		settle(ballotAt, keys.checkBallots(ballots, verify))
+		checks = append(checks, unsettled{keys.beginBallots(ballots), ballotAt})
 	}
+	return checks
 }
 
 // verdict finishes the checks on an entry that the rules allow.

@@ -137,11 +137,11 @@ func (x *Claim) check(s *State) *Refusal {
 }
 
 func (x *Claim) verify(s *State) *Refusal {
-	verdicts := s.judgeClaims(s.setup.keys, []*Claim{x}, [][]keyPlace{s.roll.keyPlaces(x)})
-	if verdicts == nil {
+	check := s.judgeClaims(s.setup.keys, []*Claim{x}, [][]keyPlace{s.roll.keyPlaces(x)})
+	if check == nil {
 		return refuse(TooEarly, "the claim cannot be checked yet: %v", s.Err())
 	}
-	return verdicts[0]
+	return check.finishAlone(s.e)[0]
 }
 
 // OrderCodes checks that codes are one member's, one from each registrar, and returns
@@ -198,13 +198,15 @@ func (k *ClassKeys) claimStatement(c *Claim, codeKeys []group.Element) schnorr.S
 	return schnorr.Statement{Transcript: t, Publics: codeKeys, Proof: c.Proof}
 }
 
-// checkClaims verifies claims[i] under the code keys in codeKeys[i].
-func (k *Keys) checkClaims(claims []*Claim, codeKeys [][]group.Element) []*Refusal {
+// beginClaims begins to verify claims[i] under the code keys in codeKeys[i].
+func (k *Keys) beginClaims(claims []*Claim, codeKeys [][]group.Element) *begun {
 	verdicts := k.checkClaimProofs(claims, codeKeys)
 	blinded := survivors(verdicts, claims, func(c *Claim) blindsig.Blinded { return c.Blinded })
 	roots := survivors(verdicts, claims, func(c *Claim) blindsig.Root { return c.Root })
-	verdicts.note(k.e.Blind.CheckBlindedBatch(blinded, k.e.given(roots)...), "the claim's blinded credential")
-	return verdicts
+	return &begun{k.e.Blind.BeginBlinded(blinded, k.e.given(roots)...), func(errs []error) []*Refusal {
+		verdicts.note(errs, "the claim's blinded credential")
+		return verdicts
+	}}
 }
 
 // CheckClaimProofs verifies, on the calling goroutine, that claims are signed under

@@ -79,14 +79,14 @@ func readKeys(claims [][]keyPlace) ([][]group.Element, error) {
 	return keys, nil
 }
 
-// judgeClaims verifies claims under the keys at their places. If a key cannot be read, it returns nil, and Err says why.
-func (s *State) judgeClaims(keys *Keys, claims []*Claim, places [][]keyPlace) []*Refusal {
+// judgeClaims begins to verify claims under the keys at their places. If a key cannot be read, it returns nil, and Err says why.
+func (s *State) judgeClaims(keys *Keys, claims []*Claim, places [][]keyPlace) *begun {
 	codeKeys, err := readKeys(places)
 	if err != nil {
 		s.unreadable.Store(&err)
 		return nil
 	}
-	return keys.checkClaims(claims, codeKeys)
+	return keys.beginClaims(claims, codeKeys)
 }
 
 // Err says why a code key could once not be read. Check then left its claim unproved, or Apply refused it, through
