@@ -1,6 +1,7 @@
 package node
 
 import (
+	"context"
 	"crypto/tls"
 	"errors"
 	"net"
@@ -97,5 +98,37 @@ func TestNoHandshakeForOneWhoHasLeft(t *testing.T) {
 		}
 		_ = tls.Server(conn, config).Handshake()
 		conn.Close()
+	}
+}
+
+// A member's own connection keeps its cork. A proxy's, which has no TLS, and another party's do not.
+func TestWhoIsCorked(t *testing.T) {
+	l := &gatedListener{Listener: must(savePackets(must(net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})))), gate: new(gate)}
+	defer l.Close()
+	l.gate.room = func(int) int { return 1 }
+	for who, want := range map[string]int{"member": 1, "proxy": 0, "party": 0} {
+		client := must(net.Dial("tcp", l.Addr().String()))
+		defer client.Close()
+		must(client.Write([]byte{0}))
+		conn := must(l.Accept())
+		defer conn.Close()
+		raw := conn.(*gatedConn).socket.(*corkedConn).raw
+		if who != "proxy" {
+			conn = tls.Server(conn, new(tls.Config))
+		}
+		limiter := newLimiter(publicMemory, 1)
+		ctx := limiter.accept(t.Context(), conn)
+		if who == "party" {
+			request := &queueItem{limiter: limiter, conn: limiter.connections[conn]}
+			Favour(context.WithValue(ctx, requestKey{}, request), election.Party{Role: election.Issuer})
+		}
+		var got int
+		err := control(raw, func(fd int) (err error) {
+			got, err = syscall.GetsockoptInt(fd, syscall.IPPROTO_TCP, syscall.TCP_CORK)
+			return err
+		})
+		if got != want || err != nil {
+			t.Errorf("a %s's cork is %d, not %d: %v", who, got, want, err)
+		}
 	}
 }
