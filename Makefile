@@ -8,7 +8,7 @@ GOTESTSUM := gotest.tools/gotestsum@v1.13.0
 PEBBLE := github.com/letsencrypt/pebble/v2/cmd/...@v2.10.3
 WEB_PACKAGES := web/node_modules/.package-lock.json
 
-.PHONY: judge planted model tools haproxy postfix every-path emulated race fuzz second-check pages browser build demo test lint install release clean
+.PHONY: judge planted model tools haproxy postfix every-path emulated race fuzz second-check pages browser build demo test quick suite-packages suite-commands suite-web lint install release clean
 
 build: pages
 	$(TUNED) go build -trimpath -ldflags='$(STAMP)' -o bin/ $(PROGRAMS)
@@ -22,14 +22,52 @@ QUOTA := $(shell awk '$$1 != "max" { print int(($$1 + $$2 - 1) / $$2) }' /sys/fs
 CORES := $(shell OMP_THREAD_LIMIT=$(QUOTA) nproc 2>/dev/null || echo 4)
 # Most slow tests run a whole cluster. Go would start one package for each core, and in each of them one test for
 # each core, and the clusters would starve one another. So at most two tests run for each core.
-PACKAGES_AT_ONCE = $(shell echo $$(($(CORES) < 8 ? 1 : $(CORES) / 4)))
+eighths_of_cores = $(shell echo $$((($(CORES) * $1 + 7) / 8)))
 tests_at_once = $(shell echo $$(($(CORES) < $1 ? $(CORES) : $1)))
+# Much of a test's time goes in waiting for a poll to close, so a large machine divides its cores among the suites,
+# and runs them side by side. Give SIDE_BY_SIDE=0 if other work shares it. See journal/the-tests-in-six-minutes.md.
+SIDE_BY_SIDE := $(shell echo $$(($(CORES) >= 16)))
+ifeq ($(SIDE_BY_SIDE),1)
+SUITES_AT_ONCE := 3
+PACKAGES_AT_ONCE := $(call eighths_of_cores,1)
+WEB_FILES_AT_ONCE := $(call eighths_of_cores,3)
+else
+SUITES_AT_ONCE := 1
+PACKAGES_AT_ONCE := $(shell echo $$(($(CORES) < 8 ? 1 : $(CORES) / 4)))
+WEB_FILES_AT_ONCE := $(call eighths_of_cores,4)
+endif
+SUITES := --no-print-directory --jobs=$(SUITES_AT_ONCE)
 # The summary at the end names each test that was skipped or failed as expected, and says why.
+GO_TEST := $(TUNED) bin/gotestsum --format pkgname -- -timeout 60m
+COMMANDS := cmd/hustings
+LEFT_OUT :=
+WEB_FLAGS :=
+
+# What the suites share is compiled first, on all the cores. Each test of the web folder that starts
+# a cluster would otherwise compile the same packages at the same time.
 test: build browser postfix tools bin/pebble bin/gotestsum
-	$(TUNED) bin/gotestsum --format pkgname -- -p $(PACKAGES_AT_ONCE) -parallel $(call tests_at_once,8) -timeout 60m ./...
-	CGO_ENABLED=0 go test ./internal/crypto/...
-	cd web && npm test
+	$(TUNED) go build ./...
+	go build ./web/test/cluster ./audit
+	$(MAKE) $(SUITES) suite-packages suite-commands suite-web
+
+# Leaves out the browsers, and each package or file that takes more than half a minute.
+SLOW_PACKAGES := internal/party/board internal/party/mixer internal/party/registrar internal/rehearsal internal/server/hotstuff/simulation voter
+quick: build bin/pebble bin/gotestsum
+	$(MAKE) $(SUITES) suite-packages suite-web LEFT_OUT='$(SLOW_PACKAGES)' PACKAGES_AT_ONCE=$(call eighths_of_cores,4) WEB_FLAGS=--quick
+
+# The suites build nothing, so run them through one of the two goals above.
+suite-packages:
+	packages=$$($(TUNED) go list ./... | grep -Fvx $(addprefix -e hustings/,$(COMMANDS) $(LEFT_OUT))) && \
+		$(GO_TEST) -p $(PACKAGES_AT_ONCE) -parallel $(call tests_at_once,8) $$packages
+
+# This suite ends first, so it also takes the portable arithmetic, and the check against Tessera.
+suite-commands:
+	$(GO_TEST) -parallel $(call tests_at_once,12) ./$(COMMANDS)
+	CGO_ENABLED=0 go test -p $(PACKAGES_AT_ONCE) ./internal/crypto/...
 	go test -C internal/protocol/record/tessera ./...
+
+suite-web:
+	cd web && npm test -- --at-once $(WEB_FILES_AT_ONCE) $(WEB_FLAGS)
 
 # The packages whose goroutines share state. The race detector needs cgo and a C compiler.
 CONCURRENT := ./internal/party/... ./internal/server/... ./internal/setup/... ./internal/util/... ./internal/protocol/chunk/... ./internal/transport/... \
@@ -121,7 +159,7 @@ postfix:
 TOOL_PATH := $(PATH):/usr/sbin:$(CURDIR)/bin/tools/usr/bin:$(CURDIR)/bin/tools/usr/sbin
 lacks = $(if $(shell PATH='$(TOOL_PATH)'; command -v $1),,$2)
 TOOLS = $(call lacks,nginx,nginx) $(call lacks,caddy,caddy) $(call lacks,promtool,prometheus)
-test: export PATH := $(TOOL_PATH)
+test quick: export PATH := $(TOOL_PATH)
 tools: haproxy
 	@test -z "$(strip $(TOOLS))" || { $$(test "$$(id -u)" = 0 || echo sudo) apt-get update -q && mkdir -p bin/tools && cd bin/tools && \
 		apt-get download -q $(TOOLS) $$(apt-cache -q search --names-only '^promtool$$' | cut -d' ' -f1) && for deb in *.deb; do \

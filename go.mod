@@ -20,6 +20,7 @@ require (
 	github.com/ncruces/go-sqlite3 v0.39.1 // a registrar's members and history, without cgo
 	github.com/pelletier/go-toml/v2 v2.4.3 // the election file and cards, with line numbers for errors
 	github.com/prometheus/client_golang v1.25.0 // metrics
+	github.com/prometheus/procfs v0.22.0 // tests only: the memory and processor time of a process
 	github.com/rogpeppe/go-internal v1.16.0 // tests only: scripts of commands
 	github.com/spf13/cobra v1.10.2 // commands, flags and shell completion
 	github.com/spf13/pflag v1.0.10 // cobra's flags, to list those that a service needs
@@ -28,7 +29,7 @@ require (
 	golang.org/x/crypto/x509roots/fallback v0.0.0-20261030153154-30a33513ff6d // the release only: the image's certificate authorities
 	golang.org/x/image v0.49.0 // shrinking the logo and photographs
 	golang.org/x/mod v0.44.0 // tlog: the log's Merkle tree, tiles and proofs
-	golang.org/x/net v0.65.0 // HTTP/2 frames, for the floods of a rehearsal
+	golang.org/x/net v0.65.0 // mail domains outside ASCII, and HTTP/2 frames for a rehearsal's devices and floods
 	golang.org/x/oauth2 v0.38.0 // the code flow and PKCE of that sign-in
 	golang.org/x/sync v0.25.0 // errgroup and semaphore
 	golang.org/x/sys v0.51.0 // system calls that package syscall lacks
@@ -38,8 +39,6 @@ require (
 	pgregory.net/rapid v1.3.0 // tests only: properties
 	rsc.io/qr v0.2.0 // QR codes in letters
 )
-
-require github.com/prometheus/procfs v0.22.0
 
 require (
 	filippo.io/hpke v0.4.0 // indirect

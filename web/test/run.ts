@@ -1,0 +1,67 @@
+/**
+ * Runs every test file below web/, the slowest first. `node --test` would start them in the order of their names,
+ * and end with one long file running alone.
+ *
+ *     tsx test/run.ts [--at-once FILES] [--quick]
+ */
+import { readdirSync } from "node:fs";
+import { availableParallelism } from "node:os";
+import { posix } from "node:path";
+import { run } from "node:test";
+import { spec } from "node:test/reporters";
+import { fileURLToPath } from "node:url";
+import { parseArgs } from "node:util";
+
+/** The files that take more than half a minute, longest first. Browser tests of less than a minute need no place here. */
+const SLOW = [
+  "test/letters.test.ts",
+  "test/engines.test.ts",
+  "test/tabs.test.ts",
+  "checker/agreement.test.ts",
+  "test/mishaps.test.ts",
+  "test/screens.test.ts",
+  "test/interruptions.test.ts",
+  "test/changes.test.ts",
+  "test/vote.test.ts",
+  "test/federation.test.ts",
+  "test/frozen.test.ts",
+  "test/accidents.test.ts",
+  "test/check.test.ts",
+  "test/statements.test.ts",
+  "test/desk.test.ts",
+  "test/closing.test.ts",
+  "test/board.test.ts",
+  "test/paper.test.ts",
+  "test/hosting.test.ts",
+  "test/codepages.test.ts",
+  "checker/walks.test.ts",
+  "checker/http.test.ts",
+];
+
+function testFiles(folder: string): string[] {
+  return readdirSync(folder, { withFileTypes: true }).flatMap((entry) => {
+    const path = posix.join(folder, entry.name);
+    if (entry.isDirectory() && entry.name !== "node_modules") return testFiles(path);
+    return path.endsWith(".test.ts") ? [path] : [];
+  });
+}
+
+const { values } = parseArgs({
+  options: {
+    "at-once": { type: "string", default: String(Math.ceil(availableParallelism() / 2)) },
+    // --quick ends within a minute, and is off since it leaves out the browsers and the slow files. Turn it on
+    // between edits, as `make quick` does. See journal/the-tests-in-six-minutes.md.
+    quick: { type: "boolean", default: false },
+  },
+});
+
+process.chdir(fileURLToPath(new URL("..", import.meta.url)));
+const others = testFiles(".").filter((file) => !SLOW.includes(file));
+const inBrowsers = others.filter((file) => file.startsWith("test/"));
+const quick = others.filter((file) => !inBrowsers.includes(file));
+const files = values.quick ? quick : [...SLOW, ...inBrowsers, ...quick];
+
+run({ files, concurrency: Number(values["at-once"]) })
+  .on("test:fail", () => (process.exitCode = 1))
+  .pipe(new spec())
+  .pipe(process.stdout);
