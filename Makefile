@@ -180,7 +180,7 @@ install: $(if $(SUDO_USER),,build)
 
 # The same commit gives the same bytes on any machine. dist/SHA256SUMS lists them.
 PLATFORMS := linux-amd64 linux-arm64 darwin-amd64 darwin-arm64 windows-amd64
-DOCUMENTS := LICENSE README.md CHANGELOG.md docs journal
+DOCUMENTS := LICENSE README.md CHANGELOG.md docs
 release: pages every-path
 	rm -rf dist && mkdir dist
 	set -e; for platform in $(PLATFORMS); do \
