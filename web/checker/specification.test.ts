@@ -15,7 +15,7 @@ const DEFINITION = /^(?:\| |- \*\*)((?:GRP-|[A-Z])\d+)(?: \||\.\*\*)/gm;
 
 test("no two checks have the same number", () => {
   // Version 1 has its own form of the shuffle's checks.
-  const numbers = found(/(?<!older)\.md$/, DEFINITION);
+  const numbers = found(/(?<!versions)\.md$/, DEFINITION);
   assert.ok(numbers.length > 100);
   assert.deepEqual(
     numbers.filter((number, i) => numbers.indexOf(number) < i),
