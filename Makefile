@@ -60,11 +60,12 @@ suite-packages:
 	packages=$$($(TUNED) go list ./... | grep -Fvx $(addprefix -e hustings/,$(COMMANDS) $(LEFT_OUT))) && \
 		$(GO_TEST) -p $(PACKAGES_AT_ONCE) -parallel $(call tests_at_once,8) $$packages
 
-# This suite ends first, so it also takes the portable arithmetic, and the check against Tessera.
+# This suite ends first, so it also takes the portable arithmetic, and the tests of the two other Go modules.
 suite-commands:
 	$(GO_TEST) -parallel $(call tests_at_once,12) ./$(COMMANDS)
 	CGO_ENABLED=0 go test -p $(PACKAGES_AT_ONCE) ./internal/crypto/...
 	go test -C internal/protocol/record/tessera ./...
+	$(TUNED) go test -C judge .
 
 suite-web:
 	cd web && npm test -- --at-once $(WEB_FILES_AT_ONCE) $(WEB_FLAGS)
