@@ -37,7 +37,7 @@ type problem struct {
 
 func (s *Server) edit(_ context.Context, c change) (_ *draft, err error) {
 	for _, edit := range c.Edits {
-		c.Text, err = edit.Apply(c.Text)
+		c.Text, err = apply(edit, c.Text)
 		if err != nil {
 			return nil, err
 		}

@@ -16,6 +16,7 @@ import (
 
 	"hustings/internal/party/officer"
 	"hustings/internal/server/partykey"
+	"hustings/internal/util/tomledit"
 )
 
 func must[T any](value T, err error) T {
@@ -96,5 +97,25 @@ func TestSaveLosesNothing(t *testing.T) {
 		if _, err := readFile(s.file); err == nil {
 			t.Error("a file in Latin-1 was opened")
 		}
+	}
+}
+
+// The officer clears one group's name, and then types another.
+func TestSettingsFollowARenamedGroup(t *testing.T) {
+	const text = `claim_carriers = ["A Firm","North"]
+[[resend]]
+registrar = "North" # for now
+[[sign_in]]
+registrar = "South"
+portal_owner = "North"
+[[group]]
+name = "South"
+[[group]]
+name = "North"
+`
+	edits := []tomledit.Edit{{Do: "set", Path: "group/1/name"}, {Do: "set", Path: "group/1/name", Value: "East"}}
+	got := must(serve(t, "").edit(t.Context(), change{text, edits})).Text
+	if got != strings.ReplaceAll(text, "North", "East") {
+		t.Error(got)
 	}
 }
