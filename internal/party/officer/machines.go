@@ -9,15 +9,9 @@ import (
 
 // writeMachines says what the servers need if the roll is as long as the election allows.
 func (p Preview) writeMachines(out io.Writer) error {
-	m := &p.Manifest
-	ciphertext, err := m.LongestCiphertext()
+	all, err := sizing.Largest(&p.Manifest)
 	if err != nil {
 		return err
-	}
-	// A club's file names no parties, and it has one of each.
-	all := sizing.Poll{
-		Members: int64(m.MaxSlots()), Ballots: int64(m.MaxSlots()), Ciphertext: int64(ciphertext),
-		Registrars: int64(max(1, len(m.Registrars))), Mixers: int64(max(1, len(m.Mixers))),
 	}
 	quarter := all
 	quarter.Ballots /= 4

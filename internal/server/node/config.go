@@ -15,6 +15,7 @@ import (
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
 	"hustings/internal/server/partykey"
+	"hustings/internal/server/sizing"
 	"hustings/internal/transport/addressbook"
 	"hustings/internal/util/durable"
 )
@@ -168,6 +169,7 @@ func (c Config) Run(ctx context.Context, role election.Role, run func(context.Co
 		if err != nil {
 			return err
 		}
+		n.checkDisk()
 		err = run(ctx, n)
 		n.Close()
 		if !errors.Is(err, ErrRestart) {
@@ -175,6 +177,17 @@ func (c Config) Run(ctx context.Context, role election.Role, run func(context.Co
 		}
 		// Its successor may have come meanwhile, and must not be displaced in turn.
 		c.Restored = false
+	}
+}
+
+// checkDisk only warns, since the estimate is for a full roll on which everyone votes.
+func (n *Node) checkDisk() {
+	dir := n.KeyDir
+	if HasData(n.Self.Role) {
+		dir = n.DataDir
+	}
+	if err := sizing.CheckDisk(&n.Election.Manifest, dir, n.Self.Role); err != nil {
+		n.Log.Warn("check the size of the disk", "error", err)
 	}
 }
 

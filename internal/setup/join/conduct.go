@@ -7,7 +7,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"hustings/internal/protocol/election"
 	"hustings/internal/server/node"
+	"hustings/internal/server/sizing"
 	"hustings/internal/setup"
 	"hustings/internal/util/wait"
 )
@@ -28,10 +30,13 @@ type task func(context.Context, *stages) error
 // conduct starts the nodes, and then takes the steps of the other seats, which need the board.
 func (c *Config) conduct(ctx context.Context, seats []*joining, take part) error {
 	var nodes, steps []task
-	for _, j := range seats {
+	for i, j := range seats {
 		id, err := j.files().Load(j.Role)
 		if err != nil {
 			return err
+		}
+		if i == 0 {
+			c.checkDisk(id.Election, seats)
 		}
 		c.say("You are %s in the election %s.", id.Self, id.Election.Fingerprint())
 		// The folder is free as soon as the part is over, for a service or for the role's other commands.
@@ -52,6 +57,17 @@ func (c *Config) conduct(ctx context.Context, seats []*joining, take part) error
 		return c.serve(ctx, nodes, steps)
 	}
 	return takeSteps(ctx, steps)
+}
+
+// checkDisk adds up the seats' needs, since they share the working folder.
+func (c *Config) checkDisk(e *election.Election, seats []*joining) {
+	var roles []election.Role
+	for _, j := range seats {
+		roles = append(roles, j.Role)
+	}
+	if err := sizing.CheckDisk(&e.Manifest, ".", roles...); err != nil {
+		c.Warn(err)
+	}
 }
 
 func takeSteps(ctx context.Context, steps []task) (err error) {
