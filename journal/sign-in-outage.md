@@ -1,10 +1,11 @@
 # An outage of sign-in does not put off the close
 
-This is open. A member who signs in needs the portal, the code page and the registrar's `roll serve`. Each is one process, which the replicas know nothing of. If one is down in the last hour, the poll closes on time, and members who had not signed in lose their vote.
+This is open, and `TestAnOutageOfSignInPutsOffTheClose` is expected to fail. A member who signs in needs the portal, the code page and the registrar's `roll serve`. Each is one process, which the replicas know nothing of. If one is down in the last hour, the poll closes on time, and members who had not signed in lose their vote.
 
 | option | why it was or was not taken |
 | --- | --- |
 | Replicas ask the page, and hold the poll open while it fails. | Not built. One registrar, or one portal's owner, could then keep the poll open at will. Today that takes a majority of the issuers, or all the intake nodes. |
+| The same, for a limited time. | Not built. A limit short enough to give nobody power outlasts few outages, and every replica would have to reach a portal that it does not otherwise need. |
 | `roll serve` reports its outage on the log. | Not built. It gives the same power, and a dead process reports nothing. |
 | The night watch asks the page and the portal, and a person extends the poll. | Built. It changes no format, and an extension is public. |
 

@@ -24,7 +24,10 @@ import (
 	"hustings/internal/party/registrar/attend"
 	"hustings/internal/party/registrar/codepage"
 	"hustings/internal/protocol/election"
+	"hustings/internal/protocol/record"
 	"hustings/internal/server/site"
+	"hustings/internal/testkit/bugtest"
+	"hustings/internal/transport/hedge"
 	"hustings/internal/util/wait"
 )
 
@@ -141,6 +144,25 @@ func TestPortalCannotMoveTheMailedCode(t *testing.T) {
 	o.send(registrar.Selection{})
 	if mailedThere() != 1 {
 		t.Error("a confirmed address gets no code")
+	}
+}
+
+// The code page and the portal fail every request from the start, so no member can ever vote.
+func TestAnOutageOfSignInPutsOffTheClose(t *testing.T) {
+	bugtest.Expect(t, "journal/sign-in-outage.md", "while nobody could sign in")
+	down := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusServiceUnavailable) }))
+	defer down.Close()
+	p := editedPoll(t, numbered(0, 2), func(m *election.Manifest) {
+		withPortal(down.URL, down.URL+"/portal")(m)
+		m.Closes = m.Opens + 1
+		m.ClosesByHand = false
+	})
+	c := p.Cluster()
+	// The closing time is set only now, since the set-up may take any time.
+	c.Submit(c.Sign(&election.Extend{Deadline: time.Now().Unix() + 3}))
+	p.Open()
+	if _, err := hedge.Retry(c.Ctx, func() ([]*record.Receipt, error) { return c.Officer.Board.Entries(c.Ctx, 0, 1, election.KindLastCall) }); err == nil {
+		t.Error("the last call came while nobody could sign in")
 	}
 }
 
