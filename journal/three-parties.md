@@ -36,3 +36,19 @@ These were weighed on paper, and only the chosen ones were built.
 
 The test's `systemctl` is a script that starts each node as the unit does. The unit's second state folder, for the shared certificates, has passed only `systemd-analyze verify`. Sharing them is tested against Pebble, in `TestNodesShareACMEPort`.
 The outsider's `join --acme --service` also ran once in a network namespace, with Pebble and port 443. Its three nodes served two host names with two certificates, before and after they became services.
+
+## A registrar's services
+
+`roll serve` and the code page were left out of `service` and `restore`, so a reboot stopped sign-in without a word. Both need things that no backup holds, such as the mail password. So `service`, `join` and `restore` now take their flags, and warn a registrar who needs them and gives none.
+
+| question | chosen | passed over, and why |
+| --- | --- | --- |
+| Where `roll serve` runs | In the registrar's own folder, as its owner, under a unit that the command writes. | A move to the user `hustings`, as for a node: the public nodes could then read the key to every code, and the registrar's daily commands would change their folder. |
+| The code page | One more instance of `hustings@`, which gets only the manifest. On a machine of its own, `restore` fetches that with no backup. | A restore from the backup, as for a front: it would show every key to the most exposed machine. |
+
+Neither unit has run under a real systemd. `TestThreeParties` starts both through its script, and `TestTheRollsUnit` gives the written one to `systemd-analyze verify`.
+
+## A disk that is too small
+
+Only the officer's `preview` gave the disk that a poll needs. `join` and `restore` now add up the needs of a machine's roles, and each node compares its own at every start. They warn and go on, since the estimate is for a full roll on which everyone votes,
+and a node that refused to restart during a poll would do more harm than a disk that may fill. The warning gives the turnout that would fit.

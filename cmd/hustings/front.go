@@ -63,7 +63,7 @@ func newFrontServiceCommand(frontFlags *pflag.FlagSet) *cobra.Command {
 			cmd.Flags().Visit(func(flag *pflag.Flag) { given[flag.Name] = flag.Value.String() })
 			unit, err := systemd.InstallFront(cmd.Context(), given)
 			if err == nil {
-				cmd.Printf("%s is running in %s, and starts with the machine. Its log: journalctl -u %[1]s\n", unit.Name, unit.Home)
+				sayInstalled(cmd, unit)
 			}
 			return err
 		},

@@ -62,7 +62,7 @@ func (j *joinFlags) accept(invitations setup.Invitations) (err error) {
 	if slices.Contains(roles, election.Registrar) != (j.members != "") {
 		return errors.New("a registrar, and no other party, gives its member list with --members")
 	}
-	j.Seats, err = j.machine.seats(roles, len(roles) > 1)
+	j.Seats, err = j.machine.seats(j.withCodePage(roles), len(roles) > 1)
 	if err != nil {
 		return err
 	}
@@ -90,11 +90,36 @@ type joinFlags struct {
 	list    importer
 	members string
 	service bool
+	more    registrarServices
+}
+
+// withCodePage adds to some roles the code page, if the machine has one.
+func (j *joinFlags) withCodePage(roles []election.Role) []election.Role {
+	if j.more.page == "" {
+		return roles
+	}
+	return append(slices.Clone(roles), codePageRole)
+}
+
+// checkMore finds a mistake in the flags for a registrar's services now, and not after days of waiting for the manifest.
+func (j *joinFlags) checkMore() error {
+	mayBeRegistrar := func(seat join.Seat) bool { return seat.Role == election.Registrar || seat.Role == partykey.AnyRole }
+	switch {
+	case !j.more.areAsked():
+		return nil
+	case !j.service:
+		return cli.Usagef("--code-page and the flags for 'roll serve' need --service: without systemd, run 'hustings code-page' and 'hustings roll serve' yourself")
+	case !slices.ContainsFunc(j.Seats, mayBeRegistrar) && (len(j.Seats) > 0 || j.Front != nil || j.more.serveArguments() != nil):
+		return cli.Usagef("'roll serve' is for a registrar's machine, and --code-page for that or for a machine of its own")
+	}
+	_, err := service.ThisMachine(systemRoot)
+	return err
 }
 
 func (j *joinFlags) add(cmd *cobra.Command) {
 	j.machine.add(cmd)
 	j.list.addFlags(cmd)
+	j.more.add(cmd)
 	cmd.Flags().StringVar(&j.members, "members", "", "a registrar's member list, a CSV or .xlsx `file`")
 	cmd.Flags().StringVar(&j.Fingerprint, "fingerprint", "", "the `fingerprint` that you have heard from the others, in place of being asked for it")
 	// --service saves the command 'hustings service', and is off since it needs root and systemd. Turn it on where you have both. See journal/three-parties.md.
@@ -104,6 +129,9 @@ func (j *joinFlags) add(cmd *cobra.Command) {
 }
 
 func (j *joinFlags) run(cmd *cobra.Command, steps func() error) error {
+	if err := j.checkMore(); err != nil {
+		return err
+	}
 	runsHere := func(seat join.Seat) bool {
 		return seat.Role == partykey.AnyRole || node.IsOnline(seat.Role) && !seat.Elsewhere
 	}
@@ -133,5 +161,8 @@ func (j *joinFlags) run(cmd *cobra.Command, steps func() error) error {
 	if err != nil && cmd.Context().Err() != nil {
 		return cli.WithHint(errors.New("interrupted"), "give the same command again, and it goes on where it stopped")
 	}
-	return err
+	if err != nil || !j.service {
+		return err
+	}
+	return j.more.install(cmd, j.machine.options(codePageRole, newCodePageCommand()))
 }

@@ -32,7 +32,8 @@ func newRestoreCommand() *cobra.Command {
 		Long: "In an empty folder, restores a party's key, or a group's keys for the roles that you name, and fetches the manifest\n" +
 			"and the address book from the replica at URL. The nodes then run. With --host, --public or --peer they sign those new\n" +
 			"addresses, and every other node follows within seconds. The old machine stops when it hears of the new one,\n" +
-			"even at the same addresses. A registrar also gives its member list. If it stops, give the same command again.",
+			"even at the same addresses. A registrar also gives its member list. If it stops, give the same command again.\n" +
+			"With --service, a registrar adds the flags of 'hustings roll serve'. A machine that has only --code-page needs no backup.",
 		Example: `  hustings restore https://board.south.example --backup /media/stick/north.backup --fingerprint FINGERPRINT \
     --roles board,issuer --acme --service`,
 		Args: cobra.ExactArgs(1),
@@ -46,12 +47,15 @@ func newRestoreCommand() *cobra.Command {
 	flags.StringVar(&r.issuer, "node", "", "for an issuer's front, the `URL` of the issuer's own listener")
 	r.backup.secret.addFlag(cmd)
 	cmd.Flag("fingerprint").Usage = "the election's `fingerprint`, as the officer published it"
-	cli.Require(cmd, "backup", "fingerprint")
+	cli.Require(cmd, "fingerprint")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		if err := errors.Join(officer.CheckPublic(args[0]), r.arrange()); err != nil {
 			return cli.WrongCall(err)
 		}
 		return r.run(cmd, func() error {
+			if r.isOnlyCodePage() {
+				return r.RestoreManifest(cmd.Context(), args[0])
+			}
 			rings, err := r.readBackups(cmd)
 			if err != nil {
 				return err
@@ -64,8 +68,16 @@ func newRestoreCommand() *cobra.Command {
 
 func (r *restoring) namesItsParts() bool { return r.roles != nil || r.front != "" }
 
+func (r *restoring) isOnlyCodePage() bool { return r.more.page != "" && !r.namesItsParts() }
+
 // arrange works out the machine's seats and its front.
 func (r *restoring) arrange() (err error) {
+	switch {
+	case r.isOnlyCodePage() && r.backups != nil:
+		return errors.New("a code page needs no key: leave out --backup, or name this machine's --roles too")
+	case !r.isOnlyCodePage() && r.backups == nil:
+		return errors.New("give the backup's file with --backup")
+	}
 	var roles []election.Role
 	for _, name := range r.roles {
 		role := election.Role(name)
@@ -77,7 +89,8 @@ func (r *restoring) arrange() (err error) {
 	if r.front != "" {
 		roles = append(roles, frontRole)
 	}
-	if !r.namesItsParts() {
+	roles = r.withCodePage(roles)
+	if roles == nil {
 		roles = append(roles, partykey.AnyRole)
 	}
 	intakeURL := r.machine.own["public"][election.Intake]

@@ -13,7 +13,9 @@ import (
 	"hustings/internal/party/registrar"
 	"hustings/internal/party/registrar/attend"
 	"hustings/internal/party/registrar/codepage"
+	"hustings/internal/party/registrar/letter"
 	"hustings/internal/protocol/election"
+	"hustings/internal/server/node"
 )
 
 // clientSecretVariable holds the registrar's secret at the portal. No flag does, since other users can see flags.
@@ -42,6 +44,47 @@ func (p *portalFlags) open(cmd *cobra.Command, page election.CodePage) (_ *atten
 	return attend.OpenPortal(cmd.Context(), page, p.clientID, secret)
 }
 
+// serveFlags are those of 'roll serve'.
+type serveFlags struct {
+	mail   mailFlags
+	portal portalFlags
+	letter letter.Options
+	noMail bool
+}
+
+func (s *serveFlags) add(cmd *cobra.Command) {
+	s.mail.add(cmd)
+	s.portal.add(cmd)
+	letterFlags(cmd, &s.letter)
+	cmd.MarkFlagsRequiredTogether("smtp", "from")
+	// --no-mail lets a registrar do without a mail server, and is off since mailed members would wait in vain. Turn it on if every code goes on paper.
+	// See journal/code-pages.md.
+	cmd.Flags().BoolVar(&s.noMail, "no-mail", false, "take requests for letters only, and send no reminders")
+	cmd.MarkFlagsMutuallyExclusive("smtp", "no-mail")
+}
+
+func hasMembersToServe(id *node.Identity) bool {
+	return id.Election.CodePageOf(id.Self.Index).Address != "" || len(id.Election.Reminders) > 0
+}
+
+// open returns the mail server and the portal that a registrar needs.
+func (s *serveFlags) open(cmd *cobra.Command, id *node.Identity) (config attend.Config, err error) {
+	config.Letter = s.letter
+	page := id.Election.CodePageOf(id.Self.Index)
+	switch {
+	case !hasMembersToServe(id):
+		err = errors.New("there is nothing to serve: the election has no reminders, and no [[resend]] or [[sign_in]] for this registrar")
+	case len(s.mail.URLs) > 0:
+		config.Mail, err = s.mail.open(cmd)
+	case page.Portal == "" && !s.noMail:
+		err = cli.Usagef("give --smtp and --from, or --no-mail if this registrar sends only letters")
+	}
+	if err == nil && page.Portal != "" {
+		config.Portal, err = s.portal.open(cmd, page)
+	}
+	return config, err
+}
+
 func newRollServeCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "serve",
@@ -50,44 +93,22 @@ func newRollServeCommand() *cobra.Command {
 		Example: `  hustings roll serve --smtp smtps://desk@mail.example.org --from vote@example.org
   hustings roll serve --client-id hustings --client-secret-file secret.txt`,
 	}
-	var (
-		config attend.Config
-		mail   mailFlags
-		portal portalFlags
-	)
-	mail.add(cmd)
-	portal.add(cmd)
-	letterFlags(cmd, &config.Letter)
-	cmd.MarkFlagsRequiredTogether("smtp", "from")
-	// --no-mail lets a registrar do without a mail server, and is off since mailed members would wait in vain. Turn it on if every code goes on paper.
-	// See journal/code-pages.md.
-	noMail := cmd.Flags().Bool("no-mail", false, "take requests for letters only, and send no reminders")
-	cmd.MarkFlagsMutuallyExclusive("smtp", "no-mail")
-	return withBook(cmd, func(book *registrar.Book, _ []string) (err error) {
+	var flags serveFlags
+	flags.add(cmd)
+	return withBook(cmd, func(book *registrar.Book, _ []string) error {
 		id := book.Identity()
-		page := id.Election.CodePageOf(id.Self.Index)
-		switch {
-		case page.Address == "" && len(id.Election.Reminders) == 0:
-			return errors.New("there is nothing to serve: the election has no reminders, and no [[resend]] or [[sign_in]] for this registrar")
-		case len(mail.URLs) > 0:
-			config.Mail, err = mail.open(cmd)
-		case page.Portal == "" && !*noMail:
-			return cli.Usagef("give --smtp and --from, or --no-mail if this registrar sends only letters")
-		}
-		if err == nil && page.Portal != "" {
-			config.Portal, err = portal.open(cmd, page)
-		}
+		config, err := flags.open(cmd, id)
 		if err != nil {
 			return err
 		}
 		config.Book = book
 		config.Say = func(format string, args ...any) { fmt.Fprintf(cmd.ErrOrStderr(), format+"\n", args...) }
-		if page.Address != "" {
+		if page := id.Election.CodePageOf(id.Self.Index); page.Address != "" {
 			config.Page = codepage.NewLink(id)
 			config.Say("Serving the members who come to %s", page.Address)
 		}
 		book.Planned = func(p registrar.Plan) error {
-			text, _ := describePlan(p, mail.Rate, len(mail.URLs), time.Now())
+			text, _ := describePlan(p, flags.mail.Rate, len(flags.mail.URLs), time.Now())
 			_, err := fmt.Fprint(cmd.ErrOrStderr(), text)
 			return err
 		}

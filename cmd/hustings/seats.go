@@ -21,8 +21,13 @@ import (
 
 // This file shares out the flags of join and restore among a machine's roles.
 
-// frontRole stands for a front wherever a flag can name a role.
-const frontRole election.Role = "front"
+// These stand for a front and a code page wherever a flag can name a role.
+const (
+	frontRole    election.Role = "front"
+	codePageRole election.Role = "code-page"
+)
+
+func isSeatless(role election.Role) bool { return role == frontRole || role == codePageRole }
 
 // startOrder puts first the node that members need most. That one gets port 443, and so answers a certificate authority for the others.
 var startOrder = []election.Role{election.Intake, election.Issuer, election.Board, election.Mixer}
@@ -39,7 +44,7 @@ type byRole map[election.Role]string
 func (b byRole) Set(text string) error {
 	name, value, _ := strings.Cut(text, "=")
 	role := election.Role(name)
-	if role == frontRole || node.IsOnline(role) {
+	if isSeatless(role) || node.IsOnline(role) {
 		b[role] = value
 	} else {
 		b[""] = text
@@ -51,13 +56,13 @@ func (b byRole) String() string { return b[""] }
 func (byRole) Type() string     { return "string" }
 
 func listensForMembers(role election.Role) bool {
-	return role == frontRole || addressbook.ServesVoters(role)
+	return isSeatless(role) || addressbook.ServesVoters(role)
 }
 
 // takenBy says, for each flag whose value differs between roles, which roles take it.
 var takenBy = map[string]func(election.Role) bool{
 	"public": addressbook.ServesVoters, "peer": node.HasData, "listen": listensForMembers, "peer-listen": node.HasData,
-	"metrics-listen": func(role election.Role) bool { return role == frontRole || node.IsOnline(role) },
+	"metrics-listen": func(role election.Role) bool { return isSeatless(role) || node.IsOnline(role) },
 }
 
 // machineFlags say where a machine's roles listen.
@@ -142,7 +147,7 @@ func (m *machineFlags) publicURL(host *url.URL, role election.Role, first bool) 
 	return scheme + net.JoinHostPort(host.Hostname(), publicPorts[role])
 }
 
-// seats returns one for each role but a front, in the order in which they start. In a group, each has a folder of its own.
+// seats returns one for each role that has a key of its own, in the order in which they start. In a group, each has a folder of its own.
 func (m *machineFlags) seats(roles []election.Role, group bool) (seats []join.Seat, err error) {
 	if group && m.shared.ACME && m.shared.ACMECache == "" {
 		cobra.CheckErr(m.cmd.Flags().Set("acme-cache", join.ACMEFolder))
@@ -160,7 +165,7 @@ func (m *machineFlags) seats(roles []election.Role, group bool) (seats []join.Se
 		if group {
 			seat.Dir = join.FolderOf(role)
 		}
-		if role != frontRole {
+		if !isSeatless(role) {
 			seats = append(seats, seat)
 		}
 	}

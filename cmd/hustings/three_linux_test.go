@@ -17,7 +17,7 @@ const siteHeading = "A whole site is lost"
 
 var threeParties = []string{"society", "scrutineer", "outsider"}
 
-// systemctl stands in for systemd on the machine whose root is $MACHINE. It starts a unit as hustings@.service does.
+// systemctl stands in for systemd on the machine whose root is $MACHINE. It starts a unit as hustings@.service does, or as its own file says.
 const systemctl = `#!/bin/bash
 role=${2#hustings@}; pid=$MACHINE/run/$role.pid
 active() { test -s $pid && grep -qs '^State:.[^Z]' /proc/$(cat $pid)/status; }
@@ -25,8 +25,15 @@ case $1 in
 stop | restart) while active; do kill -9 $(cat $pid); sleep 0.05; done; rm -f $pid ;;&
 start | restart)
 	active && exit
-	cd $MACHINE/var/lib/hustings/$role || exit
-	hustings $role $(sed s/^OPTIONS=// $MACHINE/etc/hustings/$role.env) >>$MACHINE/$role.log 2>&1 </dev/null &
+	unit=$MACHINE/etc/systemd/system/$role.service
+	if [ -f $unit ]; then
+		cd "$(sed -n s/^WorkingDirectory=//p $unit)" || exit
+		eval "set -- $(sed -n s/^ExecStart=//p $unit)"; shift
+	else
+		cd $MACHINE/var/lib/hustings/$role || exit
+		set -- $role $(sed s/^OPTIONS=// $MACHINE/etc/hustings/$role.env)
+	fi
+	hustings "$@" >>$MACHINE/$role.log 2>&1 </dev/null &
 	echo $! >$pid ;;
 is-active) active ;;
 esac
@@ -45,10 +52,11 @@ type trio struct {
 
 // TestThreeParties follows the guide from nothing to an open poll, with each mixer on a machine of its own and every node a service.
 // The scrutineer then adds two fronts, loses all three machines during the poll, and restores each with the runbook's one command.
+// Its form for lost codes first has a machine of its own, and comes back beside its server.
 func TestThreeParties(t *testing.T) {
 	t.Parallel()
 	e := newTrio(t)
-	e.join()
+	e.join("# [[resend]]\n", fmt.Sprintf("[[resend]]\nregistrar = 'The Scrutineer'\naddress = '%s'\n", e.codePage()))
 	e.open()
 	if e.commands > 12 {
 		t.Errorf("it took %d commands", e.commands)
@@ -59,6 +67,7 @@ func TestThreeParties(t *testing.T) {
 		}
 	}
 	e.vote("for")
+	e.serveLostCodes()
 	e.loseSite()
 	e.vote("for")
 	e.addMember()
@@ -203,6 +212,25 @@ func (e *trio) vote(answer string) {
 	e.cast++
 }
 
+func (e *trio) codePage() string { return "https://" + e.hosts["vote.scrutineer"] + ":8446" }
+
+func (e *trio) mailFlags() string {
+	return " --smtp " + e.mail.URL + " --from 'The Desk <vote@scrutineer.test>'"
+}
+
+func (e *trio) serveLostCodes() {
+	const server, page = "vote.scrutineer", "spare.scrutineer"
+	e.contains(e.read(server+"/said"), "need 'roll serve'")
+	nodes := "cat " + server + ".root/run/{board,issuer}.pid"
+	before := e.run("", nodes)
+	e.run(server, e.typed(server, "hustings service"+e.mailFlags()))
+	e.run(page, e.typed(page, "hustings restore "+e.replica()+" --fingerprint $FINGERPRINT --acme --service --code-page "+e.codePage()))
+	e.await("the form", func() bool { return e.get(e.codePage()+"/healthz") == "ok\n" })
+	if e.run("", nodes) != before {
+		e.Error("a node was restarted")
+	}
+}
+
 func (e *trio) loseSite() {
 	e.run("vote.scrutineer.root/var/lib/hustings/issuer", "hustings front add front1 "+e.path("front.scrutineer/first"))
 	e.run("vote.scrutineer.root/var/lib/hustings/issuer", "hustings front add beside "+e.path("vote.scrutineer/beside"))
@@ -219,7 +247,7 @@ func (e *trio) loseSite() {
 	commands := strings.Split(strings.TrimSpace(script), "\n")
 	e.refused("vote.scrutineer", e.typed(machines[0], regexp.MustCompile(`--roles \S+`).ReplaceAllString(commands[0], "")), "name those of this machine with --roles")
 	beside := e.hosts["vote.scrutineer"] + ":8445"
-	commands[0] += " --front beside --listen front=" + beside
+	commands[0] += " --front beside --listen front=" + beside + " --code-page " + e.codePage() + e.mailFlags()
 	for i, command := range commands {
 		e.begin(machines[i], e.typed(machines[i], command))
 	}
@@ -227,11 +255,11 @@ func (e *trio) loseSite() {
 		e.ends(machine)
 	}
 	e.contains(e.read("vote.scrutineer/said"), "The roll of 2 members is restored")
-	e.run("", "test -z $(find front.scrutineer* -name party.key); test $(find spare.scrutineer* -name party.key | wc -l) = 1")
+	e.run("", "test -z $(find front.scrutineer* vote.scrutineer.root/var/lib/hustings/code-page -name party.key); test $(find spare.scrutineer* -name party.key | wc -l) = 1")
 	if e.read("front.scrutineer.root/var/lib/hustings/front/keys/front.key") != key {
 		e.Error("the front has another key")
 	}
-	for _, url := range []string{"https://" + front, "https://" + beside, "https://" + e.hosts["vote.scrutineer"] + publicPort, "https://" + e.hosts["vote.scrutineer"] + ":8443"} {
+	for _, url := range []string{e.codePage(), "https://" + front, "https://" + beside, "https://" + e.hosts["vote.scrutineer"] + publicPort, "https://" + e.hosts["vote.scrutineer"] + ":8443"} {
 		e.await(url, func() bool { return e.get(url+"/healthz") == "ok\n" })
 	}
 }

@@ -20,6 +20,7 @@ import (
 	"hustings/internal/setup"
 	"hustings/internal/transport/addressbook"
 	"hustings/internal/transport/remote"
+	"hustings/internal/util/durable"
 )
 
 // Restore rebuilds a machine's folders from the keys in its backups and the public URL of one replica, and takes the
@@ -61,13 +62,33 @@ type recoveredKey struct {
 	backup string
 }
 
-// fetch gets the manifest and the address book.
-func (c *Config) fetch(ctx context.Context, url string, backups map[string]partykey.Ring) (*recovered, error) {
+// RestoreManifest stores the manifest alone in the working folder, which is all that a code page needs.
+func (c *Config) RestoreManifest(ctx context.Context, url string) error {
+	e, err := fetchManifest(ctx, strings.TrimRight(url, "/"))
+	if err != nil {
+		return err
+	}
+	if err := e.CheckIdentity(c.Fingerprint); err != nil {
+		return err
+	}
+	_, err = durable.WriteOnce(setup.Files.Manifest, e.Bytes, 0o644)
+	if errors.Is(err, durable.ErrDiffers) {
+		return fmt.Errorf("the %s in this folder is not that of %s: restore into an empty folder", setup.Files.Manifest, url)
+	}
+	return err
+}
+
+func fetchManifest(ctx context.Context, url string) (*election.Election, error) {
 	manifest, err := remote.Call(ctx, remote.Direct, url+"/"+record.ManifestFile, nil, election.MaxManifestSize, time.Minute)
 	if err != nil {
 		return nil, fmt.Errorf("%w\nGive the public URL of a replica that is running", err)
 	}
-	e, err := election.Load(manifest, false)
+	return election.Load(manifest, false)
+}
+
+// fetch gets the manifest and the address book.
+func (c *Config) fetch(ctx context.Context, url string, backups map[string]partykey.Ring) (*recovered, error) {
+	e, err := fetchManifest(ctx, url)
 	if err != nil {
 		return nil, err
 	}

@@ -28,13 +28,16 @@ import (
 // acmeCache is the flag that names the folder of certificates which a group's nodes share.
 const acmeCache = "acme-cache"
 
+// misread holds the characters that cannot stand in a word of a unit's OPTIONS.
+const misread = " \t\r\n\"'\\$"
+
 // Systemd is a machine on which the unit hustings@.service can run.
 type Systemd struct {
 	// LeaveRunning keeps Install from restarting a node that is running already, and from touching a front.
 	LeaveRunning bool
 
-	// state holds a folder for each role, and config a file of its flags.
-	state, config string
+	// state holds a folder for each role, and config a file of its flags. units is for the unit that InstallRoll writes.
+	state, config, units string
 	// run runs one of the system's programs.
 	run func(ctx context.Context, name string, args ...string) error
 	// settle is how long a node that is going to fail is given to do so.
@@ -48,7 +51,10 @@ func ThisMachine(root string) (*Systemd, error) {
 	} else if os.Geteuid() != 0 && root == "/" {
 		return nil, errors.New("only root can install a service: give the command with sudo")
 	}
-	return &Systemd{state: filepath.Join(root, "var/lib/hustings"), config: filepath.Join(root, "etc/hustings"), run: runProgram, settle: 3 * time.Second}, nil
+	return &Systemd{
+		state: filepath.Join(root, "var/lib/hustings"), config: filepath.Join(root, "etc/hustings"), units: filepath.Join(root, "etc/systemd/system"),
+		run: runProgram, settle: 3 * time.Second,
+	}, nil
 }
 
 func runProgram(ctx context.Context, name string, args ...string) error {
@@ -58,12 +64,15 @@ func runProgram(ctx context.Context, name string, args ...string) error {
 	return nil
 }
 
-// A Unit is an installed node or front.
+// A Unit is an installed service.
 type Unit struct{ Name, Home string }
 
 func (s *Systemd) unit(name string) Unit {
 	return Unit{Name: "hustings@" + name, Home: filepath.Join(s.state, name)}
 }
+
+// ErrNoNode is the error of Install in a folder that has none.
+var ErrNoNode = errors.New("there is no node to install")
 
 // Install moves every node, and any front that was restored beside them, and starts their units. It can be repeated.
 func (s *Systemd) Install(ctx context.Context) (units []Unit, err error) {
@@ -78,9 +87,9 @@ func (s *Systemd) Install(ctx context.Context) (units []Unit, err error) {
 		return nil, errors.New("this party has steps left: run 'hustings join' until it says that the node is set up")
 	case front.Done:
 	case len(joined) == 0:
-		return nil, errors.New("no party has joined in this folder: run this where you ran 'hustings join'")
+		return nil, fmt.Errorf("%w, since no party has joined in this folder: run this where you ran 'hustings join'", ErrNoNode)
 	case len(nodes) == 0:
-		return nil, fmt.Errorf("the role %s runs no server here", joined[0].Role)
+		return nil, fmt.Errorf("%w, since the role %s runs no server here", ErrNoNode, joined[0].Role)
 	}
 	for _, j := range nodes {
 		unit := s.unit(string(j.Role))
@@ -208,7 +217,7 @@ func unitOptions(flags map[string]string) (options string, local []string, err e
 				return "", nil, err
 			}
 		}
-		if strings.ContainsAny(value, " \t\r\n\"'\\$") {
+		if strings.ContainsAny(value, misread) {
 			return "", nil, fmt.Errorf("systemd would misread --%s %q: join again with a value that has no space, quote, backslash or dollar sign", name, value)
 		}
 		words = append(words, "--"+name+"="+value)
