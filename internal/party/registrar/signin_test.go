@@ -148,18 +148,18 @@ func TestPortalCannotMoveTheMailedCode(t *testing.T) {
 }
 
 // The code page and the portal fail every request from the start, so no member can ever vote.
+// The closing time has passed, and the poll should now wait until members have been served for a grace period.
 func TestAnOutageOfSignInPutsOffTheClose(t *testing.T) {
 	bugtest.Expect(t, "journal/sign-in-outage.md", "while nobody could sign in")
 	down := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusServiceUnavailable) }))
 	defer down.Close()
 	p := editedPoll(t, numbered(0, 2), func(m *election.Manifest) {
 		withPortal(down.URL, down.URL+"/portal")(m)
-		m.Closes = m.Opens + 1
+		m.Closes = m.Opens - 600
+		m.Opens -= 3600
 		m.ClosesByHand = false
 	})
 	c := p.Cluster()
-	// The closing time is set only now, since the set-up may take any time.
-	c.Submit(c.Sign(&election.Extend{Deadline: time.Now().Unix() + 3}))
 	p.Open()
 	if _, err := hedge.Retry(c.Ctx, func() ([]*record.Receipt, error) { return c.Officer.Board.Entries(c.Ctx, 0, 1, election.KindLastCall) }); err == nil {
 		t.Error("the last call came while nobody could sign in")
