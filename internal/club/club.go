@@ -46,6 +46,7 @@ import (
 	"hustings/internal/protocol/record"
 	"hustings/internal/server/node"
 	"hustings/internal/server/partykey"
+	"hustings/internal/server/sizing"
 	"hustings/internal/transport/addressbook"
 	"hustings/internal/util/durable"
 )
@@ -140,6 +141,9 @@ func Run(ctx context.Context, config Config) error {
 	defer c.anchor.Close()
 	if err := c.takeCustody(); err != nil {
 		return err
+	}
+	if err := sizing.CheckDisk(&c.e.Manifest, c.Dir, election.Roles...); err != nil {
+		c.Say("warning: %v", err)
 	}
 	log, err := os.OpenFile(c.path("log.jsonl"), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 	if err != nil {
