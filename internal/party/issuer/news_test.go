@@ -11,6 +11,7 @@ import (
 
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
+	"hustings/internal/server/node"
 	"hustings/internal/testkit/electiontest"
 	"hustings/internal/testkit/votertest"
 	"hustings/internal/transport/boardapi"
@@ -34,8 +35,14 @@ func TestAnIssuerProvesEachEntryAboutThePollThatAVoterLacks(t *testing.T) {
 		}
 		return kinds, err
 	}
+	watch := node.New(c.Identity(election.Party{Role: election.Issuer}), c.Log()).Board.NewWatch(boardapi.PollKinds...)
+	go func() { _ = watch.Run(t.Context()) }() // It never fails.
 	await := func(want ...election.Kind) {
 		t.Helper()
+		news, _ := watch.News.Until(c.Ctx, func(news boardapi.News) bool { return news.Count == len(want) })
+		if news.Polling == slices.Contains(want, election.KindClose) {
+			t.Errorf("after %v, a watch says that the poll is open: %v", want, news.Polling)
+		}
 		for try := 0; ; try++ {
 			if kinds, _ := ask(len(want)-1, p.ID); slices.Equal(kinds, want) {
 				break

@@ -29,6 +29,8 @@ const (
 	hastening = 1.06
 	// leastCalls is how many a second are called under any cutback, so that ballots keep showing what the other side can take.
 	leastCalls = 2
+	// A line that has just run short is refilled at refillRate times the rate of service. That doubles in each hedge.AnswerTime.
+	refillRate = 1.5
 )
 
 // A Room is where members wait for their turn to claim, in order of arrival.
@@ -43,6 +45,9 @@ type Room struct {
 	line []*waiter
 	// formed is when the line was last empty, and stood when it had last stood for an AnswerTime.
 	formed, stood time.Time
+	// ample is when it last held a quarter of a window, and ampleSize is that window's size.
+	ample     time.Time
+	ampleSize int
 	// haste multiplies the rate of calls, and credit is the part of a call that is left over.
 	haste, credit float64
 }
@@ -70,17 +75,26 @@ func (r *Room) waiting() int {
 // Full reports whether the room should take no more.
 func (r *Room) Full() bool { return r.waiting() >= RoomSize }
 
-// Wanted returns how many newcomers a second should be let in. That is all who come while nobody waits, as many as are
-// served while half a window waits, and none from a whole one on. So the line moves within a hedge.LineHedge, and few of its
-// devices connect to another front. If newcomers came in bursts, greeting them would take the time that the claims need.
+// Wanted returns how many newcomers a second should be let in. That is as many as are served while half a window waits,
+// and none from a whole one on. So the line moves within a hedge.LineHedge, and few of its devices connect to another front.
+//
+// When the line runs short, the rate grows only step by step to all who come. Those who
+// have been let in may just be slow, and greeting a burst would take the time that their claims need.
 func (r *Room) Wanted() float64 {
-	w, waiting := r.window(), r.waiting()
-	if waiting == 0 {
-		return math.MaxInt32
+	w := r.window()
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	growth := math.Exp2(time.Since(r.ample).Seconds() / hedge.AnswerTime.Seconds())
+	wanted := refillRate * growth * served(max(w.Size, r.ampleSize))
+	waiting := len(r.line)
+	if waiting > 0 {
+		wanted = min(wanted, served(w.Size)*float64(max(w.Size-waiting, 0))/float64(waiting))
 	}
-	served := float64(w.Size) / hedge.AnswerTime.Seconds()
-	return served * float64(max(w.Size-waiting, 0)) / float64(waiting)
+	return min(wanted, math.MaxInt32)
 }
+
+// served returns the entries a second that a window of some size stands for.
+func served(size int) float64 { return float64(size) / hedge.AnswerTime.Seconds() }
 
 // Open reports whether a newcomer may claim without waiting.
 func (r *Room) Open() bool {
@@ -135,6 +149,10 @@ func (r *Room) call(w Window, elapsed time.Duration) {
 	defer r.mu.Unlock()
 	if time.Since(r.formed) > hedge.AnswerTime {
 		r.stood = time.Now()
+	}
+	if len(r.line) >= w.Size/4 {
+		r.ample = time.Now()
+		r.ampleSize = w.Size
 	}
 	if w.Used < w.Size/4 && w.Cutback == 0 {
 		r.haste = min(r.haste*hastening, Limit)

@@ -152,3 +152,26 @@ func TestALongerLineWantsFewerNewcomers(t *testing.T) {
 		}
 	})
 }
+
+// A line has run empty, at a front that served 100 a second. Those who have been let in may just be slow.
+func TestAnEmptiedLineRefillsStepByStep(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var size atomic.Int64
+		size.Store(200)
+		room := admission.NewRoom(prometheus.NewRegistry(), func() admission.Window { return admission.Window{Size: int(size.Load())} })
+		go func() { _ = room.Run(t.Context()) }() // It never fails.
+		var line sync.WaitGroup
+		for range 100 {
+			line.Go(func() { room.Wait(t.Context(), 0) })
+		}
+		line.Wait()
+		size.Store(16)
+		for _, least := range []float64{150, 300, 600, 1200} {
+			wanted := room.Wanted()
+			if wanted < least || wanted > 1.2*least {
+				t.Errorf("it wants %.0f newcomers a second, and should want about %.0f", wanted, least)
+			}
+			time.Sleep(hedge.AnswerTime)
+		}
+	})
+}

@@ -43,6 +43,8 @@ type Snapshot struct {
 	PollCount int             `json:"poll_count"`
 	// CanCast is some replica's word that a ballot could be saved now.
 	CanCast bool `json:"can_cast"`
+	// Polling says that the poll has opened, and has not closed.
+	Polling bool `json:"polling"`
 	// Unready says that the issuer has halted, or is still catching up with the log.
 	Unready bool `json:"unready"`
 	// FewBallots has, for each class with a thin box, the number of ballots in its emptiest one.

@@ -59,7 +59,7 @@ func New(n *node.Node, backend Backend) *Front {
 	})
 	f.room = admission.NewRoom(n.Metrics, f.window)
 	n.HoldHandshakes(f.room.Full)
-	n.SpareHandshakes(f.room.Wanted)
+	n.SpareHandshakes(func() float64 { return f.wanted(n.Connections()) })
 
 	n.Public.Handle("POST /claim", f.claims)
 	f.handle("GET /start", f.serveStart)

@@ -23,6 +23,19 @@ func (f *Front) window() admission.Window {
 	return w
 }
 
+// wanted returns the newcomers a second that a strained front should greet, if so many devices are connected.
+//
+// In an outage nobody waits in the room, but each device that has the page keeps asking, and will join the line at the repair. So no more are
+// let in than the room holds. The rest cost nothing while they wait outside. Before and after the poll, visitors wait for nothing.
+func (f *Front) wanted(devices int) float64 {
+	v := f.view.Load()
+	outage := v != nil && v.Polling && !v.CanCast
+	if outage && devices >= admission.RoomSize {
+		return 0
+	}
+	return f.room.Wanted()
+}
+
 var errUnready = remote.Problemf(remote.Busy, "this front's issuer cannot sign now")
 
 // usableView fails if the fault may be this group's own, which sends a member on to another. The answer

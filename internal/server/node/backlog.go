@@ -23,9 +23,11 @@ const (
 	// counted, thousands would pour into the queue, and stand there until long after their devices had given up.
 	calmTime = 3 * time.Second
 	// Until then the kernel holds only what the node accepts in backlogTime, since those in a longer queue would ask another node before their turn.
-	backlogTime = hedge.BallotHedge / 2
+	backlogTime = hedge.LeastHedge
 	// That is at least shortBacklog. At other times it holds as many as it may, so that a burst loses none.
 	shortBacklog, longBacklog = 16, 1<<16 - 1
+	// Of a standing crowd, a node accepts spareAccepts times as many as its role wants, since some will have left, and leastAccepts a second more.
+	spareAccepts, leastAccepts = 1.25, 50
 )
 
 // A gatedListener accepts a connection only when there is a place for it at the gate.
@@ -39,6 +41,8 @@ type gatedListener struct {
 	counted  time.Time
 	// backlog is the length of the kernel's queue while a crowd stands, and otherwise 0.
 	backlog int
+	// accepts is how many more of a standing crowd may be accepted.
+	accepts allowance
 }
 
 // A backlogger is a listener whose queue in the kernel can be seen, and given another length.
@@ -66,10 +70,11 @@ func (l *gatedListener) awaitPlace() error {
 		backlog = 0
 		l.countAfresh()
 	}
-	for l.gate.isFull() {
+	for l.gate.isFull() || backlog > 0 && !l.wantsMore() {
 		time.Sleep(gateTick)
 		l.fullUntil = time.Now()
 	}
+	l.accepts.spend()
 	l.accepted++
 	passed := time.Since(l.counted)
 	if passed > standTime {
@@ -77,6 +82,12 @@ func (l *gatedListener) awaitPlace() error {
 		l.countAfresh()
 	}
 	return l.holdBack(backlog)
+}
+
+// wantsMore holds the accepting to the role's rate. The gate alone would not, since a connection takes
+// no place there until its client speaks: while clients are slow to do so, the whole crowd would come in.
+func (l *gatedListener) wantsMore() bool {
+	return l.gate.wanted == nil || l.accepts.due(spareAccepts*l.gate.wanted()+leastAccepts) > 0
 }
 
 func (l *gatedListener) countAfresh() {

@@ -142,6 +142,32 @@ func (l *steadyListener) setBacklog(length int) error {
 
 func (l *steadyListener) backlogIsFull() (bool, error) { return l.backlog < 100, nil }
 
+// A crowd stands, and its clients are slow to begin their handshakes, so none of them takes a place at the gate.
+func TestASlowCrowdIsAcceptedAtTheRolesRate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		wanted := 100.0
+		kernel := &steadyListener{backlog: shortBacklog}
+		l := &gatedListener{Listener: kernel, gate: &gate{wanted: func() float64 { return wanted }}, backlog: shortBacklog, fullUntil: time.Now()}
+		l.countAfresh()
+		perSecond := func() (accepted int) {
+			const seconds = 10
+			for began := time.Now(); time.Since(began) < seconds*time.Second; accepted++ {
+				must(l.Accept())
+			}
+			return accepted / seconds
+		}
+		rate := perSecond()
+		if rate < 100 || rate > 200 || kernel.backlog == longBacklog || l.gate.health() == nil {
+			t.Errorf("it accepts %d a second with a backlog of %d, and the gate says: %v", rate, kernel.backlog, l.gate.health())
+		}
+		wanted = 1e9
+		rate = perSecond()
+		if rate < 990 || kernel.backlog != longBacklog || l.gate.health() != nil {
+			t.Errorf("once all are wanted, it accepts %d a second with a backlog of %d, and the gate says: %v", rate, kernel.backlog, l.gate.health())
+		}
+	})
+}
+
 // The gate is full now and then, as at any node near its limit. A queue of 16 would lose connections in each pause.
 func TestAFastNodeKeepsALongerBacklog(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {

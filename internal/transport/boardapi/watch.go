@@ -41,6 +41,8 @@ type News struct {
 	// Receipts is a JSON array of the checked receipts for the first Count entries of the watched kinds.
 	Receipts []byte
 	Count    int
+	// Polling says that those include the opening, and not the close.
+	Polling bool
 	// Heard is the number of replicas that answer and have joined.
 	Heard int
 	// CanCast is the word of any of those, and the other two are that of the middle one.
@@ -131,10 +133,15 @@ func (w *Watch) fetch(ctx context.Context, from *Client, count int) error {
 		if len(receipts) > news.Count {
 			news.Receipts = list
 			news.Count = len(receipts)
+			news.Polling = hasKind(receipts, election.KindOpen) && !hasKind(receipts, election.KindClose)
 		}
 		return news
 	})
 	return nil
+}
+
+func hasKind(receipts []*record.Receipt, kind election.Kind) bool {
+	return slices.ContainsFunc(receipts, func(r *record.Receipt) bool { return election.Kind(r.Entry[0]) == kind })
 }
 
 func writeList(receipts []*record.Receipt) ([]byte, error) {

@@ -13,9 +13,9 @@ const (
 	FirstHedge = time.Second
 	// LeastHedge is the shortest first wait of a device that has measured its round trip.
 	LeastHedge = 300 * time.Millisecond
-	// BallotHedge is the first wait for an intake node. If it followed anything that was measured
-	// on the claim side, a front could mark a member's ballot by it.
-	BallotHedge = 600 * time.Millisecond
+	// BallotHedge is the first wait for an intake node. If it followed anything that was measured on the claim side, a front could mark
+	// a member's ballot by it. It is longer than a ballot takes on full cores, or a crowd would send most ballots twice.
+	BallotHedge = FirstHedge
 	// LineHedge is how long a device stands in one group's line before it joins another's as well. The wait then doubles.
 	LineHedge = 3 * time.Second
 	// LinePace is the least time between two of its questions to one line.

@@ -10,7 +10,7 @@ import (
 
 func TestTimeoutsAreInOrder(t *testing.T) {
 	for path, outerFirst := range map[string][]time.Duration{
-		"an entry":         {VisitTime, SilenceTime, WorkTime, SubmitTime, OutcomeTime, AnswerTime, FirstHedge, BallotHedge, LeastHedge},
+		"an entry":         {VisitTime, SilenceTime, WorkTime, SubmitTime, OutcomeTime, AnswerTime, FirstHedge, LeastHedge},
 		"the waiting room": {SilenceTime, HoldTime + AnswerTime, LineHedge, LinePace},
 		"news":             {SilenceTime, NewsTime, Heartbeat},
 	} {
