@@ -204,7 +204,7 @@ test("signing in again on another device gives no second vote", async () => {
 
 test("the form is accessible in each language", async () => {
   const page = await open("about:blank");
-  for (const language of ["en", "es", "ar"]) {
+  for (const language of ["en", "es", "ar", "fr", "de", "pt"]) {
     await page.goto(`${formPage}/?l=${language}`);
     await inspectPlain(page, language);
     await askAgain(page, " ");

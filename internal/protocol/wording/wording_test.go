@@ -3,16 +3,28 @@ package wording
 import (
 	"slices"
 	"testing"
+
+	"hustings/internal/testkit/jargontest"
 )
 
 func TestEachBuiltInLanguageHasEveryPhraseAndBlank(t *testing.T) {
-	for language, phrases := range builtIn {
-		for name, english := range builtIn["en"] {
+	for language := range builtIn {
+		if missing := append(Missing(language, nil), MissingForPaper(language, nil)...); len(missing) > 0 {
+			t.Errorf("%s lacks %v", language, missing)
+		}
+		phrases := In(language, language, nil)
+		for name, english := range In("en", "en", nil) {
 			got, want := blank.FindAllString(phrases[name], -1), blank.FindAllString(english, -1)
 			if err := Check(name, phrases[name]); err != nil || phrases[name] == "" || !slices.Equal(got, want) {
 				t.Errorf("%s in %s has %v, want %v: %v", name, language, got, want, err)
 			}
 		}
+	}
+}
+
+func TestLettersHaveNoJargon(t *testing.T) {
+	for language := range builtIn {
+		jargontest.Check(t, language, In(language, language, nil))
 	}
 }
 

@@ -213,7 +213,7 @@ func TestEachLanguageHasEachText(t *testing.T) {
 			}
 		}
 	}
-	for want, wishes := range map[string][]string{"ar": {"ar", "es"}, "es": {"", "fr, es-MX;q=0.8", "ar"}, "en": {"<", "", "de"}} {
+	for want, wishes := range map[string][]string{"ar": {"ar", "es"}, "es": {"", "nl, es-MX;q=0.8", "ar"}, "en": {"<", "", "ja"}} {
 		if got := wordingFor(wishes...).Tag; got != want {
 			t.Errorf("%q gives %s, want %s", wishes, got, want)
 		}

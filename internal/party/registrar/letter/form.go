@@ -6,14 +6,11 @@ import (
 	"fmt"
 	"net/url"
 	"slices"
-	"strings"
-	"time"
 
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/wording"
 	"hustings/internal/server/site"
 	"hustings/internal/transport/addressbook"
-	"hustings/internal/util/zone"
 )
 
 // Options is what a registrar may add to its letters.
@@ -99,21 +96,4 @@ func (f Form) Amended(deadline int64, corrections []*election.Correct) *Form {
 		})
 	}
 	return &f
-}
-
-// FormatTime gives a time in the election's own zone, and names the zone. Only
-// English has names for days and months, so other languages get digits.
-func FormatTime(e *election.Election, seconds int64, tag string) string {
-	layout := "2006-01-02 15:04"
-	if base, _, _ := strings.Cut(tag, "-"); base == "en" {
-		layout = "Monday 2 January 2006 at 15:04"
-	}
-	t := time.Unix(seconds, 0).In(zone.Location(e.TimeZone))
-	switch place := t.Location().String(); {
-	case place == "UTC":
-		return t.Format(layout + " UTC")
-	case strings.Contains(place, "/"):
-		return fmt.Sprintf("%s (%s, %s)", t.Format(layout), strings.ReplaceAll(place, "_", " "), t.Format("UTC-07:00"))
-	}
-	return t.Format(layout + " (UTC-07:00)")
 }

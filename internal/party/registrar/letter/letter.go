@@ -97,7 +97,7 @@ func (l Letter) Say(phrase string) string {
 	pieces := strings.Split(l.phrases[phrase], "{")
 	for i, piece := range pieces[1:] {
 		blank, rest, isClosed := strings.Cut(piece, "}")
-		if filling, isBlank := l.fill(blank); isClosed && isBlank {
+		if filling, isBlank := l.fill(blank, l.phrases[phrase]); isClosed && isBlank {
 			pieces[i+1] = filling + rest
 		} else {
 			pieces[i+1] = "{" + piece
@@ -106,12 +106,12 @@ func (l Letter) Say(phrase string) string {
 	return strings.Join(pieces, "")
 }
 
-func (l Letter) fill(blank string) (filling string, isBlank bool) {
+func (l Letter) fill(blank, phrase string) (filling string, isBlank bool) {
 	switch blank {
 	case "name":
 		return l.Name, true
 	case "member":
-		return l.ID, true
+		return inOrder(l.ID, phrase), true
 	case "title":
 		return l.Title, true
 	case "opens":
@@ -127,7 +127,7 @@ func (l Letter) fill(blank string) (filling string, isBlank bool) {
 	case "addresses":
 		return strings.Join(l.Fallbacks(), ", "), true
 	case "contact":
-		return l.Contact, true
+		return inOrder(l.Contact, phrase), true
 	}
 	return "", false
 }

@@ -153,7 +153,7 @@ func TestEachMemberGetsTheOfficersWordingInTheirLanguage(t *testing.T) {
 	}
 	f.Logo = []byte("\x89PNG\r\n\x1a\n")
 	english := []string{"Ahoy {title}!", "Have <your> say.", "Friday 4 May 2040 at 20:00 (America/Los Angeles, UTC-07:00)"}
-	spanish := []string{"Hola, {title}:", "Opine.", "2040-05-04 20:00 (America/Los Angeles, UTC-07:00)"}
+	spanish := []string{"Hola, {title}:", "Opine.", "4 de mayo de 2040 a las 20:00 (America/Los Angeles, UTC-07:00)"}
 	for written, want := range map[string][]string{
 		"": english, "Klingon": english, "es_MX": spanish, "Spanish (Spain)": spanish, "Español": spanish, "Cymraeg": {"Annwyl {title},", "Your voting code"},
 	} {
@@ -172,7 +172,23 @@ func TestEachMemberGetsTheOfficersWordingInTheirLanguage(t *testing.T) {
 
 func TestAZoneMayBeAnOffset(t *testing.T) {
 	for zone, want := range map[string]string{"+05:30": "1970-01-01 05:30 (UTC+05:30)", "": "1970-01-01 00:00 UTC"} {
-		if got := FormatTime(&election.Election{Manifest: election.Manifest{TimeZone: zone}}, 0, "es"); got != want {
+		if got := FormatTime(&election.Election{Manifest: election.Manifest{TimeZone: zone}}, 0, "cy"); got != want {
+			t.Errorf("got %q, want %q", got, want)
+		}
+	}
+}
+
+func TestMonthsAreNamed(t *testing.T) {
+	at := time.Date(2040, 12, 3, 9, 5, 0, 0, time.UTC).Unix()
+	for tag, want := range map[string]string{
+		"en":    "Monday 3 December 2040 at 09:05 UTC",
+		"es-US": "3 de diciembre de 2040 a las 09:05 UTC",
+		"ar":    "3 ديسمبر 2040 الساعة 09:05 UTC",
+		"fr":    "3 décembre 2040 à 09:05 UTC",
+		"de":    "3. Dezember 2040 um 09:05 UTC",
+		"pt":    "3 de dezembro de 2040 às 09:05 UTC",
+	} {
+		if got := FormatTime(new(election.Election), at, tag); got != want {
 			t.Errorf("got %q, want %q", got, want)
 		}
 	}
