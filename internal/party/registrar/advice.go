@@ -15,29 +15,29 @@ func (b *Book) advise(m member, events []store.Event) (tell, do string) {
 	e, v := b.id.Election, b.view()
 	switch {
 	case m.state == Claimed:
-		return "Your codes have been used. That does not show that a ballot was saved: nobody, not even the registrar, can see whether one followed. " +
-				"If you have a receipt, your ballot is saved. If not, go back to the voting page on the same device, or use your recovery code, while the poll is open.",
-			"Used codes cannot be given back, and no new code can help. If the member never used them, tell the returning officer."
+		return "Your codes have been used. That does not show that a ballot was saved: nobody can see whether one followed, not even this desk. " +
+				"If you have a receipt, your ballot is saved. If not, go back to the voting page on the same device, or use your recovery code, while voting is open.",
+			"Used codes cannot be given back, and no new code can help. If the member never used them, tell the election officer."
 	case m.isDisputed && !v.LastCall:
-		return "Because of a mistake in the roll, your codes do not work. You need new ones.", "Tell the registrar that " + dispute + "."
+		return "Because of a mistake in the list of voters, your codes do not work. You need new ones.", "Tell the registrar that " + dispute + "."
 	case m.state == Struck:
-		return "You were struck off the roll, and cannot vote in this election.", "Only the returning officer can hear an appeal."
+		return "You were struck off the list of voters, and cannot vote in this election.", "Only the election officer can hear an appeal."
 	case v.LastCall && m.hasPosted():
-		return "The poll has closed. Your codes were not used online, and an envelope with your return code has come.", ""
+		return "Voting has closed. Your codes were not used online, and an envelope with your return code has come.", ""
 	case v.LastCall && e.TakesPaper():
-		return "The poll has closed. Your codes were not used online, and this desk has recorded no envelope from you that can count.", ""
+		return "Voting has closed. Your codes were not used online, and this desk has recorded no envelope from you that can count.", ""
 	case v.LastCall:
-		return "The poll has closed. Your codes were not used, so nobody voted in your name.", ""
+		return "Voting has closed. Your codes were not used, so nobody voted in your name.", ""
 	case v.Stopped:
-		return "The returning officer has stopped the poll, and it is about to close. Your codes have not been used so far.", ""
+		return "The election officer has stopped the voting, and it is about to close. Your codes have not been used so far.", ""
 	case m.state == Held:
-		return "The roll is being changed, and no code can be sent to you until that is done.", "Run 'hustings roll status' to see what the change waits for."
+		return "The list of voters is being changed, and no code can be sent to you until that is done.", "Run 'hustings roll status' to see what the change waits for."
 	case m.state == Unpublished:
-		return "You are not on the roll yet. Your code will come once you are.", "Run 'hustings roll status' to see whom the roll waits for."
+		return "You are not on the list of voters yet. Your code will come once you are.", "Run 'hustings roll status' to see whom the roll waits for."
 	}
 	tell, do = m.adviseOnEnvelope(b.adviseOnCode(m, events))
 	if m.state == Striking {
-		tell = "This registrar has asked for you to be struck off the roll, but you are still on it. " + tell
+		tell = "We have asked for you to be struck off the list of voters, but you are still on it. " + tell
 		do = "The codes work until every registrar has asked the same, and the officer has agreed. Ask the registrar whether this was meant. " + do
 	}
 	if len(e.Registrars) > 1 {

@@ -191,7 +191,7 @@ func describe(e store.Event, confirmed bool) string {
 		readdressed:      "The email address was changed" + was,
 		corrected:        "The name, postal address or another detail was changed" + was,
 		recalled:         "The code is to be replaced, since it was meant for the earlier name or address.",
-		decided:          "The member list no longer matched the member, who had claimed. The registrar confirmed it.",
+		decided:          "The member list no longer matched the member, who had used their code. The registrar confirmed it.",
 		resumed:          "The member is on the list again, so this registrar no longer wants them struck out.",
 		told:             e.Detail,
 		untold:           "The mail about the change to the old address failed: " + e.Detail,

@@ -227,7 +227,7 @@ func (m member) isBeingReplaced() bool { return int(m.sent.asked) > m.version }
 // and may hold the very address from which the code was taken away.
 func (m member) inDoubt() bool { return m.state.canVote() && m.version > int(m.sent.known) }
 
-const doubt = "the code was replaced after this folder was copied, or while the board gave no answer, so the addresses in it may be out of date"
+const doubt = "the code was replaced after this folder was copied, or while the election's servers gave no answer, so the addresses in it may be out of date"
 
 func (v *boardView) member(e store.Entry, sent sending) member {
 	return member{e, sent, v.state(e.Slot, sent), v.Versions[e.Slot], v.Disputed[e.Slot]}

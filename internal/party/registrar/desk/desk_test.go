@@ -5,6 +5,9 @@ import (
 	"net/http/httptest"
 	"testing"
 	"time"
+
+	"hustings/internal/party/registrar"
+	"hustings/internal/testkit/jargontest"
 )
 
 // anyClerk takes every credential for a clerk of that name.
@@ -20,5 +23,14 @@ func TestASessionEnds(t *testing.T) {
 		if name, err := d.clerk(r); name != want || err != nil {
 			t.Errorf("with %v left, the clerk is %q (%v)", left, name, err)
 		}
+	}
+}
+
+func TestEachStateHasPlainWords(t *testing.T) {
+	for _, state := range registrar.States {
+		if stateWords[state] == "" {
+			t.Errorf("%s has no words", state)
+		}
+		jargontest.Check(t, "en", map[string]string{string(state): stateWords[state]})
 	}
 }
