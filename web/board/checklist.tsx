@@ -106,9 +106,9 @@ function Parties({ board }: { board: Board }) {
   );
 }
 
-/** It asks nothing of the replicas while it is folded. */
-export function Checklist({ board, unfolded = false }: { board: Board; unfolded?: boolean }) {
-  const [open, setOpen] = useState(unfolded);
+/** It is in operators' words, so it begins folded. It asks nothing of the replicas until it is opened. */
+export function Checklist({ board }: { board: Board }) {
+  const [open, setOpen] = useState(false);
   return (
     <div class="card extras">
       <details open={open} onToggle={(event) => setOpen(event.currentTarget.open)}>

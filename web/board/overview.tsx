@@ -96,7 +96,7 @@ export function Overview({ board, live }: { board: Board; live: LivePoll }) {
         </Notice>
       )}
       {status ? <PhasePanel election={election} status={status} stale={failed} /> : <Busy label="loading" />}
-      {settingUp && <Checklist board={board} unfolded />}
+      {settingUp && <Checklist board={board} />}
       {status && (
         <>
           {final && poll && <ResultPanels board={board} checking={checking} />}
@@ -107,6 +107,11 @@ export function Overview({ board, live }: { board: Board; live: LivePoll }) {
               {t("clubText")}
             </Notice>
           )}
+        </>
+      )}
+      <MemberChecks board={board} poll={poll} />
+      {status && (
+        <>
           <div class="columns">
             {!replaced && <Replicas election={election} agreement={agreement} />}
             <Mixers election={election} status={status} />
@@ -115,7 +120,6 @@ export function Overview({ board, live }: { board: Board; live: LivePoll }) {
           {!settingUp && <Checklist board={board} />}
         </>
       )}
-      <MemberChecks board={board} poll={poll} />
       {!replaced && <Verify board={board} final={final} agreement={agreement} checking={checking} />}
     </div>
   );

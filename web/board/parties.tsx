@@ -31,8 +31,8 @@ export function Replicas({ election, agreement }: { election: Election; agreemen
             <li key={i}>
               <span class="name">
                 <Own text={name} />
+                {seen && <span class="muted beneath">{t("entries", { n: seen.size })}</span>}
               </span>
-              {seen && <span class="muted">{t("entries", { n: seen.size })}</span>}
               {!seen ? (
                 <Badge tone="warn" label="replicaDown" />
               ) : seen.agrees ? (

@@ -82,9 +82,13 @@ export function Finding({ news }: { news: News }) {
   if (result) {
     return (
       <Notice tone="warn" title={t("verifyPaired", { n: result.ballots })}>
-        {paired.map(({ party, box, list }) => (
-          <p key={`${party} ${box}`}>{t(list === "false" ? "verifyListFalse" : "verifyListMissing", { party, box })}</p>
-        ))}
+        <Disclosure title="verifyDetails">
+          {paired.map(({ party, box, list }) => (
+            <p key={`${party} ${box}`}>
+              {t(list === "false" ? "verifyListFalse" : "verifyListMissing", { party, box })}
+            </p>
+          ))}
+        </Disclosure>
       </Notice>
     );
   }

@@ -30,6 +30,16 @@ test("the voting page has no technical word", () => {
   }
 });
 
+// The steps of the operators' checklist are shown only once it is unfolded.
+test("the results page has no technical word", () => {
+  const keys = (Object.keys(boardOnly) as Key[]).filter((key) => !key.startsWith("next."));
+  for (const language of Object.keys(LOCALES) as (keyof typeof JARGON)[]) {
+    for (const key of keys) {
+      assert.equal(jargonIn(language, new Text(language).t(key)), undefined, `${language}: ${key}`);
+    }
+  }
+});
+
 test("the voting page names no text that only the board page has", () => {
   for (const folder of ["../vote/", "../ui/"].map((path) => new URL(path, import.meta.url))) {
     for (const file of readdirSync(folder)) {

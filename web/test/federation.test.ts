@@ -290,7 +290,7 @@ test("the board explains the result, and shows only what was signed", async () =
     squeezed(page.locator(".card", { has: page.getByRole("heading", { name: title, exact: true }) }));
   assert.match(
     await text(en.result),
-    /Northern region 1 of 20 5\.0% Southern region 2 of 4 50\.0% Member societies Weight: 3 1 of 2 50\.0%/,
+    /Northern region 1 of 20 5\.0% Southern region 2 of 4 50\.0% Member societies Votes each: 3 1 of 2 50\.0%/,
   );
   assert.match(
     await text("Board of directors"),
@@ -298,12 +298,12 @@ test("the board explains the result, and shows only what was signed", async () =
   );
   assert.match(
     await text("Board of directors"),
-    /Cai Pryce Elected 3 Ben 2 Ann 1 Dee Withdrawn 0 Non-transferable 0 All valid votes 6/,
+    /Cai Pryce Elected 3 Ben 2 Ann 1 Dee Withdrawn 0 Not passed on 0 All valid votes 6/,
   );
   await press(page, "lastStage");
   assert.match(
     await text("Board of directors"),
-    /Elected below the quota, .*: Ben\..* Non-transferable \S*1 1 All valid votes 6/,
+    /Elected below the quota, .*: Ben\..* Not passed on \S*1 1 All valid votes 6/,
   );
   assert.match(
     await text("Northern council"),
@@ -318,7 +318,7 @@ test("the board explains the result, and shows only what was signed", async () =
   );
   assert.match(
     await text(en.changesTitle),
-    /(The poll was extended to .*){2}added: 1\. Members struck out: 1\. Withdrawn from “Board of directors”: Dee\. .*Cai Pryce .*It was: Cai/,
+    /(Voting was extended to .*){2}added: 1\. Members struck out: 1\. Withdrawn from “Board of directors”: Dee\. .*Cai Pryce .*It was: Cai/,
   );
   assert.doesNotMatch(await page.locator("main").innerText(), /NaN/);
   await press(page, "verifyHere");

@@ -16,13 +16,24 @@ const SETTINGS = [
   { language: "en", viewport: PHONE, colorScheme: "light", textSize: "100%" },
 ] as const;
 
+/** A page in any of the three engines. */
+interface Scriptable {
+  evaluate: (expression: string) => Promise<unknown>;
+}
+
 /** Returns what axe-core finds, by its usual rules and the one on the size of targets that WCAG 2.2 adds. */
-export async function violations(page: Page): Promise<string[]> {
-  await page.evaluate(`globalThis.axe ?? (() => { ${axe.source} })()`);
-  const { violations } = await page.evaluate<axe.AxeResults>(
-    `axe.run({ rules: { "target-size": { enabled: true } }, resultTypes: ["violations"] })`,
-  );
+export async function violations(page: Scriptable): Promise<string[]> {
+  if (!(await page.evaluate("!!window.axe"))) await page.evaluate(`(() => { ${axe.source} })()`);
+  const options = JSON.stringify({ rules: { "target-size": { enabled: true } }, resultTypes: ["violations"] });
+  const found = await page.evaluate(`window.axe.run(${options}).then((all) => JSON.stringify(all.violations))`);
+  const violations = JSON.parse(found as string) as axe.Result[];
   return violations.map(({ id, nodes }) => `${id}: ${nodes[0]?.html} ${nodes[0]?.failureSummary}`);
+}
+
+/** Inspects a screen just as it stands, in any of the three engines. */
+export async function audit(page: Scriptable, screen: string): Promise<void> {
+  assert.deepEqual(await violations(page), [], screen);
+  assert.ok(await page.evaluate("document.documentElement.scrollWidth <= innerWidth"), `${screen} overflows`);
 }
 
 export async function inspect(page: Page, screen: string) {

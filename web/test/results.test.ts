@@ -115,6 +115,9 @@ test("the board page gives the result as the declaration does", async (t) => {
 
 test("the exported page", async (t) => {
   const page = await (await device(browser)).open(pathToFileURL(club.path("record/index.html")).href);
+  assert.match(await text(page), /Election reference: .* Elected: Eve/);
+  assert.doesNotMatch(await text(page), /fingerprint|credential|replica|claim|encrypt/i);
+  await page.getByText("The whole count").click();
   const shown = await text(page);
   for (const [what, expected] of Object.entries({
     "the order of election": /Elected: Eve Abercrombie-Smythe; Ann Featherstonehaugh \(in order of election\)/,

@@ -40,6 +40,7 @@ test("before the poll opens", async () => {
 
   const board = await context.open(boardPage);
   await shows(board, "replicaAgrees");
+  await unfold(board, "checklistTitle");
   const issuer = board.locator(".checklist li", { hasText: "issuer:2" });
   await issuer.getByText(en["address.plain"]).waitFor();
   await shows(board, "state.good");

@@ -102,7 +102,7 @@ test("one replica that drips its answers does not freeze the board page", () =>
       });
     };
     await openAfter(boardPage, change, cluster.url("board:5"));
-    await says("4 of 5 replicas show the same signed record");
+    await says("show the same signed record: 4 of 5");
     await run(() => document.body.toggleAttribute("data-cut", true));
     await shows("boardStale");
   }));
@@ -164,8 +164,9 @@ test("the board page's check says when the list between two partners of version 
         en.verifyHere,
       );
       await shows("verifyPaired");
+      await run(() => document.querySelectorAll<HTMLElement>(".notice.warn summary").forEach((each) => each.click()));
       assert.match((await texts(".notice.warn")).join("\n"), verdict);
-      await lacks("every proof holds");
+      await lacks("every check passes");
     });
   }
 });

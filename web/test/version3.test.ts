@@ -35,6 +35,8 @@ test("the result says unasked when the list between two partners is missing or f
     // No node makes such a record now, so the page gets the checker's report on one that the third release made.
     const { files } = recordVectors("v3/checker").cases.find((each) => each.name === name) ?? assert.fail(name);
     const panel = await resultPanel({ report: await checkRecord([folderSource(writeFolder(t, files))]) });
+    await panel.getByText("not every server’s own shuffle is proved").waitFor();
+    await panel.getByText(en.verifyDetails).click();
     await panel.getByText(verdict).first().waitFor();
   }
 });
@@ -42,6 +44,6 @@ test("the result says unasked when the list between two partners is missing or f
 test("the result says that the lists are unchecked until every link has passed", async () => {
   await (await resultPanel(null)).getByText(en.resultListsUnchecked).waitFor();
   const panel = await resultPanel();
-  await panel.getByText("every proof holds").waitFor();
+  await panel.getByText("every check passes").waitFor();
   assert.equal(await panel.getByText(en.resultListsUnchecked).count(), 0);
 });

@@ -1,6 +1,8 @@
 package wording
 
 // forPaper has the phrases that only an election with paper ballots needs. All but the English are model-translated, and the Portuguese is Brazilian.
+//
+//nolint:misspell // It would read French and Portuguese as English.
 var forPaper = map[string]Phrases{
 	"en": {
 		"paper_return":    "To vote by post",

@@ -1,6 +1,8 @@
 package wording
 
 // builtIn has the languages of the voting page. All but the English are model-translated, and the Portuguese is Brazilian.
+//
+//nolint:misspell // It would read French and Portuguese as English.
 var builtIn = map[string]Phrases{
 	"en": {
 		// A household that shares an address must see two mails, not one thread.

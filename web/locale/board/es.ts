@@ -1,8 +1,8 @@
 import type { BoardMessages } from "./en.ts";
 
-/** The text that only the board page has, in Spanish. */
+/** The text that only the board page has, in Spanish. It is model-translated. */
 export const es: BoardMessages = {
-  phaseLabel: "Fase de la elección",
+  phaseLabel: "Estado de la elección",
   phaseSetup: "En preparación",
   phaseVoting: "Votación abierta",
   phaseClosing: "Última llamada",
@@ -11,13 +11,14 @@ export const es: BoardMessages = {
   canVote: "Ahora se puede votar",
   cannotVote: "Ahora nadie puede votar",
   someCannotVote: "Ahora algunas personas no pueden votar",
-  cannotVoteText: "Funcionan muy pocos de estos: {names}. Las papeletas que tienen recibo están a salvo.",
+  cannotVoteText:
+    "Algunos servidores de la elección no funcionan o están saturados. Las papeletas que tienen recibo están a salvo. Hay más información abajo, en: {names}.",
   dueToClose: "Cierre previsto",
-  closedAt: "Cierre real, según una réplica",
+  closedAt: "Cierre real, según un servidor",
   lastCallText:
-    "Es la última llamada. Nadie más puede empezar a votar. Quienes ya tienen su credencial disponen de {time} para depositar, y después se cierra la votación.",
+    "Es la última llamada. Nadie más puede empezar a votar. Quienes ya tienen su papeleta reservada o en camino disponen de {time} para terminar, y después se cierra la votación.",
   mixingText:
-    "La votación se ha cerrado. Las papeletas se barajan y se descifran, y el resultado aparece cuando se han comprobado todas las pruebas.",
+    "La votación se ha cerrado. Las papeletas selladas se barajan y después se abren. El resultado aparece cuando se han comprobado todos los pasos.",
   extendedText: "La junta electoral prorrogó la votación, cuyo cierre estaba previsto para el {time}.",
   stoppedText:
     "La junta electoral cerró la votación a mano, como permiten las reglas de esta elección. El cierre estaba previsto para el {time}.",
@@ -25,82 +26,86 @@ export const es: BoardMessages = {
     "Ya pasó la hora de cierre, pero una avería impidió votar. La votación sigue abierta hasta que haya habido tiempo de terminar.",
   heldGraceText:
     "Ya pasó la hora de cierre, pero una avería impidió votar. Ya se ha resuelto, y la votación sigue abierta para dar tiempo.",
-  heldPastText: "La votación siguió abierta tras la hora de cierre, para compensar el tiempo en que no se pudo votar.",
+  heldPastText: "La votación siguió abierta más tiempo, para compensar el tiempo en que no se pudo votar.",
   endedText: "La junta electoral ordenó cerrar la votación sin esperar al fin de una avería.",
-  boardStale: "Ahora no responde ninguna réplica: compruebe su conexión. Estas cifras pueden estar desactualizadas.",
+  boardStale:
+    "Los servidores de la elección no responden ahora. Puede que no funcionen, o que este dispositivo no tenga conexión. La página sigue intentándolo, y lo que muestra puede estar desactualizado.",
   forgedText:
-    "El registro tiene más papeletas que credenciales solicitadas, lo que prueba que se falsificaron credenciales.",
-  forgedReportTitle: "Una réplica informa de credenciales falsificadas",
+    "El registro público tiene más papeletas que miembros que empezaron a votar. Eso prueba que hay papeletas falsificadas.",
+  forgedReportTitle: "Un servidor informa de papeletas falsificadas",
   forgedReportText:
-    "Dice que el registro tiene más papeletas que credenciales solicitadas. Si es así, esta elección no puede tener resultado. Ejecute un verificador para saberlo y avise a la junta electoral.",
+    "Dice que el registro público tiene más papeletas que miembros que empezaron a votar. Si es así, esta elección no puede tener resultado. Avise a la junta electoral. Para saber si es cierto, vea abajo «Compruebe la elección».",
   changesTitle: "Cambios de la junta electoral",
   changeExtended: "La votación se prorrogó hasta el {time}.",
   changeRoll:
-    "El censo cambió después de aprobarse, con el acuerdo de todos los registradores. Altas: {added}. Bajas: {struck}.",
+    "La lista de votantes cambió después de aprobarse, con el acuerdo de todos los que la llevan. Altas: {added}. Bajas: {struck}.",
   waitingFor: "A la espera de: {names}",
   goVote: "Ir a la página de votación",
   turnout: "Participación",
-  members: "Censo",
-  credentials: "Credenciales solicitadas",
+  members: "Miembros",
+  credentials: "Empezaron a votar",
   ballots: "Papeletas depositadas",
   turnoutNone: "El gráfico empieza cuando se abre la votación.",
   turnoutChart: "Las papeletas pasaron de {from} ({start}) a {to} ({end}).",
-  turnoutSource: "Según informa una réplica. Un verificador confirma los totales.",
-  replicas: "Réplicas del tablón",
-  replicasAsking: "Consultando las réplicas…",
-  replicasUnreached: "Este dispositivo no puede contactar ahora con ninguna réplica. Eso no dice nada del registro.",
-  replicasAgree: "{n} de {total} réplicas muestran el mismo registro firmado.",
+  turnoutSource: "Estas cifras vienen de un solo servidor. Una comprobación de toda la elección confirma los totales.",
+  replicas: "Servidores que guardan el registro",
+  replicasAsking: "Consultando los servidores de la elección…",
+  replicasUnreached:
+    "Este dispositivo no puede contactar ahora con ninguno. Eso no significa que haya un problema en el registro.",
+  replicasAgree: "Servidores que muestran el mismo registro firmado: {n} de {total}.",
   replicasFork:
-    "Las réplicas han firmado dos registros distintos. Ejecute el verificador y avise a la junta electoral.",
+    "Los servidores han firmado dos registros distintos, lo que nunca debe ocurrir. Avise a la junta electoral y vea abajo «Compruebe la elección».",
   replicaAgrees: "Coincide",
   replicaDown: "No responde",
   replicaUnproved: "No consta que coincida",
-  entries: "Entradas: {n}",
-  mixers: "Mezcladores",
+  entries: "Anotaciones: {n}",
+  mixers: "Servidores que barajan las papeletas",
   mixersHelp: "Tras el cierre, cada uno baraja todas las papeletas. Basta uno honrado para que todo voto siga secreto.",
   stageWaiting: "En espera",
   stageShuffling: "Barajando",
   stageChecking: "En comprobación",
   stageShuffled: "Barajado",
-  stageDecrypting: "Descifrando",
+  stageDecrypting: "Abriendo las papeletas",
   stageDecrypted: "Terminado",
   mixerRejected: "Trabajos erróneos descartados: {n}",
   mixerRejectedText:
-    "El trabajo cuya prueba falla se descarta y se repite. Eso retrasa el resultado, pero no puede cambiarlo.",
+    "El trabajo que no supera su comprobación se descarta y se repite. Eso retrasa el resultado, pero no puede cambiarlo.",
   mixerUnreachable:
-    "Un mezclador no responde. Todas las papeletas están a salvo, pero el resultado necesita la clave de cada mezclador, así que espera a que vuelva.",
-  custodiansStandIn: "Si no vuelve, los custodios de esta elección pueden sustituirlo.",
+    "Uno de estos servidores no responde. Todas las papeletas están a salvo, pero hacen falta todos para abrirlas, así que el resultado espera a que vuelva.",
+  custodiansStandIn:
+    "Si no vuelve, pueden sustituirlo los custodios, que guardan las llaves de repuesto de esta elección.",
   clubTitle: "Una sola máquina tiene todas las claves",
   clubText:
     "Esta elección tiene un solo servidor de cada tipo, como un club. Quien los controle podría saber qué votó cada persona, añadir papeletas o impedir votar. Aun así, cualquiera puede comprobar que el resultado es el recuento de las papeletas del registro.",
-  issuers: "Emisores de credenciales",
-  issuersHelp: "Firman la credencial de cada persona sin verla. Necesarios para votar: {n}.",
-  intakes: "Nodos de recepción",
-  intakesHelp: "Llevan las papeletas al tablón. Necesarios para votar: {n}.",
+  issuers: "Servidores que confirman quién puede votar",
+  issuersHelp: "Autorizan una papeleta a cada miembro, sin verla. Necesarios para votar: {n}.",
+  intakes: "Servidores que reciben las papeletas",
+  intakesHelp: "Llevan las papeletas selladas al registro público. Necesarios para votar: {n}.",
   serviceUp: "En servicio",
   serviceDown: "Fuera de servicio",
   serviceUnknown: "No se sabe por ahora",
   slotTitle: "¿Se ha usado mi código?",
-  slotHelp: "El código no sale de este dispositivo. Solo se consulta su lugar en el censo.",
+  slotHelp: "El código no sale de este dispositivo. Solo se consulta su lugar en la lista de votantes.",
   slotClaimed:
-    "Con este código se solicitó una credencial, en la entrada {n}. Solicitarla no es votar: solo un recibo muestra que una papeleta está guardada. Si no fue usted, avise a la junta electoral.",
+    "Este código se ha usado para empezar a votar. Solo un recibo muestra que después se guardó una papeleta. Si no fue usted, avise a la junta electoral e indique el número {n} del registro público.",
   slotFree: "Nadie ha usado este código, así que no se ha depositado ninguna papeleta con él.",
   verifyTitle: "Compruebe la elección",
   verifyHelp:
-    "Un verificador revisa cada papeleta, mezcla y descifrado, y repite el recuento. No confía en ningún servidor.",
+    "Cualquiera puede comprobar cada paso del registro público y repetir el recuento, sin confiar en ningún servidor. En un ordenador con el programa Hustings, se hace con esta orden:",
   verifyHere: "Comprobar en este navegador",
   verifyHereHelp:
-    "Cuando haya resultado, aquí funciona un segundo verificador independiente. Sirve para unos miles de papeletas.",
+    "Cuando haya resultado, esta página también puede hacer su propia comprobación, por separado. Sirve para elecciones de hasta unos miles de papeletas.",
   verifyRunning: "Comprobando el registro…",
   verifyStop: "Detener",
-  verifyGood: "Verificado en este navegador: todas las pruebas son válidas y el recuento coincide. Papeletas: {n}.",
+  verifyGood:
+    "Verificado en este navegador: se superan todas las comprobaciones y el recuento coincide. Papeletas: {n}.",
   verifyPaired:
-    "Verificado en este navegador: el recuento coincide, pero no está probada la mezcla propia de cada mezclador. Papeletas: {n}.",
+    "Verificado en este navegador: el recuento coincide, pero no está probado por separado el barajado de cada servidor. Papeletas: {n}.",
   verifyListMissing: "Falta la lista entre {party} y su pareja en la urna {box}.",
   verifyListFalse: "La lista entre {party} y su pareja en la urna {box} es falsa.",
   verifyUnfinished: "La comprobación no pudo terminar",
   verifyUnfinishedText:
-    "Eso no significa que el registro sea incorrecto. Compruebe su conexión e inténtelo de nuevo, o ejecute la orden de arriba en un ordenador.",
+    "Eso no significa que el registro sea incorrecto. Puede que los servidores no funcionen, o que este dispositivo no tenga conexión. Inténtelo de nuevo, o ejecute la orden de arriba en un ordenador.",
   verifyBad: "El registro NO se ha verificado.",
   verifyBadText:
     "Parte del registro no superó una comprobación, así que no confíe aún en el resultado. Ejecute la orden de arriba en un ordenador, que lo comprueba por separado. Si también falla, avise a la junta electoral y dele los detalles siguientes.",
@@ -108,46 +113,47 @@ export const es: BoardMessages = {
   result: "Resultado",
   resultSigned: "Estos totales están firmados",
   signedByMost:
-    "La mayoría de los servidores que guardan el registro comprobó, cada uno por su cuenta, todas las pruebas y contó las papeletas antes de firmar.",
+    "La mayoría de los servidores que guardan el registro comprobó, cada uno por su cuenta, todos los pasos y contó las papeletas antes de firmar.",
   signedByOne:
-    "El único servidor que guarda el registro comprobó todas las pruebas y contó las papeletas antes de firmar.",
+    "El único servidor que guarda el registro comprobó todos los pasos y contó las papeletas antes de firmar.",
   unfinished:
     "Personas que empezaron a votar y no tienen papeleta en el recuento: {n}. Ocurre cuando alguien no termina, o cuando los servidores retienen su papeleta.",
   unfinishedCaveat:
-    "Unos emisores confabulados podrían haber depositado una papeleta por alguien que no terminó, y el registro no lo mostraría.",
+    "Si los servidores que confirman quién puede votar se confabularan, podrían haber depositado una papeleta por alguien que no terminó, y el registro no lo mostraría.",
   unfinishedTooFew: "Quienes empezaron y no terminaron ({n}) son demasiado pocos para haber cambiado el resultado.",
   unfinishedEnough:
     "El margen no demuestra que quienes empezaron y no terminaron ({n}) sean demasiado pocos para influir.",
   resultListsUnchecked:
-    "En este registro de la versión 3, dos mezcladores pueden haber probado sus mezclas solo como pareja. La lista entre ambos puede faltar o ser falsa, y eso solo lo muestra una comprobación de todo el registro. Esta página no ha terminado ninguna.",
+    "Esta elección usa un tipo de registro anterior (versión 3), en el que dos servidores pueden haber probado su barajado solo como pareja. La lista que pasó entre ambos puede faltar o ser falsa, y eso solo lo muestra una comprobación de todo el registro. Esta página no ha terminado ninguna.",
   blankBallots: "Papeletas en blanco",
   spoiledBallots: "Papeletas nulas",
   contestTotals: "Válidas: {valid}. En blanco: {blank}.",
   contestSpoiled: "Nulas: {n}.",
   contestShort: "De ellas, con muy pocas marcas: {n}.",
   contestClasses: "Solo votan: {names}.",
-  contestWeighted: "Son números de papeletas. En los votos de arriba, cada papeleta cuenta con su peso.",
-  turnoutByClass: "Participación por clase de miembro",
-  classWeight: "Peso: {n}",
+  contestWeighted:
+    "Son números de papeletas. En los totales de arriba, cada papeleta vale tantos votos como tiene su miembro.",
+  turnoutByClass: "Participación por grupo de miembros",
+  classWeight: "Votos por miembro: {n}",
   classVoted: "{n} de {total}",
-  resultHeld: "El resultado se reserva hasta el {time}. Nadie puede descifrar las papeletas antes.",
+  resultHeld: "El resultado se reserva hasta el {time}. Nadie puede abrir las papeletas antes.",
   papersAwaited:
-    "Esta elección también admite votos por correo. No se descifra ningún voto en línea hasta que aquellos se hayan certificado, tras el cierre.",
+    "Esta elección también admite votos por correo. No se abre ningún voto en línea hasta que aquellos se hayan certificado, tras el cierre.",
   onPaper: "De ellas, por correo",
   paperDecided: "Los votos por correo decidieron este resultado",
   paperIdle: "Los votos por correo no decidieron este resultado",
   paperSets:
-    "Votos en línea, que están demostrados: {online}. Votos por correo, que dependen de la palabra de la autoridad electoral y de los registradores: {paper}.",
+    "Votos en línea, que están demostrados: {online}. Votos por correo, que dependen de la palabra de la junta electoral y de quienes llevan la lista de votantes: {paper}.",
   paperApart: "Votos en línea y por correo, por separado",
   paperVotes: "{online} en línea, {paper} por correo",
   chairDirected: "Votos confiados a la presidencia: {n}. La presidencia eligió «{answer}», y los totales los incluyen.",
   chairSilent:
     "Votos confiados a la presidencia: {n}. La presidencia no se pronunció, así que cuentan como abstenciones.",
   slotOnPaper:
-    "Nadie ha usado este código en línea, pero llegó un voto por correo a nombre de este miembro, y se cuenta. Si usted no lo envió, avise a la autoridad electoral.",
+    "Nadie ha usado este código en línea, pero llegó un voto por correo a nombre de este miembro, y se cuenta. Si usted no lo envió, avise a la junta electoral.",
   slotUnmarked:
     "Nadie ha usado este código en línea, y no consta ningún voto por correo de este miembro. Los votos por correo solo se registran tras el cierre.",
-  quota: "Cuota: {n}",
+  quota: "Cuota (basta para ganar): {n}",
   elected: "Con puesto",
   chosen: "Elegida",
   nothingChosen: "No se elige ninguna respuesta.",
@@ -173,7 +179,7 @@ export const es: BoardMessages = {
   quotaFalling:
     "La cuota es el número de votos que basta para un puesto: los votos que siguen en el recuento divididos entre los puestos más uno. Empieza en {quota}, y puede bajar cuando a las papeletas se les acaban las opciones.",
   quotaOfAnswers:
-    "Una respuesta gana cuando alcanza la cuota, que empieza en {quota}, o cuando las demás quedan fuera.",
+    "La cuota es el número de votos que basta para ganar. Una respuesta gana cuando alcanza la cuota, que empieza en {quota}, o cuando las demás quedan fuera.",
   figuresCut:
     "El recuento usa nueve decimales, y esta página muestra cinco. La cuota es algo mayor que la cifra mostrada.",
   resultReopened: "Puestos que quedan vacantes, y para los que se reabren las candidaturas: {n}.",
@@ -192,7 +198,7 @@ export const es: BoardMessages = {
   marginStage: "La ronda más ajustada fue la {n}.",
   marginUnknown:
     "No se da el margen, porque los totales no bastan para saber cuántas papeletas habrían podido cambiar este resultado.",
-  marginClasses: "Este mínimo cuenta, por clase: {names}.",
+  marginClasses: "Ese número se compone de papeletas de: {names}.",
   quorumMet: "Hubo participación suficiente. Participación necesaria: {needed}. Participación: {n}.",
   quorumShort:
     "Participación necesaria: {needed}. Participación: {n}. Sin ese cuórum no puede aprobarse, sean cuales sean los votos.",
@@ -221,7 +227,7 @@ export const es: BoardMessages = {
   stageElectedSafe: "Obtiene puesto sin alcanzar la cuota, porque ya nadie puede quitárselo: {names}.",
   stageChosen: "Elegida: {names}.",
   stageReopened: "Un puesto es para «{name}», y queda vacante.",
-  quotaLine: "Cuota",
+  quotaLine: "Cuota (basta para ganar)",
   stageNameless: "Se elimina una de las candidaturas sin votos, en un orden decidido por sorteo. Ningún total cambia.",
   stageTied: "Había un empate entre {names}.",
   stageTieBroken: "Lo resolvieron sus totales de la ronda {n}.",
@@ -233,15 +239,15 @@ export const es: BoardMessages = {
   allStages: "Leer todas las rondas",
   otherCandidates: "Otras candidaturas",
   excludedNow: "Fuera en esta ronda",
-  nonTransferable: "No transferibles",
+  nonTransferable: "Sin transferir",
   nonTransferableHelp:
-    "Los votos no transferibles son papeletas sin más preferencias y fracciones perdidas al redondear.",
+    "Un voto no se transfiere cuando su papeleta no tiene más opciones. También se pierden pequeñas fracciones al redondear.",
   totalVotes: "Total de votos válidos",
   stagesChart: "Votos de cada candidatura en cada ronda. Las mismas cifras siguen, ronda a ronda.",
   stageAxis: "Ronda",
   checklistTitle: "Lista de tareas de quienes organizan la elección",
-  checklistHelp: "El estado y el siguiente paso de cada parte, según una réplica.",
-  checklistNone: "Ninguna réplica da la lista en este momento.",
+  checklistHelp: "El estado y el siguiente paso de cada parte, según un servidor.",
+  checklistNone: "Ningún servidor da la lista en este momento.",
   pageHost: "Servidor de la página de votación",
   codesSent: "Códigos enviados: {sent}. Sin enviar: {unsent}.",
   clockRight: "Su reloj está en hora.",

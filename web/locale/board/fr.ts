@@ -27,7 +27,7 @@ export const fr: BoardMessages = {
   heldGraceText:
     "L’heure de clôture est passée, mais une panne a empêché des membres de voter. Elle est terminée, et le vote reste ouvert pour leur laisser du temps.",
   heldPastText:
-    "Le vote est resté ouvert après l’heure de clôture, pour compenser le temps où des membres ne pouvaient pas voter.",
+    "Le vote est resté ouvert plus longtemps, pour compenser le temps où des membres ne pouvaient pas voter.",
   endedText: "Le responsable de l’élection a ordonné de clore le vote sans attendre la fin d’une panne.",
   boardStale:
     "Les serveurs de l’élection ne répondent pas pour le moment. Ils sont peut-être en panne, ou cet appareil est hors ligne. La page continue d’essayer, et ce qu’elle affiche n’est peut-être plus à jour.",

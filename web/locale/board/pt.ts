@@ -26,7 +26,7 @@ export const pt: BoardMessages = {
     "O horário de encerramento já passou, mas uma falha impediu membros de votar. A votação continua aberta até que tenham tido tempo de terminar.",
   heldGraceText:
     "O horário de encerramento já passou, mas uma falha impediu membros de votar. Ela foi resolvida, e a votação continua aberta para lhes dar tempo.",
-  heldPastText: "A votação ficou aberta depois do horário, para compensar o tempo em que membros não puderam votar.",
+  heldPastText: "A votação ficou aberta por mais tempo, para compensar o período em que membros não puderam votar.",
   endedText: "A comissão eleitoral mandou encerrar a votação sem esperar o fim de uma falha.",
   boardStale:
     "Os servidores da eleição não respondem no momento. Eles podem estar fora do ar, ou este dispositivo pode estar sem conexão. A página continua tentando, e o que ela mostra pode estar desatualizado.",

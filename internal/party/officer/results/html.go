@@ -41,6 +41,19 @@ var report = template.Must(template.New("report").Funcs(template.FuncMap{
 
 func (s *summary) writeHTML(w io.Writer) error { return report.Execute(w, s) }
 
+// ReferenceLabel is what the page calls the election's fingerprint. The index is for members, so it has their letter's term.
+func (s *summary) ReferenceLabel() string {
+	if s.Index {
+		return "Election reference"
+	}
+	return "Fingerprint"
+}
+
+// HasWarning reports whether the details hold something that qualifies this result, and that the index must not fold away.
+func (s *summary) HasWarning() bool {
+	return s.OnPaper+len(s.Risks)+len(s.MixCaveats())+len(s.Rejected)+len(s.RepeatedRandomness) > 0
+}
+
 // turnoutShare rounds to the nearest tenth of a percent, and a half up, as the board page does.
 func turnoutShare(ballots, members int) string {
 	return fmt.Sprintf("%.1f%%", math.Round(1000*float64(ballots)/float64(max(members, 1)))/10)

@@ -23,6 +23,8 @@ func wordingFor(wishes ...string) *wording {
 }
 
 // wordings has the languages of the voting page. All but the English are model-translated, and the Portuguese is Brazilian.
+//
+//nolint:misspell // It would read French and Portuguese as English.
 var wordings = []wording{
 	{"en", "ltr", map[string]string{
 		"ask_title":         "Get your voting code again",
