@@ -15,7 +15,7 @@ require (
 	github.com/gofrs/flock v0.13.2 // one process to a data folder
 	github.com/google/go-containerregistry v0.22.1 // the release only: the container image's format
 	github.com/gtank/ristretto255 v0.2.0 // tests only: the reference for our ristretto255
-	github.com/klauspost/compress v1.20.1 // compresses plaintexts in transit
+	github.com/klauspost/compress v1.20.5 // compresses plaintexts in transit
 	github.com/makiuchi-d/gozxing v0.1.1 // tests only: reads the letters' QR codes back
 	github.com/ncruces/go-sqlite3 v0.39.1 // a registrar's members and history, without cgo
 	github.com/pelletier/go-toml/v2 v2.4.3 // the election file and cards, with line numbers for errors
