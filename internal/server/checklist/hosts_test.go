@@ -62,8 +62,8 @@ func TestAPageThatWasChangedDuringThePollStaysOnTheList(t *testing.T) {
 	}
 }
 
-// Letters still lead to the address that a replica has left.
-func TestAHostDoesNotShakeOffTheWatchByMoving(t *testing.T) {
+// startMovingHost returns a host that serves the right page at every path but /old/, and the page that it serves there.
+func startMovingHost(t *testing.T) (*httptest.Server, *atomic.Value) {
 	var page atomic.Value
 	host := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if r.URL.Path == "/old/" {
@@ -72,7 +72,13 @@ func TestAHostDoesNotShakeOffTheWatchByMoving(t *testing.T) {
 			servePage(w, "right")
 		}
 	}))
-	defer host.Close()
+	t.Cleanup(host.Close)
+	return host, &page
+}
+
+// Letters still lead to the address that a replica has left.
+func TestAHostDoesNotShakeOffTheWatchByMoving(t *testing.T) {
+	host, page := startMovingHost(t)
 	p := electiontest.New(t, electiontest.Config{Edit: func(m *election.Manifest) { m.Page = sha256.Sum256([]byte("right")) }})
 	var prober Prober
 	for i, c := range []struct {
@@ -90,15 +96,7 @@ func TestAHostDoesNotShakeOffTheWatchByMoving(t *testing.T) {
 }
 
 func TestTheWatchOnHostsOutlastsARestart(t *testing.T) {
-	var page atomic.Value
-	host := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if r.URL.Path == "/old/" {
-			servePage(w, page.Load().(string))
-		} else {
-			servePage(w, "right")
-		}
-	}))
-	defer host.Close()
+	host, page := startMovingHost(t)
 	p, dir := electiontest.New(t, electiontest.Config{Edit: func(m *election.Manifest) { m.Page = sha256.Sum256([]byte("right")) }}), t.TempDir()
 	for i, c := range []struct {
 		at, page string

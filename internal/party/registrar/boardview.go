@@ -1,0 +1,178 @@
+package registrar
+
+import (
+	"fmt"
+	"math/bits"
+	"slices"
+	"time"
+
+	"hustings/internal/protocol/election"
+	"hustings/internal/protocol/record"
+)
+
+// boardView is what a registrar needs of the log up to a checkpoint. It is kept
+// between commands, so that each reads only the entries since the last.
+//
+// Every entry is checked against the signed checkpoint. That the log obeys the
+// rules is left to the replicas who signed it, and to the checker.
+type boardView struct {
+	Checkpoint []byte `json:"checkpoint"`
+	// Read is the number of entries that the other fields account for.
+	Read     int64 `json:"read"`
+	Deadline int64 `json:"deadline"`
+	// Fixed says that registrars can no longer change the roll by themselves.
+	Fixed bool `json:"fixed"`
+	// LastCall and Result say whether the log holds those entries.
+	LastCall bool `json:"last_call"`
+	Result   bool `json:"result"`
+	// Stopped says that the officer has cut the poll short, so that Deadline no longer holds.
+	Stopped bool `json:"stopped,omitempty"`
+	// Lengths holds the number of slots that each registrar has published.
+	Lengths []int `json:"lengths"`
+	// Draws holds the draw of each of the first registrar's entries, by the number of slots that it had then published.
+	Draws map[int]election.Draw `json:"draws"`
+	// Size is the number of slots that have joined the roll.
+	Size int `json:"size"`
+	// Claims has a bit for each slot.
+	Claims []byte       `json:"claims"`
+	Struck map[int]bool `json:"struck"`
+	// Disputed holds the slots, among the first Compared, that the registrars have published in different classes.
+	Compared int          `json:"compared,omitempty"`
+	Disputed map[int]bool `json:"disputed,omitempty"`
+	// Removals has, for a slot, a bit for each registrar who has asked to strike it.
+	Removals map[int]int `json:"removals"`
+	// Titles holds the corrections of the election's title.
+	Titles []*election.Correct `json:"titles,omitempty"`
+	// Delivery is this registrar's last report.
+	Delivery election.Delivery `json:"delivery"`
+	// Versions holds the version of each code that this registrar has reissued.
+	Versions map[int]int `json:"versions"`
+
+	holds holds
+	self  int
+	log   *record.Log
+	// asked is when this process began the reading that gave the view.
+	asked time.Time
+}
+
+func (v *boardView) apply(e *election.Election, entries [][]byte) error {
+	for _, raw := range entries {
+		// Half of the log is ballots, which say nothing of the roll.
+		if len(raw) == 0 || election.Kind(raw[0]) != election.KindBallot {
+			entry, err := e.Parse(raw)
+			if err != nil {
+				return fmt.Errorf("entry %d: %w", v.Read, err)
+			}
+			v.note(e, entry)
+		}
+		v.Read++
+	}
+	return nil
+}
+
+func (v *boardView) note(e *election.Election, entry election.Entry) {
+	switch x := entry.(type) {
+	case *election.Roll:
+		if x.Registrar == 0 && e.Rules().Draws {
+			v.Draws[x.First+x.Keys.Rows] = x.Draw
+		}
+		v.Lengths[x.Registrar] = x.First + x.Keys.Rows
+		if !v.Fixed {
+			v.Size = slices.Min(v.Lengths)
+		}
+	case *election.Removal:
+		v.Removals[x.Slot] |= 1 << x.Registrar
+	case *election.Approve:
+		v.Fixed = e.Has(election.KindAmend)
+	case *election.Amend:
+		for slot, askers := range v.Removals {
+			if bits.OnesCount(uint(askers)) == len(v.Lengths) && !v.claimed(slot) {
+				v.Struck[slot] = true
+			}
+		}
+		v.Size = slices.Min(v.Lengths)
+	case *election.Delivery:
+		if x.Registrar == v.self {
+			v.Delivery = *x
+		}
+	case *election.Strike:
+		v.Struck[x.Slot] = true
+	case *election.Reissue:
+		if x.Registrar == v.self {
+			v.Versions[x.Slot] = x.Version
+		}
+	case *election.Claim:
+		if missing := x.Slot/8 + 1 - len(v.Claims); missing > 0 {
+			v.Claims = append(v.Claims, make([]byte, missing)...)
+		}
+		v.Claims[x.Slot/8] |= 1 << (x.Slot % 8)
+	case *election.Correct:
+		if x.Contest == election.WholeElection {
+			v.Titles = append(slices.Clip(v.Titles), x)
+		}
+	case *election.Extend:
+		v.Deadline = x.Deadline
+		v.LastCall = false
+	case *election.Open:
+		v.Fixed = true
+	case *election.Stop:
+		v.Stopped = true
+	case *election.LastCall:
+		v.LastCall = true
+	case *election.Result:
+		v.Result = true
+	}
+}
+
+func (v *boardView) claimed(slot int) bool {
+	return slot/8 < len(v.Claims) && v.Claims[slot/8]&(1<<(slot%8)) != 0
+}
+
+// tooLate says why no code can go out now, or returns nil.
+func (v *boardView) tooLate() error {
+	if v.LastCall {
+		return fmt.Errorf("the poll has closed, so %w", ErrTooLate)
+	} else if v.Stopped {
+		return fmt.Errorf("the officer has stopped the poll, so %w", ErrTooLate)
+	}
+	return nil
+}
+
+func (v *boardView) isEnding() bool { return v.tooLate() != nil }
+
+func (v *boardView) isStruck(slot int) bool { return v.Struck[slot] || v.Disputed[slot] }
+
+// isAsked reports whether this registrar has asked to strike a slot.
+func (v *boardView) isAsked(slot int) bool { return v.Removals[slot]&(1<<v.self) != 0 }
+
+// isStriking reports whether it has, and still means it.
+func (v *boardView) isStriking(slot int, sent sending) bool {
+	return v.isAsked(slot) && !sent.isResumed
+}
+
+// isLost reports whether a slot is struck, or will be by the officer's next amendment.
+func (v *boardView) isLost(slot int) bool {
+	return v.isStruck(slot) || bits.OnesCount(uint(v.Removals[slot])) == len(v.Lengths)
+}
+
+// state returns where a slot's member stands.
+func (v *boardView) state(slot int, sent sending) State {
+	switch waiting := sent.state == 0 || int(sent.version) != v.Versions[slot]; {
+	case v.isStruck(slot):
+		return Struck
+	case slot >= v.Size:
+		return Unpublished
+	case v.claimed(slot):
+		return Claimed
+	case v.holds.slots[slot] || waiting && v.holds.covers(slot):
+		return Held
+	case v.isStriking(slot, sent):
+		return Striking
+	case sent.mailbox == mailboxBounced && int(sent.version) != v.Versions[slot]:
+		return Failed // The replacement would bounce too.
+	case waiting:
+		return Waiting
+	default:
+		return States[sent.state]
+	}
+}
