@@ -27,7 +27,8 @@ async function download(url: URL): Promise<Uint8Array> {
     const reader = body?.getReader();
     const parts: Uint8Array[] = [];
     for (let part, size = 0; (part = (await reader?.read())?.value); parts.push(part)) {
-      if ((size += part.length) > MAX_FILE_SIZE) throw new Unavailable("it is larger than any file of a record");
+      size += part.length;
+      if (size > MAX_FILE_SIZE) throw new Unavailable("it is larger than any file of a record");
       clearTimeout(silence);
       silence = giveUp(SILENCE_MS);
     }
