@@ -29,7 +29,25 @@ The new index has segments of a million members, each a sorted list of hashed te
 | The wider query first, no whole name twice, and the order of words kept between segments (measured together) | At 6 million, the worst of 200 wrong email addresses fell from 31 to 7 ms, and `road street` from 115 to 51 ms. |
 
 At 60 million, 1,800 searches over HTTP by id, name, email address, postal address, beginnings and typing errors had medians of 4 to 16 ms by kind, and the worst took 72 ms.
-**Two very common words that no member has together still miss 100 ms:** `london leeds` took 120 ms, and `road street` 594 ms. Bitmaps for such words would mend that, and were not built.
+**Two very common words that no member has together missed 100 ms:** `london leeds` took 120 ms, and `road street` 594 ms.
+
+A search stepped from one member to the next. It now steps by groups of 64 neighbours, which the index stores as one word of bits if more than one of them has the term. So a word costs at most one step for each 64 members, however common it is.
+Whole bitmaps for the commonest words were set aside on paper: they need a threshold, a second table and a second kind of reader. Reading the old blocks faster would have left the cost in proportion to the words' members.
+
+`BenchmarkSearch` has 6 million generated members. These are three alternating runs on two cores of a busy machine, in ms, each the mean of 20 searches of the store, without HTTP.
+
+| search | before | after |
+| --- | --- | --- |
+| `road street` | 63.8, 58.1, 58.9 | 6.7, 6.2, 8.0 |
+| `john smith road street` | 63.3, 64.6, 64.1 | 5.6, 7.6, 7.8 |
+| `london leeds` | 26.9, 22.3, 24.3 | 8.3, 5.4, 7.4 |
+| `john mary` | 29.4, 24.2, 25.7 | 9.3, 12.7, 9.2 |
+| the fifth and sixth towns | 6.0, 6.4, 6.9 | 7.5, 6.8, 7.1 |
+| a whole postal address | 2.6, 2.4, 2.2 | 1.7, 2.9, 2.5 |
+| an email address | 0.7, 0.6, 0.5 | 0.7, 0.7, 0.7 |
+
+The database grew from 898 to 976 MB, which the figures below do not include. Indexing took 14 to 15 s, against 15 to 17.
+This was not run at 60 million. Ten times the segments suggest 60 to 80 ms for `road street`, and 90 to 130 ms for the worst pair, which may still miss the goal.
 
 ## Figures
 

@@ -17,7 +17,7 @@ import (
 //
 //	unindexed  ranges of keys whose members are in no segment, or have changed since
 //	indexed    the keys of each segment's members, in blocks, under the number of the block's first
-//	postings   each segment's postings in order, in blocks of differences, under the block's last
+//	postings   each segment's postings in order, in blocks of groups, under the number of the block's last
 //
 // Only a help desk needs it, so an import does not wait for it. It replaces the table words of earlier releases.
 var indexSchema = fmt.Sprintf(`
@@ -37,8 +37,7 @@ const (
 	segmentMembers  = 1 << 20
 	segmentPostings = 1 << 25
 
-	keysPerBlock     = 256
-	postingsPerBlock = 1024
+	keysPerBlock = 256
 	// mostUnindexed is the most changed members that a search reads one by one.
 	mostUnindexed = 300
 )
@@ -178,15 +177,7 @@ func (s *segment) blocks() []block {
 	var blocks [len(s.buckets)][]block
 	parallel.Do(len(s.buckets), 1, func(i, _ int) {
 		slices.Sort(s.buckets[i])
-		for postings := range slices.Chunk(slices.Compact(s.buckets[i]), postingsPerBlock) {
-			data := make([]byte, 0, 3*len(postings))
-			var last posting
-			for _, p := range postings {
-				data = binary.AppendUvarint(data, uint64(p-last))
-				last = p
-			}
-			blocks[i] = append(blocks[i], block{int64(last), data})
-		}
+		blocks[i] = groupBlocks(s.buckets[i])
 	})
 	return slices.Concat(blocks[:]...)
 }

@@ -120,7 +120,7 @@ func (f *finding) searchSegments(c *sqlite3.Conn) (err error) {
 	for segment := range segments {
 		r.segment = segment
 		candidates.restart()
-		for n := candidates.seek(0); n < noMore; n = candidates.seek(n + 1) {
+		for n := range numbersOf(candidates) {
 			place := n % keysPerBlock
 			if err := eachRow(keys, []int64{int64(place), segment, int64(n - place)}, offerKey); err != nil {
 				return err
