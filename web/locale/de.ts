@@ -10,7 +10,7 @@ export const de: Messages = {
   continue: "Fortfahren",
   done: "Fertig",
   check: "Prüfen",
-  fingerprintHelp: "Das ist kein Wahlcode. In jedem Ihrer Schreiben muss dieselbe Kennung stehen.",
+  fingerprintHelp: "Das ist kein Wahlcode. Prüfen Sie, ob diese Kennung in jedem Ihrer Schreiben steht.",
   pageHash: "SHA-256 der Wahlseite",
   about: "Über diese Seite",
   technical: "Technische Details",
@@ -161,7 +161,7 @@ export const de: Messages = {
   start: "Auf einem geteilten Gerät beginnen",
   startOwn: "Auf meinem eigenen Gerät beginnen",
   sharedHelp:
-    "Auf einem geteilten Gerät sperrt sich die Seite, wenn Sie sie für 10 Sekunden verlassen. Dann brauchen Sie wieder Ihr Schreiben.",
+    "Auf einem geteilten Gerät sperrt sich die Seite, wenn Sie sie für 10 Sekunden verlassen, und manchmal auch beim Neuladen. Dann brauchen Sie wieder Ihr Schreiben.",
   ownDevice: "Das ist mein eigenes Gerät: Die Seite nicht sperren, wenn ich sie verlasse",
 
   contestOf: "Teil {n} von {total}",
@@ -357,7 +357,7 @@ export const de: Messages = {
   forget: "Löschen und beenden",
   forgetAskTitle: "Ihren Beleg löschen?",
   forgetAskText:
-    "Sie haben ihn nicht heruntergeladen, und niemand kann ihn neu ausstellen. Ihr Stimmzettel bleibt in jedem Fall gespeichert.",
+    "Sie haben ihn nicht heruntergeladen und bekommen ihn nur mit Ihrem Notfallcode wieder. Ihr Stimmzettel bleibt gespeichert.",
   forgetAnyway: "Ohne Herunterladen löschen",
 
   earlyTitle: "Die Abstimmung hat noch nicht begonnen",

@@ -13,7 +13,7 @@ export const en = {
   continue: "Continue",
   done: "Done",
   check: "Check",
-  fingerprintHelp: "This is not a voting code. It must be the same in each of your letters.",
+  fingerprintHelp: "This is not a voting code. Check that each of your letters has this reference.",
   pageHash: "SHA-256 of the voting page",
   about: "About this page",
   technical: "Technical details",
@@ -153,10 +153,11 @@ export const en = {
     "Your ballot is counted with those of only a few members, and they are published without names. So the result may show how you voted.",
   fewTitle: "Few members have voted so far",
   fewText:
-    "Ballots in the group that yours is counted with: {n}. If few others vote before the close, the result may show how you voted.",
+    "Ballots so far that will be counted with yours: {n}. If few others vote before the close, the result may show how you voted.",
   start: "Start on a shared device",
   startOwn: "Start on my own device",
-  sharedHelp: "On a shared device, the page locks if you leave it for 10 seconds, and then needs your letter again.",
+  sharedHelp:
+    "On a shared device, the page locks if you leave it for 10 seconds, and may lock if you reload it. You then need your letter again.",
   ownDevice: "This is my own device, so do not lock the page when I leave it",
 
   // Marking
@@ -343,7 +344,8 @@ export const en = {
   forgetText: "If anyone else uses this device, download or print your receipt, and then erase your details.",
   forget: "Erase and finish",
   forgetAskTitle: "Erase your receipt?",
-  forgetAskText: "You have not downloaded it, and nobody can make it again. Your ballot stays saved either way.",
+  forgetAskText:
+    "You have not downloaded it, and can get it again only with your recovery code. Your ballot stays saved.",
   forgetAnyway: "Erase without downloading",
 
   // When a member cannot go on

@@ -155,7 +155,7 @@ export const es: Messages = {
   start: "Empezar en un dispositivo compartido",
   startOwn: "Empezar en mi propio dispositivo",
   sharedHelp:
-    "En un dispositivo compartido, la página se bloquea si pasa 10 segundos fuera de ella, y entonces vuelve a pedir su carta.",
+    "En un dispositivo compartido, la página se bloquea si pasa 10 segundos fuera de ella, y puede bloquearse si la recarga. Entonces vuelve a pedir su carta.",
   ownDevice: "Este dispositivo es mío: no bloquear la página cuando salga de ella",
 
   contestOf: "Parte {n} de {total}",
@@ -343,7 +343,8 @@ export const es: Messages = {
   forgetText: "Si alguien más usa este dispositivo, descargue o imprima su recibo y luego borre sus datos.",
   forget: "Borrar y terminar",
   forgetAskTitle: "¿Borrar su recibo?",
-  forgetAskText: "No lo ha descargado y nadie puede volver a generarlo. Su papeleta sigue guardada en cualquier caso.",
+  forgetAskText:
+    "No lo ha descargado, y solo podrá volver a obtenerlo con su código de recuperación. Su papeleta sigue guardada.",
   forgetAnyway: "Borrar sin descargar",
 
   earlyTitle: "La votación aún no está abierta",

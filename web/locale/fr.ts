@@ -10,7 +10,7 @@ export const fr: Messages = {
   continue: "Continuer",
   done: "Terminé",
   check: "Vérifier",
-  fingerprintHelp: "Ce n’est pas un code de vote. Elle doit être la même dans chacun de vos courriers.",
+  fingerprintHelp: "Ce n’est pas un code de vote. Vérifiez que chacun de vos courriers porte cette référence.",
   pageHash: "SHA-256 de la page de vote",
   about: "À propos de cette page",
   technical: "Détails techniques",
@@ -159,7 +159,7 @@ export const fr: Messages = {
   start: "Commencer sur un appareil partagé",
   startOwn: "Commencer sur mon propre appareil",
   sharedHelp:
-    "Sur un appareil partagé, la page se verrouille si vous la quittez pendant 10 secondes, et redemande alors votre courrier.",
+    "Sur un appareil partagé, la page se verrouille si vous la quittez pendant 10 secondes, et peut se verrouiller si vous la rechargez. Elle redemande alors votre courrier.",
   ownDevice: "Cet appareil est à moi : ne pas verrouiller la page quand je la quitte",
 
   contestOf: "Partie {n} sur {total}",
@@ -220,7 +220,7 @@ export const fr: Messages = {
   yourRanking: "Votre classement",
   rankingEmpty: "Personne pour l’instant. Votre premier choix apparaîtra ici.",
   rankingHelp: "Pour déplacer un candidat, changez son numéro.",
-  rankedCount: "Voir votre classement ({n})",
+  rankedCount: "Votre classement ({n})",
   placeOf: "Rang de {name}",
   rankedAs: "{name}, choix {n}",
   remove: "Retirer {name}",
@@ -355,7 +355,7 @@ export const fr: Messages = {
   forget: "Effacer et terminer",
   forgetAskTitle: "Effacer votre reçu ?",
   forgetAskText:
-    "Vous ne l’avez pas téléchargé, et personne ne peut le refaire. Votre bulletin reste enregistré dans tous les cas.",
+    "Vous ne l’avez pas téléchargé, et ne pourrez le retrouver qu’avec votre code de secours. Votre bulletin reste enregistré.",
   forgetAnyway: "Effacer sans télécharger",
 
   earlyTitle: "Le vote n’est pas encore ouvert",

@@ -10,7 +10,7 @@ export const pt: Messages = {
   continue: "Continuar",
   done: "Pronto",
   check: "Verificar",
-  fingerprintHelp: "Não é um código de votação. Ela deve ser a mesma em cada uma das suas cartas.",
+  fingerprintHelp: "Não é um código de votação. Confira se cada uma das suas cartas traz esta referência.",
   pageHash: "SHA-256 da página de votação",
   about: "Sobre esta página",
   technical: "Detalhes técnicos",
@@ -157,7 +157,7 @@ export const pt: Messages = {
   start: "Começar em um aparelho compartilhado",
   startOwn: "Começar no meu próprio aparelho",
   sharedHelp:
-    "Em um aparelho compartilhado, a página se bloqueia se você sair dela por 10 segundos, e então pede a sua carta de novo.",
+    "Em um aparelho compartilhado, a página se bloqueia se você sair dela por 10 segundos, e pode se bloquear se for recarregada. Ela então pede a sua carta de novo.",
   ownDevice: "Este aparelho é meu: não bloquear a página quando eu sair dela",
 
   contestOf: "Parte {n} de {total}",
@@ -349,7 +349,8 @@ export const pt: Messages = {
   forgetText: "Se mais alguém usa este aparelho, baixe ou imprima o seu comprovante e depois apague os seus dados.",
   forget: "Apagar e encerrar",
   forgetAskTitle: "Apagar o seu comprovante?",
-  forgetAskText: "Você não o baixou, e ninguém pode gerá-lo de novo. A sua cédula continua guardada de qualquer forma.",
+  forgetAskText:
+    "Você não o baixou, e só poderá obtê-lo de novo com o seu código de recuperação. A sua cédula continua guardada.",
   forgetAnyway: "Apagar sem baixar",
 
   earlyTitle: "A votação ainda não abriu",

@@ -31,11 +31,13 @@ export function useLanguage(language: string, replicas: readonly string[]): bool
 }
 
 /** Tells whether the page should show no words yet, since its language is on the way. A screen that is `ready` and shown stays. */
-export function useWordless(language: string, ready: boolean): boolean {
+export function useWordless(language: string, replicas: readonly string[], ready: boolean): boolean {
   const tag = primary(language);
   const overdue = useElapsed(WORDLESS_MS);
   const shown = useRef(false);
-  const wordless = !shown.current && !overdue && !!LOCALES[tag] && !TEXTS[tag];
+  // A page from disk has nowhere to ask until it has found the election.
+  const coming = !!LOCALES[tag] && !TEXTS[tag] && folders(replicas).size > 0;
+  const wordless = coming && !shown.current && !overdue;
   if (ready && !wordless) shown.current = true;
   return wordless;
 }

@@ -112,12 +112,13 @@ export function Site({ arrivalBy, children }: SiteProps) {
     [link.language === declined ? "" : link.language, choice, link.language, ...navigator.languages],
     offered,
   );
-  const spoken = useLanguage(language, board ? [...board.urls(board.asked).values()] : []);
+  const replicas = board ? [...board.urls(board.asked).values()] : [];
+  const spoken = useLanguage(language, replicas);
   const text = useMemo(() => new Text(language, manifest, poll?.changes), [language, spoken, manifest, poll]);
   useLayoutEffect(() => {
     Object.assign(document.documentElement, { lang: text.locale, dir: text.dir });
   }, [text]);
-  const wordless = useWordless(language, !!found);
+  const wordless = useWordless(language, replicas, !!found);
   useListeners(
     (signal) => {
       addEventListener("hashchange", () => setLink(takeLink()), { signal });

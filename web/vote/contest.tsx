@@ -61,9 +61,8 @@ function OneContest({ vote, poll, go, part, children }: Sheet & { part: Part }) 
   const most = mostMarks(question.shape);
   const marking = { contest, order, marked, most, photos, onChange };
   const ranked = isStv(contest.rule);
-  const help = instructions(text, question);
-  if (contest.seats) help.push(...explainSeats(text, contest, voter.election.manifest.contests));
-  if (contest.shuffle) help.push(t("shuffled"));
+  const notes = contest.seats ? explainSeats(text, contest, voter.election.manifest.contests) : [];
+  if (contest.shuffle) notes.push(t("shuffled"));
   const announcement = (
     <p class="unseen" role="status">
       {said}
@@ -79,7 +78,8 @@ function OneContest({ vote, poll, go, part, children }: Sheet & { part: Part }) 
           <Wording contest={contest} />
         </Heading>
         <ContestText contest={contest} />
-        <p class="muted">{help.join(" ")}</p>
+        <p>{instructions(text, question).join(" ")}</p>
+        {notes.length > 0 && <p class="muted">{notes.join(" ")}</p>}
         {withdrawn.length > 0 && (
           <p class="correction">
             {t("withdrawnList", { names: list(withdrawn.map((option) => optionName(contest, option).text)) })}
