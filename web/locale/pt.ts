@@ -231,7 +231,7 @@ export const pt: Messages = {
   undo: "Desfazer",
   undone: "A sua última alteração foi desfeita.",
   next: "Avançar",
-  toReview: "Revisar minha cédula",
+  toReview: "Revisar a cédula",
   closesIn: "A votação se encerra em {time}",
   closesSoon: "A sua cédula só vale se você a depositar antes do encerramento.",
   closesByHand: "A comissão eleitoral pode encerrar a votação a qualquer momento.",
