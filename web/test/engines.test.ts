@@ -4,9 +4,10 @@
  */
 import assert from "node:assert/strict";
 import { after, before, describe, test } from "node:test";
-import { en } from "../locale/board/texts.ts";
+import { ar, en } from "../locale/board/texts.ts";
 import { startCluster } from "./cluster.ts";
 import { ENGINES, until, type Engine } from "./engines.ts";
+import { audit } from "./inspect.ts";
 import { readerOf, STEPS } from "./reader.ts";
 
 // This grace period allows the longest wait before a cast.
@@ -52,6 +53,38 @@ for (const [name, startEngine] of Object.entries(ENGINES)) {
       await shows("savedTitle");
       await engine.reopen(link);
       await shows("usedTitle");
+    });
+
+    // screens.test.ts inspects every screen, but only in Chromium.
+    test("the screens of a vote pass axe-core", async () => {
+      const { press, shows, setWait, run, speak, says } = actions(engine);
+      await engine.reopen(cluster.page);
+      await shows("welcomeTitle");
+      await audit(engine, "the codes");
+      await engine.reopen(cluster.member().link);
+      await shows("startTitle");
+      await audit(engine, "the start");
+      for (const [way, choice] of [
+        [en.startOwn, "Saltmarsh Pilots"],
+        [en.next, "Ice Plant"],
+        [en.next, "For"],
+      ] as const) {
+        await press(way, choice);
+        // The bar at the bottom covers some row at any position, which the reader scrolls out from under it.
+        await run(() => document.querySelector<HTMLElement>(".pager")?.style.setProperty("position", "static"));
+        await audit(engine, `the part with ${choice}`);
+      }
+      await press(en.toReview);
+      await shows("cast");
+      await audit(engine, "the review");
+      await setWait("none");
+      await press(en.cast);
+      await shows("savedTitle");
+      await audit(engine, "the receipt");
+      await speak("ar");
+      await says(ar.savedTitle);
+      await audit(engine, "the receipt in Arabic");
+      await speak("en");
     });
 
     test("storage that vanishes at every step, and during the wait, does not stop the vote", async () => {
