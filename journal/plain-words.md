@@ -36,6 +36,8 @@ Each language is a file of its own, but the page must hold its hash and the five
 | 25 long texts made shorter or given the same phrases, and three pairs of style rules joined | 91,991 |
 | Terser's names in the frame's script too | 91,909 |
 | a style that only the results page uses moved there | 91,813 |
+| later mends, and the one for taps below | 92,012 |
+| the libraries' licence notices without the list of their files | 91,923 |
 
 These were tried on the script and not kept. Storing the keys apart from the texts saved at most 137 bytes, and needed a plugin in the build. Other alphabets for variables, a newer target and marking
 `BigInt` as pure saved 30 at most. Terser's rewriting would save about 1,000, and is [still not worth](hosting.md) changing cryptographic code by machine. Recognising receipts only in the reader's language was not built,
@@ -45,6 +47,11 @@ since an altered receipt in another language would then get the mild notice of a
 
 An Arabic link showed English until its file came. The page now shows only a spinner until then, for at most 4 seconds, after which English is better than nothing. It makes no further request.
 Making the English invisible would have been less code, but would have left buttons that can be pressed unseen. A screen that has been shown is never taken away for a change of language, since that would end the visit.
+
+## A tap that scrolled the ballot
+
+Longer instructions moved a tick box to just above the bottom bar, and the test of double taps failed in Chromium. The page keeps room above that bar, so that the keyboard's focus is never hidden.
+A tap focuses the box too, so the page jumped by 311 pixels and the second tap pressed Next. That fault was older, and depended only on where a row lay. The room now lapses from a tap until the next key, and the test puts the row there itself.
 
 ## What is left
 

@@ -99,7 +99,9 @@ const SMALL: BuildOptions = {
 export async function votingPage(): Promise<string> {
   const policy = ["require-trusted-types-for 'script'", "trusted-types 'none'"];
   const head = LANGUAGES.map(([tag, text]) => `<meta name="language-${tag}" content="${hexHash(text)}">\n`).join("");
-  const code = await renamed(await compile("vote/main.tsx", SMALL));
+  const script = await renamed(await compile("vote/main.tsx", SMALL));
+  // The licence notices at its end stay, without the list of the files that bear them.
+  const code = script.replace(/^@noble\/\S+\.js:\n/gm, "");
   return page("Vote", code, await compile("vote/style.css"), policy, head);
 }
 

@@ -140,11 +140,19 @@ test("a double tap counts once, a tap on another row counts, and a slip can be u
     assert.deepEqual(await ranked(reader), [first, second]);
 
     await press(en.next);
+    await reader.says("Ice Plant");
+    await reader.waitFor("the guards to end", () => !document.querySelector("[data-guarded]"));
+    // A row just above the bar must not be scrolled away by the focus that the first tap gives it.
+    await run(() => {
+      const [row, bar] = [".option:nth-of-type(3)", ".pager"].map((each) => document.querySelector(each));
+      if (row && bar) scrollTo(0, scrollY + row.getBoundingClientRect().bottom - bar.getBoundingClientRect().top);
+    });
     const box = await find("Ice Plant");
     await reader.quickly(async () => {
       for (const point of [box, box]) await click(...point);
     });
     assert.deepEqual(await reader.texts(".chosen"), ["Ice Plant"]);
+    assert.deepEqual(await find("Ice Plant"), box, "the row has moved");
   }));
 
 test("Cast shows the recovery code at once, and another device does not call a bare claim a saved vote", async () => {

@@ -64,7 +64,14 @@ function keepFocus(event: MouseEvent): void {
   if (guards.size > 0 && !(event.target as Element).closest(`${CONTROLS}, input, textarea`)) event.preventDefault();
 }
 
+/** The keyboard's focus is scrolled clear of the page's bars. A tap's must not be, or the row would leave the finger. */
+function padScrolling({ type }: Event): void {
+  document.documentElement.style.scrollPadding = type === "keydown" ? "" : "0";
+}
+
 export function watchTaps(signal: AbortSignal): void {
+  addEventListener("keydown", padScrolling, { signal });
+  addEventListener("pointerdown", padScrolling, { signal });
   addEventListener("pointerdown", guardAgain, { signal });
   addEventListener("mousedown", keepFocus, { signal });
   addEventListener("click", guardToggle, { signal });
