@@ -8,16 +8,20 @@ import (
 	"hustings/internal/util/wait"
 )
 
-// Each beat is twice the one before, so a client on a longer beat is still in step with the others.
+// From the usual beat up, each is twice the one before, so a client on a longer beat is still in step with the others.
+// The two short ones follow from the log's growth, which is the same for all clients.
 const (
-	shortestBeat = 25 * time.Millisecond
-	usualBeat    = 2 * shortestBeat
-	longestBeat  = 8 * shortestBeat
+	quietBeat   = 10 * time.Millisecond
+	busyBeat    = 20 * time.Millisecond
+	usualBeat   = 50 * time.Millisecond
+	longestBeat = 4 * usualBeat
 )
 
 const (
 	// voterEntries is a claim and a ballot, and fewEntries is about the most that one voter after another can send in a usual beat.
 	voterEntries, fewEntries = 2, 6
+	// With fewer than quietEntries in a usual beat, some replica often gets none. The leader then waits for it, and the beat saves little.
+	quietEntries = 15
 	// roundEntries is how many entries cost the board as much to check as a round costs it in itself.
 	roundEntries = 100
 	// growthTime is the time over which the log's growth is measured.
@@ -53,13 +57,17 @@ func (r *rhythm) entriesIn(beat time.Duration) float64 { return r.growth * beat.
 
 // beat is short if a round then has enough entries to share its cost. If rounds have too few,
 // it grows while every answer is slower than the board can be, as when cores are short.
+// A quiet board that answers promptly has time to spare, and gets the shortest.
 func (r *rhythm) beat() time.Duration {
-	if r.entriesIn(shortestBeat) >= roundEntries {
-		return shortestBeat
+	if r.entriesIn(usualBeat/2) >= roundEntries {
+		return busyBeat
 	}
 	beat, queued := usualBeat, slices.Min(r.answers[:])-r.quickest
 	for beat < min(2*queued, longestBeat) && r.entriesIn(beat) < roundEntries {
 		beat *= 2
+	}
+	if beat == usualBeat && r.entriesIn(usualBeat) < quietEntries {
+		return quietBeat
 	}
 	return beat
 }

@@ -14,11 +14,13 @@ func TestBeat(t *testing.T) {
 		perSecond  int64
 		took, beat time.Duration
 	}{
-		"quiet":                            {800, 20 * ms, 50 * ms},
+		"quiet":                            {160, 5 * ms, 10 * ms},
+		"quiet and starved":                {160, 150 * ms, 200 * ms},
+		"usual":                            {800, 20 * ms, 50 * ms},
 		"short of cores":                   {800, 45 * ms, 100 * ms},
 		"starved":                          {800, 150 * ms, 200 * ms},
 		"slow, since its rounds are large": {3000, 45 * ms, 50 * ms},
-		"busy":                             {6000, 20 * ms, 25 * ms},
+		"busy":                             {6000, 15 * ms, 20 * ms},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			var r rhythm
