@@ -69,8 +69,7 @@ func BenchmarkEntries(b *testing.B) {
 // offer submits each claim when it is due, however many still wait, and its ballot once it has a receipt.
 // It returns the waits, and calls before with each claim's index.
 func (c *board) offer(entries [][]byte, clients []*boardapi.Client, before func(int)) []time.Duration {
-	ctx, cancel := context.WithTimeout(c.b.Context(), time.Duration(*seconds)*time.Second+time.Minute)
-	defer cancel()
+	deadline := time.Now().Add(time.Duration(*seconds)*time.Second + time.Minute)
 	waits, errs := make([]time.Duration, len(entries)), make([]error, len(entries))
 	var submitting sync.WaitGroup
 	began := time.Now()
@@ -79,6 +78,9 @@ func (c *board) offer(entries [][]byte, clients []*boardapi.Client, before func(
 		time.Sleep(time.Until(due))
 		before(i)
 		submitting.Go(func() {
+			// Each voter has a context of their own, as a request does. Thousands would contend for the lock of a shared one.
+			ctx, cancel := context.WithDeadline(context.WithoutCancel(c.b.Context()), deadline)
+			defer cancel()
 			for _, at := range []int{i, i + 1} {
 				errs[at] = submit(ctx, clients[i/2%len(clients)], entries[at])
 				waits[at] = time.Since(due)
