@@ -16,7 +16,8 @@ import (
 type headway struct {
 	// shuffled is, by mixer, when one of its shuffles last joined a verified chain.
 	shuffled []wait.Value[time.Time]
-	// opened is when any box last had every mixer's digest, or slice, or was proved.
+	// opened is when any box last had every mixer's digest, or slice, or was proved. A new link counts
+	// too, since a mixer decrypts only after the proofs that it has queued.
 	opened wait.Value[time.Time]
 }
 
@@ -32,6 +33,7 @@ func (b *box) noteHeadway(ctx context.Context) error {
 			if party.Role == election.Mixer && !shuffled[party] {
 				shuffled[party] = true
 				b.headway.shuffled[party.Index].Set(time.Now())
+				b.headway.opened.Set(time.Now())
 			}
 		}
 		for i, reached := range []bool{s.Slices.Digests != nil, s.Slices.Slices != nil, s.Slices.Proved} {

@@ -66,8 +66,8 @@ type View struct {
 	noted wait.Value[savedPoll]
 	// ahead holds the sealed steps of DecryptAhead: a spill.Item for each aheadStep.
 	ahead sync.Map
-	// sending has a place for each entry on its way to the board.
-	sending *semaphore.Weighted
+	// sending holds a *semaphore.Weighted for each election.Kind, with a place for each such entry on its way to the board.
+	sending sync.Map
 }
 
 // Open starts a view with the party's key folder, and a data folder that may be
@@ -85,7 +85,6 @@ func Open(id *node.Identity, keyDir, dataDir string, logger *slog.Logger) (*View
 		Identity: id, State: election.NewState(id.Election), keyDir: keyDir, logger: logger,
 		Store: store, Swarm: relay.NewSwarm(store, id.ChunkPeers()),
 		log: remote.NewLog(id.Election, id.Peers(election.Board)), Cores: cores.New(), Shares: shares,
-		sending: semaphore.NewWeighted(maxSending),
 	}
 	seldom := rate.Sometimes{Interval: time.Minute}
 	v.log.OnBehind = func(err error) {
@@ -182,22 +181,26 @@ func (v *View) Submit(ctx context.Context, entry election.Entry) error {
 }
 
 const (
-	// maxSending is how many entries a party has on their way at once. With hundreds of boxes, each would
-	// otherwise open a connection of its own, and cause several more between the replicas.
-	maxSending = 24
+	// maxSending is how many entries of one kind a party has on their way at once. With hundreds of boxes, each would
+	// otherwise open a connection of its own, and cause several more between the replicas. The kinds queue
+	// apart, or a mixer's first shuffle would wait behind the attempts of all boxes while its deadline runs.
+	maxSending = 16
 	// slowSending is how long one entry may keep others waiting.
 	slowSending = 3 * time.Second
 )
 
 // send gives an entry to the board, in its turn.
 func (v *View) send(ctx context.Context, entry election.Entry) error {
-	if err := v.sending.Acquire(ctx, 1); err != nil {
+	stored, _ := v.sending.LoadOrStore(entry.Kind(), semaphore.NewWeighted(maxSending))
+	places := stored.(*semaphore.Weighted)
+	err := places.Acquire(ctx, 1)
+	if err != nil {
 		return err
 	}
-	leave := sync.OnceFunc(func() { v.sending.Release(1) })
+	leave := sync.OnceFunc(func() { places.Release(1) })
 	defer leave()
 	defer time.AfterFunc(slowSending, leave).Stop()
-	_, err := v.Board.Post(ctx, v.Sign(entry))
+	_, err = v.Board.Post(ctx, v.Sign(entry))
 	return err
 }
 
