@@ -15,7 +15,7 @@ import (
 
 // follow reads the log until the result. Before the close it starts from the saved log, and adds to it.
 func (v *View) follow(ctx context.Context) error {
-	reader := &verifier.Reader{Log: v.log.Log, Verifier: v.Verifier, Checked: v.checked}
+	reader := &verifier.Reader{Log: v.log.Log, Verifier: v.Verifier, Checked: v.checked, OnRead: v.read.Set}
 	if v.State.Summary().Phase >= election.Mixing {
 		return reader.Follow(ctx)
 	}
@@ -38,6 +38,15 @@ func (v *View) follow(ctx context.Context) error {
 		v.read.Set(c)
 	}
 	return reader.Follow(ctx)
+}
+
+// AwaitCaughtUp waits until this run has read the log as far as the first checkpoint that the board showed it.
+func (v *View) AwaitCaughtUp(ctx context.Context) error {
+	_, caughtUp := v.read.Until(ctx, func(c record.Checkpoint) bool { return c.N > 0 })
+	if !caughtUp {
+		return context.Cause(ctx)
+	}
+	return nil
 }
 
 // save adds an entry to the saved log, which ends before the close.
