@@ -344,6 +344,19 @@ test("a clerk finds a member as callers spell them", async () => {
   await find(page, "王", "王小明");
 });
 
+test("a double click sends one mail", async () => {
+  const page = await signIn("Dot");
+  await find(page, "22", "王小明");
+  await page.getByLabel(BOXES["Email the code"]).check();
+  const fields = await page
+    .locator("main form[method=post]")
+    .evaluate((form: HTMLFormElement) => Object.fromEntries(new FormData(form)) as Record<string, string>);
+  const click = () => page.request.post(page.url(), { form: { ...fields, action: "mail" } });
+  const answers = await Promise.all([click(), click()]);
+  assert.ok(answers.every((answer) => answer.ok()));
+  assert.equal(codesTo("wang@example.org").length, 1);
+});
+
 test("a clerk must confirm no address at all, or another member's", async () => {
   const page = await signIn("Flo");
   await find(page, "22", "王小明");
