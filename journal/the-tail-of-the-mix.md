@@ -34,7 +34,7 @@ About 15 idle seconds fell within its shuffle, proof and checks, and only those 
 | --- | --- |
 | The last mixer decrypts its own list ahead. It used to learn of that list only from its own completion. | On narrow links its shares were ready 0.2 s after its chain was verified, against 5.0 s in [the earlier run](the-mix-beside-the-fourth.md). The result gains little by that, since the shares then take 10 s to travel. |
 | Decrypting ahead starts when any core is idle, not when five of eight are. | With the row above, the last mixer's shares took 4.1 s after its chain, against 4.8 to 5.0. Its proof can come later for it. |
-| A proof's scalars lie in huge pages. | Their first writes had taken 1.6 processor-seconds at the end of a proof. The sixth mixer's whole proof now had about 2 in page faults, where the seventh's had had 4.5. |
+| A proof's scalars lie in huge pages. | Their first writes, at the end of a proof, took the sixth mixer 0.0 processor-seconds in place of 0.0, in one profile each. |
 | A link of about 200 Mbit/s keeps eight or nine chunks in flight, not five. | It carries 19 MiB/s in place of 17.5. See the next table. |
 
 Seconds from the close at 2 million ballots, 200 Mbit/s and 40 ms. Each run passed its history check.

@@ -30,7 +30,7 @@ func (w logWatch) Write(line []byte) (int, error) {
 // for its own completion, which on a narrow link is logged a minute after the list is made.
 func TestTheLastMixerDecryptsAhead(t *testing.T) {
 	c := mixtest.New(t, mixtest.Config{Ballots: 5})
-	last := len(c.Election.Mixers) - 1
+	last := len(c.Mixers) - 1
 	prepared := make(chan struct{})
 	watch := logWatch{"decrypted ahead", sync.OnceFunc(func() { close(prepared) })}
 	c.Stop(last)
