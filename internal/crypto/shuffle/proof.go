@@ -7,7 +7,6 @@ import (
 	"hustings/internal/crypto/group"
 	"hustings/internal/crypto/shuffle/lists"
 	"hustings/internal/crypto/shuffle/vec"
-	"hustings/internal/util/pages"
 	"hustings/internal/util/parallel"
 )
 
@@ -87,7 +86,7 @@ func (p *Params) NewProof(s Shape) *Proof {
 		pr.Rounds[i] = carve(rest, parts)
 		rest = rest[len(pr.Rounds[i]):]
 	}
-	pr.scalars = carve(pages.Make[group.Scalar](totalLength(responses)), responses)
+	pr.scalars = carve(make(vector, totalLength(responses)), responses)
 	return pr
 }
 

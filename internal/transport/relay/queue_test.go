@@ -113,24 +113,10 @@ func TestAWideLinkKeepsAShortQueue(t *testing.T) {
 		taker.swarm.Want(t.Context(), hashes...)
 		await(hashes, taker)
 		took, floor := time.Since(began), taker.down.timeFor(chunks*election.ChunkSize)
-		if _, longest := taker.down.figures(); longest > usualQueue*3/4 || took > floor*11/10 {
+		if _, longest := taker.down.figures(); longest > longestQueue*3/4 || took > floor*11/10 {
 			t.Errorf("the queue reached %v, and the list took %v where the link needs %v", longest, took, floor)
 		}
 	})
-}
-
-// At 200 Mbit/s and 40 ms a node asks for whole chunks. It must keep enough of them in flight to leave
-// few of its peers' uplinks idle.
-func TestAMiddlingLinkKeepsManyChunksInFlight(t *testing.T) {
-	const rate, roundTrip = 25e6, 40 * time.Millisecond
-	w := newWindow(maxWindow)
-	for range 1000 {
-		took := time.Duration(float64(w.size) / rate * float64(time.Second))
-		w.arrived(min(w.size/3, election.ChunkSize), w.size, max(took, roundTrip), w.target()+roundTrip)
-	}
-	if chunks := w.size / election.ChunkSize; chunks < 8 || chunks > 10 {
-		t.Errorf("it keeps %d chunks in flight", chunks)
-	}
 }
 
 func TestALatePeerKeepsItsShare(t *testing.T) {

@@ -1,7 +1,6 @@
 package relay
 
 import (
-	"math"
 	"sync/atomic"
 	"time"
 )
@@ -9,20 +8,17 @@ import (
 const (
 	// A window's target is how long a piece may take, beyond the round trip. Whatever a link
 	// cannot carry in that time would only wait in a queue, with requests and the board's votes
-	// behind it. A narrow link needs usualQueue to stay full.
-	usualQueue = 200 * time.Millisecond
-	// From chunkyWindow on, pieces are whole chunks. With only a few of those in flight, some uplinks have
-	// a queue while others stand idle. So the target is longestQueue until the window reaches wideWindow.
-	// From there it falls steeply, to no less than shortestQueue. See journal/the-tail-of-the-mix.md.
-	longestQueue, shortestQueue = 400 * time.Millisecond, 40 * time.Millisecond
-	chunkyWindow, wideWindow    = 2 << 20, 8 << 20
+	// behind it. The target is longestQueue until the window reaches wideWindow, since a narrow link
+	// needs that long to stay full. From there it falls steeply, to no less than shortestQueue.
+	longestQueue, shortestQueue = 200 * time.Millisecond, 40 * time.Millisecond
+	wideWindow                  = 6 << 20
 	// A piece has at least minPiece bytes, and so has a window.
 	minPiece    = 8 << 10
 	firstWindow = 64 << 10
 	// maxPeerWindow bounds the connections to one peer, and maxWindow the memory of all
 	// transfers together.
 	maxPeerWindow, maxWindow = 16 << 20, 64 << 20
-	// retreat is the part of its late bytes that a window loses in each usualQueue.
+	// retreat is the part of its late bytes that a window loses in each longestQueue.
 	retreat = 0.3
 )
 
@@ -37,12 +33,8 @@ type window struct {
 func newWindow(most int) window { return window{size: firstWindow, most: most} }
 
 func (w *window) target() time.Duration {
-	if w.size < chunkyWindow {
-		return usualQueue
-	}
-	const steepness = 8
-	share := math.Pow(min(1, wideWindow/float64(w.size)), steepness)
-	return max(time.Duration(share*float64(longestQueue)), shortestQueue)
+	share := min(1, wideWindow/float64(w.size))
+	return max(time.Duration(share*share*float64(longestQueue)), shortestQueue)
 }
 
 // arrived takes a piece that took so long, while used bytes were in flight. A window
@@ -55,7 +47,7 @@ func (w *window) arrived(piece, used int, took, allowed time.Duration) {
 
 // overran takes the number of bytes that are late now.
 func (w *window) overran(now time.Time, late int) {
-	if late > 0 && now.Sub(w.shrunk) >= usualQueue {
+	if late > 0 && now.Sub(w.shrunk) >= longestQueue {
 		w.size = max(minPiece, w.size-int(retreat*float64(min(late, w.size))))
 		w.shrunk = now
 	}

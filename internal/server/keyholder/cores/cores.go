@@ -57,23 +57,20 @@ func (p *Priority) free() bool {
 	return until == nil || time.Now().After(*until)
 }
 
-// Pause holds back one step of a check. It leaves some cores to the kernel, which moves the hop's lists.
-func (p *Priority) Pause(ctx context.Context) error {
-	return p.checks.await(ctx, parallel.Cores()*3/8, p.free)
-}
+// Pause holds back one step of a check.
+func (p *Priority) Pause(ctx context.Context) error { return p.checks.await(ctx, p.free) }
 
-// PauseAhead holds back one step of decrypting ahead until any core is idle. The hops are over by
-// then, and the result waits for all the work of the busiest mixer.
+// PauseAhead holds back one step of decrypting ahead.
 func (p *Priority) PauseAhead(ctx context.Context) error {
-	return p.ahead.await(ctx, parallel.Cores()-1, func() bool { return false })
+	return p.ahead.await(ctx, func() bool { return false })
 }
 
 // An idleQueue is locked by the one task in it that is looking for idle cores.
 type idleQueue struct{ sync.Mutex }
 
-// await lets one caller at a time go on while others use at most so many cores, and all of them
-// while free holds.
-func (q *idleQueue) await(ctx context.Context, most int, free func() bool) error {
+// await lets one caller at a time go on while most cores are idle, and all of them
+// while free holds. It leaves some cores to the kernel, which moves the lists.
+func (q *idleQueue) await(ctx context.Context, free func() bool) error {
 	if free() {
 		return nil
 	}
@@ -82,7 +79,7 @@ func (q *idleQueue) await(ctx context.Context, most int, free func() bool) error
 	for !free() {
 		if !wait.Sleep(ctx, priorityPoll) {
 			return ctx.Err()
-		} else if others := parallel.Busy() - 1; others <= most {
+		} else if others := parallel.Busy() - 1; others <= parallel.Cores()*3/8 {
 			break
 		}
 	}
