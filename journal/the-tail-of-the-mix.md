@@ -1,6 +1,6 @@
 # The tail of the mix
 
-Four small changes of order took 6 million ballots at 200 Mbit/s and 40 ms from 180 s to **175 s, and the goal was 145.** At 1 Gbit/s **no gain is shown:** the runs differ by more than the changes can bring. No check and no format changed.
+Of four small changes of order, one is kept, and **no gain in the time to the result is shown** for it. Another took 200 Mbit/s and 40 ms from about 180 s to 175, but lengthened the queue at 1 Gbit/s. No check and no format changed.
 
 ## The question
 
@@ -32,10 +32,10 @@ About 15 idle seconds fell within its shuffle, proof and checks, and only those 
 
 | change | gain by itself |
 | --- | --- |
-| The last mixer decrypts its own list ahead. It used to learn of that list only from its own completion. | On narrow links its shares were ready 0.2 s after its chain was verified, against 5.0 s in [the earlier run](the-mix-beside-the-fourth.md). The result gains little by that, since the shares then take 10 s to travel. |
-| Decrypting ahead starts when any core is idle, not when five of eight are. | With the row above, the last mixer's shares took 4.1 s after its chain, against 4.8 to 5.0. Its proof can come later for it. |
-| A proof's scalars lie in huge pages. | Their first writes, at the end of a proof, took the sixth mixer 0.0 processor-seconds in place of 0.0, in one profile each. |
-| A link of about 200 Mbit/s keeps eight or nine chunks in flight, not five. | It carries 19 MiB/s in place of 17.5. See the next table. |
+| The last mixer decrypts its own list ahead. It used to learn of that list only from its own completion. | On narrow links, with the next row, its shares were ready 0.2 s after its chain was verified, against 5.0 s in [the earlier run](the-mix-beside-the-fourth.md). The result gains little by that, since the shares then take 10 s to travel. |
+| Removed (6f28e85f): decrypting ahead starts when any core is idle, not when five of eight are. | Not shown. The last mixer's shares came sooner after its chain in some runs, and its proof and checks later. |
+| Removed (451dcf20): a proof's scalars lie in huge pages. | Not shown. Their first writes took one mixer 1.6 processor-seconds, and another none, with or without it. |
+| Removed (6e1726c0): a link of about 200 Mbit/s keeps eight or nine chunks in flight, not five. | It carries 19 MiB/s in place of 17.5. See the next table. |
 
 Seconds from the close at 2 million ballots, 200 Mbit/s and 40 ms. Each run passed its history check.
 
@@ -45,12 +45,13 @@ Seconds from the close at 2 million ballots, 200 Mbit/s and 40 ms. Each run pass
 | the first three changes, and a mixer relays 0.95 of what its hop brings, not 0.6 | 64.1 |
 | that, with a queue of 400 ms up to a window of 12 MiB | 59.5 |
 | that, with the long queue for replicas only | 66.4 |
-| 0.6, and a queue of 400 ms for windows of 2 to 8 MiB (chosen) | 61.7 |
+| 0.6, and a queue of 400 ms for windows of 2 to 8 MiB (6e1726c0) | 61.7 |
 
-By count, the third row would double the queue at 1 Gbit/s and on the narrowest links, where entries wait in it. I did not run it there, so I chose the last, which leaves those links as they were.
+By count, the third row would double the queue at 1 Gbit/s and on the narrowest links, where entries wait in it. I expected the last to leave those links alone. But its window overshoots as it grows:
+in one run of five, `TestAWideLinkKeepsAShortQueue` saw 157 ms, where it allows 150. A window that grows more gently near 8 MiB might keep the gain.
 Replicas download a list more than mixers do, and end 10 s later at 6 million. But with the long queue for them alone they starved the mixers, who then ended last.
 
-At 6 million the chosen build took 174.9 s, in one run. The 180.4 s are from other machines of the same kind: my own run of 71c1c854 is void, since I narrowed its links after its close.
+At 6 million the build with all four changes took 174.9 s, in one run. The 180.4 s are from other machines of the same kind: my own run of 71c1c854 is void, since I narrowed its links after its close.
 
 ## The runs at 1 Gbit/s
 
@@ -65,6 +66,8 @@ Runs with a star left out the rehearsal's history check, and all but the first o
 | 71c1c854 * | 45.8 | 7% |
 | all four * | 68.8 | 48% |
 | 71c1c854 * | 51.8 | 11% |
+| all four | 54.1 | 12% |
+| 71c1c854 | 49.7 | 10% |
 
 ## What did not help, or was not built
 
