@@ -149,6 +149,7 @@ func TestASlowCrowdIsAcceptedAtTheRolesRate(t *testing.T) {
 		kernel := &steadyListener{backlog: shortBacklog}
 		l := &gatedListener{Listener: kernel, gate: &gate{wanted: func() float64 { return wanted }}, backlog: shortBacklog, fullUntil: time.Now()}
 		l.countAfresh()
+		l.accepts.counted = time.Now() // The crowd has used up the first burst, whose size depends on the cores.
 		perSecond := func() (accepted int) {
 			const seconds = 10
 			for began := time.Now(); time.Since(began) < seconds*time.Second; accepted++ {
