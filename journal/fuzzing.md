@@ -296,3 +296,107 @@ Six targets ran for ten minutes again after the last changes to their parsers, a
 | `protocol/record` | `FuzzFindReceipt` | a2df3d5 | 1,809 |
 
 Three more runs of ten minutes followed the last changes to member lists, marks and files of receipts, and none failed. `FuzzRead` had 2,959 thousand inputs, `FuzzParseMarks` 11,405 thousand and `FuzzFindReceipt` 3,192 thousand.
+
+## Version 5
+
+Every Go target in a package that had changed since 3dc2007e ran for 10 minutes 5 seconds at 71c1c854, on one worker at the lowest priority. That is 97 targets and 243 million inputs, and none failed. The machine was full, so the number of inputs says more than the time. Parsers that changed after that commit did not run again, nor did the TypeScript targets.
+
+| package | target | thousands of inputs |
+| --- | --- | --: |
+| `audit` | `FuzzRecord` | 43 |
+| `cmd/hustings/prompt` | `FuzzParseMarks` | 4,627 |
+| `crypto/blindsig` | `FuzzDecode` | 1,469 |
+| `crypto/blindsig/g1` | `FuzzLimbBounds` | 95 |
+| `crypto/group` | `FuzzArithmetic` | 51 |
+| `crypto/group` | `FuzzDecode` | 407 |
+| `crypto/group` | `FuzzRoots` | 576 |
+| `crypto/group/portable` | `FuzzInverseRoot` | 3,972 |
+| `crypto/group/scalar` | `FuzzDecode` | 4,705 |
+| `crypto/knownkey` | `FuzzVerify` | 3,329 |
+| `crypto/shuffle/decryption` | `FuzzDecryptionProof` | 3,502 |
+| `crypto/shuffle/decryption` | `FuzzSlices` | 5,030 |
+| `crypto/shuffle/shuffler` | `FuzzShuffleProof` | 2,679 |
+| `crypto/shuffle/shuffler` | `FuzzSums` | 1,038 |
+| `party/board` | `FuzzCertificate` | 1,047 |
+| `party/board` | `FuzzRequests` | 460 |
+| `party/board/gossip` | `FuzzMessage` | 2,186 |
+| `party/board/ledger` | `FuzzBatch` | 2,231 |
+| `party/board/logstore` | `FuzzIndex` | 55 |
+| `party/board/logstore` | `FuzzOpen` | 144 |
+| `party/board/timetable` | `FuzzTurnout` | 290 |
+| `party/issuer` | `FuzzParseRequest` | 1,452 |
+| `party/mixer` | `FuzzLoans` | 1,513 |
+| `party/mixer` | `FuzzSealing` | 207 |
+| `party/officer` | `FuzzCard` | 1,342 |
+| `party/officer` | `FuzzElectionFile` | 1,666 |
+| `party/officer` | `FuzzTime` | 2,152 |
+| `party/officer` | `FuzzUnknownSettings` | 1,953 |
+| `party/officer/picture` | `FuzzOrientation` | 11,483 |
+| `party/officer/picture` | `FuzzPicture` | 6,688 |
+| `party/registrar` | `FuzzBook` | 94 |
+| `party/registrar` | `FuzzDesk` | 16 |
+| `party/registrar` | `FuzzSlotFile` | 86 |
+| `party/registrar` | `FuzzSlotHeading` | 90 |
+| `party/registrar/bounce` | `FuzzMailbox` | 9,210 |
+| `party/registrar/codepage` | `FuzzRequests` | 232 |
+| `party/registrar/letter` | `FuzzLanguages` | 2,136 |
+| `party/registrar/members` | `FuzzRead` | 2,082 |
+| `party/registrar/members` | `FuzzSheet` | 103 |
+| `party/registrar/paper` | `FuzzEnvelopes` | 2,283 |
+| `party/registrar/paper` | `FuzzPapers` | 1,656 |
+| `party/registrar/store` | `FuzzSearch` | 660 |
+| `protocol/chunk` | `FuzzBlob` | 4,138 |
+| `protocol/count` | `FuzzResult` | 5,206 |
+| `protocol/count` | `FuzzShare` | 5,890 |
+| `protocol/count` | `FuzzUnpack` | 4,764 |
+| `protocol/election` | `FuzzCode` | 2,822 |
+| `protocol/election` | `FuzzEntry` | 2,799 |
+| `protocol/election` | `FuzzHostOf` | 1,666 |
+| `protocol/election` | `FuzzManifest` | 1,149 |
+| `protocol/election` | `FuzzNames` | 1,519 |
+| `protocol/election` | `FuzzSealEntry` | 1,845 |
+| `protocol/election` | `FuzzSignedEntry` | 851 |
+| `protocol/election` | `FuzzVersion1Entry` | 1,396 |
+| `protocol/election` | `FuzzVersion4Entry` | 1,249 |
+| `protocol/record` | `FuzzAnswers` | 3,092 |
+| `protocol/record` | `FuzzBundleAndPath` | 3,045 |
+| `protocol/record` | `FuzzCheckpoint` | 1,483 |
+| `protocol/record` | `FuzzFindReceipt` | 1,961 |
+| `protocol/record` | `FuzzFork` | 2,479 |
+| `protocol/record` | `FuzzNetwork` | 2,453 |
+| `protocol/record` | `FuzzReceipt` | 2,852 |
+| `protocol/record` | `FuzzServerAnswers` | 1,675 |
+| `protocol/record` | `FuzzStandingCheckpoint` | 2,512 |
+| `protocol/record` | `FuzzVersion2Answers` | 1,913 |
+| `rehearsal` | `FuzzParseHosts` | 1,648 |
+| `rehearsal/browser` | `FuzzHandshake` | 2,330 |
+| `rehearsal/workload` | `FuzzParse` | 6,774 |
+| `server/admission` | `FuzzVoterRequest` | 3,675 |
+| `server/checklist` | `FuzzList` | 2,954 |
+| `server/front/link` | `FuzzOutcome` | 902 |
+| `server/hotstuff/catchup` | `FuzzOpen` | 2,999 |
+| `server/hotstuff/simulation` | `FuzzLiars` | 1 |
+| `server/hotstuff/wire` | `FuzzOneEncoding` | 4,887 |
+| `server/node/savedlog` | `FuzzSavedLog` | 61 |
+| `server/node/savedlog` | `FuzzSealedBlock` | 28 |
+| `server/partykey` | `FuzzBackup` | 321 |
+| `server/partykey` | `FuzzKeyFile` | 8,990 |
+| `server/partykey` | `FuzzRing` | 4,833 |
+| `server/site` | `FuzzHost` | 932 |
+| `server/site` | `FuzzParseCheckLink` | 2,248 |
+| `server/witness` | `FuzzEarlierHead` | 2,520 |
+| `setup` | `FuzzInvitation` | 2,185 |
+| `setup` | `FuzzRequests` | 1,867 |
+| `setup` | `FuzzStoredGuests` | 311 |
+| `transport/addressbook` | `FuzzMoves` | 3,964 |
+| `transport/addressbook` | `FuzzRoster` | 102 |
+| `transport/boardapi` | `FuzzReadList` | 2,102 |
+| `transport/frontapi` | `FuzzStart` | 11,005 |
+| `transport/relay` | `FuzzParsePage` | 1,949 |
+| `transport/relay` | `FuzzPiece` | 2,363 |
+| `util/tomledit` | `FuzzEdit` | 5,601 |
+| `util/wal` | `FuzzSegmentHasOneEncoding` | 19,063 |
+| `voter` | `FuzzIssuerAnswer` | 1,211 |
+| `voter` | `FuzzOpenChallenge` | 372 |
+| `voter` | `FuzzParseCheckCode` | 899 |
+| `voter` | `FuzzParseRecoveryCode` | 1,060 |

@@ -42,7 +42,7 @@ The price is that the officer's key is in a process that listens on the network,
 
 ## The runs
 
-**22 parties and the officer,** on 23 machines, with a 24th for the mail server and the members. [Performance](../docs/performance.md#setting-up) has the counts: 33 commands in all to the result, two of them repeats.
+**22 parties and the officer,** on 23 machines, with a 24th for the mail server and the members. [Performance](../docs/performance.md) has the counts: 33 commands in all to the result, two of them repeats.
 From `init` to the approval took two minutes, with a script for the people. A mixer lost power after it had handed in its card, and a replica after the start. Each went on when its command was given again.
 One clock was set 45 s fast, and the checklist showed `+45 s`. The verified totals equalled the votes that the members' script had cast.
 
