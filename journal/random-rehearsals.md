@@ -26,3 +26,16 @@ The review of the third release listed seven. These tries were on 049f1cb, on th
 
 A tester of the count ran 20 nodes and their voters on one core, with a grace period of 10 s, and then gave the officer's stop. In two runs, 210 and 192 members who had begun in time got no receipt, and in the first 71 of them had a credential.
 The core was full, and the wait [for a stall's queue](a-stall-before-the-stop.md) is at most 30 s. The devices starved along with the nodes, so they may have missed the 10 s by themselves. The runs kept no history, and that cause is not shown.
+
+## The fifth release
+
+Three ran at a time on three cores, which were full.
+
+| seeds | commit | outcome |
+| --- | --- | --- |
+| 12001 to 12081 | 71c1c854 | 79 passed. 12004 and 12062 failed. |
+| 12082 to 12172 | 8223daae | All 91 passed. |
+| 12173 to 12200 | 93c31fd6 | All 28 passed. |
+
+Both failures said that a replica had served a checkpoint that does not stand. In both, the order to lie had been passed on, since its first holder could not show the lie in time, and the check knew only of the last holder.
+ede8d359 notes every holder. Those runs did not log who held the order first, so the cause is inferred from the times. Every ballot was saved and counted in both.
