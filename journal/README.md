@@ -31,7 +31,7 @@ Language models wrote the code and the journal. Every "tester", "review" and "se
 | counting | [a contest's own rules](a-contests-own-rules.md), [Meek](meek-by-routes.md), [ERS97](ers97-falling-quota.md), [the second checker](second-count.md) |
 | paper and the meeting | [one seal](the-seal.md), [paper ballots](paper-ballots.md), [lost paper votes](lost-paper-votes.md) |
 | on real machines | [the board and the mix at 6 million](fifth-mix-on-separate-machines.md), [the mix beside the fourth release](the-mix-beside-the-fourth.md), [the tail of the mix](the-tail-of-the-mix.md), [the final code at size](the-final-code-at-size.md), [mixers called too soon](mixers-called-too-soon.md) |
-| the code | [rules, headers and the network's place](code-for-a-reader.md), [plain words](plain-words.md), [in letters too](letters-in-plain-words.md), [faster tests](the-tests-in-six-minutes.md), [two harnesses](two-fault-harnesses.md), [the shorter manual](a-shorter-manual.md) |
+| the code | [rules, headers and the network's place](code-for-a-reader.md), [plain words](plain-words.md), [in letters too](letters-in-plain-words.md), [faster tests](the-tests-in-six-minutes.md), [two harnesses](two-fault-harnesses.md), [a second reading of the last changes](last-changes-second-reading.md), [the shorter manual](a-shorter-manual.md) |
 
 ## Earlier decisions that still stand
 
