@@ -24,7 +24,7 @@ Language models wrote the code and the journal. Every "tester", "review" and "se
 | the close and the mix | [absences that added up](absences-added-up.md), [the mixers' deadline](a-turn-kept-by-doing-nothing.md#the-traffic-clock-is-gone), [the critical path](critical-path.md), [window sums](window-sums.md), [encoding without roots](encoding-without-roots.md), [many boxes](many-boxes.md), [lists by column](lists-by-column.md), [a second reading](mix-second-reading.md), [processor time](processor-time-of-the-mix.md), [hops by halves](hops-by-halves.md), [their second reading](halves-second-reading.md), [a second reading of sums and roots](sums-second-reading.md) |
 | measuring the rush | [cheap devices, and what a connection costs](cheap-devices.md), [what a new device costs](what-a-device-costs.md), [the release timed on one machine](fifth-release-on-one-machine.md) |
 | a vote | [the check after the cast](check-after-the-cast.md), [claims that name changes](claims-name-changes.md), [shared devices](shared-or-own-device.md), [boxes with few ballots](thin-boxes.md), [a second trial of the page](voting-page-second-test.md), [no group on both sides](two-sides.md), [five requests](five-requests.md), [the waiting room](waiting-room.md), [what a waiting device costs](what-a-waiting-device-costs.md), [a crowd at a bounded cost](a-crowd-at-bounded-cost.md), [a wait by stage](a-voters-wait-by-stage.md), [handshakes for nobody](handshakes-for-nobody.md) |
-| the board | [one published protocol](hotstuff.md), [how it was checked](hotstuff-checks.md), [a second reading](hotstuff-second-reading.md), [what linking it found](hotstuff-linking.md), [liars and faults on real processes](hotstuff-on-real-processes.md), [one test for many batches](one-test-for-many-batches.md), [one beat for all its clients](one-beat.md), [the judge on the whole release](judging-the-fifth-release.md), [and on seals and saved states](judging-seals-and-saved-states.md) |
+| the board | [one published protocol](hotstuff.md), [how it was checked](hotstuff-checks.md), [a second reading](hotstuff-second-reading.md), [what linking it found](hotstuff-linking.md), [liars and faults on real processes](hotstuff-on-real-processes.md), [one test for many batches](one-test-for-many-batches.md), [one beat for all its clients](one-beat.md), [the judge on the whole release](judging-the-fifth-release.md), [on seals and saved states](judging-seals-and-saved-states.md), [and on the final code](judging-the-final-code.md) |
 | operating | [three parties, and one command for a group](three-parties.md), [the officer's page and the image](officers-page.md), [consent](silence-is-not-consent.md), [a club's anchor](club-anchor.md), [custodians](choosing-custodians.md), [a trial of these](trying-the-operators-fixes.md) |
 | the whole at size | [60 million members](sixty-million.md), [30,000 devices a second](rush-on-separate-machines.md) |
 | the roll | [a node's memory and restart at 60 million](state-of-sixty-million.md), [the latest list](the-roll-is-the-latest-list.md), [swapped namesakes](namesakes-swapped.md), [migrating in ranges](a-migration-in-ranges.md), [its limit](unbounded-entries.md#the-limit-is-in-the-manifest), [bounces](bounces.md), [a trial of lists and bounces](trial-of-lists-and-bounces.md), [the help desk](desk-search.md), [a registrar of 60 million](a-registrar-of-sixty-million.md), [lost codes, sign-in and reminders](code-pages.md), [an outage of sign-in](sign-in-outage.md) |
