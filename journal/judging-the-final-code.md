@@ -1,7 +1,7 @@
 # Judging the final code
 
 After [the last judging](judging-seals-and-saved-states.md), the mix, the fronts under a crowd, the board's beat and its check of credentials all changed. I wrote none of that code.
-I set out to run the judge's set `all` once at 93c31fd6, with the mix, the issuers and the backlogs first. There was time for 99 of its 116 scenarios, and 96 held.
+I set out to run the judge's set `all` once at 93c31fd6, with the mix, the issuers and the backlogs first. There was time for 100 of its 116 scenarios, and 97 held.
 
 Outside the controls, no run lost a receipt, forked the log or gave a wrong result. **`backlog-drain` and `backlog-cut-small` still break D52.**
 
@@ -14,8 +14,7 @@ Each had cores of its own, on a machine whose other cores were busy. A few short
 | `backlog-cut-small` | **Broke D52.** |
 | `backlog-drain` | **Broke D52.** |
 | `control` | failed, as a control must |
-| `backlog-cut`, `backlog-down`, `backlog-long`, `backlog-series`, `blackout`, `board-out`, `browsers`, `chaos`, `cheats`, `clocks-ghost`, `clocks-late`, `close`, `crowd-out`, `custodians`, `custodians-paired`, `disk`, `dripping`, `false-fronts`, `false-witnesses`, `faults`, `flaky-close`, `forger`, `forger-cut-off`, `forger-cut-two`, `forger-dead`, `forger-overload`, `full-strict`, `halt-as-leader`, `held`, `held-clocks`, `intake-out`, `issuer-out`, `last-all`, `last-blip`, `last-host`, `last-issuers`, `last-outage`, `last-outage-quiet`, `liar`, `liar-cut-off`, `liar-cut-two`, `liar-dead`, `liar-overload`, `liar-stale`, `liars-two`, `middle-both`, `middle-down`, `middle-one`, `middle-power`, `mixers`, `narrow`, `no-mixers`, `no-mixers-strict`, `nuisance`, `old-keys`, `pair-cut`, `pair-kill`, `pair-long`, `pair-old-disk`, `pair-one-way`, `pair-pause`, `pair-power`, `pair-rollback`, `pair-wipe`, `power`, `quiet`, `replaced`, `revenant`, `roll`, `saved-logs`, `saved-states`, `slow`, `splits`, `stale`, `three-lost`, `three-lost-late`, `three-lost-one`, `three-stale`, `true-cut`, `true-mixed`, `true-pause`, `turns-long`, `turns-short`, `twin-split-2`, `twin-split-4`, `twin-split-5`, `twin-stale`, `twins`, `twins-two`, `two-mixers`, `unseen-hiccups`, `unseen-intakes`, `unseen-issuers`, `weak-close`, `withdrawal`, `within-steps` | held |
-| `long-split` | **No verdict.** Time ran out before the end. |
+| `backlog-cut`, `backlog-down`, `backlog-long`, `backlog-series`, `blackout`, `board-out`, `browsers`, `chaos`, `cheats`, `clocks-ghost`, `clocks-late`, `close`, `crowd-out`, `custodians`, `custodians-paired`, `disk`, `dripping`, `false-fronts`, `false-witnesses`, `faults`, `flaky-close`, `forger`, `forger-cut-off`, `forger-cut-two`, `forger-dead`, `forger-overload`, `full-strict`, `halt-as-leader`, `held`, `held-clocks`, `intake-out`, `issuer-out`, `last-all`, `last-blip`, `last-host`, `last-issuers`, `last-outage`, `last-outage-quiet`, `liar`, `liar-cut-off`, `liar-cut-two`, `liar-dead`, `liar-overload`, `liar-stale`, `liars-two`, `long-split`, `middle-both`, `middle-down`, `middle-one`, `middle-power`, `mixers`, `narrow`, `no-mixers`, `no-mixers-strict`, `nuisance`, `old-keys`, `pair-cut`, `pair-kill`, `pair-long`, `pair-old-disk`, `pair-one-way`, `pair-pause`, `pair-power`, `pair-rollback`, `pair-wipe`, `power`, `quiet`, `replaced`, `revenant`, `roll`, `saved-logs`, `saved-states`, `slow`, `splits`, `stale`, `three-lost`, `three-lost-late`, `three-lost-one`, `three-stale`, `true-cut`, `true-mixed`, `true-pause`, `turns-long`, `turns-short`, `twin-split-2`, `twin-split-4`, `twin-split-5`, `twin-stale`, `twins`, `twins-two`, `two-mixers`, `unseen-hiccups`, `unseen-intakes`, `unseen-issuers`, `weak-close`, `withdrawal`, `within-steps` | held |
 
 **These did not run:** `clocks`, `control-stale`, `control-two`, `forger-long`, `full`, `halt-as-follower`, `halt-as-follower-dead`, `halt-as-leader-dead`, `lame-restart`, `loops`, `loops-strict`, `moves`, `one-way`, `rolling`, `slow-disks`, `split-close`.
 
