@@ -2,6 +2,7 @@ package registrar
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"strings"
 
@@ -14,7 +15,12 @@ import (
 // joins the list's problems. The error names a missing column, and each number of votes that is not the class's weight.
 //
 // A list that adds nobody needs no class column, so the caller says whether one is needed.
+//
+// Every list passes through here before it is stored, so this also refuses one without ids if the election takes paper.
 func FitClasses(list *members.List, m *election.Manifest, needed bool) error {
+	if m.TakesPaper() && list.Len() > 0 && !list.Has(members.ID) {
+		return errors.New("an election with paper ballots needs a column of members' ids, or a change of address would cancel a posted paper")
+	}
 	classes := map[members.Key]election.ClassSpec{}
 	shared := map[members.Key]bool{}
 	var ids []string

@@ -56,3 +56,13 @@ func TestAVoterReturnsWithAnotherAddress(t *testing.T) {
 	wantError(t, err, `line 3: "new@example.org" has the name of "lee@example.org", who has used their code`)
 	wantCounts(t, p.relist(noIDs+bo+"Ann Lee,new@example.org,yes\n"), registrar.Counts{Added: 1, Unchanged: 1})
 }
+
+func TestPaperNeedsIDs(t *testing.T) {
+	t.Parallel()
+	paper := &election.Manifest{ReturnAddress: "Freepost"}
+	if registrar.FitClasses(listOf(noIDs+ann), paper, true) == nil {
+		t.Error("an election with paper took a list without ids")
+	}
+	check(registrar.FitClasses(list(numbered(0, 1)), paper, true))
+	check(registrar.FitClasses(listOf(noIDs+ann), &election.Manifest{}, true))
+}
