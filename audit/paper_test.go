@@ -14,7 +14,7 @@ import (
 
 // paperPoll is closed, and has three marks. Online, its motion has one vote against and one left to the chair, which miss its quorum of 4.
 func paperPoll(t *testing.T, suite string) *poll {
-	p := electiontest.New(t, electiontest.Config{Suite: suite, Members: 8, Mixers: 2, Issuers: 1, Chairs: 1, Edit: func(m *election.Manifest) {
+	p := electiontest.New(t, electiontest.Config{Version: 5, Suite: suite, Members: 8, Mixers: 2, Issuers: 1, Chairs: 1, Edit: func(m *election.Manifest) {
 		electiontest.TakePaper(m)
 		m.Contests[2].Quorum = "50%"
 	}})

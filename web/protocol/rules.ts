@@ -1,7 +1,7 @@
 /** Names each way in which the versions of the record differ. No other code looks at a manifest's version. */
 
 /** The version that new elections get. */
-export const VERSION = 5;
+export const VERSION = 6;
 
 /** The forms that the shuffle's proof has had. */
 export type ShuffleForm = "one-band" | "bands" | "tall-bands";

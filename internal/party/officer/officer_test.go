@@ -68,7 +68,7 @@ func TestAFileOfAnyReleasedVersionMakesTheNewestManifest(t *testing.T) {
 	if err != nil || want.Manifest.Version != election.Version {
 		t.Fatal(want, err)
 	}
-	for version := 1; version <= election.Version; version++ {
+	for version := 1; version <= 5; version++ {
 		text := regexp.MustCompile(`(?m)^version = .*`).ReplaceAll(Template(today), fmt.Append(nil, "version = ", version))
 		if got, err := parseDraft("", text); err != nil || !reflect.DeepEqual(got.Manifest, want.Manifest) {
 			t.Errorf("version %d: %v", version, err)

@@ -13,7 +13,7 @@ import (
 
 // tellChanges has members claim before and after a withdrawal and a correction.
 func tellChanges(t *testing.T, suite string) *story {
-	s := &story{Poll: electiontest.New(t, electiontest.Config{Suite: suite, Members: 4, Mixers: 2})}
+	s := &story{Poll: electiontest.New(t, electiontest.Config{Version: 5, Suite: suite, Members: 4, Mixers: 2})}
 	s.Post(&election.Start{})
 	s.OpenStarted()
 	voters := s.NewVoters(3)

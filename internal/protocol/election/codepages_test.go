@@ -11,7 +11,7 @@ import (
 // Members sign in for the society's code, and can ask the scrutineer for the other again. Each case changes that.
 func TestCodePages(t *testing.T) {
 	cryptotest.SetGlobalRandom(t, 1)
-	base := electiontest.New(t, electiontest.Config{Suite: election.Production, Registrars: 2, Replicas: 3, Edit: func(m *election.Manifest) {
+	base := electiontest.New(t, electiontest.Config{Version: 5, Suite: election.Production, Registrars: 2, Replicas: 3, Edit: func(m *election.Manifest) {
 		m.Registrars[0].Name = "Society"
 		m.Registrars[1].Name = "Scrutineer"
 		m.Intakes[0].Name = "Outsider"

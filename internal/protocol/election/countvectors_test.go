@@ -145,7 +145,7 @@ func TestCountVectors(t *testing.T) {
 // TestContestRuleVectors pins counts under every rule that version 5 added, drawn at random, with few papers so that ties are common.
 func TestContestRuleVectors(t *testing.T) {
 	cryptotest.SetGlobalRandom(t, 1)
-	base := electiontest.New(t, electiontest.Config{Suite: election.Production, Registrars: 1, Replicas: 1, Issuers: 1, Mixers: 1}).Bytes
+	base := electiontest.New(t, electiontest.Config{Version: 5, Suite: election.Production, Registrars: 1, Replicas: 1, Issuers: 1, Mixers: 1}).Bytes
 	var all []countVector
 	for seed := range uint64(4) {
 		var m election.Manifest
@@ -178,7 +178,7 @@ func TestContestRuleVectors(t *testing.T) {
 // TestBadContestRulesAreRefused pins manifests that each fail one check on a contest's own rules.
 func TestBadContestRulesAreRefused(t *testing.T) {
 	cryptotest.SetGlobalRandom(t, 1)
-	base := electiontest.New(t, electiontest.Config{Suite: election.Production, Registrars: 1, Replicas: 1, Issuers: 1, Mixers: 1}).Bytes
+	base := electiontest.New(t, electiontest.Config{Version: 5, Suite: election.Production, Registrars: 1, Replicas: 1, Issuers: 1, Mixers: 1}).Bytes
 	x := []count.Limit{{Tag: "x", Least: 1}}
 	bad := map[string]string{}
 	for name, edit := range map[string]func(m *election.Manifest, board, audit, motion *election.Contest){

@@ -18,7 +18,8 @@ func TestAVectorHasEveryFieldOfAManifest(t *testing.T) {
 	pinEveryField(t, 2)
 	pinEveryField(t, 3)
 	pinEveryField(t, 4)
-	manifest := pinEveryField(t, 5)
+	pinEveryField(t, 5)
+	manifest := pinEveryField(t, 6)
 	for _, part := range []any{election.Manifest{}, election.Sides{}, election.CodePage{}, election.ClassSpec{}, election.Contest{}, election.Candidate{}} {
 		for field := range reflect.TypeOf(part).Fields() {
 			if name, _, _ := strings.Cut(field.Tag.Get("json"), ","); !field.Anonymous && !strings.Contains(manifest, fmt.Sprintf("%q:", name)) {

@@ -13,7 +13,7 @@ import (
 func tellMemberLimit(t *testing.T, suite string) *story {
 	const members = 10
 	s := &story{Poll: electiontest.New(t, electiontest.Config{
-		Suite: suite, Members: members, Mixers: 1, Contests: []count.Contest{{ID: "merger", Rule: count.Motion}},
+		Version: 5, Suite: suite, Members: members, Mixers: 1, Contests: []count.Contest{{ID: "merger", Rule: count.Motion}},
 		Edit: func(m *election.Manifest) { m.MemberLimit = members },
 	})}
 	rows := func(n int) election.Blob { return election.Blob{Rows: n, RowSize: s.RollRowSize()} }

@@ -7,7 +7,7 @@ import (
 
 // Version is the version of the manifest and record that new elections get.
 // Those of every earlier version, from 1, still load.
-const Version = 5
+const Version = 6
 
 // Rules names each way in which the versions of the record differ. No other code looks
 // at a manifest's version. docs/older-versions.md says the same for a reader of the specification.

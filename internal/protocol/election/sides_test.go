@@ -15,7 +15,7 @@ import (
 // Three groups each run a replica, an issuer and a mixer, and the third alone takes ballots. Each case changes that.
 func TestSides(t *testing.T) {
 	cryptotest.SetGlobalRandom(t, 1)
-	base := electiontest.New(t, electiontest.Config{Suite: election.Production, Registrars: 1, Replicas: 3, Edit: func(m *election.Manifest) {
+	base := electiontest.New(t, electiontest.Config{Version: 5, Suite: election.Production, Registrars: 1, Replicas: 3, Edit: func(m *election.Manifest) {
 		for i, name := range []string{"North", "South", "Outsider"} {
 			m.Replicas[i].Name = name
 			m.Issuers[i].Name = name

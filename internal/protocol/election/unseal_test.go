@@ -17,7 +17,7 @@ var pileOf = electiontest.Pile
 // sealedPoll is open, with a hold, paper ballots and a chair. Slot 0 has voted, slot 1 has only claimed, and slot 7 is struck.
 func sealedPoll(t *testing.T, suite string) *story {
 	s := &story{Poll: electiontest.New(t, electiontest.Config{
-		Suite: suite, Members: 10, Mixers: 1, Issuers: 1, Replicas: 1, Chairs: 1,
+		Version: 5, Suite: suite, Members: 10, Mixers: 1, Issuers: 1, Replicas: 1, Chairs: 1,
 		Classes: []election.ClassSpec{{ID: "a", Title: "A", Weight: 1}, {ID: "b", Title: "B", Weight: 1}},
 		Contests: []count.Contest{
 			{ID: "board", Rule: count.ScottishSTV, Seats: 1, Candidates: 3}, {ID: "audit", Rule: count.Approval, Seats: 2, Candidates: 3},

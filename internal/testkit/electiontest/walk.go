@@ -111,7 +111,7 @@ func (w *Walk) doOne(actions ...func()) {
 
 func (w *Walk) config() Config {
 	c := Config{
-		Version: pick(w, 1, 2, 3, 4, 5, 5), Members: 60, Registrars: 1 + w.IntN(3), Replicas: pick(w, 1, 2, 3), Issuers: 1 + w.IntN(3), Mixers: pick(w, 1, 2, 2, 3, 3, 4, 5),
+		Version: pick(w, 1, 2, 3, 4, 5, 6), Members: 60, Registrars: 1 + w.IntN(3), Replicas: pick(w, 1, 2, 3), Issuers: 1 + w.IntN(3), Mixers: pick(w, 1, 2, 2, 3, 3, 4, 5),
 		Contests: []count.Contest{
 			{ID: "board", Rule: count.ScottishSTV, Seats: 1 + w.IntN(3), Candidates: pick(w, 3, 4, 6, 56)}, // The last takes two elements.
 			{ID: "audit", Rule: count.Approval, Seats: 1 + w.IntN(2), Candidates: 2 + w.IntN(2)},
