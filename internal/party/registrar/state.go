@@ -53,8 +53,7 @@ func (s State) canVote() bool {
 // isMailedUnasked reports whether such a member belongs in a mailing to everyone. One who is being struck must be named.
 func (s State) isMailedUnasked() bool { return s.canVote() && s != Striking }
 
-// noSlot is the slot of an event that concerns no one member.
-const noSlot = -1
+const noSlot = store.NoSlot
 
 // The other kinds of event.
 const (

@@ -136,7 +136,7 @@ func (d *DB) WriteOff(numbers []int) error {
 }
 
 func insertEnvelopes(c *sqlite3.Conn, envelopes []Envelope) error {
-	return execute(c, "INSERT INTO envelopes VALUES (?, nullif(?, ''), ?, ?)", envelopes, 1, func(s *sqlite3.Stmt, _ int, e Envelope) error {
+	return execute(c, "INSERT INTO envelopes (n, codes, clerk, sum) VALUES (?, nullif(?, ''), ?, ?)", envelopes, 1, func(s *sqlite3.Stmt, _ int, e Envelope) error {
 		return errors.Join(s.BindInt(1, e.N), s.BindText(2, e.Codes), s.BindText(3, e.Clerk), s.BindInt64(4, e.sum()))
 	})
 }

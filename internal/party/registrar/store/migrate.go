@@ -4,9 +4,29 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"strings"
+	"time"
 
 	"github.com/ncruces/go-sqlite3"
 )
+
+// toVersion6 makes the tables of version 5 into those of version 6, also in a new database. It rewrites no row.
+const toVersion6 = `
+ALTER TABLE envelopes ADD form TEXT NOT NULL DEFAULT '';
+CREATE TABLE register (n INTEGER PRIMARY KEY, envelope TEXT NOT NULL, sum INTEGER NOT NULL);
+PRAGMA user_version = 6;`
+
+// Upgraded is the kind of the event that follows the last one of an earlier version. It has no slot.
+// Its number is that of the slots whose codes may have been mailed with no event to show it.
+const Upgraded = "upgraded"
+
+func noteUpgrade(c *sqlite3.Conn) error {
+	mailed, _, err := number(c, "SELECT owned * tested FROM book")
+	if err != nil {
+		return err
+	}
+	return Change{Events: []Event{{Slot: NoSlot, Time: time.Now().Unix(), Kind: Upgraded, Number: int(mailed)}}}.apply(c)
+}
 
 // toVersion5 makes the tables of version 4 into those of version 5, also in a new database. It rewrites no row.
 const toVersion5 = paperTables + `
@@ -14,8 +34,7 @@ ALTER TABLE events ADD was TEXT NOT NULL DEFAULT '';
 CREATE TABLE commits (name TEXT NOT NULL, count INTEGER NOT NULL, sum INTEGER NOT NULL);
 INSERT INTO commits VALUES ('` + migratedName + `', 0, 0);
 CREATE TABLE superseded (slot INTEGER PRIMARY KEY, row TEXT NOT NULL, sum INTEGER NOT NULL);
-CREATE TABLE duties (slot INTEGER NOT NULL, version INTEGER NOT NULL, holds INTEGER NOT NULL, sum INTEGER NOT NULL, PRIMARY KEY (slot, version));
-PRAGMA user_version = 5;`
+CREATE TABLE duties (slot INTEGER NOT NULL, version INTEGER NOT NULL, holds INTEGER NOT NULL, sum INTEGER NOT NULL, PRIMARY KEY (slot, version));`
 
 // toVersion4 adds the columns for sums. The table unsummed says how far each has been filled in. The help desk makes its index again.
 var toVersion4 = fmt.Sprintf(`
@@ -26,7 +45,7 @@ ALTER TABLE events ADD sum INTEGER NOT NULL DEFAULT 0;
 CREATE TABLE unsummed (name TEXT PRIMARY KEY, after INTEGER NOT NULL);
 INSERT INTO unsummed VALUES ('members', %d), ('events', %[1]d);`, beforeAll)
 
-// migrate brings a database of version 3 or 4 up to date. Every transaction is small and notes how far it came,
+// migrate brings a database of an earlier version up to date. Every transaction is small and notes how far it came,
 // so the memory is bounded, and any process goes on where another stopped.
 func (d *DB) migrate(found int) error {
 	if found < version {
@@ -47,13 +66,15 @@ func (d *DB) migrate(found int) error {
 
 // alterTables reads the version again, since another process may have come first.
 func alterTables(c *sqlite3.Conn) error {
-	switch found, _, err := number(c, "PRAGMA user_version"); {
-	case err != nil || found == version:
+	found, _, err := number(c, "PRAGMA user_version")
+	if err != nil || found == version {
 		return err
-	case found == 3:
-		return c.Exec(toVersion4 + toVersion5)
 	}
-	return c.Exec(toVersion5)
+	steps := []string{3: toVersion4, 4: toVersion5, 5: toVersion6}
+	if err := c.Exec(strings.Join(steps[found:], "")); err != nil {
+		return err
+	}
+	return noteUpgrade(c)
 }
 
 // rangesPerCommit is how many ranges of rows get their sums for one sync.

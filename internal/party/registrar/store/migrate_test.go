@@ -30,20 +30,25 @@ CREATE TRIGGER index_dropped AFTER DELETE ON members BEGIN
 	INSERT INTO words (words, rowid, row) VALUES ('delete', old.key, old.row);
 END;`
 
-// released returns a database of version 3 or 4, whose members have a name.
+// released returns a database of version 3, 4 or 5, whose members have a name. It has that version's tables, and no later one's.
 func released(t *testing.T, version, size int, name string) string {
 	path, first := filepath.Join(t.TempDir(), "members.db"), Change{Owned: 20, Tested: true, Events: []Event{oldEvent}}
 	first.Added = namesakes(size, name)
-	back := "ALTER TABLE events DROP was; DROP TABLE commits; DROP TABLE superseded; DROP TABLE duties; DROP TABLE envelopes; DROP TABLE keyings;" + releasedIndex
-	if version == 3 {
+	back := ""
+	if version < 5 {
+		back += "ALTER TABLE events DROP was; DROP TABLE commits; DROP TABLE superseded; DROP TABLE duties; DROP TABLE envelopes; DROP TABLE keyings;" + releasedIndex
+	}
+	if version < 4 {
 		back += "DROP TRIGGER index_dropped; ALTER TABLE book DROP sum; ALTER TABLE members DROP sum; ALTER TABLE events DROP sum;"
 	}
-	if err := Create(path, "owner", first); err != nil {
+	if err := os.WriteFile(path, nil, 0o600); err != nil {
 		t.Fatal(err)
 	}
-	d := must(Open(path, "owner", t.TempDir()))
-	err := d.transact(func(c *sqlite3.Conn) error { return c.Exec(fmt.Sprint(back, "PRAGMA user_version = ", version)) })
-	if err := errors.Join(err, d.Close()); err != nil {
+	c := must(sqlite3.Open(must(address(path))))
+	err := errors.Join(c.Exec("PRAGMA page_size = 16384"), c.EnableChecksums("main"), prepare(c),
+		c.Exec("BEGIN;"+schema+"INSERT INTO book VALUES ('owner', 0, 0, 0, 0);"+toVersion5), first.apply(c),
+		c.Exec(fmt.Sprint(back, "PRAGMA user_version = ", version, "; COMMIT; PRAGMA journal_mode = WAL")), c.Close())
+	if err != nil {
 		t.Fatal(err)
 	}
 	return path
@@ -60,11 +65,16 @@ func wantWhole(t *testing.T, d *DB, size int) {
 }
 
 func TestEarlierVersions(t *testing.T) {
-	for _, version := range []int{3, 4} {
+	for _, version := range []int{3, 4, 5} {
 		path := released(t, version, 30, "Ann Lee")
 		for range 2 {
 			d := must(openBeside(path))
 			wantWhole(t, d, 30)
+			var notes []Event
+			err := d.EventsOf(NoSlot, func(e Event) { notes = append(notes, e) })
+			if err != nil || len(notes) != 1 || notes[0].Kind != Upgraded || notes[0].Number != 20 {
+				t.Errorf("the upgrade of version %d is noted as %+v: %v", version, notes, err)
+			}
 			if err := d.Index(func() {}); err != nil || len(must(d.Search("m7", 9))) != 1 || d.Close() != nil {
 				t.Errorf("version %d cannot be searched: %v", version, err)
 			}

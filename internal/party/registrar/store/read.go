@@ -15,6 +15,9 @@ type Entry struct {
 	members.Row
 }
 
+// NoSlot is the slot of an event that concerns no one member.
+const NoSlot = -1
+
 // Event is something that was done for the member in a slot.
 type Event struct {
 	// N numbers the events in the order in which they were stored.

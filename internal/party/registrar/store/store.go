@@ -30,8 +30,9 @@ import (
 	"hustings/internal/util/durable"
 )
 
-// version is the database's user_version. Versions 1 and 2 were text files, version 3 had no sums, and version 4 did not count its commits.
-const version = 5
+// version is the database's user_version. Versions 1 and 2 were text files, version 3 had no sums, version 4 did not count its commits,
+// and version 5 noted a code only after it had gone out.
+const version = 6
 
 // schema holds the tables of version 4. A member's key comes from their id. As the row's own key it needs no index, which would double the time of an import.
 const schema = `

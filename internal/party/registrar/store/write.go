@@ -110,11 +110,16 @@ func createNamed(path, owner, name string, first Change) error {
 			return err
 		}
 		if err := c.Exec(fmt.Sprintf("PRAGMA cache_size = -65536; BEGIN; %s INSERT INTO book VALUES (%s, 0, 0, 0, 0); %s UPDATE commits SET name = %s",
-			schema, sqlite3.Quote(owner), toVersion5, sqlite3.Quote(name))); err != nil {
+			schema, sqlite3.Quote(owner), toVersion5+toVersion6, sqlite3.Quote(name))); err != nil {
 			return err
 		}
 		if err := first.apply(c); err != nil {
 			return err
+		}
+		if name == migratedName {
+			if err := noteUpgrade(c); err != nil {
+				return err
+			}
 		}
 		return c.Exec("COMMIT; PRAGMA journal_mode = WAL")
 	})
