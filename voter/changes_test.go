@@ -59,8 +59,8 @@ type hiding struct {
 func (h hiding) RoundTrip(r *http.Request) (*http.Response, error) {
 	r = r.Clone(r.Context())
 	r.URL.RawQuery = strings.Replace(r.URL.RawQuery, ",correct", "", 1)
-	if r.URL.Path == "/ready" {
-		r.URL.RawQuery = "known=1000"
+	if r.URL.Path == "/ready" || r.URL.Path == "/latest" {
+		r.URL.RawQuery = "known=1000&" + r.URL.RawQuery
 	}
 	answer, err := http.DefaultTransport.RoundTrip(r)
 	if err == nil && answer.StatusCode == http.StatusForbidden {

@@ -174,10 +174,13 @@ func (c *Client) provesOfClaim(terms election.ClaimTerms) func(context.Context, 
 	}
 }
 
-// logHas reports whether a replica proves an entry of one of the kinds.
+// logHas reports whether a node proves an entry of one of some kinds about the poll.
 func (c *connection) logHas(ctx context.Context, kinds ...election.Kind) bool {
-	_, unproved := c.board.Entries(ctx, 0, 1, kinds...)
-	return unproved == nil
+	if _, unproved := c.board.Entries(ctx, 0, 1, kinds...); unproved == nil {
+		return true
+	}
+	known, err := c.askAnyone(ctx)
+	return err == nil && slices.ContainsFunc(known.entries, func(entry election.Entry) bool { return slices.Contains(kinds, entry.Kind()) })
 }
 
 // obtain is Obtain for one signing of the claim.

@@ -15,6 +15,7 @@ import (
 	"hustings/internal/protocol/record"
 	"hustings/internal/transport/addressbook"
 	"hustings/internal/transport/boardapi"
+	"hustings/internal/transport/frontapi"
 	"hustings/internal/transport/remote"
 	"hustings/internal/util/zone"
 )
@@ -72,7 +73,13 @@ func (c *Client) Wording(ctx context.Context, language string) (*Wording, error)
 // FewBallots returns the number of ballots in the emptiest box of the client's class, and whether that is so few that the
 // result may show how its members voted. It is one node's word. The request names neither a slot nor a class.
 func (c *Client) FewBallots(ctx context.Context) (ballots int, few bool, err error) {
-	byClass, given := c.start.fewBallots()
+	byClass, given := fewBallotsIn(&c.start.Start)
+	if !given && c.fronts != nil {
+		brief, err := boardapi.Get(ctx, c.fronts, fmt.Sprintf("/start?%s=%s", remote.ElectionQuery, c.e.ID), frontapi.MaxStartSize, frontapi.ParseStart)
+		if err == nil { // Otherwise the replicas are asked.
+			byClass, given = fewBallotsIn(brief)
+		}
+	}
 	if given {
 		ballots, few = byClass[c.Class().Index]
 		return ballots, few, nil

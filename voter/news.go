@@ -56,20 +56,6 @@ func (c *connection) noteList(list []byte) (*news, error) {
 	return c.note(entries), nil
 }
 
-// askForNews asks a majority of the groups, or else all the replicas that answer, and returns all that is then known.
-func (c *connection) askForNews(ctx context.Context) (*news, error) {
-	entries, err := askClaimSide(ctx, c, func(side *boardapi.Client) ([]election.Entry, error) {
-		if side == c.fronts {
-			return side.Poll(ctx)
-		}
-		return side.AllEntries(ctx, boardapi.PollKinds...)
-	})
-	if err != nil {
-		return nil, err
-	}
-	return c.note(entries), nil
-}
-
 // shownPaper is the ballot paper that a member saw in a language. It has no wording unless the caller has said what they saw.
 type shownPaper struct {
 	wording  *Wording

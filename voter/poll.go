@@ -27,7 +27,7 @@ func (w *Wallet) OnQueued(queued func()) { w.place.Queued = queued }
 
 // awaitPoll returns the poll's phase, and the issuer to claim at. Before a claim it waits for the member's turn, and until a
 // ballot could follow: a secret that is lost between the two is a lost vote, so that time must not last as long as an outage.
-// To be sure of every change, it waits for the word of a majority of groups.
+// To be sure of every change, it waits for the word of a majority of the replicas.
 func (w *Wallet) awaitPoll(ctx context.Context, claiming, sure bool) (phase election.Phase, issuer int, err error) {
 	c := w.client
 	issuer = AnyNode
@@ -43,12 +43,12 @@ func (w *Wallet) awaitPoll(ctx context.Context, claiming, sure bool) (phase elec
 		if claiming {
 			issuer, outage = c.AskTurn(ctx, issuer, &place)
 		}
-		entries := c.news.Load().entries
-		if sure || outage != nil || phaseAfter(entries) != election.Voting {
-			entries, err = askClaimSide(ctx, c.connection, func(side *boardapi.Client) ([]election.Entry, error) { return side.Poll(ctx) })
+		known := c.news.Load()
+		if sure || outage != nil || phaseAfter(known.entries) != election.Voting {
+			known, err = c.askForLatest(ctx)
 		}
 		if err == nil {
-			entries = c.note(entries).entries
+			entries := known.entries
 			switch phase := phaseAfter(entries); {
 			case phase < election.Voting:
 				return phase, issuer, &Refusal{Reason: TooEarly, Message: "the poll is not open yet"}

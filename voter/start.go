@@ -73,8 +73,8 @@ func (s *start) ask(ctx context.Context) error {
 	return nil
 }
 
-// fewBallots returns the front's word on thin boxes, if it gave one.
-func (s *start) fewBallots() (byClass map[int]int, given bool) {
+// fewBallotsIn returns a front's word on thin boxes, if it gave one.
+func fewBallotsIn(s *frontapi.Start) (byClass map[int]int, given bool) {
 	err := json.Unmarshal(s.FewBallots, &byClass)
 	return byClass, err == nil
 }

@@ -79,7 +79,7 @@ func TestAVisitReachesNoReplica(t *testing.T) {
 	early := must(c.Wallet(t.TempDir(), p.NextMember()))
 	must(early.Claim(ctx))
 	must(early.Vote(ctx, must(c.Encrypt(someMarks)), 0))
-	requests.expect(t, "issuer claim", "issuer entries", "intake ballot")
+	requests.expect(t, "issuer claim", "issuer latest", "intake ballot")
 
 	p.Close()
 	must(c.FindReceipt(ctx, must(voter.BallotOf(c.Election(), receipt)).Credential))

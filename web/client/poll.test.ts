@@ -31,14 +31,12 @@ function askFirstNodesFirst(board: Board): void {
 
 const AT_FRONTS = { fronted: true, asked: "issuer", start: () => Promise.resolve({}), lookAgain: () => undefined };
 
-test("a group that runs most of the issuers is not a majority by itself", async () => {
+test("a group that runs most of the issuers is not a majority by itself", () => {
   const issuer = ["big", "big", "big", "one", "other"].map((name) => ({ ...at(election.cards.issuer, 0), name }));
   const urls = () => new Map(issuer.map(({ name }, i) => [i, `${name}${i}`]));
-  const board = boardOf((url) => (url.startsWith("big") ? [open] : [open, withdrawal]));
+  const board = boardOf(() => []);
   Object.assign(board, AT_FRONTS, { urls, election: { ...election, cards: { ...election.cards, issuer } } });
-  for (const url of ["one3", "other4"]) demote(url);
-  const poll = await new PollReader(board).read(signal, "majority");
-  assert.equal(poll.changes.withdrawals.length, 1);
+  assert.equal(board.nodes("issuer").belief, 4);
 });
 
 test("a member asks the fronts, and a replica only if none answers", async () => {
@@ -59,7 +57,7 @@ test("a replica that lists other entries cannot make the others say that nothing
   const reader = new PollReader(board);
   await reader.read(signal);
   truth = [open, withdrawal];
-  assert.equal((await reader.read(signal, "majority")).changes.withdrawals.length, 1);
+  assert.equal((await reader.read(signal)).changes.withdrawals.length, 1);
 });
 
 test("a list of other entries than were asked for is no answer", async () => {

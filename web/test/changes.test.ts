@@ -12,7 +12,7 @@ await cluster.next();
 const { newLine, stop } = await startLines(cluster);
 after(() => Promise.all([readers.quit(), cluster.stop()]).finally(stop));
 
-const PATHS = { claims: /\/claim$/, ballots: /\/ballot$/, news: /\/entries\?/, turns: /\/ready\?/ };
+const PATHS = { claims: /\/claim$/, ballots: /\/ballot$/, news: /\/(entries|latest)\?/, turns: /\/ready\?/ };
 type Path = keyof typeof PATHS;
 const DIALOG = "[role=alertdialog]";
 const VOTE_AGAINST = ["Change: Buy a second ferry", "Against", en.backToReview];
@@ -217,6 +217,19 @@ test("a member who claimed early casts only on a majority's word", async () => {
     assert.equal(count("ballots", "passed"), 0);
     setLine({});
     await says("sell ferry", DIALOG);
+  });
+});
+
+test("a member who claimed early hears of a change, and casts, through the one group that they reach", async () => {
+  const each = await arriveAndClaim();
+  await correct();
+  const far = [...cluster.urls("issuer").slice(1), ...cluster.urls("board")];
+  await each(async ({ line, press, says, shows }) => {
+    line().decide = (url) => (far.some((node) => url.startsWith(`${node}/`)) ? "cut" : "passed");
+    await press(en.cast);
+    await says("sell ferry", DIALOG);
+    await press(en.changedRead, en.cast);
+    await shows("savedText");
   });
 });
 

@@ -49,20 +49,25 @@ test("an answer about changes that waited out a sleep is asked for again", async
     await run(() => {
       const { Date } = window;
       const [ask, now] = [fetch.bind(window), Date.now.bind(Date)];
-      // A majority's answers to the first question are out of date when they come.
-      let stale = 3;
-      function answer(url: string, init: object) {
-        if (!url.includes("/entries") || stale-- <= 0) return ask(url, init);
-        Date.now = () => now() + 40_000;
-        return Promise.resolve(Response.json([]));
+      const awake = new Promise((resolve) => addEventListener("wake", resolve));
+      void awake.then(() => (Date.now = () => now() + 40_000));
+      // The replicas' words to the first question are out of date when they come.
+      async function answer(url: string, init: object) {
+        if (!url.includes("/latest")) return ask(url, init);
+        const words = await (await ask(url, init)).text();
+        document.body.dataset.asked = "yes";
+        await awake;
+        return new Response(words);
       }
       Object.assign(window, { fetch: answer });
     });
+    await press(en.cast);
+    await until("the question", () => run(() => !!document.body.dataset.asked));
   });
   await cluster.change("correct", "ferry", "--text", "That the Federation sink its ferry.");
   await cluster.spread(3);
-  await each(async ({ press, says }) => {
-    await press(en.cast);
+  await each(async ({ run, says }) => {
+    await run(() => dispatchEvent(new Event("wake")));
     await says("sink its ferry", NEWS);
   });
 });

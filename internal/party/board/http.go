@@ -41,6 +41,7 @@ func (r *replica) addRoutes(options Options) error {
 		readers.HandleFunc(pattern, r.handle(h))
 		peer.HandleFunc(pattern, r.handle(h))
 	}
+	r.addWords(reads)
 	r.node.HandleFunc("GET /checkpoint", r.handle(reads.ServeCheckpoint))
 	public.HandleFunc("/", r.handle(func(http.ResponseWriter, *http.Request) error {
 		return remote.Problemf(remote.NotFound, "a replica has no such path")

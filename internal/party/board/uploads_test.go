@@ -13,7 +13,9 @@ import (
 	"hustings/internal/party/board/health"
 	"hustings/internal/protocol/chunk"
 	"hustings/internal/protocol/election"
+	"hustings/internal/protocol/record"
 	"hustings/internal/testkit/electiontest"
+	"hustings/internal/transport/relay"
 	"hustings/internal/transport/remote"
 )
 
@@ -84,4 +86,17 @@ func TestEntriesThatNeverReachTheLogCannotFillAReplicasDisk(t *testing.T) {
 		_, err := hold(1)
 		return err == nil
 	})
+}
+
+func TestABlobIsPublishedPastAReplicaThatIsCutOff(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, electiontest.Config{}, Options{})
+	c.post(c.Sign(&election.Start{}))
+	c.partition([]int{0})
+	row := c.RollRows(c.Codes(0)[:1])
+	roll := &election.Roll{Keys: c.Write(len(row), row)}
+	ctx := c.context()
+	post := func() (*record.Receipt, error) { return c.client.Board.Post(ctx, c.Sign(roll)) }
+	_, err := relay.Publish(ctx, c.client.Peers(election.Board), 0, c.Chunks, roll.Keys, post)
+	c.check(err)
 }

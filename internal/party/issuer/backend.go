@@ -191,6 +191,11 @@ func (b *backend) readToMajority(ctx context.Context) error {
 	return nil
 }
 
+// Latest implements front.Backend.
+func (b *backend) Latest(ctx context.Context, challenge []byte) (boardapi.Latest, error) {
+	return b.watch.Latest(ctx, challenge)
+}
+
 // File implements front.Backend. Callers who want the same file share one fetch.
 func (b *backend) File(ctx context.Context, path string) ([]byte, error) {
 	fetch := func() (any, error) { return site.Fetch(context.WithoutCancel(ctx), b.is.Election, b.is.Board, path) }

@@ -133,10 +133,8 @@ func PostImages(ctx context.Context, id *node.Identity, manifest string) error {
 		if err != nil {
 			return err
 		}
-		if err := relay.UploadToAny(ctx, id.Peers(election.Board), 0, file.Over(nil), file.Blob); err != nil {
-			return err
-		}
-		if _, err := id.Board.Post(ctx, id.Sign(&election.Image{File: file.Blob})); err != nil {
+		post := func() (*record.Receipt, error) { return id.Board.Post(ctx, id.Sign(&election.Image{File: file.Blob})) }
+		if _, err := relay.Publish(ctx, id.Peers(election.Board), 0, file.Over(nil), file.Blob, post); err != nil {
 			return err
 		}
 	}

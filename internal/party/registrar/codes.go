@@ -59,10 +59,9 @@ func publish(ctx context.Context, id *node.Identity, first, n int, classOf func(
 	if err != nil {
 		return nil, err
 	}
-	if err := relay.UploadToAny(ctx, id.Peers(election.Board), id.Self.Index, store, blob); err != nil {
-		return nil, err
-	}
-	return id.Board.Post(ctx, id.Sign(&election.Roll{Registrar: id.Self.Index, First: first, Keys: blob, Draw: draw}))
+	return relay.Publish(ctx, id.Peers(election.Board), id.Self.Index, store, blob, func() (*record.Receipt, error) {
+		return id.Board.Post(ctx, id.Sign(&election.Roll{Registrar: id.Self.Index, First: first, Keys: blob, Draw: draw}))
+	})
 }
 
 func (c Codes) writeKeys(e *election.Election, sink chunk.Sink, first, n int, classOf func(slot int) int) (election.Blob, error) {

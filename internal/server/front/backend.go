@@ -28,6 +28,8 @@ type Backend interface {
 	Snapshot(ctx context.Context, serial uint64) (*Snapshot, error)
 	// CatchUp reads the log as far as most replicas have it now, and returns the PollCount that a snapshot then needs.
 	CatchUp(ctx context.Context) (pollCount int, err error)
+	// Latest puts a challenge to the replicas.
+	Latest(ctx context.Context, challenge []byte) (boardapi.Latest, error)
 	// File returns one of the site's files that never change, by its path. The page's is empty. A front keeps each.
 	File(ctx context.Context, path string) ([]byte, error)
 }

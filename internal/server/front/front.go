@@ -15,6 +15,7 @@ import (
 	"hustings/internal/server/node"
 	"hustings/internal/server/site"
 	"hustings/internal/transport/addressbook"
+	"hustings/internal/transport/boardapi"
 	"hustings/internal/transport/hedge"
 	"hustings/internal/transport/remote"
 	"hustings/internal/util/wait"
@@ -27,11 +28,12 @@ type Front struct {
 	// ReadRate paces the page and its pictures, as site.Site.Handler says. It may be changed before Run.
 	ReadRate int
 
-	node    *node.Node
-	e       *election.Election
-	backend Backend
-	claims  *admission.Handler[*election.Claim]
-	room    *admission.Room
+	node       *node.Node
+	e          *election.Election
+	backend    Backend
+	claims     *admission.Handler[*election.Claim]
+	room       *admission.Room
+	challenger *boardapi.Challenger
 	// view is nil while the backend does not answer. latest is then the last one that it gave.
 	view, latest wait.Value[*view]
 	files        wait.Value[*files]
@@ -52,7 +54,7 @@ type files struct {
 
 // New adds a front's routes to a node. They answer once Run has begun.
 func New(n *node.Node, backend Backend) *Front {
-	f := &Front{ReadRate: site.DefaultRate, node: n, e: n.Election, backend: backend}
+	f := &Front{ReadRate: site.DefaultRate, node: n, e: n.Election, backend: backend, challenger: boardapi.NewChallenger(backend.Latest)}
 	_, claimSize := f.e.ClaimSizes()
 	f.claims = admission.New(n, election.KindClaim, claimSize, node.BinaryType, func(ctx context.Context, _ *election.Claim, raw []byte) ([]byte, error) {
 		return backend.Claim(ctx, raw)
@@ -65,6 +67,7 @@ func New(n *node.Node, backend Backend) *Front {
 	f.handle("GET /start", f.serveStart)
 	f.handle("GET /ready", f.serveReady)
 	f.handle("GET /entries", f.serveEntries)
+	f.handle("GET "+boardapi.LatestPath, f.serveLatest)
 	f.handle("GET /slot/{slot}", f.serveSlot)
 	for _, path := range []string{"{$}", record.ManifestFile, site.NetworkPath, "file/", "keys/"} {
 		f.handle("GET /"+path, func(w http.ResponseWriter, r *http.Request) error { return f.files.Load().serve(w, r) })

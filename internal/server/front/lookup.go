@@ -40,6 +40,26 @@ func (f *Front) serveEntries(w http.ResponseWriter, r *http.Request) error {
 	return node.Reply(w, node.JSONType, v.Poll)
 }
 
+// serveLatest answers GET /latest, with the entries that the device lacks.
+func (f *Front) serveLatest(w http.ResponseWriter, r *http.Request) error {
+	known, err := number("known", cmp.Or(r.FormValue("known"), "0"))
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(r.Context(), hedge.WorkTime)
+	defer cancel()
+	latest, err := f.challenger.Ask(ctx, r.FormValue("nonce"))
+	if err != nil {
+		return err
+	}
+	// If this view does not come in time, the device asks for the entries by their own path.
+	v, _ := f.latest.Until(ctx, func(v *view) bool { return v.PollCount >= min(latest.Entries(), boardapi.MaxListed) })
+	if v.PollCount > known {
+		latest.Poll = v.Poll
+	}
+	return node.ReplyJSON(w, r, latest)
+}
+
 // serveSlot answers GET /slot/N.
 func (f *Front) serveSlot(w http.ResponseWriter, r *http.Request) error {
 	slot, err := number("the slot", r.PathValue("slot"))

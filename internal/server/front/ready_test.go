@@ -16,7 +16,7 @@ import (
 // newFront returns a front whose views the test sets.
 func newFront(t *testing.T) *Front {
 	c := clustertest.New(t, electiontest.Config{})
-	f := New(node.New(c.Identity(election.Party{Role: election.Issuer}), c.Log()), nil)
+	f := New(node.New(c.Identity(election.Party{Role: election.Issuer}), c.Log()), struct{ Backend }{})
 	f.files.Set(new(files))
 	return f
 }

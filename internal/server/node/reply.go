@@ -1,10 +1,13 @@
 package node
 
 import (
+	"context"
 	"encoding/json"
+	"io"
 	"net/http"
 	"strconv"
 
+	"hustings/internal/protocol/election"
 	"hustings/internal/transport/remote"
 )
 
@@ -59,4 +62,19 @@ func ReplyJSON(w http.ResponseWriter, req *http.Request, v any) error {
 	}
 	Charge(req.Context(), len(body))
 	return Reply(w, JSONType, append(body, '\n'))
+}
+
+// Answering returns a handler that gives a body of at most limit bytes to answer, and replies with JSON.
+func Answering[T any](limit int64, answer func(context.Context, []byte) (T, error)) Handler {
+	return func(w http.ResponseWriter, r *http.Request) error {
+		body, err := io.ReadAll(http.MaxBytesReader(w, r.Body, limit))
+		if err != nil {
+			return remote.Problemf(election.Malformed, "the request is cut short, or has more than %d bytes", limit)
+		}
+		answered, err := answer(r.Context(), body)
+		if err != nil {
+			return err
+		}
+		return ReplyJSON(w, r, answered)
+	}
 }

@@ -256,6 +256,12 @@ func Get[T any](ctx context.Context, c *Client, path string, limit int64, read f
 	return value, err
 }
 
+// AskAny returns the first good answer to a question that is put to one server at a time.
+func AskAny[T any](ctx context.Context, c *Client, ask func(one *Client) (T, error)) (T, error) {
+	value, _, err := hedge.Do(ctx, c.pool, 0, func(i int) (T, error) { return ask(c.only(i)) })
+	return value, err
+}
+
 // ErrNone is a majority's word that the board lacks something. Nothing can prove that.
 var ErrNone = errors.New("most replicas have none")
 

@@ -37,17 +37,15 @@ func ReadList(v *record.Verifier, data []byte, from int64) (receipts []*record.R
 	return receipts, nil
 }
 
-// AllEntries returns every entry of the given kinds, in the log's order. A replica
-// cannot prove that it has left none out. So AllEntries waits for the answers of a
-// majority, or of all that answer if those are fewer, and takes the longest.
+// AllEntries returns every entry of the given kinds, in the log's order. A replica cannot prove that it has
+// left none out. So AllEntries takes the longest list of a majority, and fails if fewer answer.
 func (c *Client) AllEntries(ctx context.Context, kinds ...election.Kind) ([]election.Entry, error) {
-	return c.longest(ctx, 1, kinds)
+	return c.longest(ctx, c.Majority, kinds)
 }
 
-// Poll returns the entries of the PollKinds, for a voter who is about to cast. Replicas that lie or are
-// cut off could hide a withdrawal, so it fails unless a majority answers. No ballot is saved with fewer.
-func (c *Client) Poll(ctx context.Context) ([]election.Entry, error) {
-	return c.longest(ctx, c.Majority, PollKinds)
+// AnyEntries is AllEntries, but makes do with one answer. The caller may act on what it finds, and not on what it misses.
+func (c *Client) AnyEntries(ctx context.Context, kinds ...election.Kind) ([]election.Entry, error) {
+	return c.longest(ctx, 1, kinds)
 }
 
 // longest is AllEntries, for a caller that needs the answers of at least so many replicas.
@@ -78,7 +76,7 @@ func (c *Client) longest(ctx context.Context, least int, kinds []election.Kind) 
 		}
 	}
 	if len(c.replicas)-len(errs) < least {
-		return nil, errors.Join(errs...)
+		return nil, fmt.Errorf("too few replicas answer, since %d must: %w", least, errors.Join(errs...))
 	}
 	return longest, nil
 }

@@ -38,23 +38,23 @@ func TestOneReplicasListCannotFillAReadersMemory(t *testing.T) {
 	}
 }
 
-func TestAVoterDoesNotTakeOneReplicasWordOnThePoll(t *testing.T) {
+func TestNoCommandTakesOneReplicasList(t *testing.T) {
 	p := electiontest.New(t, electiontest.Config{})
 	empty := recordtest.Serve(t, func(w http.ResponseWriter, _ *http.Request) { _, _ = w.Write([]byte("[]")) })
 	down := recordtest.Serve(t, func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusBadGateway) })
-	if _, err := boardapi.NewClient(p.Election, []remote.Peer{empty, down, down}).Poll(t.Context()); err == nil {
+	if _, err := boardapi.NewClient(p.Election, []remote.Peer{empty, down, down}).AllEntries(t.Context(), election.KindWithdraw); err == nil {
 		t.Error("one replica could hide a withdrawal")
 	}
-	if _, err := boardapi.NewClient(p.Election, []remote.Peer{empty, down, empty}).Poll(t.Context()); err != nil {
+	if _, err := boardapi.NewClient(p.Election, []remote.Peer{empty, down, empty}).AllEntries(t.Context(), election.KindWithdraw); err != nil {
 		t.Error(err)
 	}
 }
 
-func TestAVoterDoesNotTakeTheWordOfTwoReplicasThatMayBeCutOff(t *testing.T) {
+func TestNoCommandTakesTheListOfTwoReplicasThatMayBeCutOff(t *testing.T) {
 	p := electiontest.New(t, electiontest.Config{})
 	empty := recordtest.Serve(t, func(w http.ResponseWriter, _ *http.Request) { _, _ = w.Write([]byte("[]")) })
 	busy := recordtest.Serve(t, func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusServiceUnavailable) })
-	if _, err := boardapi.NewClient(p.Election, []remote.Peer{empty, empty, busy, busy, busy}).Poll(t.Context()); err == nil {
+	if _, err := boardapi.NewClient(p.Election, []remote.Peer{empty, empty, busy, busy, busy}).AllEntries(t.Context(), election.KindWithdraw); err == nil {
 		t.Error("two replicas of five could hide a withdrawal")
 	}
 }

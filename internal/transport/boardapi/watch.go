@@ -57,6 +57,8 @@ type Watch struct {
 
 	client *Client
 	kinds  []election.Kind
+	// gatherers are the replicas, as Latest asks them.
+	gatherers *hedge.Pool
 	// outlooks has each replica's latest, or nil. It changes only in an update of News.
 	outlooks []*Outlook
 }
@@ -64,6 +66,7 @@ type Watch struct {
 // NewWatch returns a watch that fetches the entries of some of the PollKinds.
 func (c *Client) NewWatch(kinds ...election.Kind) *Watch {
 	w := &Watch{client: c, kinds: kinds, outlooks: make([]*Outlook, len(c.replicas))}
+	w.gatherers = hedge.NewPool(len(c.replicas), 250*time.Millisecond, time.Second)
 	w.News.Set(News{Receipts: []byte("[]")})
 	return w
 }

@@ -129,7 +129,7 @@ func TestAnUploadGoesAtTheSpeedOfAThinLinkAndResumes(t *testing.T) {
 		})
 		registrar.narrow(0.5)
 		began := time.Now()
-		if err := UploadToAny(t.Context(), []remote.Peer{registrar.reach(replica)}, 0, blob.Over(nil), blob.Blob); err != nil {
+		if err := UploadToSome(t.Context(), []remote.Peer{registrar.reach(replica)}, 1, blob.Over(nil), func(error) {}, blob.Blob); err != nil {
 			t.Fatal(err)
 		}
 		within(t, began, &registrar.up, len(blob.Data))

@@ -7,12 +7,14 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"sync"
 	"time"
 
 	"hustings/internal/protocol/chunk"
 	"hustings/internal/protocol/election"
 	"hustings/internal/transport/hedge"
 	"hustings/internal/transport/remote"
+	"hustings/internal/util/wait"
 )
 
 const (
@@ -22,15 +24,33 @@ const (
 	// A party tries the other replicas if one takes slowChunk for each chunk, and would need over longWait for the rest.
 	// If its own link is the cause, that costs it one chunk for each replica.
 	slowChunk, longWait = 2 * uploadTarget, 2 * time.Minute
+	// spreadAfter is how long the replicas get to pass a blob on by themselves.
+	spreadAfter = 5 * time.Second
 	// failedRest is how long a replica that failed is passed over, while another has not. It is far longer than a failure can take.
 	failedRest = 10 * time.Minute
 )
 
-// UploadToAny gives a blob to any one of the replicas, for a party that has no listener. The
-// others fetch it from there once an entry names it. It begins with the one at index first.
-func UploadToAny(ctx context.Context, replicas []remote.Peer, first int, src chunk.Source, b election.Blob) error {
-	first %= len(replicas)
-	return UploadToSome(ctx, slices.Concat(replicas[first:], replicas[:first]), 1, src, func(error) {}, b)
+// Publish gives a blob to one replica, for a party that has no listener, and then has post log the entry that names it. The other
+// replicas fetch the blob from there. They cannot if that one is cut off or lies, so while post waits, Publish gives it to them too.
+// It begins with the replica at index first.
+func Publish[T any](ctx context.Context, replicas []remote.Peer, first int, src chunk.Source, b election.Blob, post func() (T, error)) (none T, _ error) {
+	upload := func(ctx context.Context, from, need int) error {
+		from %= len(replicas)
+		return UploadToSome(ctx, slices.Concat(replicas[from:], replicas[:from]), need, src, func(error) {}, b)
+	}
+	if err := upload(ctx, first, 1); err != nil {
+		return none, err
+	}
+	var spreading sync.WaitGroup
+	defer spreading.Wait()
+	unposted, cancel := context.WithCancel(ctx)
+	defer cancel()
+	spreading.Go(func() {
+		if wait.Sleep(unposted, spreadAfter) {
+			_ = upload(unposted, first+1, len(replicas)) // It tries until post has ended, whose outcome is the one that counts.
+		}
+	})
+	return post()
 }
 
 // UploadToSome gives blobs to need of the replicas, one after another. It turns from one that fails or is far slower
@@ -65,7 +85,7 @@ func UploadToSome(ctx context.Context, replicas []remote.Peer, need int, src chu
 	return nil
 }
 
-// Upload is one try of UploadToAny with one replica.
+// Upload is one try of UploadToSome with one replica.
 func Upload(ctx context.Context, to remote.Peer, src chunk.Source, b election.Blob) error {
 	hashes, err := chunksOf(ctx, src, b)
 	if err != nil {

@@ -80,6 +80,14 @@ func (s *Server) Keys(ctx context.Context, class int) ([]byte, error) {
 	return out.Bytes(), err
 }
 
+// PollEntries counts the log's entries of the boardapi.PollKinds.
+func (s *Server) PollEntries() (count uint32) {
+	for _, notices := range s.noticesOf(boardapi.PollKinds, 0) {
+		count += uint32(len(notices))
+	}
+	return count
+}
+
 // selected returns the indexes of the entries that a request asks for.
 func (s *Server) selected(req *http.Request) (indexes []int64, err error) {
 	from, err := number("from", req.FormValue("from"), 0)

@@ -200,6 +200,12 @@ func (c *client) CatchUp(ctx context.Context) (pollCount int, err error) {
 	return pollCount, err
 }
 
+// Latest implements front.Backend.
+func (c *client) Latest(ctx context.Context, challenge []byte) (latest boardapi.Latest, err error) {
+	err = c.callJSON(ctx, boardapi.LatestPath, challenge, &latest)
+	return latest, err
+}
+
 // File implements front.Backend.
 func (c *client) File(ctx context.Context, path string) ([]byte, error) {
 	return c.call(ctx, "/site/"+path, nil)

@@ -45,7 +45,7 @@ func Serve(n *node.Node, issuer Issuer) {
 	n.AcceptLinks()
 	for pattern, handler := range map[string]node.Handler{
 		"POST /claims": s.serveClaims, "POST /slots": s.serveSlots, "GET /snapshot/{serial}": s.serveSnapshot,
-		"GET /catch-up": s.serveCatchUp, "GET /site/{path...}": s.serveFile,
+		"GET /catch-up": s.serveCatchUp, "GET /site/{path...}": s.serveFile, "POST " + boardapi.LatestPath: node.Answering(boardapi.MaxChallengeSize, issuer.Latest),
 		"GET /pulse": func(http.ResponseWriter, *http.Request) error { return nil },
 	} {
 		n.Fronts.HandleFunc(pattern, n.Answer(handler))

@@ -1,0 +1,82 @@
+package board
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"maps"
+	"net/http"
+	"slices"
+	"time"
+
+	"hustings/internal/party/board/health"
+	"hustings/internal/party/board/reading"
+	"hustings/internal/protocol/election"
+	"hustings/internal/server/node"
+	"hustings/internal/transport/boardapi"
+	"hustings/internal/transport/hedge"
+	"hustings/internal/transport/remote"
+)
+
+// words gives this replica's word on how the poll stands, and gathers the others'. Package boardapi says what those are for.
+type words struct {
+	*replica
+	reads   *reading.Server
+	signers *hedge.Pool
+	devices *boardapi.Challenger
+}
+
+func (r *replica) addWords(reads *reading.Server) {
+	w := &words{replica: r, reads: reads, signers: hedge.NewPool(len(r.e.Replicas), 100*time.Millisecond, 500*time.Millisecond)}
+	w.devices = boardapi.NewChallenger(w.gather)
+	r.node.Public.HandleFunc("GET "+boardapi.LatestPath, r.handle(w.serveDevice))
+	r.node.Private.HandleFunc("POST "+boardapi.LatestPath, r.only(r.handle(node.Answering(boardapi.MaxChallengeSize, w.gather)), election.Issuer))
+	r.node.Private.HandleFunc("POST "+boardapi.WordPath, r.only(r.handle(node.Answering(boardapi.MaxChallengeSize, w.own)), election.Board))
+}
+
+func (w *words) serveDevice(out http.ResponseWriter, req *http.Request) error {
+	latest, err := w.devices.Ask(req.Context(), req.FormValue("nonce"))
+	if err != nil {
+		return err
+	}
+	return node.ReplyJSON(out, req, latest)
+}
+
+func (w *words) own(_ context.Context, challenge []byte) (boardapi.Word, error) {
+	if !w.joined.Load() {
+		return boardapi.Word{}, reading.ErrNotJoined
+	}
+	return boardapi.NewWord(w.e, w.self, w.key, challenge, w.reads.PollEntries()), nil
+}
+
+func (w *words) gather(ctx context.Context, challenge []byte) (boardapi.Latest, error) {
+	ctx, cancel := context.WithTimeout(ctx, hedge.OutcomeTime)
+	defer cancel()
+	plan := hedge.Plan{First: w.self, Need: election.Majority(len(w.e.Replicas))}
+	given, _ := hedge.Gather(ctx, w.signers, plan, func(replica int) (boardapi.Word, error) { return w.ask(ctx, replica, challenge) })
+	if len(given) < plan.Need {
+		return boardapi.Latest{}, boardapi.ErrFewWords
+	}
+	byReplica := func(a, b boardapi.Word) int { return a.Replica - b.Replica }
+	return boardapi.Latest{Challenge: challenge, Words: slices.SortedFunc(maps.Values(given), byReplica)}, nil
+}
+
+// ask returns one replica's word. One that counts more entries than this replica can prove would leave the device waiting for them.
+func (w *words) ask(ctx context.Context, replica int, challenge []byte) (word boardapi.Word, err error) {
+	if replica == w.self {
+		return w.own(ctx, challenge)
+	}
+	peer := w.node.Peer(health.Replica(replica))
+	// A call that loses the race runs on, since ending it may cost its connection.
+	data, err := remote.Call(context.WithoutCancel(ctx), peer.Client, peer.URL+boardapi.WordPath, challenge, boardapi.MaxLatestSize, hedge.OutcomeTime)
+	if err != nil {
+		return word, err
+	}
+	if err := json.Unmarshal(data, &word); err != nil {
+		return word, err
+	}
+	if word.Replica != replica || !word.Answers(w.e, challenge) || word.Entries > w.reads.PollEntries() {
+		return word, errors.New("its word is forged, or counts entries that this replica lacks")
+	}
+	return word, nil
+}

@@ -1,0 +1,151 @@
+package boardapi
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/ed25519"
+	"crypto/sha256"
+	"encoding/binary"
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"slices"
+	"time"
+
+	"hustings/internal/crypto/knownkey"
+	"hustings/internal/protocol/election"
+	"hustings/internal/transport/hedge"
+	"hustings/internal/transport/remote"
+	"hustings/internal/util/batch"
+)
+
+// Nothing proves that a list of entries is whole. So a device that must not miss a withdrawal sends a nonce to any one
+// node, which brings back a majority of the replicas' signed words on how many entries about the poll there are.
+
+const (
+	// LatestPath gives a Latest: for one nonce by GET, and on a peer listener for a challenge by POST. WordPath gives one replica's Word.
+	LatestPath, WordPath = "/latest", "/word"
+	// NonceSize is the size of a device's nonce.
+	NonceSize = 16
+	// MaxChallengeSize bounds a challenge, which is the nonces of the devices that ask at one time.
+	MaxChallengeSize = 256 * NonceSize
+	// MaxLatestSize is above the size of a Latest without its Poll.
+	MaxLatestSize = 16 << 10
+)
+
+// A Word is one replica's answer to a challenge.
+type Word struct {
+	Replica int `json:"replica"`
+	// Entries counts those of the PollKinds in the replica's log.
+	Entries   uint32 `json:"entries"`
+	Signature []byte `json:"signature"`
+}
+
+func wordStatement(e *election.Election, challenge []byte, entries uint32) []byte {
+	digest := sha256.Sum256(challenge)
+	return binary.BigEndian.AppendUint32(slices.Concat([]byte("hustings/v6/latest\x00"), e.ID[:], digest[:]), entries)
+}
+
+// NewWord signs a replica's word.
+func NewWord(e *election.Election, replica int, key ed25519.PrivateKey, challenge []byte, entries uint32) Word {
+	return Word{Replica: replica, Entries: entries, Signature: ed25519.Sign(key, wordStatement(e, challenge, entries))}
+}
+
+// Answers reports whether a word's replica has signed it for a challenge.
+func (w Word) Answers(e *election.Election, challenge []byte) bool {
+	return w.Replica >= 0 && w.Replica < len(e.Replicas) &&
+		knownkey.Verify(e.Replicas[w.Replica].SigningKey, wordStatement(e, challenge, w.Entries), w.Signature)
+}
+
+// Latest is the words of a majority of the replicas, in their order.
+type Latest struct {
+	Challenge []byte `json:"challenge"`
+	Words     []Word `json:"words"`
+	// Poll is a JSON array of receipts for entries about the poll. A front adds it if the device lacks any.
+	Poll json.RawMessage `json:"poll,omitempty"`
+}
+
+// Check fails unless a majority of the replicas have signed their words for the challenge.
+func (l *Latest) Check(e *election.Election) error {
+	if len(l.Words) != election.Majority(len(e.Replicas)) {
+		return errors.New("the answer does not have the words of a majority of the replicas")
+	}
+	last := -1
+	for _, word := range l.Words {
+		if word.Replica <= last || !word.Answers(e, l.Challenge) {
+			return errors.New("a replica's word is repeated, or is not signed for this question")
+		}
+		last = word.Replica
+	}
+	return nil
+}
+
+// Entries returns the most that any word counts.
+func (l *Latest) Entries() (most int) {
+	for _, word := range l.Words {
+		most = max(most, int(word.Entries))
+	}
+	return most
+}
+
+// Latest puts a challenge to the replicas, through any one of them. It returns once News has the entries that they count.
+func (w *Watch) Latest(ctx context.Context, challenge []byte) (Latest, error) {
+	c := w.client
+	latest, _, err := hedge.Do(ctx, w.gatherers, c.Home, func(replica int) (latest Latest, err error) {
+		peer := c.replicas[replica]
+		// A call that loses the race runs on, since ending it may cost its connection.
+		data, err := remote.Call(context.WithoutCancel(ctx), peer.Client, peer.URL+LatestPath, challenge, MaxLatestSize, hedge.SubmitTime)
+		if err != nil {
+			return latest, err
+		}
+		if err := json.Unmarshal(data, &latest); err != nil {
+			return latest, err
+		}
+		latest = Latest{Challenge: challenge, Words: latest.Words}
+		if err := latest.Check(c.e); err != nil {
+			return latest, err
+		}
+		return latest, w.fetch(ctx, c.only(replica), latest.Entries())
+	})
+	if err != nil { // Its text would name the replicas' peer addresses.
+		return latest, ErrFewWords
+	}
+	return latest, nil
+}
+
+// ErrFewWords is the answer of a node that cannot get a Latest.
+var ErrFewWords = remote.Problemf(remote.Busy, "too few replicas say how the poll stands")
+
+// However many devices ask, the replicas sign few words.
+var challengeOptions = batch.Options{Size: MaxChallengeSize / NonceSize, Pace: 50 * time.Millisecond, Workers: 16, Limit: 1 << 15}
+
+// A Challenger puts the nonces of devices that ask at one time into one challenge.
+type Challenger struct {
+	queue *batch.Queue[[]byte, challenged]
+}
+
+type challenged struct {
+	latest Latest
+	err    error
+}
+
+// NewChallenger returns a challenger that gets its answers from ask.
+func NewChallenger(ask func(ctx context.Context, challenge []byte) (Latest, error)) *Challenger {
+	return &Challenger{batch.New(challengeOptions, func(nonces [][]byte) []challenged {
+		ctx, cancel := context.WithTimeout(context.Background(), hedge.WorkTime)
+		defer cancel()
+		latest, err := ask(ctx, bytes.Join(nonces, nil))
+		return slices.Repeat([]challenged{{latest, err}}, len(nonces))
+	})}
+}
+
+// Ask returns the answer for a nonce in hexadecimal.
+func (c *Challenger) Ask(ctx context.Context, text string) (Latest, error) {
+	nonce, err := hex.DecodeString(text)
+	if err != nil || len(nonce) != NonceSize {
+		return Latest{}, remote.Problemf(election.Malformed, "nonce must be %d bytes in hexadecimal", NonceSize)
+	}
+	answer, err := c.queue.Do(ctx, nonce)
+	return answer.latest, cmp.Or(err, answer.err)
+}
