@@ -42,9 +42,9 @@ func (b *box) decryptBySlices(ctx context.Context, s snapshot) (opened bool, err
 		g.Go(func() error { return b.publishSlice(working, s) })
 	}
 	g.Go(func() error { return b.proveSlices(working) })
-	s, err = b.await(working, func(s snapshot) bool { return s.final() || s.Slices.Proved || s.Slices.Failed })
+	last, err := b.await(working, func(s snapshot) bool { return s.final() || s.Slices.Proved || s.Slices.Failed })
 	stop(nil)
-	if err == nil && !s.final() && !s.Slices.Proved {
+	if err == nil && !last.final() && !last.Slices.Proved {
 		err = errSlicesFailed
 	}
 	_ = g.Wait() // A failure before the end is the cause that await returned.

@@ -71,10 +71,10 @@ func (b *Browser) connect(host string) (c *connection, reused bool) {
 	if c := b.connections[host]; c != nil && !c.retired.Load() {
 		return c, true
 	}
-	c = newConnection()
-	b.connections[host] = c
-	go func() { c.end(b.run(c, host)) }()
-	return c, false
+	opened := newConnection()
+	b.connections[host] = opened
+	go func() { opened.end(b.run(opened, host)) }()
+	return opened, false
 }
 
 // run opens a connection, and reads from it until it fails.

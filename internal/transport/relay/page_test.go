@@ -42,7 +42,7 @@ func TestWhatAPageCannotEncloseIsFetched(t *testing.T) {
 		nodes := (&network{}).start(t, 2, 1)
 		list := election.Blob{RowSize: 64}
 		nodes[1].swarm.Prefetch(list, list)
-		synctest.Wait() // The reader has had the first page, and pauses.
+		time.Sleep(feedPause / 2) // The reader has had the first page, which it may have asked for before Prefetch, and pauses.
 		var hashes []election.Hash
 		for i := range maxEnclosed/maxShort + extra {
 			hashes = append(hashes, must(nodes[0].store.Offer(noise(byte(i), maxShort))))
