@@ -197,6 +197,9 @@ func (l *List) Describe(warnings int) string {
 	if l.header != nil && !l.Has(ID) {
 		text.WriteString("There is no id column, so each member's id is their email address, with their name if they share it or have none.\n")
 	}
+	if l.header != nil && l.header.titles > 0 {
+		fmt.Fprintf(&text, "Lines above the header that were skipped as titles: %d.\n", l.header.titles)
+	}
 	if l.vetoed > 0 {
 		fmt.Fprintf(&text, "Members whom --leave-out leaves out: %d.\n", l.vetoed)
 	}

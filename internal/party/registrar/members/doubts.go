@@ -3,7 +3,6 @@ package members
 import (
 	"fmt"
 	"slices"
-	"strconv"
 	"strings"
 )
 
@@ -66,59 +65,4 @@ func (h *header) checkNoOldListing(cells []string) error {
 		}
 	}
 	return nil
-}
-
-// The headings of a column in which any date or yes means that the member is gone: parts of one, and whole ones.
-var (
-	departureStems    = strings.Fields("deceased death inactive lapsed resign expelled suspended terminated verstorben décédé fallecido")
-	departureHeadings = strings.Fields("dead isdead died datedied left hasleft dateleft leftdate lefton leavingdate dateofleaving former " +
-		"expired isexpired archived isarchived deleted isdeleted cancelled canceled")
-	blanks = slices.Concat(noes, []string{"", "na", "none", "null", "nan", "00000000"})
-)
-
-// assignVetoes finds the columns, beside the status, that can say that a member has no vote.
-func (h *header) assignVetoes() {
-	for i, c := range h.columns {
-		heading := simplify(c.Heading)
-		switch {
-		case c.Field != "" || c.told:
-		case slices.Contains(strings.Fields(strings.Join(headings[Status], " ")), heading):
-			h.columns[i].Field = otherStatus
-		case slices.Contains(departureHeadings, heading) || slices.ContainsFunc(departureStems, func(stem string) bool { return strings.Contains(heading, stem) }):
-			h.columns[i].Field = departure
-		}
-	}
-}
-
-// longestDeparture is more than the length of any of the departures, however it is spelled.
-const longestDeparture = 16
-
-// checkVetoes refuses a row in which such a column, or one that is not read at all, says that the member is dead or inactive.
-func (h *header) checkVetoes(cells []string) (err error) {
-	for i, c := range h.columns {
-		written, vetoes := trim(cell(cells, i)), false
-		switch {
-		case written == "" || c.told:
-		case (c.Field == departure || c.Field == otherStatus) && slices.Contains(formulaErrors, written):
-			return unclear{fmt.Errorf("%.40q is %s, which is a spreadsheet's error: mend the formula", c.Heading, written)}
-		case c.Field == departure:
-			vetoes = !slices.Contains(blanks, simplify(written)) && !isZero(written)
-		case c.Field == otherStatus:
-			vetoes = slices.Contains(departures, simplify(written)) || isZero(written)
-		case c.Field == "" && len(written) <= longestDeparture:
-			vetoes = slices.Contains(departureWords, simplify(written))
-		}
-		if vetoes && names(h.options.LeaveOut, c) {
-			return errVetoed
-		} else if vetoes && err == nil {
-			err = noVote{fmt.Errorf("%.40q is %.40q, so this member may have no vote: --leave-out %.40[1]q leaves such members out, and --ignore %.40[1]q gives them a vote", c.Heading, written)}
-		}
-	}
-	return err
-}
-
-// isZero also knows the 0.0 and 0,00 that some programs write for no.
-func isZero(text string) bool {
-	number, err := strconv.ParseFloat(strings.Replace(text, ",", ".", 1), 64)
-	return err == nil && number == 0
 }

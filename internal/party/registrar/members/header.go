@@ -12,10 +12,10 @@ const maxColumns = 1000
 
 // header says how a file's rows are laid out.
 type header struct {
-	// above is the number of lines above the header.
-	above     int
-	separator rune
-	columns   []Column
+	// above is the number of lines above the header, and titles that of those which were skipped and are not empty.
+	above, titles int
+	separator     rune
+	columns       []Column
 	// fields holds the indexes of each field's columns.
 	fields map[Field][]int
 	// doubt says why the columns cannot be used as they are.
@@ -109,16 +109,6 @@ func (l *List) findHeader(lines []string, o *Options) *header {
 			`for other headings give --column "id=HEADING" --column "name=HEADING"`)
 	}
 	return nil
-}
-
-// checkTitles looks for members above the header, where sorting a sheet can leave them.
-func (l *List) checkTitles(lines []string, h *header) {
-	for i, line := range lines {
-		cells, err := newCSV(strings.NewReader(line), h.separator).Read()
-		if err == nil && h.cell(cells, ID) != "" && IsEmail(h.cell(cells, Email)) {
-			l.spoil(i+1, "this looks like a member, but stands above the header on line %d: move the header to the top", h.above+1)
-		}
-	}
 }
 
 // repeats reports whether a row is the header again, as where two files were joined.

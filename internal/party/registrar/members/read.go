@@ -358,7 +358,7 @@ func (l *List) addRow(r *parsedRow) error {
 		}
 		l.Problems.Add(r.line, "%v", r.problem)
 		l.Partial = l.Partial || r.hidesRows
-		if status := l.header.cell(r.cells, Status); slices.Contains(departures, simplify(status)) {
+		if status := l.header.cell(r.cells, Status); meansNoVote(status) {
 			l.notVoting.add(status)
 		}
 	default:

@@ -9,14 +9,15 @@ import (
 	"strings"
 )
 
-// The statuses that plainly mean a vote, and those that plainly mean none, as simplify spells them.
-var (
-	goodStatuses = slices.Concat(yeses, strings.Fields("active activemember current currentmember member full fullmember life lifemember lifetime "+
-		"paid paidup renewed financial goodstanding ingoodstanding eligible voting votingmember"))
-	departureWords = strings.Fields("lapsed expired inactive resigned left former exmember expelled suspended terminated cancelled canceled " +
-		"deceased dead died archived deleted removed ineligible noteligible nonmember nonvoting")
-	departures = slices.Concat(noes, departureWords)
-)
+// goodStatuses plainly mean a vote. They are spelled as simplify spells them.
+var goodStatuses = slices.Concat(yeses, strings.Fields("active activemember current currentmember member full fullmember life lifemember lifetime "+
+	"paid paidup renewed financial goodstanding ingoodstanding eligible voting votingmember"))
+
+// meansNoVote reports whether a status plainly means none.
+func meansNoVote(status string) bool {
+	word := simplify(status)
+	return slices.Contains(noes, word) || departureWords[word] != 0
+}
 
 const nameStatuses = `name every status that may vote, as in --eligible Active --eligible Life`
 
@@ -38,11 +39,13 @@ func (h *header) checkStatus(cells []string) error {
 	switch status := simplify(written); {
 	case slices.Contains(formulaErrors, written):
 		return unclear{h.refuseCell(cells, Status, "mend the formula")}
+	case IsEmail(written):
+		return unclear{h.refuseCell(cells, Status, fmt.Sprintf("the cells may have shifted, so put quotes around a cell that holds %q", h.separator))}
 	case h.options.Eligible != nil && h.has(Status):
 		if !slices.ContainsFunc(h.options.Eligible, func(named string) bool { return strings.EqualFold(trim(named), written) }) {
 			return errLeftOut
 		}
-	case slices.Contains(departures, status):
+	case meansNoVote(written):
 		return noVote{h.refuseCell(cells, Status, "to leave such members out, "+nameStatuses)}
 	case written != "" && !slices.Contains(goodStatuses, status):
 		return unclear{h.refuseCell(cells, Status, "it is not clear whether this member may vote, so "+nameStatuses)}

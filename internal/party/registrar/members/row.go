@@ -147,11 +147,14 @@ func (m Member) check() error {
 	return nil
 }
 
+// notInDomains is what the grammar of mail allows after the @, and no domain's name has.
+const notInDomains = "[]!#$%&'*+/=?^`{|}~"
+
 // IsEmail reports whether s is one bare email address, which can stand as it is
 // in a mail's header and envelope.
 func IsEmail(s string) bool {
 	at := strings.LastIndexByte(s, '@')
-	if at < 0 || len(s) > maxEmail || !strings.Contains(s[at:], ".") || strings.ContainsAny(s[at:], "[]") ||
+	if at < 0 || len(s) > maxEmail || !strings.Contains(s[at:], ".") || strings.ContainsAny(s[at:], notInDomains) ||
 		strings.ContainsFunc(s, func(r rune) bool { return isBlank(r) || unicode.IsControl(r) }) {
 		return false
 	}

@@ -1,0 +1,179 @@
+package members
+
+import (
+	"cmp"
+	"fmt"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"unicode"
+)
+
+// This file finds the cells, beside the status, which say that a member is dead or has left.
+
+// The headings of a column in which any date or yes means that the member is gone: parts of one, and whole ones.
+var (
+	departureStems    = strings.Fields("deceased death inactive lapsed resign expelled suspended terminated verstorben décédé fallecido falecido overleden")
+	departureHeadings = strings.Fields("dead isdead died datedied left hasleft dateleft leftdate lefton leavingdate dateofleaving former " +
+		"expired isexpired archived isarchived deleted isdeleted cancelled canceled")
+	blanks = slices.Concat(noes, strings.Fields("na none null nan 00000000 alive living nein non nee não falsch faux falso onwaar"))
+)
+
+const (
+	daggers = "†✝✞✟"
+	ticks   = "✓✔☑☒✅√\ufe0f"
+	dashes  = "-‐–—−./☐□ "
+)
+
+// assignVetoes finds the columns whose headings say that they are about the right to vote.
+func (h *header) assignVetoes() {
+	for i, c := range h.columns {
+		heading := simplify(c.Heading)
+		switch {
+		case c.Field != "" || c.told:
+		case slices.Contains(strings.Fields(strings.Join(headings[Status], " ")), heading):
+			h.columns[i].Field = otherStatus
+		case slices.Contains(departureHeadings, heading) || slices.ContainsFunc(departureStems, func(stem string) bool { return strings.Contains(heading, stem) }):
+			h.columns[i].Field = departure
+		}
+	}
+}
+
+// A standing is what one cell says of its member.
+type standing int
+
+const (
+	stays standing = iota
+	mayBeGone
+	gone
+)
+
+// checkVetoes refuses a row in which any column says, or may say, that the member is dead or has left.
+func (h *header) checkVetoes(cells []string) error {
+	var veto, doubt error
+	for i, c := range h.columns {
+		written := trim(cell(cells, i))
+		if (c.Field == departure || c.Field == otherStatus) && slices.Contains(formulaErrors, written) {
+			return unclear{fmt.Errorf("%.40q is %s, which is a spreadsheet's error: mend the formula", c.Heading, written)}
+		}
+		switch says := c.standing(written); {
+		case says == mayBeGone:
+			doubt = cmp.Or[error](doubt, unclear{fmt.Errorf("%.40q is %.80q, so it is not clear whether this member may vote: delete the row if not, and otherwise %s", c.Heading, written, c.howToKeep())})
+		case says == gone && names(h.options.LeaveOut, c):
+			return errVetoed
+		case says == gone:
+			veto = cmp.Or[error](veto, noVote{fmt.Errorf("%.40q is %.40q, so this member may have no vote: --leave-out %.40[1]q leaves such members out; to give them a vote, %[3]s", c.Heading, written, c.howToKeep())})
+		}
+	}
+	return cmp.Or(veto, doubt)
+}
+
+func (c Column) howToKeep() string {
+	switch c.Field {
+	case "", departure, otherStatus:
+		return fmt.Sprintf("change the cell or give --ignore %.40q", c.Heading)
+	case Class:
+		return fmt.Sprintf("give --column %.50q", "class="+c.Heading)
+	default:
+		return "change the cell"
+	}
+}
+
+func (c Column) standing(written string) standing {
+	isOnly := func(symbols string) bool { return strings.Trim(written, symbols) == "" }
+	switch {
+	case isOnly(dashes) || c.Field == ID || c.Field == Status || c.told && (c.Field == "" || c.Field == Class):
+		return stays
+	case c.Field == "" || c.Field == Class:
+		return standingByWords(written, everyday)
+	case c.Field != departure && c.Field != otherStatus:
+		return standingByWords(written, leaving)
+	}
+	switch word := simplify(written); {
+	case word == "" && !isOnly(ticks+daggers):
+		return mayBeGone
+	case c.Field == departure && (slices.Contains(blanks, word) || isZero(written)):
+		return stays
+	case c.Field == departure || slices.Contains(noes, word) || isZero(written):
+		return gone
+	}
+	return standingByWords(written, everyday)
+}
+
+// isZero also knows the 0.0 and 0,00 that some programs write for no.
+func isZero(text string) bool {
+	number, err := strconv.ParseFloat(strings.Replace(text, ",", ".", 1), 64)
+	return err == nil && number == 0
+}
+
+// A force says how seldom a word means anything but that a member is gone.
+type force int
+
+const (
+	everyday force = iota + 1 // as in "left a message"
+	leaving                   // as in "Suspended Ceilings Ltd"
+	death
+)
+
+// departureWords holds words, and pairs of them, as simplify spells them.
+var departureWords = func() map[string]force {
+	words := map[string]force{}
+	for f, list := range map[force]string{
+		everyday: "left former dead rip expired cancelled canceled archived deleted removed withdrawn ceased nolonger",
+		leaving:  "lapsed inactive notactive resigned exmember expelled suspended terminated struckoff ineligible noteligible nonmember nonvoting ausgetreten",
+		death:    "deceased decd died passedaway verstorben décédé décédée fallecido fallecida falecido falecida overleden",
+	} {
+		for word := range strings.FieldsSeq(list) {
+			words[word] = f
+		}
+	}
+	return words
+}()
+
+var (
+	// fillers can stand beside such a word without changing whom it is about.
+	fillers = strings.Fields("a member membership full life is has now in on since as of st nd rd th january february march april may june july " +
+		"august september october november december jan feb mar apr jun jul aug sep sept oct nov dec")
+	phraseEnd = regexp.MustCompile(`[()\[\],;:*|–—\n]| - `)
+)
+
+// standingByWords reads free text. The member is gone if a phrase is only a word of the least force or more, with fillers.
+// They may be gone if a word of greater force stands among others.
+func standingByWords(text string, least force) standing {
+	if strings.ContainsAny(text, daggers) {
+		return gone
+	}
+	strongest, _ := weigh(text)
+	if strongest < least || IsEmail(text) {
+		return stays
+	}
+	for _, phrase := range phraseEnd.Split(text, -1) {
+		found, others := weigh(phrase)
+		if found >= least && !slices.ContainsFunc(others, func(word string) bool { return !slices.Contains(fillers, word) }) {
+			return gone
+		}
+	}
+	if strongest > least {
+		return mayBeGone
+	}
+	return stays
+}
+
+// weigh returns the greatest force among a text's words, and those that have none.
+func weigh(text string) (strongest force, others []string) {
+	words := strings.FieldsFunc(strings.ToLower(text), func(r rune) bool { return !unicode.IsLetter(r) })
+	others = words[:0]
+	for len(words) > 0 {
+		found, length := departureWords[words[0]], 1
+		if len(words) > 1 && departureWords[words[0]+words[1]] != 0 {
+			found, length = departureWords[words[0]+words[1]], 2
+		}
+		if found == 0 {
+			others = append(others, words[0])
+		}
+		strongest = max(strongest, found)
+		words = words[length:]
+	}
+	return strongest, others
+}

@@ -1,0 +1,61 @@
+package members
+
+import (
+	"slices"
+	"strings"
+	"unicode"
+)
+
+// This file tells the titles above a header from members, whom sorting a sheet can leave there.
+
+// checkTitles refuses each of the lines above the header that may be a member, and counts the others.
+func (l *List) checkTitles(lines []string, h *header) {
+	apart := false
+	for i, line := range slices.Backward(lines) {
+		row := newCSV(strings.NewReader(line), h.separator)
+		row.LazyQuotes = true
+		cells, err := row.Read()
+		switch {
+		case err != nil || !slices.ContainsFunc(cells, isFilled): // With lazy quotes, only an empty line fails.
+			apart = true
+		case h.isSurelyMember(cells):
+			l.spoil(i+1, "this looks like a member, but stands above the header on line %d: move the header to the top", h.above+1)
+		case !apart && h.mayBeMember(cells):
+			l.spoil(i+1, "this may be a member, but stands above the header on line %d: move the header to the top, or if this is a title, put an empty row below it", h.above+1)
+		default:
+			h.titles++
+		}
+	}
+}
+
+// isSurelyMember reports whether a row has more than a title has: an address, or a name beside a member's number.
+func (h *header) isSurelyMember(cells []string) bool {
+	id := h.cell(cells, ID)
+	isNumber := strings.ContainsFunc(id, unicode.IsDigit) && !strings.Contains(id, " ")
+	return IsEmail(h.cell(cells, Email)) || h.mayBeMember(cells) && (isNumber || h.text(cells, Address) != "")
+}
+
+// mayBeMember reports whether a row has all that a member needs. Without ids, that is only a name.
+func (h *header) mayBeMember(cells []string) bool {
+	if h.has(ID) {
+		return h.cell(cells, ID) != "" && !isLabel(h.cell(cells, ID)) && h.text(cells, Name, FirstName, LastName, Email, Address) != ""
+	}
+	name := h.text(cells, Name, FirstName, LastName)
+	return name != "" && !isLabel(name)
+}
+
+// isLabel knows what programs write above an export, such as "Date:", "# Members" and "sep=".
+func isLabel(text string) bool {
+	return strings.HasPrefix(text, "# ") || strings.HasPrefix(text, "sep=") || strings.Contains(text+" ", ": ")
+}
+
+// text joins all that a row has in the columns of some fields.
+func (h *header) text(cells []string, fields ...Field) string {
+	var parts []string
+	for _, f := range fields {
+		for _, i := range h.fields[f] {
+			parts = append(parts, cell(cells, i))
+		}
+	}
+	return trim(strings.Join(parts, " "))
+}
