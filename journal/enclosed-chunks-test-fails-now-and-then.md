@@ -5,3 +5,5 @@
 **Cause.** The fault was in the test. It called `synctest.Wait`, and took that to mean that the reader had had the feed's first page. But a request takes some microseconds of the fake clock, and `Wait` lets no time pass. So the first request was still on its way when the chunks were offered. If the reader's goroutine had run before the test's `Prefetch`, that request did not ask for enclosed chunks. The product is right to fetch them singly then.
 
 **Fix.** The test sleeps on the fake clock for half of the pause between two reads. The first page has then come, and the second request is made after `Prefetch`. What the test demands is unchanged.
+
+**Check.** 5,000 repeats under the race detector passed, on three cores of a busy machine.

@@ -166,8 +166,5 @@ func (c *Client) Election() *Election { return c.public }
 // NewHTTPClient returns a client that keeps no cookies and follows no redirect,
 // so that no node can send a voter's request elsewhere.
 func NewHTTPClient() *http.Client {
-	return &http.Client{
-		Transport:     &http.Transport{Proxy: http.ProxyFromEnvironment, IdleConnTimeout: time.Minute},
-		CheckRedirect: remote.NoRedirect,
-	}
+	return &http.Client{Transport: remote.NewTransport(), CheckRedirect: remote.NoRedirect}
 }

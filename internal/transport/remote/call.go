@@ -134,7 +134,7 @@ func CallJSON(ctx context.Context, server Peer, path string, limit int64, timeou
 func NoRedirect(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
 
 // Direct is the client for a party's public URL, where the caller needs no transport of its own.
-var Direct = &http.Client{CheckRedirect: NoRedirect}
+var Direct = &http.Client{CheckRedirect: NoRedirect, Transport: NewTransport()}
 
 // MirrorRedirect is the CheckRedirect of a reader whose server may be a replica or any web server that holds a record. Those
 // often redirect, but need never lead to plain HTTP elsewhere, where no certificate would keep the request out of the reader's own network.
@@ -147,7 +147,7 @@ func MirrorRedirect(next *http.Request, earlier []*http.Request) error {
 }
 
 // Mirrored is the client for such a server, where the caller needs no transport of its own.
-var Mirrored = &http.Client{CheckRedirect: MirrorRedirect, Transport: Polite(http.DefaultTransport)}
+var Mirrored = &http.Client{CheckRedirect: MirrorRedirect, Transport: Polite(NewTransport())}
 
 // Servers returns the servers at the URLs that are not empty, under one client.
 func Servers(client *http.Client, urls ...string) (servers []Peer) {
