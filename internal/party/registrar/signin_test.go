@@ -172,18 +172,29 @@ type portalPoll struct {
 	key          *ecdsa.PrivateKey
 	page, portal *httptest.Server
 	browsers     http.Transport
+	tokens       atomic.Pointer[http.HandlerFunc]
 }
 
-func startPortalPoll(t testing.TB, rows string) *portalPoll {
+func giveToken(w http.ResponseWriter, r *http.Request) {
+	w.Header().Set("Content-Type", "application/json")
+	fmt.Fprintf(w, `{"access_token": "unused", "id_token": %q}`, r.FormValue("code"))
+}
+
+// The portal's settings list methods as the ways in which it takes the client's secret.
+func startPortalPoll(t testing.TB, rows string, methods ...string) *portalPoll {
 	p := &portalPoll{key: must(ecdsa.GenerateKey(elliptic.P256(), rand.Reader)), page: httptest.NewUnstartedServer(nil)}
 	p.browsers.MaxIdleConnsPerHost = 1000
 	settings := &oidctest.Server{Algorithms: []string{oidc.ES256}, PublicKeys: []oidctest.PublicKey{{PublicKey: p.key.Public(), KeyID: "1", Algorithm: oidc.ES256}}}
 	routes := http.NewServeMux()
 	routes.Handle("/", settings)
-	routes.HandleFunc("POST /token", func(w http.ResponseWriter, r *http.Request) {
-		w.Header().Set("Content-Type", "application/json")
-		fmt.Fprintf(w, `{"access_token": "unused", "id_token": %q}`, r.FormValue("code"))
+	routes.HandleFunc("/.well-known/openid-configuration", func(w http.ResponseWriter, _ *http.Request) {
+		check(json.NewEncoder(w).Encode(map[string]any{
+			"issuer": p.portal.URL, "authorization_endpoint": p.portal.URL + "/auth", "token_endpoint": p.portal.URL + "/token", "jwks_uri": p.portal.URL + "/keys",
+			"id_token_signing_alg_values_supported": settings.Algorithms, "token_endpoint_auth_methods_supported": methods,
+		}))
 	})
+	p.answerTokens(giveToken)
+	routes.HandleFunc("POST /token", func(w http.ResponseWriter, r *http.Request) { (*p.tokens.Load())(w, r) })
 	p.portal = httptest.NewServer(routes)
 	t.Cleanup(p.portal.Close)
 	settings.SetIssuer(p.portal.URL)
@@ -214,6 +225,8 @@ func (p *portalPoll) signIn(key *ecdsa.PrivateKey, own map[string]any) (status i
 	_, header := p.get("/", "")
 	query := must(url.Parse(header.Get("Location"))).Query()
 	claims := map[string]any{"iss": p.portal.URL, "aud": "hustings", "sub": "m0", "nonce": query.Get("nonce"), "exp": time.Now().Add(time.Hour).Unix()}
+	claims["iat"] = time.Now().Unix()
+	claims["auth_time"] = claims["iat"]
 	maps.Copy(claims, own)
 	token := oidctest.SignIDToken(key, "1", oidc.ES256, string(must(json.Marshal(claims))))
 	status, header = p.get("/signed-in?code="+token+"&state="+query.Get("state"), header.Get("Set-Cookie"))
@@ -228,18 +241,22 @@ func TestOnlyThePortalsTokenGivesACode(t *testing.T) {
 		claims map[string]any
 		want   int
 	}{
-		"another key":      {must(ecdsa.GenerateKey(elliptic.P256(), rand.Reader)), nil, http.StatusBadRequest},
-		"another issuer":   {p.key, map[string]any{"iss": p.portal.URL + "/other"}, http.StatusBadRequest},
-		"another client":   {p.key, map[string]any{"aud": "shop"}, http.StatusBadRequest},
-		"another sign-in":  {p.key, map[string]any{"nonce": ""}, http.StatusBadRequest},
-		"an expired token": {p.key, map[string]any{"exp": 1}, http.StatusBadRequest},
-		"a member's email": {p.key, map[string]any{"sub": "thief", "email": "m0@example.org", "email_verified": true}, http.StatusForbidden},
+		"another key":         {must(ecdsa.GenerateKey(elliptic.P256(), rand.Reader)), nil, http.StatusBadRequest},
+		"another issuer":      {p.key, map[string]any{"iss": p.portal.URL + "/other"}, http.StatusBadRequest},
+		"another client":      {p.key, map[string]any{"aud": "shop"}, http.StatusBadRequest},
+		"another sign-in":     {p.key, map[string]any{"nonce": ""}, http.StatusBadRequest},
+		"an expired token":    {p.key, map[string]any{"exp": 1}, http.StatusBadRequest},
+		"an earlier password": {p.key, map[string]any{"iat": 1000, "auth_time": 940}, http.StatusBadRequest},
+		"no password's time":  {p.key, map[string]any{"auth_time": nil}, http.StatusBadRequest},
+		"another party":       {p.key, map[string]any{"azp": "shop"}, http.StatusBadRequest},
+		"two audiences":       {p.key, map[string]any{"aud": []string{"hustings", "shop"}}, http.StatusBadRequest},
+		"a member's email":    {p.key, map[string]any{"sub": "thief", "email": "m0@example.org", "email_verified": true}, http.StatusForbidden},
 	} {
 		if status, link := p.signIn(c.key, c.claims); status != c.want || link != "" {
 			t.Errorf("%s: got %d and the link %q", name, status, link)
 		}
 	}
-	_, link := p.signIn(p.key, nil)
+	_, link := p.signIn(p.key, map[string]any{"iat": 1000, "auth_time": 1000}) // The portal's clock need not be right.
 	p.second.send(registrar.Selection{})
 	check(p.claim(p.codeIn(link), p.second.code("m0")))
 }

@@ -46,6 +46,8 @@ type Row struct {
 	// Address is how the party's public URL answers, and Problem says what is wrong with that, its peer address or its node's health.
 	Address Answer `json:"address,omitempty"`
 	Problem string `json:"problem,omitempty"`
+	// Unwell says that its node is needed and runs, but fails its health check. That is usual until the officer's approval.
+	Unwell bool `json:"unwell,omitempty"`
 	// Expires is the end of a certificate that is Expiring, in seconds since 1970.
 	Expires int64 `json:"expires,omitempty"`
 	// ClockMS is how far the party's clock is ahead of the median one, if that is known.
@@ -59,6 +61,16 @@ type Row struct {
 func (r Row) IsDown() bool {
 	return r.State == Down || r.State == Astray || r.Address == Silent && r.Problem != ""
 }
+
+func (r Row) isDone() bool { return r.State == Finished || r.State == Erased }
+
+func (r Row) cannotWork() bool { return r.IsDown() || r.Unwell }
+
+func (r Row) lacksAFront() bool {
+	return !r.isDone() && slices.ContainsFunc(r.Fronts, func(f Front) bool { return !f.Up })
+}
+
+func (r Row) needsCertificate() bool { return r.Address == BadCertificate || r.Address == Expiring }
 
 // State is how far a party has come.
 type State string
@@ -160,7 +172,7 @@ func Fetch(ctx context.Context, replicas []remote.Peer, want election.Hash) (*Li
 	if best == nil {
 		return nil, fmt.Errorf("no replica answers: %w", errors.Join(errs...))
 	}
-	for _, troubled := range []func(Row) bool{Row.IsDown, func(r Row) bool { return r.Address == BadCertificate || r.Address == Expiring }} {
+	for _, troubled := range []func(Row) bool{Row.lacksAFront, Row.cannotWork, Row.IsDown, Row.needsCertificate} {
 		seen := map[election.Party]int{}
 		for i, list := range lists {
 			for _, row := range list.Rows {

@@ -16,6 +16,9 @@ import (
 // codePagePatience is how long a code page, or its portal, may take to answer.
 const codePagePatience = 5 * time.Second
 
+// TroubleHeader is how a code page that still answers says that its registrar is failing members.
+const TroubleHeader = "Hustings-Trouble"
+
 // A CodePage is what was found at one.
 type CodePage struct {
 	Address string
@@ -38,7 +41,7 @@ func AskCodePages(ctx context.Context, pages []election.CodePage) []CodePage {
 func askCodePage(ctx context.Context, page election.CodePage) error {
 	err := checkAnswers(ctx, page.Address+"/")
 	if err != nil {
-		return fmt.Errorf("check that 'hustings code-page' and 'hustings roll serve' both run: %w", err)
+		return fmt.Errorf("check that 'hustings code-page' and 'hustings roll serve' both work: %w", err)
 	}
 	if page.Portal == "" {
 		return nil
@@ -64,6 +67,9 @@ func checkAnswers(ctx context.Context, url string) error {
 	// A page is "gone" once its registrar knows that the poll is ending.
 	if response.StatusCode >= http.StatusBadRequest && response.StatusCode != http.StatusGone {
 		err = fmt.Errorf("%s answers %d", url, response.StatusCode)
+	}
+	if trouble := response.Header.Get(TroubleHeader); trouble != "" && err == nil {
+		err = fmt.Errorf("%.300s, and 'hustings roll serve' prints the cause", trouble)
 	}
 	return errors.Join(err, response.Body.Close())
 }

@@ -138,7 +138,7 @@ func TestOneReplicaCannotSilenceTheWatch(t *testing.T) {
 		t.Fatal(err)
 	}
 	var names []string
-	for _, alert := range new(Watch).Alerts(Look{At: time.Now(), List: list, Status: &boardapi.Status{Joined: true}}) {
+	for _, alert := range new(Watch).Alerts(Look{At: time.Now(), List: list, Status: &boardapi.Status{Joined: true, Summary: election.Summary{Phase: election.Voting}}}) {
 		names = append(names, alert.Name)
 	}
 	if want := []string{"certificate issuer:1", "down mixer:1", "page https://h/"}; !slices.Equal(names, want) {

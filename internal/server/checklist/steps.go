@@ -32,7 +32,8 @@ func (f *Facts) List() *List {
 		probe := f.Probes[p]
 		row := Row{Party: p, Name: card.Name, Address: probe.Answer, Problem: probe.Problem, Fronts: probe.Fronts}
 		row.State, row.Next = f.standing(p)
-		if row.State == Finished || row.State == Erased {
+		row.Unwell = probe.Unwell && f.Status.Phase >= election.Approved && !row.isDone()
+		if row.isDone() {
 			row.Problem = "" // Its node may stop.
 		} else if row.State == Ready && probe.Unhealthy != "" {
 			row.State = Preparing

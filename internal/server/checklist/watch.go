@@ -37,7 +37,7 @@ type Look struct {
 
 // An Alert is the beginning or the end of a trouble.
 type Alert struct {
-	// Name is cannot-vote, count-stopped, few-voters or disk, or else down or certificate with a party, as in "down mixer:3",
+	// Name is cannot-vote, count-stopped, few-voters or disk, or else down, fronts or certificate with a party, as in "down mixer:3",
 	// or page or codes with an address.
 	Name    string
 	Began   bool
@@ -134,7 +134,7 @@ func (w *Watch) noteElection(found map[string]string, look Look) {
 	for _, owed := range s.WaitingFor {
 		waiting += fmt.Sprintf(" %s.", owed)
 	}
-	if s.Outage != nil || !s.Joined || s.Phase == election.Approved && look.At.Unix() > s.Opens {
+	if s.Outage != nil || !s.Joined || s.Phase < election.Voting && look.At.Unix() > s.Opens {
 		found[w.heldUp()] = "The election is held up. " + waiting
 	}
 	// Every box is thin at first. Halfway through the poll there is still time to remind members, or to extend it.
@@ -157,8 +157,14 @@ func (w *Watch) noteElection(found map[string]string, look Look) {
 		who := fmt.Sprintf("%s (%s)", row.Party, row.Name)
 		if row.Address == BadCertificate || row.Address == Expiring && time.Unix(row.Expires, 0).Sub(look.At) < certificateWarning {
 			found["certificate "+row.Party.String()] = fmt.Sprintf("%s: %s. %s", who, answerTexts[row.Address], row.Problem)
-		} else if row.IsDown() {
+		}
+		if row.IsDown() && row.Address != BadCertificate {
 			found["down "+row.Party.String()] = fmt.Sprintf("%s is down: %s", who, cmp.Or(row.Problem, "it does not answer"))
+		} else if row.Unwell {
+			found["down "+row.Party.String()] = fmt.Sprintf("%s runs, but cannot work: %s", who, cmp.Or(row.Problem, "its log says why"))
+		}
+		if row.lacksAFront() {
+			found["fronts "+row.Party.String()] = frontLine(row)
 		}
 	}
 	for _, h := range look.List.Hosts {

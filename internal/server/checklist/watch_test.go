@@ -108,3 +108,41 @@ func TestTheWatchTellsOfAThinBoxFromHalfway(t *testing.T) {
 		}
 	}
 }
+
+func alertNames(s *boardapi.Status, list *List, at int64) (names []string) {
+	for _, alert := range new(Watch).Alerts(Look{At: time.Unix(at, 0), Status: s, List: list, Free: 1, Size: 1}) {
+		names = append(names, alert.Name)
+	}
+	return names
+}
+
+func TestTheWatchTellsOfAPollThatHasNotOpened(t *testing.T) {
+	for phase := range election.Voting {
+		s := &boardapi.Status{Joined: true, Opens: 100, Summary: election.Summary{Phase: phase, Deadline: 900}}
+		if before, after := alertNames(s, &List{}, 99), alertNames(s, &List{}, 101); before != nil || !slices.Equal(after, []string{"cannot-vote"}) {
+			t.Errorf("in phase %v, the alerts are %v before the opening time and %v after it", phase, before, after)
+		}
+	}
+}
+
+func TestTheWatchTellsOfANodeThatRunsAndCannotWork(t *testing.T) {
+	e := &election.Election{}
+	e.Issuers = make([]election.Card, 1)
+	e.Mixers = make([]election.Card, 1)
+	unwell := func() Probe { return Probe{Running: true, Unhealthy: "its disk is full"} }
+	probes := map[election.Party]Probe{first(election.Issuer): askBoth(unwell, nil), first(election.Mixer): askBoth(nil, unwell)}
+	for phase, want := range map[election.Phase][]string{election.Setup: nil, election.Voting: {"down issuer:1", "down mixer:1"}, election.Mixing: {"down mixer:1"}} {
+		f := Facts{Election: e, Probes: probes, Status: boardapi.Status{Joined: true, Summary: election.Summary{Phase: phase}}}
+		if got := alertNames(&f.Status, f.List(), 0); !slices.Equal(got, want) {
+			t.Errorf("in phase %v, the alerts are %v", phase, got)
+		}
+	}
+}
+
+func TestTheWatchTellsOfADeadFront(t *testing.T) {
+	s := &boardapi.Status{Joined: true, Summary: election.Summary{Phase: election.Voting}}
+	row := Row{Party: first(election.Issuer), State: Ready, Fronts: []Front{{"a", true}, {"b", false}}}
+	if got := alertNames(s, &List{Rows: []Row{row}}, 0); !slices.Equal(got, []string{"fronts issuer:1"}) {
+		t.Errorf("the alerts are %v", got)
+	}
+}

@@ -44,7 +44,7 @@ func (r *Reporter) Collect(out chan<- prometheus.Metric) {
 	}
 	for _, row := range list.Rows {
 		up := 1.0
-		if row.IsDown() {
+		if row.IsDown() || row.Unwell {
 			up = 0
 		}
 		if node.IsOnline(row.Party.Role) {

@@ -5,20 +5,24 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
+	"time"
 
 	"github.com/coreos/go-oidc/v3/oidc"
 	"golang.org/x/oauth2"
-	"golang.org/x/sync/errgroup"
 
-	"hustings/internal/party/registrar"
 	"hustings/internal/party/registrar/codepage"
 	"hustings/internal/protocol/election"
 	"hustings/internal/transport/remote"
 )
 
-// maxSignIns is the most sign-ins that are checked with the portal at once.
-const maxSignIns = 512
+const (
+	// maxSincePassword allows for the portal's own screens between the password and its answer.
+	maxSincePassword = 10 * time.Minute
+	// rounding allows for a token's times being whole seconds.
+	rounding = 2 * time.Second
+)
 
 // Portal is a registrar's client of an OpenID Connect provider.
 type Portal struct {
@@ -29,17 +33,26 @@ type Portal struct {
 
 // OpenPortal reads the settings of a page's portal.
 func OpenPortal(ctx context.Context, page election.CodePage, clientID, secret string) (*Portal, error) {
-	transport := http.DefaultTransport.(*http.Transport).Clone()
-	transport.MaxIdleConns = maxSignIns
+	transport := remote.NewTransport()
+	transport.IdleConnTimeout = 2 * time.Second // A grant can be sent only once, so each dead connection in the pool would fail a member.
 	transport.MaxIdleConnsPerHost = maxSignIns
 	client := &http.Client{Transport: transport, CheckRedirect: remote.NoRedirect, Timeout: codepage.AnswerTime}
 	provider, err := oidc.NewProvider(oidc.ClientContext(ctx, client), page.Portal)
 	if err != nil {
 		return nil, fmt.Errorf("the portal %s gives no OpenID Connect settings that can be used: %w", page.Portal, err)
 	}
+	var settings struct {
+		Keys    string   `json:"jwks_uri"`
+		Methods []string `json:"token_endpoint_auth_methods_supported"`
+	}
+	unread := provider.Claims(&settings)
 	endpoint := provider.Endpoint()
+	endpoint.AuthStyle, err = authStyle(settings.Methods)
+	if err := errors.Join(unread, err); err != nil {
+		return nil, fmt.Errorf("the portal %s cannot be used: %w", page.Portal, err)
+	}
 	scheme, _, _ := strings.Cut(page.Portal, "/")
-	for _, address := range []string{endpoint.AuthURL, endpoint.TokenURL} {
+	for _, address := range []string{endpoint.AuthURL, endpoint.TokenURL, settings.Keys} {
 		if !strings.HasPrefix(address, scheme) {
 			return nil, fmt.Errorf("the portal %s has the endpoint %.200q, which does not begin with %s", page.Portal, address, scheme)
 		}
@@ -51,64 +64,61 @@ func OpenPortal(ctx context.Context, page election.CodePage, clientID, secret st
 	}, nil
 }
 
-// subjectOf asks the portal who has signed in. It takes nothing on the page's word, and reads no claim that a user could edit, such as an email address.
-func (p *Portal) subjectOf(ctx context.Context, s codepage.SignIn) (string, error) {
+// authStyle chooses how to send the client's secret. Trying one way and then the other would spend the member's grant.
+func authStyle(methods []string) (oauth2.AuthStyle, error) {
+	switch {
+	case len(methods) == 0 || slices.Contains(methods, "client_secret_basic"):
+		return oauth2.AuthStyleInHeader, nil
+	case slices.Contains(methods, "client_secret_post"):
+		return oauth2.AuthStyleInParams, nil
+	}
+	return 0, fmt.Errorf("it takes no client's secret, but only %.80q", methods)
+}
+
+// errUnproved is the fault of one sign-in, which any stranger can cause, and not of the portal.
+var errUnproved = errors.New("the portal does not vouch for it")
+
+// redeem exchanges a sign-in's grant for an ID token, which is not checked yet.
+func (p *Portal) redeem(ctx context.Context, s codepage.SignIn) (string, error) {
 	tokens, err := p.config.Exchange(oidc.ClientContext(ctx, p.client), s.Grant, oauth2.VerifierOption(s.Verifier))
-	if refusal, refused := errors.AsType[*oauth2.RetrieveError](err); refused {
-		// The rest of the answer may quote the request.
+	refusal, refused := errors.AsType[*oauth2.RetrieveError](err)
+	switch {
+	case refused && (refusal.ErrorCode == "invalid_grant" || refusal.ErrorCode == "invalid_request"):
+		return "", fmt.Errorf("%w, and answers %s", errUnproved, refusal.ErrorCode)
+	case refused: // The rest of the answer may quote the request.
 		return "", fmt.Errorf("the portal answers %d %.80q: if no member can sign in, check the client's id and secret", refusal.Response.StatusCode, refusal.ErrorCode)
-	} else if err != nil {
+	case err != nil:
 		return "", err
 	}
-	raw, found := tokens.Extra("id_token").(string)
-	if !found {
-		return "", errors.New("the portal gave no ID token")
-	}
+	raw, _ := tokens.Extra("id_token").(string) // A missing one fails its check.
+	return raw, nil
+}
+
+// subjectOf checks an ID token as OpenID Connect Core 3.1.3.7 says, and returns who has given their password since the sign-in began.
+// It reads no claim that a user could edit, such as an email address.
+func (p *Portal) subjectOf(ctx context.Context, raw, nonce string, began time.Time) (string, error) {
 	token, err := p.verifier.Verify(ctx, raw)
 	if err != nil {
 		return "", err
 	}
-	if token.Nonce != s.Nonce() {
-		return "", errors.New("the portal's token is for another sign-in")
+	var claims struct {
+		AuthTime float64 `json:"auth_time"`
+		Party    string  `json:"azp"`
+	}
+	if err := token.Claims(&claims); err != nil {
+		return "", err
+	}
+	// Both times are by the portal's clock, which therefore need not be right.
+	sincePassword := token.IssuedAt.Sub(time.Unix(int64(claims.AuthTime), 0))
+	switch {
+	case token.Nonce != nonce:
+		return "", fmt.Errorf("%w: its token is for another sign-in", errUnproved)
+	case claims.Party != p.config.ClientID && (claims.Party != "" || len(token.Audience) > 1):
+		return "", errors.New("the token was issued to another client")
+	case claims.AuthTime == 0 || token.IssuedAt.IsZero():
+		return "", errors.New("the token lacks auth_time or iat, so it may be for whoever last used that browser: the portal must obey max_age")
+	case sincePassword > min(time.Since(began)+rounding, maxSincePassword):
+		return "", fmt.Errorf("the password was given %v earlier, and not for this sign-in: the portal must obey max_age", sincePassword)
 	}
 	return token.Subject, nil
-}
-
-// serveSignIns goes on after the close, so that members can finish their vote, and see how it stands.
-func (a *attendant) serveSignIns(ctx context.Context) {
-	offer := func(stage registrar.Stage) codepage.Offer {
-		return codepage.Offer{Closed: stage.Over, AuthURL: a.Portal.config.Endpoint.AuthURL, ClientID: a.Portal.config.ClientID}
-	}
-	var checks errgroup.Group
-	checks.SetLimit(maxSignIns)
-	a.collect(ctx, offer, func(request codepage.Request) {
-		checks.Go(func() error {
-			err := a.Page.Answer(ctx, a.signIn(ctx, request.SignIn))
-			if err != nil && ctx.Err() == nil {
-				a.warn("the code page did not take an answer", err)
-			}
-			return nil
-		})
-	})
-	_ = checks.Wait() // Each has reported its own failure.
-}
-
-func (a *attendant) signIn(ctx context.Context, s codepage.SignIn) codepage.Answer {
-	answer := codepage.Answer{Ticket: s.Ticket}
-	subject, err := a.Portal.subjectOf(ctx, s)
-	if err != nil {
-		a.warn("a sign-in was not proved", err)
-		answer.Refusal = codepage.Unproved
-		return answer
-	}
-	answer.Link, err = a.Book.SignIn(subject, s.Language, s.From)
-	switch {
-	case errors.Is(err, registrar.ErrNoMember):
-		a.warn("someone signed in who is not on the roll", errors.New("if no member can sign in, check that the portal's subjects are the list's ids"))
-		answer.Refusal = codepage.Unlisted
-	case err != nil:
-		a.warn("a member who signed in got no code", err)
-		answer.Refusal = codepage.Unready
-	}
-	return answer
 }

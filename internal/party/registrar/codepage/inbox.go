@@ -24,6 +24,8 @@ type Offer struct {
 	// AuthURL is the portal's authorization endpoint, and ClientID the registrar's name there.
 	AuthURL  string `json:"auth_url,omitempty"`
 	ClientID string `json:"client_id,omitempty"`
+	// Trouble says why the registrar is failing members. Anyone may read it.
+	Trouble string `json:"trouble,omitempty"`
 }
 
 // A Request is for a lost code, or the end of a sign-in. Anyone can make one.
@@ -66,10 +68,19 @@ func (in *inbox) offer() Offer { return in.last.Load().Offer }
 // Close tells members from now on that voting has closed.
 func (in *inbox) Close() { in.last.Store(&visit{Offer: Offer{Closed: true}}) }
 
-// Health fails if members need the page, and its registrar has gone.
+// isDeserted reports whether members need the page, and its registrar has gone.
+func (in *inbox) isDeserted() bool {
+	last := in.last.Load()
+	return !last.Closed && time.Since(last.at) > absenceTime
+}
+
+// Health says why members get no code.
 func (in *inbox) Health() error {
-	if last := in.last.Load(); !last.Closed && time.Since(last.at) > absenceTime {
+	if in.isDeserted() {
 		return errors.New("the registrar does not collect this page's requests: it must run 'hustings roll serve'")
+	}
+	if trouble := in.offer().Trouble; trouble != "" {
+		return errors.New(trouble)
 	}
 	return nil
 }
@@ -88,7 +99,7 @@ func (in *inbox) Collect(ctx context.Context, offer Offer) (requests []Request, 
 	in.last.Store(&visit{offer, time.Now()})
 	select {
 	case first := <-in.requests:
-		requests = append(requests, first)
+		requests = in.handOver(requests, first)
 	case <-time.After(collectTime):
 	case <-ctx.Done():
 		return nil, context.Cause(ctx)
@@ -96,12 +107,24 @@ func (in *inbox) Collect(ctx context.Context, offer Offer) (requests []Request, 
 	for len(requests) < maxCollected {
 		select {
 		case next := <-in.requests:
-			requests = append(requests, next)
+			requests = in.handOver(requests, next)
 		default:
 			return requests, nil
 		}
 	}
 	return requests, nil
+}
+
+// handOver adds a request to those that are collected, unless it is a sign-in whose browser has given up.
+func (in *inbox) handOver(requests []Request, r Request) []Request {
+	if r.SignIn.Ticket == "" {
+		return append(requests, r)
+	}
+	if _, isAwaited := in.awaited.Load(r.SignIn.Ticket); !isAwaited {
+		return requests
+	}
+	r.SignIn.Age = time.Since(r.SignIn.began)
+	return append(requests, r)
 }
 
 // Answer is that of a Source. An answer for which nobody waits any more is dropped.

@@ -93,7 +93,7 @@ type Link struct {
 // NewLink returns the link of a registrar that has a page.
 func NewLink(id *node.Identity) *Link {
 	const workers = 8
-	transport := http.DefaultTransport.(*http.Transport).Clone()
+	transport := remote.NewTransport()
 	transport.MaxIdleConnsPerHost = workers + 1
 	l := &Link{id: id, address: id.Election.CodePageOf(id.Self.Index).Address}
 	l.client = &http.Client{Transport: transport, CheckRedirect: remote.NoRedirect, Timeout: 3 * collectTime}

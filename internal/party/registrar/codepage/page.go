@@ -9,6 +9,7 @@ package codepage
 import (
 	"bytes"
 	"cmp"
+	"crypto/rand"
 	_ "embed" // for the page
 	"html/template"
 	"net/http"
@@ -16,6 +17,7 @@ import (
 	"strings"
 
 	"hustings/internal/protocol/election"
+	"hustings/internal/server/checklist"
 )
 
 // maxForm allows for the longest id or email address, with every byte escaped.
@@ -34,6 +36,8 @@ type Page struct {
 	address *url.URL
 	limits  *limits
 	handler http.Handler
+	// clockKey keeps a browser from changing the time at which its sign-in began. It lasts only as long as the process.
+	clockKey []byte
 }
 
 // New returns the page that spec describes.
@@ -42,7 +46,7 @@ func New(e *election.Election, spec election.CodePage) (*Page, error) {
 	if err != nil {
 		return nil, err
 	}
-	p := &Page{inbox: newInbox(), e: e, spec: spec, address: address}
+	p := &Page{inbox: newInbox(), e: e, spec: spec, address: address, clockKey: []byte(rand.Text())}
 	routes := http.NewServeMux()
 	if spec.Portal == "" {
 		p.limits = newLimits(resendsFromOne, resendsFromAll)
@@ -63,6 +67,9 @@ func (p *Page) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	header.Set("Content-Security-Policy", "default-src 'none'; style-src 'unsafe-inline'; img-src data:; form-action 'self'; frame-ancestors 'none'; base-uri 'none'")
 	header.Set("Cache-Control", "no-store")
 	header.Set("Referrer-Policy", "same-origin")
+	if trouble := p.offer().Trouble; trouble != "" {
+		header.Set(checklist.TroubleHeader, trouble) // The page goes on serving, since the next member may fare better.
+	}
 	p.handler.ServeHTTP(w, r)
 }
 
@@ -134,7 +141,7 @@ func (p *Page) turnsAway(w http.ResponseWriter, r *http.Request, arrival url.Val
 	switch {
 	case p.offer().Closed:
 		p.show(w, r, arrival, closed)
-	case p.Health() != nil:
+	case p.isDeserted():
 		p.show(w, r, arrival, unavailable)
 	default:
 		return false

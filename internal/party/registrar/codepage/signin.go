@@ -2,9 +2,13 @@ package codepage
 
 import (
 	"context"
+	"crypto/hmac"
 	"crypto/rand"
+	"crypto/sha256"
+	"fmt"
 	"net/http"
 	"net/url"
+	"strings"
 	"time"
 
 	"golang.org/x/oauth2"
@@ -37,6 +41,9 @@ type SignIn struct {
 	// Language and From are those of the voting page that the member came from, if they did.
 	Language string `json:"language"`
 	From     string `json:"from"`
+	// Age is how long ago the browser was sent to the portal, as the registrar collects the sign-in.
+	Age   time.Duration `json:"age_ns"`
+	began time.Time
 }
 
 // Nonce ties the portal's token to the browser's cookie.
@@ -63,9 +70,11 @@ const (
 	Unlisted Refusal = "unlisted"
 	// Unready says that the member's code cannot go out yet.
 	Unready Refusal = "unready"
+	// Busy says that more members are signing in than the portal can be asked about.
+	Busy Refusal = "busy"
 )
 
-var refusalScreens = map[Refusal]screen{Unproved: unfinished, Unlisted: unlisted, Unready: unready}
+var refusalScreens = map[Refusal]screen{Unproved: unfinished, Unlisted: unlisted, Unready: unready, Busy: busy}
 
 // cookie holds a sign-in's only state. Its prefix keeps a neighbouring host from planting one.
 func (p *Page) cookie(value string, seconds int) *http.Cookie {
@@ -83,16 +92,36 @@ func (p *Page) beginSignIn(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	s := SignIn{Verifier: oauth2.GenerateVerifier()}
-	kept := url.Values{"verifier": {s.Verifier}, "l": arrival["l"], "from": arrival["from"]}
+	kept := url.Values{"verifier": {s.Verifier}, "began": {p.stamp(time.Now())}, "l": arrival["l"], "from": arrival["from"]}
 	if len(kept.Encode()) > maxCookie {
-		kept = url.Values{"verifier": {s.Verifier}}
+		kept.Del("l")
+		kept.Del("from")
 	}
 	http.SetCookie(w, p.cookie(kept.Encode(), int(signInTime.Seconds())))
 	offer := p.offer()
 	client := oauth2.Config{ClientID: offer.ClientID, Endpoint: oauth2.Endpoint{AuthURL: offer.AuthURL}, RedirectURL: ReturnURL(p.spec), Scopes: []string{"openid"}}
-	// Unless the portal asks afresh, the next person at a shared computer would get the last one's code.
-	afresh := oauth2.SetAuthURLParam("prompt", "login")
-	http.Redirect(w, r, client.AuthCodeURL(s.state(), oauth2.S256ChallengeOption(s.Verifier), oauth2.SetAuthURLParam("nonce", s.Nonce()), afresh), http.StatusSeeOther)
+	// Unless the portal asks afresh, the next person at a shared computer would get the last one's code. With max_age, its token must say when it asked.
+	portal := client.AuthCodeURL(s.state(), oauth2.S256ChallengeOption(s.Verifier), oauth2.SetAuthURLParam("nonce", s.Nonce()),
+		oauth2.SetAuthURLParam("prompt", "login"), oauth2.SetAuthURLParam("max_age", "0"))
+	http.Redirect(w, r, portal, http.StatusSeeOther)
+}
+
+// stamp writes a time in a form that only this process can make.
+func (p *Page) stamp(at time.Time) string {
+	text := at.UTC().Format(time.RFC3339Nano)
+	mac := hmac.New(sha256.New, p.clockKey)
+	mac.Write([]byte(text))
+	return fmt.Sprintf("%s %x", text, mac.Sum(nil))
+}
+
+// stamped returns the time in a stamp. One that is forged, or from before a restart, gives the present, which lets no earlier password pass.
+func (p *Page) stamped(stamp string) time.Time {
+	text, _, _ := strings.Cut(stamp, " ")
+	at, err := time.Parse(time.RFC3339Nano, text)
+	if err != nil || !hmac.Equal([]byte(stamp), []byte(p.stamp(at))) {
+		return time.Now()
+	}
+	return at
 }
 
 // kept returns what beginSignIn left with a browser, or nothing.
@@ -118,6 +147,7 @@ func (p *Page) endSignIn(w http.ResponseWriter, r *http.Request) {
 		p.show(w, r, kept, unfinished)
 		return
 	}
+	s.began = p.stamped(kept.Get("began"))
 	http.SetCookie(w, p.cookie("", -1))
 	link, failure := p.askRegistrar(r, s)
 	if link == "" {

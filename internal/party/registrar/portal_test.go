@@ -1,0 +1,83 @@
+package registrar_test
+
+import (
+	"net/http"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"hustings/internal/server/checklist"
+	"hustings/internal/util/wait"
+)
+
+// answerTokens replaces the portal's token endpoint, until the function that it returns is called.
+func (p *portalPoll) answerTokens(handler http.HandlerFunc) (mend func()) {
+	p.tokens.Store(&handler)
+	return func() { p.tokens.Store(new(http.HandlerFunc(giveToken))) }
+}
+
+// awaitWatch waits until the night watch finds a trouble with some words in it, or none if they are empty.
+func (p *portalPoll) awaitWatch(words string) {
+	for {
+		err := checklist.AskCodePages(p.t.Context(), p.CodePages)[0].Err
+		if words == "" && err == nil || words != "" && err != nil && strings.Contains(err.Error(), words) {
+			return
+		}
+		if !wait.Sleep(p.Cluster().Ctx, 50*time.Millisecond) {
+			p.t.Fatalf("the watch finds %v, and not %q", err, words)
+		}
+	}
+}
+
+func TestTheWatchHearsWhySignInFails(t *testing.T) {
+	t.Parallel()
+	p := startPortalPoll(t, numbered(0, 2))
+	mend := p.answerTokens(func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusUnauthorized) })
+	p.signIn(p.key, nil)
+	p.awaitWatch("portal")
+	mend()
+	p.awaitWatch("") // No member need come for that.
+}
+
+func TestAPortalGetsTheSecretAsItAsks(t *testing.T) {
+	t.Parallel()
+	for method, inBody := range map[string]bool{"client_secret_post": true, "client_secret_basic": false} {
+		p := startPortalPoll(t, numbered(0, 2), method)
+		p.answerTokens(func(w http.ResponseWriter, r *http.Request) {
+			if _, _, inHeader := r.BasicAuth(); inHeader == inBody {
+				t.Errorf("a portal that takes %s is sent the secret in another way", method)
+			}
+			giveToken(w, r)
+		})
+		if status, _ := p.signIn(p.key, nil); status != http.StatusSeeOther {
+			t.Errorf("%s: got %d", method, status)
+		}
+	}
+}
+
+// The portal answers nothing until the first member has had an answer, which must be that the page is busy.
+func TestACrowdAtASlowPortalIsNotQueuedWithoutEnd(t *testing.T) {
+	t.Parallel()
+	p := startPortalPoll(t, numbered(0, 2))
+	answered := make(chan struct{})
+	release := sync.OnceFunc(func() { close(answered) })
+	p.answerTokens(func(w http.ResponseWriter, r *http.Request) {
+		<-answered
+		giveToken(w, r)
+	})
+	var crowd sync.WaitGroup
+	var first atomic.Int64
+	for range 520 {
+		crowd.Go(func() {
+			status, _ := p.signIn(p.key, nil)
+			first.CompareAndSwap(0, int64(status))
+			release()
+		})
+	}
+	crowd.Wait()
+	if after, _ := p.signIn(p.key, nil); first.Load() != http.StatusTooManyRequests || after != http.StatusSeeOther {
+		t.Errorf("the first answer is %d, and a member who comes afterwards gets %d", first.Load(), after)
+	}
+}
