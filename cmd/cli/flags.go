@@ -45,7 +45,7 @@ func NodeCommand(role election.Role, short string, run func(context.Context, *no
 		Args:  cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			go node.TuneCollector(cmd.Context())
-			return config.Run(cmd.Context(), role, run)
+			return runNode(cmd, config, role, run)
 		},
 	}
 	PartyFlags(cmd, &config.Files)

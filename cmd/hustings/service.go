@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
@@ -61,6 +62,9 @@ func newServiceCommand() *cobra.Command {
 
 func sayInstalled(cmd *cobra.Command, unit service.Unit) {
 	fmt.Fprintf(cmd.ErrOrStderr(), "%s is running in %s, and starts with the machine. Its log: journalctl -u %[1]s\n", unit.Name, unit.Home)
+	if unit.Copies != nil {
+		fmt.Fprintf(cmd.ErrOrStderr(), "It reads copies of %s there. Renew those, or renew these and give this command again.\n", strings.Join(unit.Copies, " and "))
+	}
 }
 
 func installServices(ctx context.Context, cmd *cobra.Command, systemd *service.Systemd) error {

@@ -80,6 +80,8 @@ type Config struct {
 	Address addressbook.Address
 	// Restored says that this machine takes the place of another, even at the same addresses.
 	Restored bool
+	// ForService says that a service may run the node next, and will not be told of Address.
+	ForService bool
 	// PeerListen is the peer listener's address. By default it has the port of the
 	// node's peer address in the address book.
 	PeerListen string
@@ -128,7 +130,7 @@ func (c Config) Open(role election.Role) (*Node, error) {
 		err = n.OpenFront(c.Front)
 	}
 	// A port that only root may have says nothing against the new addresses.
-	if c.Restored && errors.Is(err, fs.ErrPermission) {
+	if (c.Restored || c.ForService) && errors.Is(err, fs.ErrPermission) {
 		err = errors.Join(err, id.storeBook())
 	}
 	if err != nil {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"os"
 	"path/filepath"
 
 	"hustings/internal/protocol/election"
@@ -23,12 +24,39 @@ type supersededMark struct {
 	Moved int64 `json:"moved"`
 }
 
-func (id *Identity) supersededPath() string {
-	return filepath.Join(id.book.keyDir, id.Election.ID.String()+".superseded")
+// ErrSuperseded is the error of such a machine's node.
+var ErrSuperseded = errors.New("has moved to another machine")
+
+func supersededFile(keyDir string, e *election.Election) string {
+	return filepath.Join(keyDir, e.ID.String()+".superseded")
 }
 
+func (id *Identity) supersededPath() string { return supersededFile(id.book.keyDir, id.Election) }
+
 func (id *Identity) errSuperseded() error {
-	return fmt.Errorf("%s has moved to another machine, and two nodes must never run with one key: stop this one for good", id.Self)
+	return fmt.Errorf("%s %w, and two nodes must never run with one key: stop this one for good", id.Self, ErrSuperseded)
+}
+
+// IsSuperseded reports whether the node with these files, if they exist, has heard that its party has moved elsewhere.
+func (f Files) IsSuperseded() (bool, error) {
+	e, err := f.Election()
+	if err == nil {
+		_, err = os.Stat(supersededFile(f.KeyDir, e))
+	}
+	var id *Identity
+	if err == nil {
+		id, err = f.Load("")
+	}
+	if err == nil {
+		err = id.checkSuperseded()
+	}
+	switch {
+	case errors.Is(err, ErrSuperseded):
+		return true, nil
+	case errors.Is(err, fs.ErrNotExist):
+		return false, nil
+	}
+	return false, err
 }
 
 // markSuperseded stops the node, even if it cannot store the mark.

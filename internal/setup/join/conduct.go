@@ -5,13 +5,10 @@ import (
 	"errors"
 	"fmt"
 
-	"golang.org/x/sync/errgroup"
-
 	"hustings/internal/protocol/election"
 	"hustings/internal/server/node"
 	"hustings/internal/server/sizing"
 	"hustings/internal/setup"
-	"hustings/internal/util/wait"
 )
 
 // A part is what a seat does under a confirmed manifest. That of a node reports its stages, and runs until ctx ends.
@@ -22,6 +19,12 @@ type stages struct {
 	listening chan struct{}
 	// setUp takes the outcome of the node's last step.
 	setUp chan error
+}
+
+// skip passes the stages of a node that will not run.
+func (s *stages) skip() {
+	close(s.listening)
+	s.setUp <- nil
 }
 
 // A task is one seat's part.
@@ -81,8 +84,8 @@ func takeSteps(ctx context.Context, steps []task) (err error) {
 func (c *Config) install(ctx context.Context, nodes []task) error {
 	forNow, stop := context.WithCancel(ctx)
 	defer stop()
-	running, forNow := errgroup.WithContext(forNow)
-	unfinished := awaitSetUp(forNow, start(forNow, running, nodes))
+	running, forNow := c.newFleet(forNow, len(nodes))
+	unfinished := awaitSetUp(forNow, running.start(forNow, nodes))
 	stop()
 	if err := running.Wait(); err != nil && !errors.Is(err, context.Canceled) {
 		return err
@@ -93,13 +96,17 @@ func (c *Config) install(ctx context.Context, nodes []task) error {
 	return c.Install(ctx)
 }
 
-// serve runs the nodes until ctx ends or one of them fails. They outlast a step that fails, since the other groups need them.
+// serve runs the nodes until ctx ends. They outlast a step that fails, since the other groups need them.
 func (c *Config) serve(ctx context.Context, nodes, steps []task) error {
-	running, ctx := errgroup.WithContext(ctx)
-	go node.TuneCollector(ctx)
-	started := start(ctx, running, nodes)
+	size := len(nodes)
 	if c.Front != nil {
-		running.Go(func() error { return c.Front.Run(ctx, setup.FilesIn(FrontFolder)) })
+		size++
+	}
+	running, ctx := c.newFleet(ctx, size)
+	go node.TuneCollector(ctx)
+	started := running.start(ctx, nodes)
+	if c.Front != nil {
+		running.Go(func() error { return running.outlast(ctx, c.Front.Run(ctx, setup.FilesIn(FrontFolder))) })
 	}
 	// The other steps wait, so that no node's message buries one of their questions.
 	switch err := awaitSetUp(ctx, started); {
@@ -112,6 +119,7 @@ func (c *Config) serve(ctx context.Context, nodes, steps []task) error {
 	default:
 		c.say("This node is set up. Leave it running, or stop it and run 'sudo hustings service' here.")
 	}
+	running.isSetUp.Store(true)
 	failed := takeSteps(ctx, steps)
 	if failed != nil && ctx.Err() == nil {
 		c.Warn(fmt.Errorf("%w\nThe nodes go on. Put that right, and give the same command again in another terminal", failed))
@@ -120,31 +128,4 @@ func (c *Config) serve(ctx context.Context, nodes, steps []task) error {
 		return err
 	}
 	return failed
-}
-
-// start starts each node once the one before it is listening.
-func start(ctx context.Context, running *errgroup.Group, nodes []task) (started []*stages) {
-	for _, run := range nodes {
-		s := &stages{listening: make(chan struct{}), setUp: make(chan error, 1)}
-		started = append(started, s)
-		running.Go(func() error { return run(ctx, s) })
-		if !wait.For(ctx, s.listening) {
-			break
-		}
-	}
-	return started
-}
-
-func awaitSetUp(ctx context.Context, started []*stages) error {
-	for _, s := range started {
-		select {
-		case err := <-s.setUp:
-			if err != nil {
-				return err
-			}
-		case <-ctx.Done():
-			return context.Cause(ctx)
-		}
-	}
-	return nil
 }

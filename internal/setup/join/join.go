@@ -131,7 +131,11 @@ func (c *Config) Run(ctx context.Context) (err error) {
 
 // leave destroys this machine's copy of a key that the backup will take to another.
 func (j *joining) leave() error {
-	if j.progress.Options != nil && !j.progress.Left {
+	moved, err := j.files().IsSuperseded()
+	if err != nil {
+		return err
+	}
+	if j.progress.Options != nil && !j.progress.Left && !moved {
 		return fmt.Errorf("your %s has run on this machine already: to move it, use 'hustings restore' with --roles and --host on the other", j.Role)
 	}
 	j.progress.Left = true

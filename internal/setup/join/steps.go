@@ -131,7 +131,7 @@ func (j *joining) runNode(ctx context.Context, id *node.Identity, stages *stages
 	}
 	defer log.Close()
 	var started sync.Once
-	config := node.Config{Files: j.files(), Front: j.Listeners, Address: j.Address, Restored: j.takesOver, DataDir: filepath.Join(j.Dir, DataFolder), PeerListen: j.PeerListen}
+	config := node.Config{Files: j.files(), Front: j.Listeners, Address: j.Address, Restored: j.takesOver, ForService: true, DataDir: filepath.Join(j.Dir, DataFolder), PeerListen: j.PeerListen}
 	err = config.Run(ctx, id.Self.Role, func(ctx context.Context, n *node.Node) error {
 		n.Log = slog.New(slog.NewJSONHandler(log, nil)).With("node", id.Self.String())
 		started.Do(func() {
@@ -139,6 +139,9 @@ func (j *joining) runNode(ctx context.Context, id *node.Identity, stages *stages
 		})
 		return nodeRuns[id.Self.Role](ctx, n)
 	})
+	if errors.Is(err, node.ErrSuperseded) {
+		started.Do(stages.skip)
+	}
 	if refused, ok := errors.AsType[*net.OpError](err); ok && errors.Is(refused, fs.ErrPermission) && j.progress.Done && len(j.Seats) == 1 {
 		return fmt.Errorf("%w\nOnly root may listen on that port. This node has no other step left, so run 'sudo hustings service' here", err)
 	} else if ok && errors.Is(refused, fs.ErrPermission) {

@@ -5,6 +5,7 @@
 package service
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -65,7 +66,11 @@ func runProgram(ctx context.Context, name string, args ...string) error {
 }
 
 // A Unit is an installed service.
-type Unit struct{ Name, Home string }
+type Unit struct {
+	Name, Home string
+	// Copies are the files of its certificate that it reads in Home, and no longer where they were.
+	Copies []string
+}
 
 func (s *Systemd) unit(name string) Unit {
 	return Unit{Name: "hustings@" + name, Home: filepath.Join(s.state, name)}
@@ -92,8 +97,14 @@ func (s *Systemd) Install(ctx context.Context) (units []Unit, err error) {
 		return nil, fmt.Errorf("%w, since the role %s runs no server here", ErrNoNode, joined[0].Role)
 	}
 	for _, j := range nodes {
+		moved, err := setup.FilesIn(cmp.Or(j.Service, j.Dir)).IsSuperseded()
+		if err != nil {
+			return nil, err
+		} else if moved {
+			continue
+		}
 		unit := s.unit(string(j.Role))
-		if err := s.installNode(ctx, j.Dir, unit); err != nil {
+		if err := s.installNode(ctx, j.Dir, &unit); err != nil {
 			return nil, err
 		}
 		units = append(units, unit)
@@ -108,7 +119,7 @@ func (s *Systemd) Install(ctx context.Context) (units []Unit, err error) {
 	return units, s.start(ctx, units...)
 }
 
-func (s *Systemd) installNode(ctx context.Context, dir string, unit Unit) error {
+func (s *Systemd) installNode(ctx context.Context, dir string, unit *Unit) error {
 	progress, err := join.OpenProgress(dir)
 	if err != nil {
 		return fmt.Errorf("%w\nStop 'hustings join' first", err)
@@ -117,7 +128,7 @@ func (s *Systemd) installNode(ctx context.Context, dir string, unit Unit) error 
 	if err := s.prepare(ctx, unit.Name); err != nil {
 		return err
 	}
-	return s.move(ctx, dir, progress, unit.Home)
+	return s.move(ctx, dir, progress, unit)
 }
 
 // prepare makes sure of the unit and its user.
@@ -132,8 +143,8 @@ func (s *Systemd) writeOptions(name, options string) error {
 	return durable.WriteFile(filepath.Join(s.config, name+".env"), []byte("OPTIONS="+options+"\n"), 0o644)
 }
 
-func (s *Systemd) move(ctx context.Context, dir string, progress *join.Progress, home string) error {
-	keys, data := setup.FilesIn(dir).KeyDir, filepath.Join(dir, join.DataFolder)
+func (s *Systemd) move(ctx context.Context, dir string, progress *join.Progress, unit *Unit) error {
+	home, keys, data := unit.Home, setup.FilesIn(dir).KeyDir, filepath.Join(dir, join.DataFolder)
 	lock, err := durable.Lock(data) // A node that was started by its own command holds this.
 	if err != nil {
 		return err
@@ -143,6 +154,7 @@ func (s *Systemd) move(ctx context.Context, dir string, progress *join.Progress,
 	if err != nil {
 		return err
 	}
+	unit.Copies = local
 	copied, err := holdsNode(home, keys, progress)
 	if err != nil {
 		return err
@@ -157,12 +169,19 @@ func (s *Systemd) move(ctx context.Context, dir string, progress *join.Progress,
 			return err
 		}
 	}
+	unowned, err := renewCopies(home, progress.Options)
+	if err != nil {
+		return err
+	}
 	// The operator may have edited the flags since an earlier run finished.
 	if _, err := partykey.Load(keys); err == nil {
 		if err := s.writeOptions(string(progress.Role), options); err != nil {
 			return err
 		}
-		if err := s.run(ctx, "chown", "-R", "hustings:", home); err != nil {
+		unowned = []string{"."}
+	}
+	for _, name := range unowned {
+		if err := s.run(ctx, "chown", "-R", "hustings:", filepath.Join(home, name)); err != nil {
 			return err
 		}
 	}
@@ -207,14 +226,16 @@ func unitOptions(flags map[string]string) (options string, local []string, err e
 	var words []string
 	for _, name := range slices.Sorted(maps.Keys(flags)) {
 		value := flags[name]
-		if name == acmeCache {
+		switch {
+		case name == "public" || name == "peer":
+			continue // The address book has them, and they would undo any later move.
+		case name == acmeCache:
 			value = filepath.Join("..", join.ACMEFolder) // The unit lets a node write there.
-		}
-		if name == "tls-cert" || name == "tls-key" {
-			if filepath.IsLocal(value) {
-				local = append(local, value)
-			} else if value, err = filepath.Abs(value); err != nil {
+		case slices.Contains(certificateFlags, name):
+			if value, err = followOut(value); err != nil {
 				return "", nil, err
+			} else if filepath.IsLocal(value) {
+				local = append(local, value)
 			}
 		}
 		if strings.ContainsAny(value, misread) {

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"hustings/internal/protocol/election"
 	"hustings/internal/server/partykey"
@@ -147,5 +148,41 @@ func TestAFrontIsInstalled(t *testing.T) {
 	_, err = setup.Files.LoadFront()
 	if err != nil || unit.Name != "hustings@front" || m.read("cert.pem") != "chain" || m.read(m.config, "front.env") != "OPTIONS=--tls-cert=cert.pem\n" {
 		t.Errorf("%s: %v, after %q", unit, err, m.calls)
+	}
+}
+
+func TestAServiceUndoesNoMove(t *testing.T) {
+	m := newMachine(t, func(s *join.Steps) {
+		s.Options = map[string]string{"public": "https://old.example", "peer": "old.example:1"}
+	})
+	m.check(m.install())
+	if flags := m.read(m.config, "board.env"); strings.Contains(flags, "old.example") {
+		t.Errorf("the flags are %q", flags)
+	}
+}
+
+// A renewal replaces the link in live, as certbot does.
+func TestAServiceFollowsALinkToItsCertificate(t *testing.T) {
+	live := t.TempDir()
+	for name, target := range map[string]string{"link": filepath.Join(live, "cert.pem"), "link/cert.pem": live} {
+		m := newMachine(t, func(s *join.Steps) { s.Options = map[string]string{"tls-cert": name} })
+		m.check(errors.Join(os.RemoveAll(live), os.Mkdir(live, 0o700), os.WriteFile(filepath.Join(live, "1.pem"), nil, 0o600)))
+		m.check(errors.Join(os.Symlink("1.pem", filepath.Join(live, "cert.pem")), os.Symlink(target, "link"), m.install()))
+		if flags := m.read(m.config, "board.env"); flags != "OPTIONS=--tls-cert="+filepath.Join(live, "cert.pem")+"\n" {
+			t.Errorf("the flags are %q", flags)
+		}
+	}
+}
+
+func TestAServiceGetsTheNewerCopyOfItsCertificate(t *testing.T) {
+	m := newMachine(t, func(*join.Steps) {})
+	m.check(m.install())
+	served := filepath.Join(m.state, "board", "cert.pem")
+	for i, renewed := range []string{"cert.pem", served} {
+		later := time.Now().Add(time.Duration(i+1) * time.Hour)
+		m.check(errors.Join(os.WriteFile(renewed, []byte("new "+renewed), 0o600), os.Chtimes(renewed, later, later), m.install()))
+		if got := m.read(served); got != "new "+renewed {
+			t.Errorf("after %s is renewed, the service has %q", renewed, got)
+		}
 	}
 }

@@ -54,6 +54,7 @@ func (s *Systemd) copyStateless(ctx context.Context, c stateless) (Unit, error) 
 	if err != nil {
 		return unit, err
 	}
+	unit.Copies = local
 	if err := s.prepare(ctx, unit.Name); err != nil {
 		return unit, err
 	}
