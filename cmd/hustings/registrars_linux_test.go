@@ -82,7 +82,7 @@ func TestARegistrarWhoWasRestoredCanAddMembers(t *testing.T) {
 	v.write("east/registrar/members.csv", memberList(5))
 	v.run("east/registrar", "hustings roll import members.csv --yes; hustings roll publish; rm -r join keys roll manifest.json network.json")
 	v.run("east/registrar", "sed '$d' members.csv >shorter.csv; sed 's/^Member 1;/Fay New;/' members.csv >reused.csv")
-	v.refused("east/registrar", restore+" --members reused.csv", "--replace 1")
+	v.refused("east/registrar", restore+" --members reused.csv", "--doubt 1")
 	// The last slot never joined the roll, and is struck once it has.
 	v.run("east/registrar", "mkdir ../other; cp *.backup *.slots shorter.csv ../other")
 	v.refused("east/other", restore+" --members shorter.csv", "--strike 1")

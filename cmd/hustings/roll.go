@@ -34,7 +34,7 @@ func newRollCommand() *cobra.Command {
 	cmd.AddCommand(
 		newRollCheckCommand(), newRollImportCommand(), newRollCorrectCommand(), newRollSlotsCommand(), newRollPublishCommand(),
 		newRollStrikeCommand(), newAgreeCommand(), newRollReissueCommand(), newRollStatusCommand(), newRollListCommand(),
-		newRollSendCommand(), newRollRemindCommand(), newRollServeCommand(), newRollBouncesCommand(), newRollLettersCommand(), newRollExportCommand(), newRollDeskCommand(), newRollAcceptCopyCommand(), newRollEraseCommand(),
+		newRollSendCommand(), newRollRemindCommand(), newRollServeCommand(), newRollBouncesCommand(), newRollLettersCommand(), newRollExportCommand(), newRollDeskCommand(), newRollAcceptCopyCommand(), newRollConfirmCommand(), newRollEraseCommand(),
 	)
 	return cmd
 }
@@ -237,6 +237,13 @@ func newRollStatusCommand() *cobra.Command {
 
 // adviseOnRoll says what it takes to reach the members who have no code yet.
 func adviseOnRoll(out io.Writer, s registrar.Status) {
+	if s.Ended {
+		fmt.Fprintln(out, "The poll has closed or been stopped, so no more codes go out.")
+		return
+	}
+	if s.NeedsConfirming {
+		fmt.Fprintf(out, "No mailing can begin, since %v.\n", registrar.ErrNotConfirmed)
+	}
 	var steps []string
 	if len(s.Behind) > 0 {
 		steps = append(steps, "'hustings roll publish' by "+strings.Join(s.Behind, " and "))
@@ -256,7 +263,8 @@ func adviseOnRoll(out io.Writer, s registrar.Status) {
 		{s.Members[registrar.Waiting] - s.NeedLetters - s.InDoubt - s.CanSignIn, "Waiting for 'hustings roll send', or if mail cannot go, for 'hustings roll letters --all'"},
 		{s.CanSignIn, "Able to get their code by signing in, while 'hustings roll serve' and 'hustings code-page' run"},
 		{s.AskedAgain, "Members who have asked for their code again, and wait for 'hustings roll letters', or 'hustings roll export' if that wrote it before"},
-		{s.InDoubt, "With a code that was replaced after this folder was copied or while the board gave no answer, and waiting for you to confirm their addresses and name them with --member (see 'hustings roll list --undelivered')"},
+		{s.AskedForMail, "Members who have asked for their code again, and wait for the mail of 'hustings roll serve' or 'hustings roll send'"},
+		{s.InDoubt, "Waiting for you to confirm their addresses, which may be out of date (see 'hustings roll list --undelivered')"},
 		{s.Disputed, "Published in different classes by the registrars, and able to vote once every registrar has imported a list with the same class and readmitted them (see 'hustings roll list --state struck')"},
 		{s.NeedLetters, "Without an email address, and waiting for 'hustings roll letters'"},
 		{s.Members[registrar.Failed], "Not reached by mail, and waiting for 'hustings roll letters' (see 'hustings roll list --undelivered')"},

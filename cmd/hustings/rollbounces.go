@@ -16,8 +16,9 @@ func newRollBouncesCommand() *cobra.Command {
 		Use:   "bounces MAILBOX...",
 		Short: "Find the members whose mail has bounced, and queue letters for them",
 		Long: "Reads the delivery reports in the sender's mailbox: an mbox file, a Maildir, a folder of .eml files,\n" +
-			"or one mail. Each member whose mail has not arrived then waits for 'hustings roll letters'. Their code is\n" +
-			"replaced, unless they may hold it and the report does not show it. To read a report again changes nothing.",
+			"or one mail. Each member whose mail has not arrived then waits for 'hustings roll letters'. If the mail has failed,\n" +
+			"their code is replaced, unless they may hold it and the report does not show it. A code that a notice of delay shows\n" +
+			"works until 'hustings roll send' replaces it and mails the new one. To read a report again changes nothing.",
 		Example: "  hustings roll bounces /var/mail/vote",
 		Args:    cobra.MinimumNArgs(1),
 	}
@@ -30,6 +31,9 @@ func newRollBouncesCommand() *cobra.Command {
 		out := cmd.ErrOrStderr()
 		fmt.Fprintf(out, "Mails read: %d. Reports of failure or delay: %d. Members newly found without their mail: %d. Codes replaced: %d.\n",
 			found.Mails, found.Reports, found.Bounced, found.Replaced)
+		if found.Quoted > 0 {
+			fmt.Fprintf(out, "Members who may hold a code that a report shows: %d. Run 'hustings roll send' now, which mails them new ones in its place.\n", found.Quoted)
+		}
 		for _, line := range found.Unclear {
 			fmt.Fprintln(out, "  to read:", record.Printable(line))
 		}

@@ -18,6 +18,7 @@ import (
 	"hustings/internal/party/registrar"
 	"hustings/internal/party/registrar/desk"
 	"hustings/internal/protocol/election"
+	"hustings/internal/setup/join"
 )
 
 // deskRate lets twenty clerks send a mail at once.
@@ -81,6 +82,10 @@ func serveDesk(ctx context.Context, book *registrar.Book, listener net.Listener,
 	group.Go(func() error {
 		book.Follow(ctx)
 		return server.Shutdown(context.WithoutCancel(ctx))
+	})
+	group.Go(func() error {
+		join.KeepCorrections(ctx, book)
+		return nil
 	})
 	group.Go(func() error { return server.Serve(listener) })
 	if err := group.Wait(); !errors.Is(err, http.ErrServerClosed) {

@@ -13,6 +13,7 @@ import (
 	"hustings/internal/party/registrar"
 	"hustings/internal/party/registrar/members"
 	"hustings/internal/protocol/election"
+	"hustings/internal/setup/join"
 	"hustings/internal/util/sheet"
 )
 
@@ -102,12 +103,39 @@ func newRollAcceptCopyCommand() *cobra.Command {
 		case err != nil:
 			return err
 		case accepted:
-			fmt.Fprintln(cmd.ErrOrStderr(), "The copy is accepted. Before you send any code, import the latest list, and make the later corrections again.")
+			fmt.Fprintln(cmd.ErrOrStderr(), "The copy is accepted. Before you send any code, import the latest list, make the later corrections again, and run 'hustings roll confirm'.")
 			if p.Election.TakesPaper() {
 				fmt.Fprintln(cmd.ErrOrStderr(), "The desk's page \"Envelopes\" asks for any that the copy lacks, and nothing can be marked without them. Clerks must also key any later papers again.")
 			}
 		default:
 			fmt.Fprintln(cmd.ErrOrStderr(), "This folder has all its changes, so there is nothing to accept.")
+		}
+		return nil
+	})
+}
+
+func newRollConfirmCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "confirm",
+		Short: "After a restore, say that the members' addresses are up to date again",
+		Long: "A restored data folder may have an address that was since found to be a stranger's. So it sends codes only to\n" +
+			"members whom you name, until you have imported the latest list, made the later corrections again, and run this.",
+	}
+	confirm := yesFlag(cmd)
+	return withBook(cmd, func(book *registrar.Book, _ []string) error {
+		needed, err := book.Confirm(func() error {
+			if err := join.CheckCorrections(book); err != nil {
+				return err
+			}
+			return confirm("Does this folder have the latest list and every correction, also those that clerks made?")
+		})
+		switch {
+		case err != nil:
+			return err
+		case needed:
+			fmt.Fprintln(cmd.ErrOrStderr(), "That is noted. Codes can go out again.")
+		default:
+			fmt.Fprintln(cmd.ErrOrStderr(), "There is nothing to confirm.")
 		}
 		return nil
 	})

@@ -104,6 +104,7 @@ func newRollCorrectCommand() *cobra.Command {
 	reading := members.Options{Corrections: true}
 	listFlags(cmd, &reading)
 	decide, confirm := numberFlags(cmd, "replace"), yesFlag(cmd)
+	papers := papersFlag(cmd)
 	waitFlag(cmd, rollWait)
 	return withBook(cmd, func(book *registrar.Book, args []string) error {
 		reading.Scratch = book.Dir()
@@ -112,7 +113,7 @@ func newRollCorrectCommand() *cobra.Command {
 			return err
 		}
 		fmt.Fprint(cmd.ErrOrStderr(), list.Describe(someWarnings))
-		d, err := book.CorrectAll(cmd.Context(), list, registrar.Confirmer{Show: shower(cmd.ErrOrStderr()), Decide: decide, Approve: func(d *registrar.Difference) error {
+		d, err := book.CorrectAll(cmd.Context(), list, registrar.Confirmer{Show: shower(cmd.ErrOrStderr()), Decide: decide, Papers: papers(), Approve: func(d *registrar.Difference) error {
 			if !d.Changes() {
 				return nil
 			}
@@ -125,6 +126,9 @@ func newRollCorrectCommand() *cobra.Command {
 		if book.Owned() == 0 {
 			return nil
 		}
+		if err := join.BackUpCorrections(book); err != nil {
+			book.Warn(err)
+		}
 		return settle(cmd, book)
 	})
 }
@@ -135,6 +139,7 @@ type importer struct {
 	slotFile string
 	reading  members.Options
 	list     *members.List
+	papers   func() registrar.PaperChoice
 }
 
 func (im *importer) addFlags(cmd *cobra.Command) {
@@ -142,9 +147,22 @@ func (im *importer) addFlags(cmd *cobra.Command) {
 	// --trust-slots restores a roll from an early slot file, and is off since another draw would mail members one another's codes. Turn it on only
 	// if that file's draw is known to be the published one. See journal/slot-file-of-another-draw.md.
 	cmd.Flags().BoolVar(&im.TrustSlots, "trust-slots", false, "vouch that a slot file which was written before the roll was published has the published order; if not, members get one another's codes")
-	im.Decide = numberFlags(cmd, "strike", "replace", "readmit", "claimed", "undo", "differ")
+	im.Decide = numberFlags(cmd, "strike", "replace", "readmit", "claimed", "undo", "differ", "doubt")
+	im.papers = papersFlag(cmd)
 	listFlags(cmd, &im.reading)
 	skipFlag(cmd, &im.reading)
+}
+
+func papersFlag(cmd *cobra.Command) func() registrar.PaperChoice {
+	// --keep-papers saves the votes that are in the post, and is off since a stranger at a wrong address could vote. Turn it on if
+	// the old details were the members' own, as when postcodes are added. See journal/postcode-cancels-an-envelope.md.
+	keeps := cmd.Flags().Bool("keep-papers", false, "vouch that the ballot papers which went to the old names and addresses have reached their members, so that they still count")
+	return func() registrar.PaperChoice {
+		if *keeps {
+			return registrar.KeepPapers
+		}
+		return ""
+	}
 }
 
 func (im *importer) read(cmd *cobra.Command, path string) (err error) {
@@ -167,6 +185,7 @@ func (im *importer) into(ctx context.Context, cmd *cobra.Command, book *registra
 	o.TrustSlots = im.TrustSlots
 	o.SkipProblems = im.reading.Lenient
 	o.Decide = im.Decide
+	o.Papers = im.papers()
 	o.Show = func(d *registrar.Difference) {
 		for _, problem := range im.list.Problems.Grouped() {
 			fmt.Fprintln(cmd.ErrOrStderr(), "skipped:", problem)

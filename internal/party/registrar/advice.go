@@ -62,7 +62,7 @@ func (b *Book) adviseOnCode(m member, events []store.Event) (tell, do string) {
 	last, detail, since := Waiting, "", events
 	for i, e := range events {
 		kind := State(e.Kind)
-		if e.Number == m.version && slices.Contains([]State{offered, Failed, bounced, Mailed, Printed, Exported}, kind) {
+		if e.Number == m.version && slices.Contains([]State{offered, Failed, bounced, delayed, Mailed, Printed, Exported}, kind) {
 			last = kind
 			detail = e.Detail
 			since = events[i+1:]
@@ -72,7 +72,7 @@ func (b *Book) adviseOnCode(m member, events []store.Event) (tell, do string) {
 		last == Mailed && detail != "" && detail != m.Member().Email // A slow mail may be noted after the correction.
 	resend, replace := step("write a letter", "letters --member ID"), step("replace it", "reissue ID")
 	// The advice after a failure is to correct the address first.
-	if m.hasEmail() && !b.CannotMail && (!m.sent.mailbox.hasFailed() || last == Failed) {
+	if m.hasEmail() && !b.CannotMail && (!m.sent.mailbox.isDead() || last == Failed) {
 		resend = step("email the code", "send --member ID")
 	}
 	mailFailed := m.sent.deferrals > 0 || m.sent.mailbox.hasFailed() && m.state != Waiting
@@ -80,9 +80,11 @@ func (b *Book) adviseOnCode(m member, events []store.Event) (tell, do string) {
 	case m.isBeingReplaced():
 		return "We have asked for your code to be replaced. That is not confirmed, so your code may stop working at any time, and no new one has been sent.",
 			"Once the election's servers answer again, " + replace + " once more, and then " + resend + "."
+	case m.sent.isUnconfirmed:
+		return "We have two versions of your name or addresses. Please confirm them. Any code that you have still works.", "Tell the registrar that " + whyUnconfirmed + "."
 	case m.inDoubt():
 		return "Your code was replaced, and we cannot tell whether the new one was sent. Please confirm your addresses.",
-			"Take care: " + doubt + ". Confirm them with the member before you " + resend + "."
+			"Take care: " + whyMissed + ". Confirm them with the member before you " + resend + "."
 	case mailFailed && !moved && !mayHaveCode(m, events):
 		tell = "No code has reached you yet, since our email to you could not be delivered."
 		if last == Printed {
@@ -100,7 +102,7 @@ func (b *Book) adviseOnCode(m member, events []store.Event) (tell, do string) {
 			"If someone else may have the code, first " + replace + ". Then " + resend + "."
 	case m.sent.deferrals > 0 && last == Mailed:
 		return "Our last mail to you has not gone, since the mail server put it off.", "In a few minutes, " + resend + "."
-	case last == Failed || last == bounced || last == offered:
+	case last == Failed || last == bounced || last == delayed || last == offered:
 		return "Our mail to you may not have arrived. Please confirm your address.",
 			step("Correct the address", "correct FILE") + " if it is wrong, and " + resend + "."
 	case last == Printed && m.Member().Address == "":

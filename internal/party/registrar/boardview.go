@@ -142,6 +142,10 @@ func (v *boardView) isEnding() bool { return v.tooLate() != nil }
 
 func (v *boardView) isStruck(slot int) bool { return v.Struck[slot] || v.Disputed[slot] }
 
+func (v *boardView) hasLiveCode(slot int) bool {
+	return slot < v.Size && !v.claimed(slot) && !v.isStruck(slot)
+}
+
 // isAsked reports whether this registrar has asked to strike a slot.
 func (v *boardView) isAsked(slot int) bool { return v.Removals[slot]&(1<<v.self) != 0 }
 
@@ -157,7 +161,7 @@ func (v *boardView) isLost(slot int) bool {
 
 // state returns where a slot's member stands.
 func (v *boardView) state(slot int, sent sending) State {
-	switch waiting := sent.state == 0 || int(sent.version) != v.Versions[slot]; {
+	switch waiting := sent.awaits(v.Versions[slot]); {
 	case v.isStruck(slot):
 		return Struck
 	case slot >= v.Size:

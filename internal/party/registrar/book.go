@@ -13,14 +13,14 @@
 //     and a version.
 //  3. A code goes out only if the verified log has its slot on the roll, and only
 //     from the book that published the slot, or took it from the slot file of one that did.
-//  4. A code is noted as sent only after it has gone, so a crash can send the
-//     same code twice but cannot leave a member out. Only a letter for a clerk is
-//     noted first, so that no clerk sees a code unrecorded.
-//  5. An entry for the board, and a mail to a member who was named, are noted as begun before
-//     they leave, so the history shows them even if no answer ever comes.
+//  4. A code is noted as begun before it leaves, in a write that fails if its member has changed. A change to
+//     a member fails if a code was begun meanwhile. So the history shows every address that a code may have reached.
+//  5. A code is noted as sent only after it has gone, so a crash can send the same code twice but cannot leave a member out.
+//  6. An entry for the board is noted as begun before it leaves, so the history shows it even if no answer ever comes.
 //
 // The key folder counts the book's commits, so an old copy opens only once AcceptCopy has been called.
-// Then, that it has no note of a code does not show that the code has not gone out.
+// Then, that it has no note of a code does not show that the code has not gone out, and it
+// sends codes only to members who are named until Confirm has been called.
 package registrar
 
 import (
@@ -85,12 +85,15 @@ type folder struct {
 	size, owned atomic.Int64
 	logo        atomic.Pointer[[]byte]
 
+	corrected correctedIDs
+
 	follower
 	reporting sync.Mutex
 }
 
 func newBook(dir, keyDir string, id *node.Identity) *Book {
 	b := &Book{folder: &folder{dir: dir, keyDir: keyDir, id: id, classes: map[string]int{}}}
+	b.corrected.ids = map[string]bool{}
 	b.reading = semaphore.NewWeighted(1)
 	return b
 }
@@ -112,6 +115,9 @@ func Open(dir, keyDir string, id *node.Identity) (_ *Book, err error) {
 		err = fmt.Errorf("%s: %w: use another folder for another election", dir, ErrErased)
 	} else if err = b.migrate(); err == nil {
 		_, err = b.facts()
+	}
+	if err == nil {
+		err = b.reviewUpgrade()
 	}
 	if err != nil && !errors.Is(err, errEmpty) {
 		return nil, errors.Join(err, b.Close())

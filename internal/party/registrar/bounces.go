@@ -16,6 +16,7 @@ import (
 	"hustings/internal/party/registrar/mailer"
 	"hustings/internal/party/registrar/members"
 	"hustings/internal/party/registrar/store"
+	"hustings/internal/protocol/election"
 )
 
 // A mail that holds a code has an id of two parts. Its seal is a keyed hash of the slot, the code's version and the address,
@@ -41,6 +42,8 @@ type Bounces struct {
 	Bounced int `json:"bounced"`
 	// Replaced counts the codes that were replaced.
 	Replaced int `json:"replaced"`
+	// Quoted counts the members who may hold a code that a report shows. The next mailing sends them another.
+	Quoted int `json:"quoted"`
 	// Unclear has a line for each mail that a person must read.
 	Unclear []string `json:"unclear"`
 }
@@ -52,9 +55,25 @@ type sighting struct {
 	isReport bool
 	// failedAt is the address at which the mail was given up, if it was.
 	failedAt string
-	// quotes says that it may hold the code.
-	quotes bool
-	reason string
+	// isDelay says that it is still being tried.
+	isDelay bool
+	// hasText says that it returns the mail's text, and lookalikes holds whatever else in it looks like a code.
+	hasText    bool
+	lookalikes []string
+	reason     string
+}
+
+// quotes reports whether a sighting shows a code, or a long part of it.
+func (s sighting) quotes(code string) bool {
+	const part = len("XXXX-XXXX-XXXX")
+	return s.hasText || slices.ContainsFunc(s.lookalikes, func(text string) bool {
+		for i := 0; i+part <= len(code); i += len("XXXX-") {
+			if strings.Contains(strings.ToUpper(text), code[i:i+part]) {
+				return true
+			}
+		}
+		return false
+	})
 }
 
 // isLost reports whether the mail failed at the member's own address. One that was forwarded may have reached another mailbox too.
@@ -63,7 +82,8 @@ func (s sighting) isLost(m member) bool {
 }
 
 // ReadBounces reads the delivery reports in some mailboxes, and leaves each member whose mail did not arrive waiting
-// for a letter. It replaces their code, unless the member may hold it and the report does not show it.
+// for a letter. It replaces a code whose mail has failed, unless the member may hold it and the report does not show it.
+// If they may hold one that it shows, the next is mailed, once. After a mere delay, the old one works until then.
 // To read a report again changes nothing.
 func (b *Book) ReadBounces(ctx context.Context, paths []string) (*Bounces, error) {
 	result := &Bounces{Unclear: []string{}}
@@ -104,10 +124,9 @@ func (b *Book) ReadBounces(ctx context.Context, paths []string) (*Bounces, error
 		if !m.state.canVote() {
 			continue
 		}
-		news := b.bounceEvents(m, history, sightings)
+		news, isExposed := b.judgeReports(m, history, sightings, result)
 		events = append(events, news...)
-		result.Bounced += min(1, len(news))
-		if needsReplacing(m, history, sightings) {
+		if isExposed {
 			exposed = append(exposed, m.ID())
 		}
 	}
@@ -139,7 +158,9 @@ func (r *Bounces) note(bySeal map[string][]sighting, file string, mail []byte) {
 		if report.Failed {
 			seen.failedAt = report.Destination
 		}
-		seen.quotes = report.HasText || codeLike.MatchString(report.Reason)
+		seen.isDelay = !report.Failed
+		seen.hasText = report.HasText
+		seen.lookalikes = codeLike.FindAllString(report.Reason, -1)
 		seen.reason = cleanReason(report.Reason)
 	}
 	id := mailIDPattern.FindSubmatch(mail)
@@ -167,19 +188,73 @@ func unclearFor(m member, history []store.Event, sightings []sighting) (lines []
 	return lines
 }
 
-// bounceEvents returns an event for each mail that is reported for the first time.
+// judgeReports returns the events that a member's reports call for, and whether their code is to be replaced at once.
+func (b *Book) judgeReports(m member, history []store.Event, sightings []sighting, result *Bounces) (events []store.Event, isExposed bool) {
+	events = b.bounceEvents(m, history, sightings)
+	if len(events) > 0 && m.state != Failed {
+		result.Bounced++
+	}
+	code := b.id.Election.FormatCode(b.code(m.Slot, m.Row, m.version))
+	// shown is a report that shows a code which another mail, or the same one, may bring to the member.
+	var shown *sighting
+	for _, seen := range sightings {
+		if seen.quotes(code) && (!seen.isLost(m) || mailsWith(m, history) > 1) {
+			shown = &seen
+		}
+		if seen.quotes(code) && !seen.isDelay || seen.isLost(m) && !wentOutTwice(m, history) {
+			isExposed = true
+		}
+	}
+	isLost := mailsWith(m, history) <= 1 && slices.ContainsFunc(sightings, func(seen sighting) bool { return seen.isLost(m) })
+	switch {
+	case shown == nil || isLost || m.isQuoted():
+	case !hasKind(history, quoted):
+		events = append(events, b.event(quoted, m.Slot, m.version, ""))
+		result.Quoted++
+	case !isExposed: // The next code would be delayed and shown too.
+		result.Unclear = append(result.Unclear, fmt.Sprintf("%s shows the second code that was mailed to member %q, which still works: destroy that mail, or replace the code if others have read it", shown.file, m.ID()))
+	}
+	return events, isExposed
+}
+
+// replaceQuoted replaces the codes that a report has shown, of some members who are about to be sent theirs.
+func (b *Book) replaceQuoted(ctx context.Context, list []member) (int, error) {
+	var ids []string
+	for _, m := range list {
+		if m.isQuoted() {
+			ids = append(ids, m.ID())
+		}
+	}
+	if ids == nil {
+		return 0, nil
+	}
+	_, err := b.change(ctx, ids, func(m member) (election.Entry, error) {
+		if !m.isQuoted() || !m.state.canVote() {
+			return nil, nil
+		}
+		return b.nextCode(m)
+	})
+	return len(ids), err
+}
+
+// bounceEvents returns an event for each mail whose delay or failure is reported for the first time.
 func (b *Book) bounceEvents(m member, history []store.Event, sightings []sighting) (events []store.Event) {
-	known := map[string]bool{}
+	known := map[string]State{}
 	for _, e := range history {
-		if State(e.Kind) == bounced {
+		if kind := State(e.Kind); kind == bounced || kind == delayed {
 			serial, _ := splitBounce(e.Detail)
-			known[serial] = true
+			known[serial] = kind
 		}
 	}
 	for _, seen := range sightings {
-		if seen.isReport && !known[seen.serial] {
-			known[seen.serial] = true
-			events = append(events, b.event(bounced, m.Slot, m.version, seen.serial+" "+seen.reason))
+		kind := bounced
+		if seen.isDelay {
+			kind = delayed
+		}
+		// A member who has had a letter since a delay needs no other when that mail fails.
+		if earlier := known[seen.serial]; seen.isReport && (earlier == "" || earlier == delayed && kind == bounced && m.state.Undelivered()) {
+			known[seen.serial] = kind
+			events = append(events, b.event(kind, m.Slot, m.version, seen.serial+" "+seen.reason))
 		}
 	}
 	return events
@@ -191,23 +266,21 @@ func splitBounce(detail string) (serial, reason string) {
 	return serial, reason
 }
 
-// needsReplacing reports whether others may have seen a code, or nobody can lose by its replacement.
-func needsReplacing(m member, history []store.Event, sightings []sighting) bool {
-	return slices.ContainsFunc(sightings, func(seen sighting) bool { return seen.quotes || seen.isLost(m) && !wentOutTwice(m, history) })
+// wentOutTwice reports whether a member's present code has gone out by more than one mail, or in another way too.
+func wentOutTwice(m member, history []store.Event) bool {
+	wentSo := func(kind State) bool { return hasEvent(history, kind, m.version) }
+	return mailsWith(m, history) > 1 || slices.ContainsFunc([]State{Printed, Exported, signedIn}, wentSo)
 }
 
-// wentOutTwice reports whether a member's present code has gone out by more than one mail, or on paper.
-func wentOutTwice(m member, history []store.Event) bool {
-	mails := 0
+// mailsWith counts the mails and reminders that may have held a member's present code.
+func mailsWith(m member, history []store.Event) (mails int) {
 	for _, e := range history {
 		switch kind := State(e.Kind); {
 		case kind == reissued:
 			mails = 0
-		case (kind == Printed || kind == Exported) && e.Number == m.version:
-			return true
 		case kind == Mailed && e.Number == m.version || kind == reminded:
 			mails++
 		}
 	}
-	return mails > 1
+	return mails
 }

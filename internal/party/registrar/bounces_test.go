@@ -259,3 +259,64 @@ func TestABounceWithNoIDIsListed(t *testing.T) {
 		t.Errorf("got %+v", got)
 	}
 }
+
+func TestOnlyAMembersOwnCodeCountsAsQuoted(t *testing.T) {
+	o := newPoll(t, numbered(0, 1)).first
+	o.send(everyone)
+	mail := o.smtp.Messages()[0]
+	for want, reply := range []string{"host mail-east-2 is busy, id 3f2b9c1e-7a44-4d0b-9e21-5c6d7e8f9a0b", "suspect link c=" + strings.ToLower(mail.Code())} {
+		got := o.readBounces(strings.Replace(reportOn(mail, "delayed", false), "Status: 5.2.2", "Diagnostic-Code: smtp; 451 "+reply, 1))
+		if got.Replaced != 0 || got.Quoted != want {
+			t.Errorf("%q gives %+v", reply, got)
+		}
+	}
+}
+
+func TestADelayedCodeWorksUntilItsReplacementIsMailed(t *testing.T) {
+	o := newPoll(t, numbered(0, 1)).first
+	o.send(everyone)
+	for range 2 {
+		o.readBounces(reportOn(o.smtp.Messages()[0], "delayed", true))
+	}
+	if must(o.History(t.Context(), "m0")).Version != 0 {
+		t.Error("the code stopped working before another was sent")
+	}
+	wantTally(t, o.send(everyone), 1, 0)
+	again := o.readBounces(reportOn(o.smtp.Messages()[1], "delayed", true))
+	wantTally(t, o.send(everyone), 0, 0)
+	if o.code("m0").Version != 1 || must(o.History(t.Context(), "m0")).Version != 1 || len(again.Unclear) != 1 {
+		t.Errorf("the code was not replaced just once: %+v", again)
+	}
+}
+
+// Member 0's mail was delayed. Member 1's first mail bounced, and the report is read after the second has arrived.
+func TestAWorkingAddressIsNotGivenUp(t *testing.T) {
+	o := newPoll(t, numbered(0, 2)).first
+	for _, id := range []string{"m0", "m1", "m1"} {
+		o.send(only(id))
+	}
+	mails := o.smtp.Messages()
+	o.readBounces(reportOn(mails[0], "delayed", false), reportOn(mails[1], "failed", false))
+	wantTally(t, must(o.Remind(t.Context(), o.server(), 1, letter.Options{})), 2, 0)
+	if got := append(o.askAgain("m0", 0), o.askAgain("m1", 0)...); len(got) != 2 {
+		t.Errorf("the form mailed %v", got)
+	}
+}
+
+func TestAnUnknownActionIsNoSuccess(t *testing.T) {
+	o := newPoll(t, numbered(0, 2)).first
+	o.send(everyone)
+	mails := o.smtp.Messages()
+	if got := o.readBounces(reportOn(mails[0], "expired", false), reportOn(mails[1], "failed(no such mailbox)", false)); got.Bounced != 1 || len(got.Unclear) != 1 {
+		t.Errorf("got %+v", got)
+	}
+}
+
+func TestALinkedBounceIsRead(t *testing.T) {
+	o, folder := newPoll(t, numbered(0, 1)).first, t.TempDir()
+	o.send(everyone)
+	check(os.Symlink(write(filepath.Join(t.TempDir(), "mail"), reportOn(o.smtp.Messages()[0], "failed", false)), filepath.Join(folder, "1.eml")))
+	if got := must(o.ReadBounces(t.Context(), []string{folder})); got.Bounced != 1 {
+		t.Errorf("got %+v", got)
+	}
+}

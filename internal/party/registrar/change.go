@@ -133,8 +133,13 @@ func (b *Book) nextCode(m member) (election.Entry, error) {
 	if err := b.view().tooLate(); err != nil {
 		return nil, fmt.Errorf("no code was replaced: %w", err)
 	}
+	if m.version == election.MaxCodeVersion {
+		return nil, fmt.Errorf("member %q: %w", m.ID(), errLastVersion)
+	}
 	return b.reissueEntry(m.Entry, m.version+1), nil
 }
+
+var errLastVersion = fmt.Errorf("a code can be replaced at most %d times", election.MaxCodeVersion)
 
 // reissueEntry needs the slot's member, since a code's key depends on their class.
 func (b *Book) reissueEntry(e store.Entry, version int) election.Entry {

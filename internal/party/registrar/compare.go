@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strings"
 
 	"hustings/internal/party/registrar/members"
 	"hustings/internal/party/registrar/store"
@@ -16,6 +17,8 @@ type comparison struct {
 	list *members.List
 	// file is nil if there is no slot file.
 	file *slotIndex
+	// saved holds the members whom a lost folder had corrected.
+	saved map[members.Key]savedMember
 	// misfits holds the ways in which the slot file does not fit the list.
 	misfits []string
 	// usurped holds the id of each published slot that the slot file gives to another.
@@ -53,12 +56,12 @@ type comparison struct {
 var errRedraw = errors.New("the unpublished slots must be drawn again")
 
 // compare leaves the unpublished slots as they are if it can. A published one can be struck, but those have to be drawn again.
-func (b *Book) compare(ctx context.Context, list *members.List, file *slotIndex) (*comparison, error) {
+func (b *Book) compare(ctx context.Context, list *members.List, file *slotIndex, papers PaperChoice) (*comparison, error) {
 	if err := b.keepDerivedIDs(list, file); err != nil {
 		return nil, err
 	}
 	for redraws := false; ; redraws = true {
-		e, err := b.beginEdit(ctx, byList)
+		e, err := b.beginEdit(ctx, byList, papers)
 		if err != nil {
 			return nil, err
 		}
@@ -262,17 +265,7 @@ func (c *comparison) judge(p pair) error {
 	if err != nil {
 		return err
 	}
-	listed := c.list.Over(p.listed.Row, p.Row)
-	row, undoes := keepCorrections(listed, p.Row, history)
-	if undoes {
-		c.Undo++
-		c.note(lineUndone, p.Row, row)
-	}
-	if row != listed {
-		c.Kept++
-		c.note(lineKept, listed, row)
-	}
-	row = c.keepAddresses(p.Entry, row)
+	row := c.keepAddresses(p.Entry, c.withCorrections(p.listed, p.Row, history))
 	c.keepRow(p.listed, row)
 	moves := c.book.slotClass(row) != c.book.slotClass(p.Row)
 	switch {
@@ -298,10 +291,28 @@ func (c *comparison) judge(p pair) error {
 	return nil
 }
 
-// supersede gives a member a new slot, whose code waits until the old one is struck. Their corrections go with them.
+// withCorrections returns a listed member with the corrections that the list has not heard of.
+func (c *comparison) withCorrections(listed members.Listed, present members.Row, history []store.Event) members.Row {
+	given := c.list.Over(listed.Row, present)
+	row, undoes := keepCorrections(given, present, history)
+	if undoes {
+		c.Undo++
+		c.note(lineUndone, present, row)
+	}
+	if row != given {
+		c.Kept++
+		c.note(lineKept, given, row)
+	}
+	return row
+}
+
+// supersede gives a member a new slot, whose code waits until the old one is struck. Their corrections go with them,
+// and so does the notice that their paper will not count.
 func (c *comparison) supersede(p pair, row members.Row, history []store.Event) {
-	corrections := slices.DeleteFunc(history, func(e store.Event) bool { return State(e.Kind) != readdressed && State(e.Kind) != corrected })
-	c.histories[p.listed.Index] = append(corrections, c.book.corrections(noSlot, p.Row, row, byList)...)
+	c.watched[p.Slot] = true
+	notices := c.strikePaper(p.Entry, history)
+	corrections := slices.DeleteFunc(history, func(e store.Event) bool { return !slices.Contains(aboutDetails, e.Kind) })
+	c.histories[p.listed.Index] = slices.Concat(corrections, c.book.corrections(noSlot, p.Row, row, byList), notices)
 	c.needsSlot[p.listed.Index] = true
 	c.keepRow(p.listed, row)
 	c.movers[p.listed.Index] = true
@@ -310,6 +321,25 @@ func (c *comparison) supersede(p pair, row members.Row, history []store.Event) {
 	if !c.view.isStruck(p.Slot) {
 		c.strike(p.Slot)
 	}
+}
+
+// strikePaper returns the event for a member's new slot, if a return code of their old one may have gone out.
+func (c *comparison) strikePaper(old store.Entry, history []store.Event) []store.Event {
+	m := c.view.member(old, sumUp(history))
+	hasGone := slices.ContainsFunc(c.book.dispatches(old.Row, history, c.gaps), func(d dispatch) bool { return d.hasReturnCode })
+	if !c.book.id.Election.TakesPaper() || !hasGone && !m.sent.notice.isDue() && old.Slot >= c.gaps.forgotten {
+		return nil
+	}
+	var envelopes []string
+	for _, e := range history {
+		if State(e.Kind) == returned {
+			envelopes = append(envelopes, e.Detail)
+		}
+	}
+	if m.hasPosted() {
+		c.note(lineVoided, old.Row, "")
+	}
+	return []store.Event{c.book.event(paperStruck, noSlot, 0, strings.Join(envelopes, ", "))}
 }
 
 // stay is for a member who keeps a published slot that has not claimed.

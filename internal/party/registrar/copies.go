@@ -4,6 +4,7 @@ import (
 	"errors"
 	"math"
 	"path/filepath"
+	"slices"
 
 	"hustings/internal/party/registrar/store"
 	"hustings/internal/protocol/election"
@@ -12,6 +13,46 @@ import (
 
 // forgot says that the book may lack some history of as many slots as its number. The last such event holds. It has no slot.
 const forgot State = "forgot"
+
+// gaps says what the book's history may lack.
+type gaps struct {
+	// forgotten is the number of slots for which a folder that is lost may have done anything.
+	forgotten int
+	// restored is the number of the event that says so.
+	restored int64
+	// needsConfirming says that nobody has yet vouched that its changes to members have been made again.
+	needsConfirming bool
+	// upgrade is the number of the event before which an earlier release kept the book, or 0.
+	// That noted a mail only after it had gone, which it may have done for as many slots as unnoted.
+	upgrade    int64
+	unnoted    int
+	isReviewed bool
+}
+
+func (b *Book) gaps() (g gaps, err error) {
+	err = b.db.EventsOf(noSlot, func(e store.Event) {
+		switch State(e.Kind) {
+		case forgot:
+			g.forgotten = e.Number
+			g.restored = e.N
+			g.needsConfirming = e.Number > 0
+		case confirmed:
+			g.needsConfirming = false
+		case store.Upgraded:
+			g.upgrade = e.N
+			g.unnoted = e.Number
+			g.needsConfirming = false
+		case reviewed:
+			g.isReviewed = true
+		}
+	})
+	return g, err
+}
+
+// hasUnnotedMail reports whether an earlier release may have mailed a slot's present code, whatever its history shows.
+func (g gaps) hasUnnotedMail(slot int, history []store.Event) bool {
+	return slot < g.unnoted && !slices.ContainsFunc(history, func(e store.Event) bool { return State(e.Kind) == reissueTaken && e.N > g.upgrade })
+}
 
 // countsIn is where a book's commits and envelopes are counted: outside its folder, so that an old copy of that is noticed.
 func countsIn(keyDir string, e *election.Election) string {
@@ -37,4 +78,32 @@ func AcceptCopy(dir, keyDir string, id *node.Identity, confirm func() error) (bo
 	b = newBook(dir, keyDir, id)
 	note := store.Change{Events: []store.Event{b.event(forgot, noSlot, math.MaxInt32, "")}}
 	return true, store.Accept(b.path(databaseFile), b.owner(), b.countsDir(), note)
+}
+
+// ErrNotConfirmed is the error of a mailing from a book that may have lost a correction.
+var ErrNotConfirmed = errors.New("this folder was restored, and may have an address that was since found to be wrong: " +
+	"import the latest list, make again any correction that it lacks, and then run 'hustings roll confirm'")
+
+// CheckConfirmed returns ErrNotConfirmed until Confirm has been called for a restored book.
+func (b *Book) CheckConfirmed() error {
+	g, err := b.gaps()
+	if err == nil && g.needsConfirming {
+		return ErrNotConfirmed
+	}
+	return err
+}
+
+// Confirm takes a person's word that a restored book has every later list and correction, and reports whether it needed that.
+// vouch is called first, and its error stops it.
+func (b *Book) Confirm(vouch func() error) (bool, error) {
+	if b.db == nil {
+		return false, errEmpty
+	}
+	if err := b.CheckConfirmed(); !errors.Is(err, ErrNotConfirmed) {
+		return false, err
+	}
+	if err := vouch(); err != nil {
+		return false, err
+	}
+	return true, b.record(confirmed, noSlot, 0, "")
 }

@@ -1,7 +1,6 @@
 package registrar
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -17,7 +16,14 @@ import (
 type Addresses struct{ Email, Postal string }
 
 // Edit is a member's addresses as a clerk was shown them, and as the clerk left them.
-type Edit struct{ Shown, Typed Addresses }
+type Edit struct {
+	Shown, Typed Addresses
+	// Paper is what the clerk says of one that went to an address which changes.
+	Paper PaperChoice
+}
+
+// ErrVoidsEnvelope is the error of a correction that would cancel a recorded envelope, unless the clerk has chosen so.
+var ErrVoidsEnvelope = errors.New("an envelope has come with the return code that went to the old address")
 
 // Over returns the present addresses with each that the clerk has changed in its place.
 // stale says that someone else has changed one of those since it was shown.
@@ -42,51 +48,72 @@ func (b *Book) Correct(ctx context.Context, server *mailer.Server, id string, ed
 	if err != nil {
 		return err
 	}
-	e, err := b.beginEdit(ctx, byCorrection)
-	if err != nil {
+	e, m, err := b.planCorrection(ctx, id, edit)
+	if e == nil {
 		return err
+	}
+	notices := b.tellOldAddress(ctx, server, form, m)
+	for told := m.Entry; ; {
+		e.change.Events = append(e.change.Events, notices...)
+		err = b.db.Write(e.change)
+		if err == nil && e.Replace > 0 {
+			return b.replaceSoon(ctx)
+		} else if !errors.Is(err, store.ErrChanged) {
+			return err
+		}
+		// The code has gone out meanwhile, or a double click has made the same change.
+		e, m, err = b.planCorrection(ctx, id, edit)
+		if e == nil {
+			return err
+		} else if m.Entry != told {
+			return store.ErrChanged
+		}
+	}
+}
+
+// planCorrection returns no edit if it fails, or if nothing changes.
+func (b *Book) planCorrection(ctx context.Context, id string, typed Edit) (*edit, member, error) {
+	e, err := b.beginEdit(ctx, byCorrection, typed.Paper)
+	if err != nil {
+		return nil, member{}, err
 	}
 	m, history, err := b.find(id)
 	if err != nil {
-		return err
+		return nil, m, err
 	}
 	was := m.Member()
-	merged, stale := edit.Over(Addresses{was.Email, was.Address})
+	merged, stale := typed.Over(Addresses{was.Email, was.Address})
 	now, err := was.Readdressed(merged.Email, merged.Postal)
 	if err != nil || now == was {
-		return err
+		return nil, m, err
 	} else if stale {
-		return store.ErrChanged
+		return nil, m, store.ErrChanged
 	}
 	e.update(m.Entry, now.Row(), history)
 	if err := e.checkInTime(); err != nil {
-		return err
+		return nil, m, err
 	}
-	change := e.change
-	mailed := false
+	if e.Voided > 0 && typed.Paper != CancelPapers {
+		return nil, m, ErrVoidsEnvelope
+	}
+	return e, m, nil
+}
+
+// tellOldAddress mails a member that their addresses are being changed, and returns the events that say how that went.
+func (b *Book) tellOldAddress(ctx context.Context, server *mailer.Server, form *letter.Form, m member) (events []store.Event) {
+	was := m.Member()
 	if was.Mailbox() != "" {
 		// An address that is being corrected is often a dead one.
 		reason := sendNotice(ctx, server, form.Plain(was, m.Slot).Notice())
-		mailed = reason == ""
-		if mailed {
-			change.Events = append(change.Events, b.event(told, m.Slot, 0, "A mail told "+was.Email+" of the change."))
-		} else {
-			change.Events = append(change.Events, b.event(untold, m.Slot, 0, reason))
+		if reason == "" {
+			return []store.Event{b.event(told, m.Slot, 0, "A mail told "+was.Email+" of the change.")}
 		}
+		events = append(events, b.event(untold, m.Slot, 0, reason))
 	}
-	if !mailed && was.Address != "" {
-		change.Events = append(change.Events, b.event(noticed, m.Slot, 0, string(m.Row)))
+	if was.Address != "" {
+		events = append(events, b.event(noticed, m.Slot, 0, string(m.Row)))
 	}
-	if err := b.db.Write(change); err == nil && e.Replace > 0 {
-		return b.replaceSoon(ctx)
-	} else if !errors.Is(err, store.ErrChanged) {
-		return err
-	}
-	// A double click sends the same change twice.
-	if m, _, err = b.find(id); m.Row != now.Row() {
-		return cmp.Or(err, store.ErrChanged)
-	}
-	return nil
+	return events
 }
 
 // noticeTime is how long a correction waits for the mail server, and then for the board.

@@ -23,7 +23,7 @@ func (b *Book) CorrectAll(ctx context.Context, list *members.List, c Confirmer) 
 	if err := errors.Join(FitClasses(list, &b.id.Election.Manifest, false), list.Err()); err != nil {
 		return nil, err
 	}
-	e, err := b.beginEdit(ctx, byCorrection)
+	e, err := b.beginEdit(ctx, byCorrection, c.Papers)
 	if err != nil {
 		return nil, err
 	}

@@ -10,7 +10,6 @@ import (
 	"iter"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"time"
 
@@ -90,88 +89,19 @@ func (b *Book) letterTo(m member, form *letter.Form) letter.Letter {
 	code := b.code(m.Slot, m.Row, m.version)
 	l := form.Letter(m.Member(), code)
 	l.ReturnCode = b.returnCode(code)
-	l.PaperCancelled = m.oldestReturnCode() > 0
+	l.EarlierPaper = m.sent.notice.with(m.version)
+	if m.missedReplacement() && b.id.Election.TakesPaper() {
+		l.EarlierPaper = max(l.EarlierPaper, letter.Undecided)
+	}
+	l.Reissued = l.Reissued || l.EarlierPaper != letter.Kept
 	return l
-}
-
-// ErrBeingReplaced is the error of giving out a code that may be about to stop working.
-var ErrBeingReplaced = errors.New("the board has not confirmed the replacement of their code, so first run 'hustings roll reissue' for them again")
-
-// A run is the members who are to get something. Others may use the book while it lasts.
-type run struct {
-	form    *letter.Form
-	members roster
-	// wants says whether a member, as they now stand, is still one of them.
-	wants func(member) bool
-	// last is the number of the last event that members account for, and 0 if they were named.
-	last int64
-	// repeated is the number of the event with which the last mailing to everyone again began.
-	repeated int64
-	resumed  bool
-	// held is the number of members who were left out because they are in doubt.
-	held int
-	turn io.Closer
-}
-
-func (r *run) end() {
-	r.members.drop()
-	if r.turn != nil {
-		_ = r.turn.Close() // The lock ends with the process in any case.
-	}
-}
-
-// begin reads the board, and starts a run for the members who have the given ids. With none, it takes
-// the turn for a job, and finds the members who want it. Those whose mail was deferred before
-// come behind the others, whom they could hold up.
-func (b *Book) begin(ctx context.Context, job string, ids []string, o letter.Options, wants func(member) bool) (*run, error) {
-	form, err := b.prepare(ctx, o)
-	if err != nil {
-		return nil, err
-	}
-	if err := b.settle(ctx); err != nil {
-		b.warn(err) // The other members need their codes all the same.
-	}
-	if len(ids) > 0 {
-		list, err := b.findAll(ids)
-		for _, m := range list {
-			if !m.state.canVote() {
-				return nil, m.unfit()
-			} else if m.isBeingReplaced() {
-				return nil, fmt.Errorf("member %q: %w", m.ID(), ErrBeingReplaced)
-			}
-		}
-		return &run{form: form, members: rosterOf(list), wants: func(m member) bool { return m.state.canVote() }}, err
-	}
-	turn, err := b.takeTurn(job)
-	if err != nil {
-		return nil, err
-	}
-	r := &run{form: form, wants: func(m member) bool { return wants(m) && !m.inDoubt() }, turn: turn}
-	var doubtful []member
-	keep := func(m member) bool {
-		if m.inDoubt() && wants(m) {
-			doubtful = append(doubtful, m)
-		}
-		return r.wants(m)
-	}
-	list, l, err := b.gather(keep, func(m member) uint8 { return m.sent.deferrals })
-	if err != nil {
-		return nil, errors.Join(err, turn.Close())
-	}
-	for _, m := range inOrder(doubtful) {
-		b.warn(fmt.Errorf("member %q (%s) is left out, since %s: confirm them, and then name the member with --member", m.ID(), m.Member().Describe(), doubt))
-	}
-	r.members = list
-	r.last = l.last
-	r.repeated = l.repeated
-	r.held = len(doubtful)
-	return r, nil
 }
 
 // isPostal reports whether a member has no email address, or mail has been tried and has not reached them.
 // A letter holds the same code as the mail, so a member who gets both loses nothing.
 func isPostal(m member) bool {
-	return m.state == Failed || m.state == Printed || m.state == Waiting && m.sent.deferrals > 0 || !m.hasEmail()
+	wasTried := m.sent.deferrals > 0 || m.sent.mailbox == mailboxUnsure || m.sent.mailbox == mailboxOwed
+	return m.state == Failed || m.state == Printed || m.state == Waiting && wasTried || !m.hasEmail()
 }
 
 // Letters writes printable letters, into new files in the folder dir, for the
@@ -183,7 +113,7 @@ func (b *Book) Letters(ctx context.Context, dir string, s Selection, o letter.Op
 
 // Export is Letters for a mail merge, and unless the selection is Postal, for members with any address or none.
 func (b *Book) Export(ctx context.Context, dir string, s Selection, o letter.Options) ([]string, int, error) {
-	merge := output{name: "codes-%04d.csv", perFile: rowsPerFile, state: Exported, write: (*letter.Form).WriteMerge}
+	merge := output{name: "codes-%04d.csv", perFile: rowsPerFile, state: Exported, hasEmail: !s.Postal, write: (*letter.Form).WriteMerge}
 	return b.writeFiles(ctx, dir, s, o, merge, func(m member) bool {
 		return !s.Postal || isPostal(m) || m.state == Exported && (m.sent.mailbox.hasFailed() || m.sent.deferrals > 0)
 	})
@@ -194,9 +124,18 @@ type output struct {
 	name    string
 	perFile int
 	state   State
-	write   func(*letter.Form, io.Writer, iter.Seq[letter.Letter]) error
+	// hasEmail says that the file gives email addresses, so that its codes may be mailed.
+	hasEmail bool
+	write    func(*letter.Form, io.Writer, iter.Seq[letter.Letter]) error
 	// number is that of the last name that was tried.
 	number int
+}
+
+func (o *output) emailOf(m member) string {
+	if !o.hasEmail {
+		return ""
+	}
+	return m.Member().Mailbox()
 }
 
 // create fills the next file of this kind in a folder. It replaces none, since an
@@ -236,9 +175,13 @@ func (b *Book) writeFiles(ctx context.Context, dir string, s Selection, o letter
 	if err := b.warnOfUnreachable(r.members); err != nil {
 		return nil, 0, err
 	}
-	began, touched := time.Now(), make([]bool, b.view().Size)
+	began := time.Now()
 	err = r.members.inParts(out.perFile, func(part []member) error {
-		part, err := b.refresh(ctx, r, part, touched)
+		// A candidate may withdraw during a long run.
+		if err := b.withPaper(ctx, r.form); err != nil {
+			return err
+		}
+		part, err := b.noteFirst(ctx, r, part, func(m member) store.Event { return b.event(drafted, m.Slot, m.version, out.emailOf(m)) })
 		if err != nil || len(part) == 0 {
 			return err
 		}
@@ -275,49 +218,14 @@ func (b *Book) warnOfUnreachable(list roster) error {
 	return err
 }
 
-// refresh reads again those of a run's next members for whom anything was done since it began.
-// touched keeps their slots between calls.
-func (b *Book) refresh(ctx context.Context, r *run, part []member, touched []bool) (fresh []member, err error) {
-	if r.turn == nil {
-		return part, nil
-	}
-	err = b.db.EventsAfter(r.last, func(e store.Event) {
-		r.last = e.N
-		if e.Slot != noSlot && e.Slot < len(touched) {
-			touched[e.Slot] = true
-		}
-	})
-	for _, m := range part {
-		if touched[m.Slot] && err == nil {
-			m, err = b.lookAgain(ctx, m)
-		}
-		if r.wants(m) {
-			fresh = append(fresh, m)
-		}
-	}
-	return fresh, err
-}
-
-// lookAgain returns a member as they now stand. It reads the board
-// if another process has struck the member out or reissued their code.
-func (b *Book) lookAgain(ctx context.Context, was member) (member, error) {
-	m, events, err := b.find(was.ID())
-	if err != nil {
-		return m, err
-	}
-	behind := slices.ContainsFunc(events, func(e store.Event) bool {
-		return (State(e.Kind) == reissued || State(e.Kind) == recalled) && e.Number > m.version || State(e.Kind) == struckOut && m.state.isMailedUnasked()
-	})
-	if behind {
-		err = b.sync(ctx)
-	}
-	return b.view().member(m.Entry, m.sent), err
-}
-
 func (b *Book) writeFile(ctx context.Context, dir string, out *output, form *letter.Form, list []member) (string, error) {
+	hasNotices := false
 	letters := func(yield func(letter.Letter) bool) {
 		for _, m := range list {
-			if !yield(b.letterTo(m, form)) {
+			l := b.letterTo(m, form)
+			l.Email = out.emailOf(m)
+			hasNotices = hasNotices || l.EarlierPaper != letter.Kept
+			if !yield(l) {
 				return
 			}
 		}
@@ -325,6 +233,9 @@ func (b *Book) writeFile(ctx context.Context, dir string, out *output, form *let
 	path, err := out.create(ctx, dir, form, letters)
 	if err != nil {
 		return "", err
+	}
+	if hasNotices && out.state == Exported {
+		b.warn(fmt.Errorf("print the column \"notice\" of %s, which tells some members that they must vote again", path))
 	}
 	events := make([]store.Event, len(list))
 	for i, m := range list {

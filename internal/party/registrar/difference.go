@@ -20,8 +20,10 @@ type Counts struct {
 	Unconfirmed int
 	// Resumed counts the members whom an earlier list lacked, and who are back before they were struck.
 	Resumed int
+	// Confirmed counts the members whose details are no longer in doubt.
+	Confirmed int
 	// Each of these is a Decision.
-	Strike, Replace, Readmit, Claimed, Undo, Differ int
+	Strike, Replace, Readmit, Claimed, Undo, Differ, Doubt int
 }
 
 // Difference is what a list does to the book, member by member.
@@ -33,6 +35,8 @@ type Difference struct {
 	Redraws bool
 	// VotedAndLeft counts all the members who have claimed and are not on the list.
 	VotedAndLeft int
+	// Cancelled counts the members whose papers are cancelled by a change of their details, and Voided those among them whose envelope has come.
+	Cancelled, Voided int
 	// OtherLanguage counts the list's members whose language the election lacks.
 	OtherLanguage int
 
@@ -57,7 +61,7 @@ func checkDiffering(members int) error {
 
 // Changes reports whether the difference changes anything.
 func (c Counts) Changes() bool {
-	return c.Added+c.Changed+c.Resumed+c.Strike+c.Replace+c.Readmit+c.Claimed > 0
+	return c.Added+c.Changed+c.Resumed+c.Confirmed+c.Strike+c.Replace+c.Readmit+c.Claimed > 0
 }
 
 // A Decision is a part of a difference that a plain yes does not confirm, because a wrong list would cost a member their vote, or give them two.
@@ -79,6 +83,7 @@ func (c Counts) AllDecisions() []Decision {
 		{"claimed", c.Claimed, "members who have used their code, and are missing or changed", "They keep that vote. Make sure that none is on the list under another id, and that no other person now has their id."},
 		{"undo", c.Undo, "members whose corrections the list undoes", "It has their old details under another name. If one is the same person, put the correction on the list, or their code goes to the old address."},
 		{"differ", c.Differ, "members with another name than on the first registrar's list, or with a namesake's address", "Make sure that each id is the same person on both lists, or they cannot vote."},
+		{"doubt", c.Doubt, "members with another name or address than the lost folder had", "Either may be the later. They keep their codes and are sent nothing, until you give each one's right details to 'hustings roll correct', which replaces a code that went elsewhere."},
 	}
 }
 
@@ -117,6 +122,7 @@ const (
 	lineChanged
 	lineReplaced
 	lineVoided
+	lineUndecided
 	lineUndone
 	lineStranger
 	lineDiffers
@@ -137,9 +143,10 @@ var lineFormats = [...]string{
 	lineUnconfirmed:   "confirm  %q keeps (%s), though the list has (%s)",
 	lineChanged:       "change   %q from (%s) to (%s)",
 	lineReplaced:      "replace  %q: a new code, since (%s) becomes (%s)",
-	lineVoided:        "void     %q (%s) has posted an envelope, which will not count, since its letter had that name and address%s",
+	lineVoided:        "void     %q (%s) has posted an envelope, which will not count; their next letter says so%s",
+	lineUndecided:     "decide   %q (%s) may have had a paper there: 'hustings paper decide' says whether it counts%s",
 	lineUndone:        "undo     %q, who was corrected to (%s), becomes (%s)",
-	lineStranger:      "replace  %q (%s): a new code, since the id had another name or address%s",
+	lineStranger:      "doubt    %q (%s) had another name or address in the lost folder%s",
 	lineVoterStranger: "claimed  %q (%s) has used their code, and had another name or address%s",
 	lineDiffers:       "differs  %q (%s) from the first registrar's member%s",
 	lineResumed:       "readmit  %q (%s), whom you have asked to strike%s",
@@ -206,6 +213,7 @@ func (d *Difference) summary() []string {
 	}{
 		{d.Kept, "Members who keep a correction that this list lacks: %d. If the list is right, give their rows to 'hustings roll correct'."},
 		{d.Unconfirmed, "Members who keep their addresses, since the new ones may come from the portal: %d. Confirm each with the member, other than by the portal or a new address, and give those rows to 'hustings roll correct'."},
+		{d.Cancelled, "Members whose ballot paper is cancelled, since it went to a name or address that changes: %d. If it reached them all the same, give --keep-papers."},
 		{d.VotedAndLeft, "Members who have used their code and are no longer on the list: %d. The officer gives that number to 'hustings results --voted-then-left'."},
 		{d.OtherLanguage, "Members whose language the election lacks, and who get its main one: %d."},
 	} {

@@ -114,11 +114,11 @@ func (b *Book) settle(ctx context.Context) error {
 	return b.db.Write(store.Change{Cleared: done})
 }
 
-// recalledFrom returns the member whose code a duty replaces. The edit that owed the duty stored them with it.
+// recalledFrom returns the member whose code a duty replaces. The change that owed the duty stored them with it.
 func (b *Book) recalledFrom(slot int) (store.Entry, error) {
 	holder := store.Entry{Slot: slot}
 	err := b.db.EventsOf(slot, func(e store.Event) {
-		if State(e.Kind) == recalled {
+		if kind := State(e.Kind); (kind == recalled || kind == paperCancelled) && e.Was != "" {
 			holder.Row = e.Was
 		}
 	})

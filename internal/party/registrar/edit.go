@@ -18,26 +18,23 @@ type edit struct {
 	Difference
 	book   *Book
 	source source
+	papers PaperChoice
 	change store.Change
 	// The edit goes by these, as they were when it began.
 	facts  store.Facts
 	view   *boardView
 	duties map[int][]store.Duty
-	// forgotten is the number of slots whose history may have gaps.
-	forgotten int
-	// unexposed holds the members who change and keep their code.
-	unexposed []revision
-	problems  members.Problems
+	gaps   gaps
+	// watched holds the slots for which it goes by where their codes had gone.
+	watched  map[int]bool
+	problems members.Problems
 }
 
-// A revision is a slot's member, and what they become.
-type revision struct {
-	store.Entry
-	now members.Row
-}
-
-func (b *Book) beginEdit(ctx context.Context, from source) (*edit, error) {
-	e := &edit{book: b, source: from, view: &boardView{}, duties: map[int][]store.Duty{}}
+func (b *Book) beginEdit(ctx context.Context, from source, papers PaperChoice) (*edit, error) {
+	e := &edit{book: b, source: from, papers: papers, view: &boardView{}, duties: map[int][]store.Duty{}, watched: map[int]bool{}}
+	if err := e.watch(); err != nil {
+		return nil, err
+	}
 	if err := e.look(ctx); err != nil || b.db == nil {
 		return e, err
 	}
@@ -49,11 +46,20 @@ func (b *Book) beginEdit(ctx context.Context, from source) (*edit, error) {
 	for _, duty := range duties {
 		e.duties[duty.Slot] = append(e.duties[duty.Slot], duty)
 	}
-	return e, b.db.EventsOf(noSlot, func(event store.Event) {
-		if State(event.Kind) == forgot {
-			e.forgotten = event.Number
-		}
-	})
+	e.gaps, err = b.gaps()
+	return e, err
+}
+
+// watch makes the change fail if, from now on, a watched slot's code goes out or its envelope comes.
+func (e *edit) watch() (err error) {
+	if e.book.db == nil {
+		return nil
+	}
+	e.change.Overtakes = func(event store.Event) bool {
+		return e.watched[event.Slot] && slices.Contains([]State{offered, drafted, signedIn, returned}, State(event.Kind))
+	}
+	e.change.Since, err = e.book.db.LastEvent()
+	return err
 }
 
 // look reads the book's facts, and the board if that can have anything to say.
@@ -126,31 +132,60 @@ func wasDecided(history []store.Event, detail string) bool {
 // update gives a slot's member other details. It reports whether that replaces their code.
 func (e *edit) update(was store.Entry, now members.Row, history []store.Event) bool {
 	e.rewrite(was, now)
-	if exposed := e.exposure(revision{was, now}, history); exposed != nothingExposed {
-		e.replace(was, exposed)
-		e.countChange(lineReplaced, was.Row, now)
-		if exposed == letterExposed && e.view.member(was, sumUp(history)).hasPosted() {
-			e.note(lineVoided, was.Row, "")
-		}
-		return true
+	moves := differences(was.Member(), now.Member()).any()
+	if moves {
+		e.watched[was.Slot] = true
 	}
-	if now != was.Row {
-		e.unexposed = append(e.unexposed, revision{was, now})
+	exposed := e.exposure(was, now, history)
+	if sumUp(history).isUnconfirmed && (moves || e.source == byCorrection) {
+		exposed = e.confirm(was, now, history)
 	}
-	e.countChange(lineChanged, was.Row, now)
-	return false
+	if !exposed.any() {
+		e.countChange(lineChanged, was.Row, now)
+		return false
+	}
+	e.replace(was, exposed, history)
+	e.Changed++
+	e.note(lineReplaced, was.Row, now)
+	return true
 }
 
-func (e *edit) replace(holder store.Entry, exposed exposure) {
+func (e *edit) replace(holder store.Entry, exposed exposure, history []store.Event) {
 	version := e.view.Versions[holder.Slot] + 1
-	if exposed == letterExposed && e.book.id.Election.TakesPaper() {
-		e.change.Events = append(e.change.Events, e.book.event(paperCancelled, holder.Slot, version, ""))
-	}
+	e.settlePapers(e.view.member(holder, sumUp(history)), exposed)
 	event := e.book.event(recalled, holder.Slot, version, "")
 	event.Was = holder.Row
 	e.change.Events = append(e.change.Events, event)
 	e.owe(holder.Slot, version)
 	e.Replace++
+}
+
+// settlePapers records whether a replacement keeps or cancels the papers that are exposed, or leaves that to a person.
+func (e *edit) settlePapers(m member, exposed exposure) {
+	record := func(fate State, before int) {
+		e.change.Events = append(e.change.Events, e.book.event(fate, m.Slot, before, ""))
+	}
+	switch {
+	case exposed.papers == 0 && !exposed.mayHavePaper:
+		return
+	case e.papers == KeepPapers:
+		record(paperKept, m.version+1)
+		return
+	case e.papers == CancelPapers:
+		exposed = exposure{papers: m.version + 1}
+	}
+	if exposed.papers > 0 {
+		record(paperCancelled, exposed.papers)
+		e.Cancelled++
+	}
+	if m.hasPosted() && int(m.sent.returned) < exposed.papers {
+		e.note(lineVoided, m.Row, "")
+		e.Voided++
+	}
+	if exposed.mayHavePaper {
+		record(paperUndecided, m.version+1)
+		e.note(lineUndecided, m.Row, "")
+	}
 }
 
 // holder returns the member to whom a slot's present code went. That is an earlier one, if its replacement has not been made.
@@ -171,54 +206,6 @@ func (e *edit) rewrite(was store.Entry, now members.Row) {
 	}
 }
 
-// changes says which of the details by which a code reaches a member have changed, other than in their spelling.
-type changes struct{ name, email, address bool }
-
-func differences(was, now members.Member) changes {
-	return changes{!members.SameWords(was.Name, now.Name), !members.SameEmail(was.Email, now.Email), !members.SameWords(was.Address, now.Address)}
-}
-
-func (c changes) any() bool { return c != changes{} }
-
-// An exposure is what someone other than the member may hold.
-type exposure int
-
-const (
-	nothingExposed exposure = iota
-	// mailExposed is no use by post, since the first registrar mails no return code.
-	mailExposed
-	// letterExposed is everything that was sent.
-	letterExposed
-)
-
-// exposure says whether a code that still works may have gone to a name or address that a revision takes away.
-func (e *edit) exposure(r revision, history []store.Event) exposure {
-	if r.Slot >= e.view.Size || e.view.claimed(r.Slot) || e.view.isStruck(r.Slot) {
-		return nothingExposed
-	}
-	m := e.view.member(r.Entry, sumUp(history))
-	oldest := m.version
-	if e.book.id.Election.TakesPaper() {
-		oldest = m.oldestReturnCode()
-	}
-	went := func(kinds ...State) bool {
-		return r.Slot < e.forgotten || slices.ContainsFunc(history, func(event store.Event) bool {
-			return oldest <= event.Number && event.Number <= m.version && slices.Contains(kinds, State(event.Kind))
-		})
-	}
-	was := r.Member()
-	// A mail is noted only after it has gone. So once any mailing has begun, nothing shows that a member has had none.
-	byMail := went(Mailed, Exported) || e.facts.Tested && was.Mailbox() != ""
-	byPost := went(Printed, Exported)
-	switch changed := differences(was, r.now.Member()); {
-	case changed.address && was.Address != "" && byPost, changed.name && was.Name != "" && (byMail || byPost || went(signedIn)):
-		return letterExposed
-	case changed.email && was.Email != "" && byMail:
-		return mailExposed
-	}
-	return nothingExposed
-}
-
 // apply has the edit confirmed, and stores it.
 func (e *edit) apply(ctx context.Context, c Confirmer) error {
 	if err := e.checkInTime(); err != nil {
@@ -236,6 +223,9 @@ func (e *edit) apply(ctx context.Context, c Confirmer) error {
 		err = b.create(e.change)
 	} else {
 		err = b.db.Write(e.change)
+	}
+	if errors.Is(err, store.ErrChanged) {
+		return errOvertaken
 	}
 	if err == nil {
 		_, err = b.facts()
@@ -269,15 +259,17 @@ func (e *edit) checkInTime() error {
 		case duty.Version == 0 && e.view.Fixed && !e.book.id.Election.Has(election.KindRemoval):
 			return errors.New("under this election's rules, no member can be struck once the poll is open")
 		case duty.Version > election.MaxCodeVersion:
-			return fmt.Errorf("a code can be replaced at most %d times", election.MaxCodeVersion)
+			return errLastVersion
 		}
 	}
 	return nil
 }
 
-// checkCurrent refuses an edit that was overtaken while a person looked at it.
+var errOvertaken = fmt.Errorf("%w, or their code was sent or used: try again, and stop any long mailing first", store.ErrChanged)
+
+// checkCurrent refuses an edit that the board has overtaken while a person looked at it.
 func (e *edit) checkCurrent(ctx context.Context) error {
-	if len(e.change.Owed)+len(e.unexposed) == 0 {
+	if len(e.change.Owed) == 0 {
 		return nil
 	}
 	if err := e.look(ctx); err != nil {
@@ -286,15 +278,8 @@ func (e *edit) checkCurrent(ctx context.Context) error {
 	overtaken := slices.ContainsFunc(e.change.Owed, func(d store.Duty) bool {
 		return e.view.claimed(d.Slot) || d.Version > 0 && d.Version != e.view.Versions[d.Slot]+1
 	})
-	for _, r := range e.unexposed {
-		history, err := e.book.eventsOf(r.Slot)
-		if err != nil {
-			return err
-		}
-		overtaken = overtaken || e.exposure(r, history) != nothingExposed
-	}
 	if overtaken {
-		return fmt.Errorf("%w, or their code was sent or used: try again", store.ErrChanged)
+		return errOvertaken
 	}
 	return nil
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 
+	"hustings/internal/party/registrar/store"
 	"hustings/internal/protocol/election"
 )
 
@@ -23,3 +24,15 @@ func (b *Book) NoteReissueBegun(id string) error {
 func (b *Book) HasRead(index int64) bool { return b.view().Read > index }
 
 var LongestLog = longestLog
+
+// NoteUpgrade makes all that the book has done so far the work of release 5.0.0.
+func (b *Book) NoteUpgrade() error { return b.record(store.Upgraded, noSlot, b.Owned(), "") }
+
+// ReturnCodeOf returns the one that goes with a voting code.
+func (b *Book) ReturnCodeOf(code election.Code) string { return b.returnCode(code) }
+
+// CancelPaperAndDie does as much of CancelPaper as needs no answer from the board.
+func (b *Book) CancelPaperAndDie(id string) error {
+	_, err := b.noteCancellations(context.Background(), []string{id})
+	return err
+}

@@ -62,8 +62,7 @@ var errOtherList = fmt.Errorf("the registrars' lists must agree, and the slot fi
 type arrivals struct {
 	// listedLeavers holds the slots among the leavers whose id the list has.
 	listedLeavers map[int]bool
-	// strangers holds the members who have other details than their codes went to.
-	strangers []store.Entry
+	strangers     []stranger
 	// voters holds those who have claimed in an earlier slot that is just as new, and asked those whom this registrar has asked to strike.
 	voters, asked []store.Entry
 }
@@ -121,6 +120,10 @@ func (c *comparison) followID(listed members.Listed, filings []filing, a *arriva
 		case f.slot < c.change.First:
 		case isListed && isPresent && c.needsSlot[listed.Index]:
 			e := c.takeSlot(listed, f, filings, a)
+			// A folder that is lost may not have told the member what became of their earlier slot.
+			if i > 0 && c.book.db == nil && isPublished && c.book.id.Election.TakesPaper() {
+				c.change.Events = append(c.change.Events, c.book.event(paperStruck, e.Slot, 0, ""))
+			}
 			if hasVoted {
 				a.voters = append(a.voters, e)
 			} else if c.view.isAsked(e.Slot) && !c.view.isLost(e.Slot) && !c.view.claimed(e.Slot) {
@@ -146,6 +149,10 @@ func (c *comparison) followID(listed members.Listed, filings []filing, a *arriva
 
 // takeSlot seats a listed member where one of their filings says.
 func (c *comparison) takeSlot(listed members.Listed, f filing, filings []filing, a *arrivals) store.Entry {
+	saved, wasCorrected := c.saved[members.KeyOf(listed.ID())]
+	if wasCorrected && c.isAdded[listed.Index] {
+		c.correctAgain(listed, saved)
+	}
 	c.keepVotersClass(listed, f)
 	c.seat(listed.Index, f.slot)
 	e := store.Entry{Slot: f.slot, Row: c.rowOf(listed)}
@@ -154,8 +161,12 @@ func (c *comparison) takeSlot(listed members.Listed, f filing, filings []filing,
 	}
 	if !c.file.isOwn {
 		c.checkName(e.Row, f, filings)
-	} else if f.marks != (members.Marks{}) && f.marks != e.Member().Marks(c.book.id.Election.ID[:]) {
-		a.strangers = append(a.strangers, e)
+	}
+	if !c.file.isOwn && !wasCorrected {
+		return e
+	}
+	if s, found := c.findStranger(e, f); found {
+		a.strangers = append(a.strangers, s)
 	}
 	return e
 }
@@ -210,7 +221,7 @@ func (c *comparison) makeRoom(e store.Entry, isPresent bool) error {
 	return err
 }
 
-// takeOver strikes, replaces or readmits in the published slots that are new to the book.
+// takeOver strikes, doubts or readmits in the published slots that are new to the book.
 func (c *comparison) takeOver(a *arrivals) error {
 	// These come first, since a member is shown once, and a leaver's slot has no name.
 	for _, e := range a.voters {
@@ -229,13 +240,12 @@ func (c *comparison) takeOver(a *arrivals) error {
 		c.Readmit++
 		c.note(lineResumed, e.Row, "")
 	}
-	for _, e := range a.strangers {
+	for _, s := range a.strangers {
 		switch {
-		case c.view.claimed(e.Slot):
-			c.decide(lineVoterStranger, e, "", "class "+c.book.slotClass(e.Row))
-		case !c.view.isStruck(e.Slot) && e.Slot < c.view.Size:
-			c.replace(e, letterExposed)
-			c.note(lineStranger, e.Row, "")
+		case c.view.claimed(s.Slot):
+			c.decide(lineVoterStranger, s.Entry, "", "class "+c.book.slotClass(s.Row))
+		case !c.view.isStruck(s.Slot):
+			c.leaveUnconfirmed(s)
 		}
 	}
 	return nil

@@ -91,3 +91,18 @@ func FuzzSlotHeading(f *testing.F) {
 		}
 	})
 }
+
+// FuzzCorrections builds a book again with any saved corrections.
+func FuzzCorrections(f *testing.F) {
+	id := offlineIdentity(electiontest.New(f, electiontest.Config{}), 0)
+	f.Add(`{"row":"m0\tMember 0\tnew@example.org\t","changes":[{"kind":"readdressed","was":"m0\tMember 0\tm0@example.org\t"}]}`)
+	f.Fuzz(func(t *testing.T, lines string) {
+		book := must(registrar.Open(t.TempDir(), t.TempDir(), id))
+		defer book.Close()
+		options := confirmed([]byte("hustings-slots 1 " + id.Election.ID.String() + "\nm2\nm0\nm1\n"))
+		options.Corrections = []byte("hustings-corrections 1 " + id.Election.ID.String() + " " + id.Self.String() + "\n" + lines)
+		if _, err := book.Import(ended(t), list(numbered(0, 3)), options); (err == nil) != (book.Len() == 3) {
+			t.Fatalf("3 members have %d slots, with the error %v", book.Len(), err)
+		}
+	})
+}

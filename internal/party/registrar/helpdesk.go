@@ -1,6 +1,7 @@
 package registrar
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -49,7 +50,13 @@ func (b *Book) Print(ctx context.Context, id string, o letter.Options) error {
 	if err != nil {
 		return err
 	}
-	err = r.members.each(func(m member) error { return b.record(Printed, m.Slot, m.version, "") })
+	err = r.members.inParts(1, func(part []member) error {
+		noted, err := b.noteFirst(ctx, r, part, func(m member) store.Event { return b.event(drafted, m.Slot, m.version, "") })
+		if err != nil || len(noted) == 0 {
+			return cmp.Or(err, store.ErrChanged)
+		}
+		return b.db.Write(store.Change{Expected: []members.Row{noted[0].Row}, Events: []store.Event{b.event(Printed, noted[0].Slot, noted[0].version, "")}})
+	})
 	if err != nil {
 		return err
 	}

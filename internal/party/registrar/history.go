@@ -78,7 +78,7 @@ func (b *Book) History(ctx context.Context, id string) (*History, error) {
 	h := &History{Member: m.Member(), State: m.state, Version: m.version, Events: []Happening{}, CanVote: (m.state.canVote() || m.state == Held) && !b.view().isEnding(), Seen: b.view().asked}
 	h.PaperCancelled = m.version > 0 && m.oldestReturnCode() == m.version
 	h.Zone = zone.Location(b.id.Election.TimeZone)
-	events = withoutAnsweredOffers(events)
+	events = toShow(events)
 	for i, e := range events {
 		later := events[i+1:]
 		happening := Happening{What: describe(e, isConfirmed(m, e, later)) + describeNewValue(m, e, later), Clerk: e.Clerk}
@@ -93,7 +93,7 @@ func (b *Book) History(ctx context.Context, id string) (*History, error) {
 		}
 		h.Events = append(h.Events, happening)
 	}
-	if before := len(events) - 2; h.Last == Reissuing && isRecalled(events, m.version) && completes[State(events[before].Kind)] == Correcting {
+	if before := len(events) - 2; h.Last == Reissuing && hasEvent(events, recalled, m.version) && completes[State(events[before].Kind)] == Correcting {
 		h.Last = Correcting
 		h.Recalled = true
 		h.Untold = State(events[before].Kind) == untold
@@ -102,26 +102,30 @@ func (b *Book) History(ctx context.Context, id string) (*History, error) {
 	return h, nil
 }
 
-func isRecalled(events []store.Event, version int) bool {
-	return slices.ContainsFunc(events, func(e store.Event) bool { return State(e.Kind) == recalled && e.Number == version })
+func hasEvent(events []store.Event, kind State, number int) bool {
+	return slices.ContainsFunc(events, func(e store.Event) bool { return State(e.Kind) == kind && e.Number == number })
 }
 
 func hasKind(events []store.Event, kinds ...State) bool {
 	return slices.ContainsFunc(events, func(e store.Event) bool { return slices.Contains(kinds, State(e.Kind)) })
 }
 
-// withoutAnsweredOffers leaves out the beginning of each mail whose outcome is recorded.
-func withoutAnsweredOffers(events []store.Event) (kept []store.Event) {
+// beginnings maps each outcome of a mail or a file to the event that began it.
+var beginnings = map[State]State{Mailed: offered, Failed: offered, deferred: offered, overQuota: offered, Printed: drafted, Exported: drafted}
+
+// toShow leaves out the book's own notes, and the beginning of each mail or file whose outcome is recorded.
+func toShow(events []store.Event) (kept []store.Event) {
 	for _, e := range events {
-		if kind := State(e.Kind); kind == Mailed || kind == Failed || kind == deferred || kind == overQuota {
-			for i, offer := range slices.Backward(kept) {
-				if State(offer.Kind) == offered && offer.Number == e.Number && offer.Clerk == e.Clerk {
-					kept = slices.Delete(kept, i, i+1)
-					break
-				}
+		kind := State(e.Kind)
+		for i, begun := range slices.Backward(kept) {
+			if State(begun.Kind) == beginnings[kind] && begun.Number == e.Number && begun.Clerk == e.Clerk {
+				kept = slices.Delete(kept, i, i+1)
+				break
 			}
 		}
-		kept = append(kept, e)
+		if kind != reissueTaken && kind != reminderBegun {
+			kept = append(kept, e)
+		}
 	}
 	return kept
 }
@@ -160,9 +164,9 @@ func describe(e store.Event, confirmed bool) string {
 		was = " from: " + strings.Trim(e.Detail, ", ")
 		to = " for " + e.Detail + "."
 	}
-	if State(e.Kind) == bounced {
-		_, reason := splitBounce(e.Detail)
-		return "A report says that a mail with " + code + " has not arrived: " + reason
+	_, reason := splitBounce(e.Detail)
+	if State(e.Kind) == paperStruck && e.Detail != "" {
+		return "Envelope " + e.Detail + " came back, and will not count, since the member has since been given a new place on the roll."
 	}
 	if !confirmed {
 		return map[State]string{
@@ -172,12 +176,18 @@ func describe(e store.Event, confirmed bool) string {
 	}
 	return map[State]string{
 		offered:          "A mail with " + code + " was begun" + to + " The mail server has not confirmed it, but it may have gone.",
+		drafted:          "A file with " + code + " was begun. It is not known to be finished, but it may have been used.",
+		bounced:          "A report says that a mail with " + code + " has not arrived: " + reason,
+		delayed:          "A report says that a mail with " + code + " is delayed: " + reason,
+		quoted:           "The report shows " + code + ", so another is to be mailed in its place.",
+		paperUndecided:   "A return code from before " + code + " may have gone to a wrong name or address. The registrar must decide whether its paper counts.",
+		paperStruck:      "The member was given a new place on the roll, so a paper from an earlier letter does not count.",
 		signedIn:         "Someone signed in as the member, and got " + code + ".",
 		askedForMail:     "Someone asked on the public form for " + code + " to be mailed again.",
 		askedForCopy:     "Someone asked on the public form for " + code + " to be written out again.",
 		returned:         "Envelope " + e.Detail + " came back, with the return code that goes with " + code + ".",
 		paperCancelled:   "The return codes from before " + code + " were cancelled, so a paper that is posted with one does not count.",
-		paperKept:        "The registrar decided that the replacements which this folder had missed cancelled no return code.",
+		paperKept:        "It was decided to keep the return codes from before " + code + ", other than any that were cancelled.",
 		noticed:          "A letter is to tell the old postal address of the change.",
 		Mailed:           "The mail server took " + code + to,
 		Printed:          "A letter with " + code + " was written.",

@@ -33,6 +33,8 @@ type ImportOptions struct {
 	Slots SlotFile
 	// OwnSlots says that this registrar wrote the slot file, so that its marks show where the codes have gone.
 	OwnSlots bool
+	// Corrections is what WriteCorrections wrote for a book that is lost, if anything.
+	Corrections []byte
 	// TrustSlots takes the slot file's order for the published one, even if it was written before that.
 	TrustSlots bool
 	// SkipProblems leaves out the rows that the list refused, and imports the rest. A member who has a slot keeps it,
@@ -51,6 +53,8 @@ type Confirmer struct {
 	Decide func([]Decision) error
 	// Approve, if not nil, is called last.
 	Approve func(*Difference) error
+	// Papers is what they say of the papers that have gone to a name or address which changes.
+	Papers PaperChoice
 }
 
 func (c Confirmer) confirm(d *Difference) error {
@@ -103,7 +107,11 @@ func (b *Book) Import(ctx context.Context, list *members.List, o ImportOptions) 
 			file.published = file.len()
 		}
 	}
-	c, err := b.compare(ctx, list, file)
+	c, err := b.compare(ctx, list, file, o.Papers)
+	if err != nil {
+		return nil, err
+	}
+	c.saved, err = b.readCorrections(o.Corrections)
 	if err != nil {
 		return nil, err
 	}
@@ -146,6 +154,9 @@ func (c *comparison) place(ctx context.Context) error {
 	if err := c.checkKnown(ctx); err != nil {
 		return err
 	}
+	if late := c.Slots - max(c.facts.Size, c.change.Owned); late > 0 && c.view.isEnding() {
+		return fmt.Errorf("the poll has closed or been stopped, so no member can be added, and the list has %d more", late)
+	}
 	if err := c.checkVoters(); err != nil {
 		return err
 	}
@@ -163,7 +174,7 @@ func CheckLimit(slots int, m *election.Manifest) error {
 // checkKnown keeps an old copy of the book from giving away slots that are published already.
 func (c *comparison) checkKnown(ctx context.Context) error {
 	// Only a copy can have published without knowing of it. Any other new book needs no board.
-	if c.facts.Owned == 0 && c.forgotten == 0 {
+	if c.facts.Owned == 0 && c.gaps.forgotten == 0 {
 		return nil
 	}
 	if c.facts.Owned == 0 {

@@ -292,3 +292,13 @@ func TestAReplacementKeepsItsClass(t *testing.T) {
 		}
 	}
 }
+
+func TestNobodyIsAddedAfterTheClose(t *testing.T) {
+	p := newPoll(t, numbered(0, 2))
+	p.Open().Close()
+	_, err := p.first.Import(list(numbered(0, 3)), confirmed(nil))
+	wantError(t, err, "no member can be added")
+	if !must(p.first.Status(t.Context())).Ended {
+		t.Error("the status would advise a mailing")
+	}
+}

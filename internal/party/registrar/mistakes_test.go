@@ -131,6 +131,7 @@ func TestARebuiltFolderGivesAVoterNoCode(t *testing.T) {
 	options := confirmed(p.first.slotFile())
 	options.OwnSlots = true
 	must(rebuilt.Import(listOf(annInB), options))
+	rebuilt.vouch()
 	wantTally(t, rebuilt.send(everyone), 1, 0)
 }
 
@@ -193,5 +194,6 @@ func TestRebuiltAfterAStrikeWasTakenBack(t *testing.T) {
 	_, err := rebuilt.Import(listOf(annInA), registrar.ImportOptions{Slots: p.second.WriteSlots})
 	wantError(t, err, "--readmit 1")
 	must(rebuilt.Import(listOf(annInA), confirmed(p.second.slotFile())))
+	rebuilt.vouch()
 	wantTally(t, rebuilt.send(everyone), 2, 0)
 }

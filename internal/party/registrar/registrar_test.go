@@ -202,6 +202,7 @@ func TestALostFolderCannotSendWrongCodes(t *testing.T) {
 
 	rebuilt := newOffice(t, p.first.id)
 	must(rebuilt.Import(list(numbered(0, 20)), registrar.ImportOptions{Slots: p.second.WriteSlots}))
+	rebuilt.vouch()
 	wantTally(t, rebuilt.send(everyone), 20, 0)
 	if rebuilt.code("m7") != p.first.code("m7") {
 		t.Error("a rebuilt folder gives a member another code")

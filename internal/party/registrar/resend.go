@@ -3,7 +3,6 @@ package registrar
 import (
 	"context"
 	"errors"
-	"slices"
 	"strings"
 	"time"
 
@@ -43,7 +42,7 @@ type Asked struct {
 }
 
 // AskAgain takes a stranger's request for the code of the members who have an id or an email address. A code goes again only in the way
-// that it last went, and is never replaced. The book must be indexed, and follow the board.
+// that it last went to an address, and is never replaced. The book must be indexed, and follow the board.
 func (b *Book) AskAgain(typed string, now time.Time) (asked Asked, err error) {
 	if b.view().isEnding() {
 		return asked, nil
@@ -111,11 +110,12 @@ func (b *Book) idsFor(typed string) (ids []string, err error) {
 
 // wayToResend returns the kind of event that a request for the member's code makes, or nothing if it must have no effect.
 func (m member) wayToResend() State {
+	wasWritten := m.state == Printed || m.state == Exported
 	switch {
 	case m.isBeingReplaced() || m.inDoubt():
-	case m.state == Mailed && m.sent.mailbox == mailboxHasCode && m.hasEmail():
+	case m.wasMailed() && (m.state == Mailed || m.state == Failed || wasWritten && m.Member().Address == ""):
 		return askedForMail
-	case (m.state == Printed || m.state == Exported) && !m.sent.wantsCopy:
+	case wasWritten && m.sent.wants != inFile:
 		return askedForCopy
 	}
 	return ""
@@ -123,7 +123,7 @@ func (m member) wayToResend() State {
 
 // awaitsCopy reports whether a member has asked for a code that must be written to a file again.
 func (m member) awaitsCopy() bool {
-	return m.sent.wantsCopy && (m.state == Printed || m.state == Exported)
+	return m.sent.wants == inFile && (m.state == Printed || m.state == Exported)
 }
 
 func isAskedTooOften(history []store.Event, kind State, now time.Time) bool {
@@ -144,17 +144,31 @@ func isAskedTooOften(history []store.Event, kind State, now time.Time) bool {
 	return today >= maxResendsInDay || kind == askedForCopy && ever >= maxCopies
 }
 
-// Resend mails the members whom AskAgain returned, unless they have been mailed or have claimed since. So it can be repeated after a failure.
+// AwaitingMail returns those of some members who have asked for a mail, and have not been mailed or claimed since.
+func (b *Book) AwaitingMail(ids []string) (due []string, err error) {
+	found, err := b.findAll(ids)
+	for _, m := range found {
+		if m.awaitsMail() {
+			due = append(due, m.ID())
+		}
+	}
+	return due, err
+}
+
+// AllAwaitingMail is AwaitingMail for the whole roll.
+func (b *Book) AllAwaitingMail() (due []string, err error) {
+	found, _, err := b.where(member.awaitsMail)
+	for _, m := range found {
+		due = append(due, m.ID())
+	}
+	return due, err
+}
+
+// Resend mails those of some members who are AwaitingMail. So it can be repeated after a failure.
 func (b *Book) Resend(ctx context.Context, server *mailer.Server, ids []string, o letter.Options) (Tally, error) {
-	var due []string
-	for _, id := range ids {
-		m, events, err := b.find(id)
-		if err != nil {
-			return Tally{}, err
-		}
-		if m.wayToResend() == askedForMail && awaitsMail(events) {
-			due = append(due, id)
-		}
+	due, err := b.AwaitingMail(ids)
+	if err != nil {
+		return Tally{}, err
 	}
 	if len(due) == 0 {
 		return Tally{}, nil // An empty selection would be everyone.
@@ -166,11 +180,5 @@ func (b *Book) Resend(ctx context.Context, server *mailer.Server, ids []string, 
 	return tally, err
 }
 
-func awaitsMail(history []store.Event) bool {
-	for _, e := range slices.Backward(history) {
-		if kind := State(e.Kind); kind == askedForMail || kind == Mailed {
-			return kind == askedForMail
-		}
-	}
-	return false
-}
+// awaitsMail reports whether a member has asked for their code, and has not been mailed it since.
+func (m member) awaitsMail() bool { return m.sent.wants == byMail && m.wayToResend() == askedForMail }

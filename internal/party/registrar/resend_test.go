@@ -4,15 +4,20 @@ import (
 	"context"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/emersion/go-smtp"
+
 	"hustings/internal/party/registrar"
 	"hustings/internal/party/registrar/attend"
+	"hustings/internal/party/registrar/codepage"
 	"hustings/internal/party/registrar/letter"
 	"hustings/internal/party/registrar/smtptest"
 	"hustings/internal/protocol/election"
 	"hustings/internal/testkit/votertest"
+	"hustings/internal/util/wait"
 )
 
 // editedPoll is startPoll with a change to the manifest.
@@ -129,5 +134,48 @@ func TestResendByLetter(t *testing.T) {
 		if got := export(); strings.Count(got, "m1@") != len(want) || strings.Count(got, "@") != len(want) {
 			t.Errorf("request %d: the export is %q", day, got)
 		}
+	}
+}
+
+// quietPage is a code page that nobody visits.
+type quietPage struct{ codepage.Source }
+
+func (quietPage) Collect(ctx context.Context, _ codepage.Offer) ([]codepage.Request, error) {
+	<-ctx.Done()
+	return nil, ctx.Err()
+}
+
+// The request is from before a restart, and the server then puts off every try of the first mailing.
+func TestARequestForALostCodeIsKeptUntilItsMailGoes(t *testing.T) {
+	p := newPoll(t, numbered(0, 1))
+	o := p.first
+	o.send(everyone)
+	check(o.Index(t.Context(), func() {}))
+	must(o.AskAgain("m0", time.Now()))
+	o.reopen()
+	var tries atomic.Int64
+	o.smtp = smtptest.Start(t, smtptest.Options{ScreenRecipient: func(string) error {
+		if tries.Add(1) <= 4 {
+			return errMailboxFull
+		}
+		return nil
+	}})
+	var sent wait.Value[int]
+	o.Progress = func(tally registrar.Tally) { sent.Set(tally.Sent) }
+	o.attend(attend.Config{Mail: o.server(), Page: quietPage{}})
+	sent.Until(p.Cluster().Ctx, func(n int) bool { return n > 0 })
+	if len(o.smtp.Messages()) != 1 {
+		t.Error("the code was not mailed")
+	}
+}
+
+var errMailboxFull = &smtp.SMTPError{Code: 452, EnhancedCode: smtp.EnhancedCode{4, 2, 2}}
+
+func TestALostCodeIsMailedIfItsLetterHasNoAddress(t *testing.T) {
+	o := newPoll(t, numbered(0, 1)).first
+	o.send(everyone)
+	check(o.As("Ann").Print(t.Context(), "m0", letter.Options{}))
+	if o.askAgain("m0", 0) == nil {
+		t.Error("nothing was mailed")
 	}
 }

@@ -12,40 +12,63 @@ import (
 	"hustings/internal/protocol/election"
 )
 
-// A member's earlier return codes outlive a replacement of their voting code, since they may be in the post. They are cancelled only
-// if the letter may be in other hands: its name or postal address was wrong, or a person says so. See journal/lost-paper-votes.md.
-
+// A member's earlier return codes outlive a replacement of their voting code, since they may be in the post. They are cancelled only if
+// they may be in other hands: they went to a name or address that was wrong, or a person says so. Where the book cannot know, a person decides.
+// The number of each of these events is the version before which it speaks of the return codes.
 const (
-	// paperCancelled ends the return codes before the version that is its number.
 	paperCancelled State = "paper-cancelled"
-	// paperKept says that no replacement up to that version cancelled a return code, other than those that the book shows.
+	// paperKept says that a person has kept those that the book does not show as cancelled.
 	paperKept State = "paper-kept"
+	// paperUndecided leaves them to a person. So does a replacement that the book has missed.
+	paperUndecided State = "paper-undecided"
 )
 
-// oldestReturnCode is the first version that an envelope may hold. A cancellation spares the present one until the board has replaced it.
-func (m member) oldestReturnCode() int { return min(int(m.sent.cancelled), m.version) }
+// paperStruck says that the return codes of the member's earlier slot no longer count. Its detail is the numbers of that slot's envelopes.
+const paperStruck State = "paper-struck"
+
+// PaperChoice is what a person says of a paper that went to a name or address which changes. If they
+// say nothing, it is cancelled if the book shows that it went there, and left undecided if the book cannot tell.
+type PaperChoice string
+
+// The choices.
+const (
+	KeepPapers   PaperChoice = "keep"
+	CancelPapers PaperChoice = "cancel"
+)
+
+// oldestReturnCode is the first version that an envelope may hold. A cancellation stands even if the board never takes the new code.
+func (m member) oldestReturnCode() int { return int(m.sent.cancelled) }
 
 // CancelPaper is Reissue for members whose letter may be in other hands. No envelope with an earlier return code then counts.
 func (b *Book) CancelPaper(ctx context.Context, ids []string) (int, error) {
 	if !b.id.Election.TakesPaper() {
 		return 0, paper.ErrNoPaper
 	}
-	requests, err := b.requestsFor(ctx, ids, b.nextCode)
+	requests, err := b.noteCancellations(ctx, ids)
 	if err != nil {
-		return 0, err
-	}
-	var events []store.Event
-	for _, r := range requests {
-		events = append(events, b.event(paperCancelled, r.slot, r.entry.(*election.Reissue).Version, ""))
-	}
-	if err := b.db.Record(events); err != nil {
 		return 0, err
 	}
 	return b.postNamed(ctx, requests)
 }
 
+// noteCancellations stores each with the duty to replace its code, and returns the requests for those.
+func (b *Book) noteCancellations(ctx context.Context, ids []string) ([]request, error) {
+	var change store.Change
+	requests, err := b.requestsFor(ctx, ids, func(m member) (election.Entry, error) {
+		event := b.event(paperCancelled, m.Slot, m.version+1, "")
+		event.Was = m.Row
+		change.Events = append(change.Events, event)
+		change.Owed = append(change.Owed, store.Duty{Slot: m.Slot, Version: m.version + 1, Holds: store.HoldsNone})
+		return b.nextCode(m)
+	})
+	if err != nil {
+		return nil, err
+	}
+	return requests, b.db.Write(change)
+}
+
 // paperRoll returns the roll against which to check some envelopes. In the slots that it calls unexplained,
-// an envelope has an earlier return code, and the book has missed a replacement that may have cancelled it.
+// an envelope has an earlier return code, and nobody has decided whether a replacement cancelled it.
 func (b *Book) paperRoll(envelopes []paper.Envelope) (roll paper.Roll, unexplained map[int]bool, err error) {
 	v := b.view()
 	oldest := map[int]int{}
@@ -55,7 +78,7 @@ func (b *Book) paperRoll(envelopes []paper.Envelope) (roll paper.Roll, unexplain
 	unexplained = map[int]bool{}
 	for _, envelope := range envelopes {
 		codes, err := paper.ParseCodes(b.id.Election, envelope.Codes)
-		if err != nil || v.Versions[codes[0].Slot] == 0 {
+		if err != nil {
 			continue // The check of the envelope gives the error.
 		}
 		own := codes[b.id.Self.Index]
@@ -66,24 +89,26 @@ func (b *Book) paperRoll(envelopes []paper.Envelope) (roll paper.Roll, unexplain
 		m := v.member(store.Entry{Slot: own.Slot}, sumUp(history))
 		oldest[own.Slot] = m.oldestReturnCode()
 		_, refusal := paper.Check(b.id, roll, envelope.Codes)
-		if refusal == nil && !explains(history, own.Version, m.version) {
+		if refusal == nil && len(undecided(history, own.Version, m.version)) > 0 {
 			unexplained[own.Slot] = true
 		}
 	}
 	return roll, unexplained, nil
 }
 
-// explains reports whether a history shows what each replacement between two versions did to the return codes.
-func explains(history []store.Event, from, to int) bool {
-	for version := from + 1; version <= to; version++ {
-		shows := func(e store.Event) bool {
-			return State(e.Kind) == reissueTaken && e.Number == version || State(e.Kind) == paperKept && e.Number >= version
-		}
-		if !slices.ContainsFunc(history, shows) {
-			return false
+// undecided returns the replacements between two versions of which a history does not show what they did to the return codes.
+func undecided(history []store.Event, from, to int) (versions []int) {
+	for _, e := range history {
+		if State(e.Kind) == paperKept {
+			from = max(from, e.Number)
 		}
 	}
-	return true
+	for version := from + 1; version <= to; version++ {
+		if hasEvent(history, paperUndecided, version) || !hasEvent(history, reissueTaken, version) {
+			versions = append(versions, version)
+		}
+	}
+	return versions
 }
 
 func (b *Book) askToDecide(slots map[int]bool) error {
@@ -101,7 +126,8 @@ func (b *Book) askToDecide(slots map[int]bool) error {
 		"Give those whose letter may have been in other hands to 'hustings paper decide cancel', and the others to 'hustings paper decide keep'", strings.Join(ids, " "))
 }
 
-// DecidePaper says whether the replacements that the book has missed cancelled some members' earlier return codes.
+// DecidePaper says whether some members' undecided return codes count. To keep a member's earliest keeps them all.
+// To cancel it leaves any later one undecided, since that may be the member's own.
 func (b *Book) DecidePaper(ctx context.Context, ids []string, cancel bool) error {
 	if err := b.sync(ctx); err != nil {
 		return err
@@ -110,24 +136,24 @@ func (b *Book) DecidePaper(ctx context.Context, ids []string, cancel bool) error
 	if err != nil {
 		return err
 	}
-	kind := paperKept
-	if cancel {
-		kind = paperCancelled
-	}
 	var events []store.Event
 	for _, m := range found {
 		history, err := b.eventsOf(m.Slot)
 		if err != nil {
 			return err
 		}
-		missed := m.version
-		for missed > 0 && explains(history, missed-1, missed) {
-			missed--
-		}
-		if missed <= m.oldestReturnCode() {
+		open := undecided(history, m.oldestReturnCode(), m.version)
+		if len(open) == 0 {
 			return fmt.Errorf("there is nothing to decide for member %q: their history shows what became of each return code", m.ID())
 		}
-		events = append(events, b.event(kind, m.Slot, missed, ""))
+		if !cancel {
+			events = append(events, b.event(paperKept, m.Slot, slices.Max(open), ""))
+			continue
+		}
+		events = append(events, b.event(paperCancelled, m.Slot, open[0], ""))
+		if len(open) > 1 {
+			b.warn(fmt.Errorf("for member %q this cancels the letters from before replacement code %d: decide once more, for the letter with that code", m.ID(), open[0]))
+		}
 	}
 	return b.db.Record(events)
 }

@@ -1,6 +1,7 @@
 package registrar_test
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -8,7 +9,9 @@ import (
 
 	"hustings/internal/party/registrar"
 	"hustings/internal/party/registrar/attend"
+	"hustings/internal/party/registrar/letter"
 	"hustings/internal/party/registrar/mailer"
+	"hustings/internal/party/registrar/smtptest"
 	"hustings/internal/protocol/election"
 	"hustings/internal/util/wait"
 )
@@ -66,5 +69,35 @@ func TestReminderStopsAtTheClose(t *testing.T) {
 	got, _ := said.Until(p.Cluster().Ctx, func(line string) bool { return line != "begun" })
 	if !strings.HasPrefix(got, "Reminder 1. Mails sent: 1 of 3.") {
 		t.Errorf("got %q", got)
+	}
+}
+
+func TestScheduledRemindersAreCountedApart(t *testing.T) {
+	t.Parallel()
+	o := editedPoll(t, numbered(0, 1), func(m *election.Manifest) { m.Reminders = []int64{m.Closes - 20, m.Closes - 10} }).first
+	o.send(everyone)
+	wantTally(t, must(o.Remind(t.Context(), o.server(), 1, letter.Options{})), 1, 0)
+	wantTally(t, must(o.RemindAsScheduled(t.Context(), o.server(), 1, letter.Options{})), 1, 0)
+	wantTally(t, must(o.RemindAsScheduled(t.Context(), o.server(), 2, letter.Options{})), 1, 0)
+	wantTally(t, must(o.Remind(t.Context(), o.server(), 2, letter.Options{})), 1, 0)
+}
+
+// Sixty full mailboxes come before the one that works. A run takes some thirty new failures for a limit, and stops.
+func TestAReminderGetsPastFullMailboxes(t *testing.T) {
+	o := newPoll(t, numbered(10, 70)+"z,Zoe,z@example.org\n").first
+	o.send(everyone)
+	o.smtp = smtptest.Start(t, smtptest.Options{ScreenRecipient: func(to string) error {
+		if to != "z@example.org" {
+			return errMailboxFull
+		}
+		return nil
+	}})
+	for range 4 {
+		if _, err := o.Remind(t.Context(), o.server(), 1, letter.Options{}); !errors.Is(err, mailer.ErrStalled) {
+			check(err)
+		}
+	}
+	if len(o.smtp.Messages()) != 1 {
+		t.Error("the working mailbox got no reminder")
 	}
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"regexp"
 	"strings"
 	"sync"
@@ -24,6 +23,8 @@ const (
 	// maxDeferrals is the number of mailings in a row after which a member who has a letter is not tried
 	// again, and no member keeps a mailing to everyone again unfinished.
 	maxDeferrals = 3
+	// maxNotedAhead is the most mails that are noted as begun with one sync. After a crash, the history says of each that it may have gone.
+	maxNotedAhead = 500
 )
 
 // Tally counts the mails of one mailing.
@@ -96,7 +97,7 @@ func (b *Book) testFirst(ctx context.Context, server *mailer.Server, o letter.Op
 // Send mails each selected member who has an email address their code, after a
 // test mail to the sender if this is the first mailing. After an error, or a crash, another call goes on with those who are left.
 func (b *Book) Send(ctx context.Context, server *mailer.Server, s Selection, o letter.Options) (Tally, error) {
-	r, err := b.begin(ctx, sendingCodes, s.Members, o, func(m member) bool { return (s.includes(m) || m.isOwedMail()) && m.hasEmail() })
+	r, err := b.begin(ctx, sendingCodes, s.Members, o, func(m member) bool { return (s.includes(m) || m.isOwedMail() || m.awaitsMail()) && m.hasEmail() })
 	if err != nil {
 		return Tally{}, err
 	}
@@ -122,7 +123,8 @@ func (b *Book) Send(ctx context.Context, server *mailer.Server, s Selection, o l
 			return Tally{}, err
 		}
 	}
-	return b.mail(ctx, server, r, func(m member) (posting, mailer.Mail) {
+	note := func(m member) store.Event { return b.event(offered, m.Slot, m.version, m.Member().Email) }
+	return b.mail(ctx, server, r, note, func(m member) (posting, mailer.Mail) {
 		mail := b.letterTo(m, r.form).Mail()
 		mail.ID = b.newMailID(m)
 		mail.FailedBefore = m.sent.deferrals > 0 || m.sent.mailbox.hasFailed()
@@ -139,7 +141,8 @@ func checkHasEmail(m member) error {
 
 // isOwedMail reports whether a member got a letter because their mail was put off. Mail is quicker, and the letter may have nowhere to go.
 func (m member) isOwedMail() bool {
-	return (m.state == Printed || m.state == Exported) && m.sent.deferrals > 0 && m.sent.deferrals < maxDeferrals
+	wasPutOff := m.sent.deferrals > 0 || m.sent.mailbox == mailboxOwed
+	return (m.state == Printed || m.state == Exported) && wasPutOff && m.sent.deferrals < maxDeferrals
 }
 
 // resume leaves in a run only the members whom the last mailing to everyone again has yet to reach. If it has left none, the run is the next.
@@ -162,34 +165,6 @@ func (b *Book) resume(r *run) (err error) {
 	return err
 }
 
-// Remind mails the members whose code has gone out and who, by the verified log,
-// have not claimed, unless the server refused their address. Each gets one
-// reminder in a round, and rounds count from 1. A reminder's link holds the code
-// only if that code was mailed to the same address.
-func (b *Book) Remind(ctx context.Context, server *mailer.Server, round int, o letter.Options) (Tally, error) {
-	if round < 1 || round > math.MaxUint8 {
-		return Tally{}, fmt.Errorf("the round must be from 1 to %d", math.MaxUint8)
-	}
-	r, err := b.begin(ctx, reminding, nil, o, func(m member) bool {
-		return m.state.isMailedUnasked() && !m.state.Undelivered() && int(m.sent.round) < round && !m.sent.mailbox.hasFailed() && m.hasEmail() && !m.hasPosted()
-	})
-	if err != nil {
-		return Tally{}, err
-	}
-	defer r.end()
-	if err := b.plan(r); err != nil {
-		return Tally{}, err
-	}
-	return b.mail(ctx, server, r, func(m member) (posting, mailer.Mail) {
-		mail := r.form.Plain(m.Member(), m.Slot).Reminder()
-		if m.state == Mailed && m.sent.mailbox == mailboxHasCode {
-			mail = b.letterTo(m, r.form).Reminder()
-			mail.ID = b.newMailID(m)
-		}
-		return posting{m, reminded, round}, mail
-	})
-}
-
 // posting is a mail to a member, with the kind and number of the event that it makes if it goes.
 type posting struct {
 	member
@@ -204,8 +179,8 @@ func (b *Book) plan(r *run) error {
 	return b.Planned(Plan{Mails: r.members.len(), Resumed: r.resumed, Opens: time.Unix(b.id.Election.Opens, 0), Closes: time.Unix(b.view().Deadline, 0)})
 }
 
-// mail sends what compose gives for each member of a run, and records what becomes of it.
-func (b *Book) mail(ctx context.Context, server *mailer.Server, r *run, compose func(member) (posting, mailer.Mail)) (Tally, error) {
+// mail sends what compose gives for each member of a run, after storing what note gives, and records what becomes of it.
+func (b *Book) mail(ctx context.Context, server *mailer.Server, r *run, note func(member) store.Event, compose func(member) (posting, mailer.Mail)) (Tally, error) {
 	sending, stop := context.WithCancelCause(ctx)
 	var watchers sync.WaitGroup
 	watchers.Go(func() {
@@ -223,7 +198,7 @@ func (b *Book) mail(ctx context.Context, server *mailer.Server, r *run, compose 
 	// begun holds the mails to named members, which the history shows as begun.
 	var begun []posting
 	mails := func(yield func(posting, mailer.Mail) bool) {
-		err := b.eachDue(sending, r, func(m member) bool {
+		err := b.eachDue(sending, r, min(server.PerSecond(), maxNotedAhead), note, func(m member) bool {
 			p, mail := compose(m)
 			if r.turn == nil {
 				begun = append(begun, p)
@@ -263,32 +238,36 @@ func (b *Book) mail(ctx context.Context, server *mailer.Server, r *run, compose 
 	return tally, err
 }
 
-// eachDue gives use each member of a run who, as they stand when their turn comes, is still to get a mail.
-func (b *Book) eachDue(ctx context.Context, r *run, use func(member) bool) error {
+// eachDue gives use each member of a run who, as they stand when their turn comes, is still to get a mail. It notes some of them ahead.
+func (b *Book) eachDue(ctx context.Context, r *run, ahead int, note func(member) store.Event, use func(member) bool) error {
 	var seen *boardView
-	return unlessEnough(r.members.each(func(listed member) error {
-		m, err := b.lookAgain(ctx, listed)
-		if err != nil {
-			return err
-		}
-		if !r.wants(m) || !m.hasEmail() {
-			return nil
-		}
-		v := b.view()
-		if err := v.tooLate(); err != nil {
-			return err
-		}
-		if v != seen {
-			seen = v
-			r.form = r.form.Amended(v.Deadline, v.Titles)
-		}
-		if r.turn == nil {
-			if err := b.record(offered, m.Slot, m.version, m.Member().Email); err != nil {
+	return unlessEnough(r.members.inParts(ahead, func(next []member) error {
+		for len(next) > 0 {
+			noted, err := b.noteFirst(ctx, r, next, note)
+			if err != nil {
 				return err
 			}
-		}
-		if !use(m) {
-			return errEnough
+			next = nil
+			for _, m := range noted {
+				now, err := b.lookAgain(ctx, m)
+				if err != nil {
+					return err
+				}
+				v := b.view()
+				if v != seen {
+					seen = v
+					r.form = r.form.Amended(v.Deadline, v.Titles)
+				}
+				switch {
+				case !r.wants(now) || !now.hasEmail():
+				case v.isEnding():
+					return v.tooLate()
+				case now.Entry != m.Entry || now.version != m.version || now.sent.notice != m.sent.notice:
+					next = append(next, now)
+				case !use(m):
+					return errEnough
+				}
+			}
 		}
 		return nil
 	}))

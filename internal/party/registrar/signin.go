@@ -3,7 +3,6 @@ package registrar
 import (
 	"context"
 	"errors"
-	"slices"
 	"strings"
 
 	"hustings/internal/party/registrar/members"
@@ -48,8 +47,11 @@ func (b *Book) SignIn(subject, language, from string) (link string, err error) {
 	case m.Slot >= b.Owned() || m.state != Claimed && (!m.state.canVote() || m.isBeingReplaced()):
 		return "", ErrNotReady
 	}
-	if !slices.ContainsFunc(events, func(e store.Event) bool { return State(e.Kind) == signedIn && e.Number == m.version }) {
-		if err := b.record(signedIn, m.Slot, m.version, ""); err != nil {
+	if !hasEvent(events, signedIn, m.version) {
+		err := b.db.Write(store.Change{Expected: []members.Row{m.Row}, Events: []store.Event{b.event(signedIn, m.Slot, m.version, "")}})
+		if errors.Is(err, store.ErrChanged) {
+			return "", ErrNotReady
+		} else if err != nil {
 			return "", err
 		}
 	}

@@ -26,7 +26,7 @@ const (
 	Printed State = "printed"
 	// Exported says that the current code is in a mail-merge file.
 	Exported State = "exported"
-	// Failed says that the address is dead, that its mail bounced, or that the mail server never answered.
+	// Failed says that the address is dead, that its mail bounced or is delayed, or that the mail server never answered.
 	Failed State = "failed"
 	// Claimed is a member who has used their codes.
 	Claimed State = "claimed"
@@ -57,7 +57,8 @@ const noSlot = store.NoSlot
 
 // The other kinds of event.
 const (
-	// reminded and reminderRefused are the outcomes of a reminder in the event's round.
+	// reminded and reminderRefused are the outcomes of a reminder in the event's round, which is 0 for a scheduled one.
+	reminderBegun   State = "reminder-begun"
 	reminded        State = "reminded"
 	reminderRefused State = "reminder-refused"
 	// deferred says that the mail server did not take a code, which may be tried again. The member's state stays.
@@ -67,8 +68,13 @@ const (
 	overQuota        State = "over-quota"
 	// bounced says that a mail which the server took has not arrived. Its detail is the mail's serial, a space and the reason.
 	bounced State = "bounced"
-	// offered says that a mail with the code was begun, to a member who was named.
+	// delayed is the same for one that may yet arrive. Earlier releases wrote bounced.
+	delayed State = "delayed"
+	// quoted says that a report shows a code which the member may hold. Its replacement is mailed, and if need be waits until then.
+	quoted State = "quoted"
+	// offered and drafted say that a mail or a file with the code was begun. The detail is the email address that it has, if any.
 	offered State = "offered"
+	drafted State = "drafted"
 	// repeated says that a mailing to everyone again began. It has no slot.
 	repeated State = "repeated"
 	// drawn names, in its detail, the order of as many slots as its number. It has no slot.
@@ -107,98 +113,6 @@ func (b *Book) record(kind State, slot, number int, detail string) error {
 	return b.db.Write(store.Change{Events: []store.Event{b.event(kind, slot, number, detail)}})
 }
 
-// sending is what a slot's events add up to.
-type sending struct {
-	// state is an index into States, and 0 before any event.
-	state, version, round uint8
-	// known is the last version of the code up to which the book has missed nothing that matters: it has
-	// itself got the receipt for each replacement since it last gave a code out.
-	known   uint8
-	mailbox mailbox
-	// asked is the last version of the code that the board was asked for.
-	asked uint8
-	// deferrals counts the mailings in a row in which the mail server did not take the code.
-	deferrals uint8
-	// isResumed says that this registrar no longer wants the member struck. The board cannot take a request back.
-	isResumed bool
-	// wantsCopy says that the member has asked for their letter again, since the code last went out.
-	wantsCopy bool
-	// hasEnvelope says that the desk has recorded one, and returned is the version of the last one's code.
-	hasEnvelope bool
-	returned    uint8
-	// cancelled is the version before which return codes are cancelled.
-	cancelled uint8
-	// at is the number of the event that set state.
-	at uint32
-}
-
-// sumUp returns what one slot's events add up to.
-func sumUp(history []store.Event) (s sending) {
-	for _, e := range history {
-		s.apply(e)
-	}
-	return s
-}
-
-// mailbox is what is known of a member's present email address.
-type mailbox uint8
-
-const (
-	mailboxUntried mailbox = iota
-	mailboxHasCode
-	mailboxRefused
-	mailboxBounced
-)
-
-func (m mailbox) hasFailed() bool { return m == mailboxRefused || m == mailboxBounced }
-
-func (s *sending) apply(e store.Event) {
-	kind := State(e.Kind)
-	switch kind {
-	case deferred, overQuota:
-		s.deferrals = min(s.deferrals+1, maxDeferrals)
-	case Mailed:
-		s.deferrals = 0
-		s.mailbox = mailboxHasCode
-	case Failed, reminderRefused:
-		s.deferrals = 0
-		s.mailbox = mailboxRefused
-	case bounced:
-		s.deferrals = 0
-		s.mailbox = mailboxBounced
-		kind = Failed
-	case readdressed:
-		s.deferrals = 0
-		s.mailbox = mailboxUntried
-	case reissued:
-		s.deferrals = 0
-		s.asked = max(s.asked, uint8(e.Number))
-	case resumed, struckOut:
-		s.isResumed = kind == resumed
-	case askedForCopy:
-		s.wantsCopy = true
-	case paperCancelled:
-		s.cancelled = max(s.cancelled, uint8(e.Number))
-	case returned:
-		s.hasEnvelope = true
-		s.returned = max(s.returned, uint8(e.Number))
-	}
-	// A reissue that was only begun may have failed, and been made again after this folder was copied.
-	isTaken := kind == reissueTaken || kind == reissued && e.Detail != onlyBegun
-	if kind == Mailed || kind == Printed || kind == Exported || isTaken && e.Number == int(s.known)+1 {
-		s.known = max(s.known, uint8(e.Number))
-	}
-	// A slow mailing may note an earlier code after a clerk has sent its replacement.
-	if state := slices.Index(States, kind); state >= 0 && e.Number >= int(s.version) {
-		s.state = uint8(state)
-		s.version = uint8(e.Number)
-		s.at = uint32(e.N)
-		s.wantsCopy = false
-	} else if kind == reminded || kind == reminderRefused {
-		s.round = uint8(e.Number)
-	}
-}
-
 // A member is a slot's member as the database and a view of the board have them.
 type member struct {
 	store.Entry
@@ -208,6 +122,14 @@ type member struct {
 	version    int
 	isDisputed bool
 }
+
+// wasMailed reports whether the member's present code has gone to their present address, which is not known to be dead.
+func (m member) wasMailed() bool {
+	return int(m.sent.version) == m.version && m.sent.mails > 0 && !m.sent.mailbox.isDead() && m.hasEmail()
+}
+
+// isQuoted reports whether a report has shown the member's present code.
+func (m member) isQuoted() bool { return m.sent.isQuoted && int(m.sent.version) == m.version }
 
 func (m member) hasEmail() bool { return m.Member().Mailbox() != "" }
 
@@ -222,11 +144,24 @@ const whyStranded = "mail has not reached them, and their letter has no postal a
 // isBeingReplaced reports whether the board was asked to replace the member's code, and does not show that it has.
 func (m member) isBeingReplaced() bool { return int(m.sent.asked) > m.version }
 
-// inDoubt reports whether the board shows a replacement that the book has missed. The book is then an old copy,
+// missedReplacement reports whether the board shows one that the book has missed. The book is then an old copy,
 // and may hold the very address from which the code was taken away.
-func (m member) inDoubt() bool { return m.state.canVote() && m.version > int(m.sent.known) }
+func (m member) missedReplacement() bool { return m.version > int(m.sent.known) }
 
-const doubt = "the code was replaced after this folder was copied, or while the election's servers gave no answer, so the addresses in it may be out of date"
+const whyMissed = "the code was replaced after this folder was copied, or while the election's servers gave no answer, so the addresses in it may be out of date"
+
+// inDoubt reports whether a person must look at a member's addresses before anything is sent to them.
+func (m member) inDoubt() bool {
+	return m.state.canVote() && (m.missedReplacement() || m.sent.isUnconfirmed)
+}
+
+// doubt says why, and what to do.
+func (m member) doubt() string {
+	if m.sent.isUnconfirmed {
+		return whyUnconfirmed
+	}
+	return whyMissed + ": confirm them, and then name the member with --member"
+}
 
 func (v *boardView) member(e store.Entry, sent sending) member {
 	return member{e, sent, v.state(e.Slot, sent), v.Versions[e.Slot], v.Disputed[e.Slot]}
@@ -241,14 +176,8 @@ func (b *Book) find(id string) (m member, events []store.Event, err error) {
 	if err != nil || !ok {
 		return m, nil, cmp.Or(err, fmt.Errorf("%w has the id %.80q", ErrNoMember, id))
 	}
-	var sent sending
-	err = b.db.EventsOf(entry.Slot, func(e store.Event) {
-		sent.apply(e)
-		if State(e.Kind) != reissueTaken {
-			events = append(events, e)
-		}
-	})
-	return b.view().member(entry, sent), events, err
+	events, err = b.eventsOf(entry.Slot)
+	return b.view().member(entry, sumUp(events)), events, err
 }
 
 // findAll returns the members with some ids, each once.
@@ -298,7 +227,7 @@ func (b *Book) readLedger() (*ledger, error) {
 		switch State(e.Kind) {
 		case Failed, deferred, overQuota:
 			l.reasons[e.Slot] = e.Detail
-		case bounced:
+		case bounced, delayed:
 			_, l.reasons[e.Slot] = splitBounce(e.Detail)
 		case Mailed, Printed, Exported:
 			delete(l.reasons, e.Slot)

@@ -15,7 +15,7 @@ import (
 type Status struct {
 	// Members counts the members in each state.
 	Members map[State]int `json:"members"`
-	// InDoubt counts the members who are waiting, and whose code was replaced after the book was copied.
+	// InDoubt counts the members who are waiting, and whose addresses a person must confirm.
 	InDoubt int `json:"in_doubt"`
 	// NeedLetters counts the other members who are waiting and have no email address.
 	NeedLetters int `json:"need_letters"`
@@ -23,6 +23,8 @@ type Status struct {
 	CanSignIn int `json:"can_sign_in,omitempty"`
 	// AskedAgain counts the members who have asked for a code that must be written to a file again.
 	AskedAgain int `json:"asked_again,omitempty"`
+	// AskedForMail counts those who have asked for one by mail, which has yet to go.
+	AskedForMail int `json:"asked_for_mail,omitempty"`
 	// Stranded counts the members whom mail has not reached, and whose letter has no postal address.
 	Stranded int `json:"stranded"`
 	// Disputed counts the members who are struck because the registrars have published them in different classes.
@@ -33,6 +35,10 @@ type Status struct {
 	Overtaken int `json:"overtaken"`
 	// Behind lists the registrars who have published fewer slots than the book has.
 	Behind []string `json:"behind"`
+	// NeedsConfirming says that no mailing begins until Confirm has been called.
+	NeedsConfirming bool `json:"needs_confirming,omitempty"`
+	// Ended says that the poll has closed or been stopped, so that nothing more can be done for anyone.
+	Ended bool `json:"ended,omitempty"`
 	// NeedsOfficer says that a change to the roll now also takes the officer's amendment.
 	NeedsOfficer bool `json:"needs_officer"`
 }
@@ -46,6 +52,12 @@ func (b *Book) Status(ctx context.Context) (Status, error) {
 		return Status{}, err
 	}
 	s := Status{Members: map[State]int{}, Behind: b.behind(), NeedsOfficer: b.NeedsOfficer()}
+	g, err := b.gaps()
+	if err != nil {
+		return Status{}, err
+	}
+	s.NeedsConfirming = g.needsConfirming
+	s.Ended = b.view().isEnding()
 	s.Owed = b.view().holds.undone
 	s.Overtaken = b.view().holds.claimed
 	for _, state := range States {
@@ -55,6 +67,8 @@ func (b *Book) Status(ctx context.Context) (Status, error) {
 		s.Members[m.state]++
 		if m.state == Waiting && b.needsOnlySignIn(m) {
 			s.CanSignIn++
+		} else if m.awaitsMail() {
+			s.AskedForMail++
 		} else if m.awaitsCopy() {
 			s.AskedAgain++
 		} else if m.state == Waiting && m.inDoubt() {
@@ -118,7 +132,7 @@ func (b *Book) List(ctx context.Context, keep func(State) bool, use func(Standin
 func (l *ledger) reasonFor(m member) string {
 	switch {
 	case m.inDoubt():
-		return doubt
+		return m.doubt()
 	case m.state == Held:
 		return whyHeld
 	case m.isDisputed:

@@ -131,3 +131,12 @@ var forPaper = map[string]Phrases{
 		"paper_reopen":    "Reabrir as candidaturas",
 	},
 }
+
+var paperInDoubt = map[string]string{
+	"en": "A ballot paper that was posted with an earlier return code may not count, so please vote again if you have sent one.",
+	"es": "Es posible que una papeleta enviada con un código de retorno anterior no se cuente. Si ya envió una, vuelva a votar.",
+	"ar": "قد لا تُحتسب ورقة اقتراع أُرسلت برمز إرجاع سابق، فإن كنت قد أرسلت ورقة فصوّت من جديد.",
+	"fr": "Un bulletin posté avec un ancien code de retour risque de ne pas compter. Si vous en avez envoyé un, votez de nouveau.",
+	"de": "Ein Stimmzettel, der mit einem früheren Rücksendecode geschickt wurde, zählt möglicherweise nicht. Stimmen Sie in diesem Fall bitte erneut ab.",
+	"pt": "Uma cédula enviada com um código de retorno anterior pode não ser contada. Se você já enviou uma, vote de novo.",
+}

@@ -5,6 +5,7 @@
 package wording
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"regexp"
@@ -50,6 +51,13 @@ func In(language, main string, officer map[string]Phrases) Phrases {
 		}
 	}
 	return phrases
+}
+
+// PaperInDoubt returns, in a language, the sentence for a member whose paper may yet be cancelled. No manifest can replace it.
+func PaperInDoubt(language, main string) string {
+	base, _, _ := strings.Cut(language, "-")
+	mainBase, _, _ := strings.Cut(main, "-")
+	return cmp.Or(paperInDoubt[base], paperInDoubt[mainBase], paperInDoubt["en"])
 }
 
 // Missing returns the phrases that a reader of a language would get in another.

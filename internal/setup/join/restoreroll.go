@@ -71,9 +71,28 @@ func AddBackup(key *partykey.Key, path string, warn func(error)) (err error) {
 	return errors.Join(err, book.Close())
 }
 
-// BackUpSlots saves a book's published slots beside each backup of a registrar that has joined, was restored or has used AddBackup
-// in the working folder. It warns of a backup that is gone, and fails if all are. It never replaces more slots by fewer.
+// BackUpSlots saves a book's published slots and its corrections beside each backup. It never replaces more slots by fewer.
 func BackUpSlots(book *registrar.Book) error {
+	id := book.Identity()
+	return besideEachBackup(book, func(backup string, own node.Channel) error {
+		path := slotsPath(id, backup)
+		if held, err := backedUpSlots(id, backup).Count(); err == nil && held > min(book.Owned(), book.Len()) {
+			return fmt.Errorf("%s has more slots than the folder %s, and is kept: restore from that backup, with --members", path, rollFolder)
+		} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			path = electionsSlotsPath(id, backup)
+		}
+		if err := writeSlots(path, own, book.WritePublishedSlots); err != nil {
+			return fmt.Errorf(notSaved, err)
+		}
+		return writeCorrections(book, backup, own)
+	})
+}
+
+const notSaved = "the order of the slots was not saved beside the backup, nor any correction, so attach that, and run 'hustings join' again with its name, or make a new one with 'hustings keys backup': %w"
+
+// besideEachBackup calls save for each backup of a registrar that has joined, was restored or has used AddBackup
+// in the working folder. It warns of a backup that is gone, and fails if all are.
+func besideEachBackup(book *registrar.Book, save func(backup string, own node.Channel) error) error {
 	id := book.Identity()
 	steps, errSteps := ReadSteps(".")
 	joined, byHand := steps.Role == election.Registrar && steps.Election == id.Election.ID, steps.Election == election.Hash{} && len(steps.Backups) > 0
@@ -81,32 +100,21 @@ func BackUpSlots(book *registrar.Book) error {
 		return nil
 	}
 	own, errChannel := id.Channel(id.Self)
-	backups := slices.DeleteFunc(steps.Backups, func(path string) bool {
-		_, err := os.Stat(path)
-		gone := errors.Is(err, fs.ErrNotExist)
-		if gone {
-			book.Warn(fmt.Errorf("the backup %s is not there, so its slots are out of date: if you keep it, attach it and run 'hustings roll publish'", path))
-		}
-		return gone
-	})
-	err := errors.Join(errSteps, errChannel)
-	if err == nil && len(backups) == 0 {
-		err = errors.New("this folder knows of none that exists")
-	} else if err == nil {
-		for _, backup := range backups {
-			path := slotsPath(id, backup)
-			if held, errHeld := backedUpSlots(id, backup).Count(); errHeld == nil && held > min(book.Owned(), book.Len()) {
-				return fmt.Errorf("%s has more slots than the folder %s, and is kept: restore from that backup, with --members", path, rollFolder)
-			} else if errHeld != nil && !errors.Is(errHeld, fs.ErrNotExist) {
-				path = electionsSlotsPath(id, backup)
-			}
-			err = errors.Join(err, writeSlots(path, own, book.WritePublishedSlots))
+	if err := errors.Join(errSteps, errChannel); err != nil {
+		return fmt.Errorf(notSaved, err)
+	}
+	var outcomes []error
+	for _, backup := range steps.Backups {
+		if _, err := os.Stat(backup); errors.Is(err, fs.ErrNotExist) {
+			book.Warn(fmt.Errorf("the backup %s is not there, so its slots are out of date: if you keep it, attach it and run 'hustings roll publish'", backup))
+		} else {
+			outcomes = append(outcomes, save(backup, own))
 		}
 	}
-	if err != nil {
-		return fmt.Errorf("the order of the slots was not saved beside the backup, so attach that, and run 'hustings join' again with its name, or make a new one with 'hustings keys backup': %w", err)
+	if len(outcomes) == 0 {
+		return fmt.Errorf(notSaved, errors.New("this folder knows of none that exists"))
 	}
-	return nil
+	return errors.Join(outcomes...)
 }
 
 // restoreRoll imports the member list into the slots that it had, and checks the result against the board.
@@ -117,7 +125,7 @@ func (j *joining) restoreRoll(ctx context.Context, id *node.Identity) (err error
 	j.say("No clerk can sign in to the help desk until 'hustings roll desk add' gives them a new credential.")
 	if j.Import == nil {
 		j.say("Now put back your copy of the folder %s, and run 'hustings roll accept-copy'. Without one, give this command again with --members and the member list.", rollFolder)
-		j.say("Make again any correction of an address that is later than that copy, before you send a code.")
+		j.say("Make again any correction of an address that is later than that copy, and run 'hustings roll confirm', before you send a code.")
 		return nil
 	}
 	book, err := registrar.Open(rollFolder, setup.Files.KeyDir, id)
@@ -130,6 +138,10 @@ func (j *joining) restoreRoll(ctx context.Context, id *node.Identity) (err error
 	if o.OwnSlots {
 		o.Slots = backedUpSlots(id, j.Backup)
 	}
+	o.Corrections, err = backedUpCorrections(id, j.Backup)
+	if err != nil {
+		return err
+	}
 	if err := j.Import(ctx, book, o); err != nil {
 		return fmt.Errorf("%w\nGive the member list that you last imported. Any other registrar can also write a slot file for --slots, with 'hustings roll slots'", err)
 	}
@@ -140,6 +152,7 @@ func (j *joining) restoreRoll(ctx context.Context, id *node.Identity) (err error
 		return err
 	}
 	j.say("The roll of %d members is restored, with the same codes. The history of what was sent is not, so 'hustings roll send' would mail everyone again.", book.Len())
+	j.say("The roll lacks any correction that was made while the backup was not attached. Make those again, and then run 'hustings roll confirm', before you send a code.")
 	return nil
 }
 
@@ -171,12 +184,16 @@ func writeSlots(path string, own node.Channel, slots registrar.SlotFile) error {
 }
 
 func backedUpSlots(id *node.Identity, backup string) registrar.SlotFile {
+	return sealedFile(id, slotsPath(id, backup))
+}
+
+func sealedFile(id *node.Identity, path string) registrar.SlotFile {
 	return func(w io.Writer) error {
 		own, err := id.Channel(id.Self)
 		if err != nil {
 			return err
 		}
-		file, err := durable.Open(slotsPath(id, backup), os.O_RDONLY)
+		file, err := durable.Open(path, os.O_RDONLY)
 		if err != nil {
 			return err
 		}

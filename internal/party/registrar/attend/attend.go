@@ -1,7 +1,7 @@
 // Package attend does what a registrar owes members while no person is there: it answers the requests from its code page, and
 // sends the scheduled reminders. It listens on no port, and only connects to the board, the page, the portal and the mail server.
 //
-// It keeps nothing but what the book records, so it can be stopped and started at any time. A request that it has not yet answered is then lost.
+// It keeps nothing but what the book records, so it can be stopped and started at any time. Only a request that it has not yet looked up is then lost.
 package attend
 
 import (
@@ -43,6 +43,8 @@ type attendant struct {
 	Config
 	// warnings maps each job to the *rate.Sometimes of its warnings, since strangers can cause any number.
 	warnings sync.Map
+	// unmailed has as its keys the ids of the members whose lost code did not go at the first try.
+	unmailed sync.Map
 }
 
 // Run attends until ctx ends or the election has its result. It fails only at its start: any later failure is reported, and tried again.
@@ -71,6 +73,7 @@ func Run(ctx context.Context, config Config) error {
 	default:
 		backlog := make(chan string, maxBacklog)
 		jobs.Go(func() { a.resend(ctx, backlog) })
+		jobs.Go(func() { a.retryMails(ctx) })
 		a.serveForm(ctx, backlog)
 	}
 	return nil

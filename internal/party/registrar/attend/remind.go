@@ -39,7 +39,7 @@ func (a *attendant) sendRound(ctx context.Context, round int) (whole bool) {
 	isOvertaken := func() bool { return ctx.Err() != nil || a.Book.DueRound(time.Now()) != round }
 	passes := 0
 	for pause := firstRetry; !isOvertaken(); pause = min(2*pause, lastRetry) {
-		tally, err := a.Book.Remind(ctx, a.Mail, round, a.Letter)
+		tally, err := a.Book.RemindAsScheduled(ctx, a.Mail, round, a.Letter)
 		tally.Troubles = nil // A service's log names no member.
 		a.Say("Reminder %d. %s", round, tally)
 		if err == nil {

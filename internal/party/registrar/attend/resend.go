@@ -12,7 +12,7 @@ import (
 	"hustings/internal/util/wait"
 )
 
-// maxBacklog is the most requests that wait for a look-up, and the most members who wait for the mail server.
+// maxBacklog is the most requests that wait for a look-up.
 const maxBacklog = 100_000
 
 // serveForm never waits for a look-up or a mail. If it did, the room that the page has left would show who is a member.
@@ -34,9 +34,7 @@ func (a *attendant) resend(ctx context.Context, backlog <-chan string) {
 		if asked.Copies > 0 {
 			a.writeCopies(ctx, asked.Copies)
 		}
-		for ids := range slices.Chunk(asked.Mails, registrar.MaxResent) {
-			a.mailAgain(ctx, ids)
-		}
+		a.mailAgain(ctx, asked.Mails)
 	}
 }
 
@@ -66,22 +64,52 @@ func (a *attendant) writeCopies(ctx context.Context, n int) {
 	}
 }
 
-// mailAgain keeps trying while the mail server or the board is down. A mail that is put off is left for its member to ask for again.
+const notResent = "codes that were asked for again have not gone"
+
+// mailAgain tries some members' mails once, and leaves those that do not go to retryMails.
 func (a *attendant) mailAgain(ctx context.Context, ids []string) {
-	const job = "codes that were asked for again have not gone"
-	if a.Mail == nil {
-		a.warn(job, errors.New("give --smtp and --from"))
+	if a.Mail == nil && len(ids) > 0 {
+		a.warn(notResent, errors.New("give --smtp and --from"))
 		return
 	}
-	for pause := lookEvery; ctx.Err() == nil; pause = min(2*pause, 5*time.Minute) {
-		tally, err := a.Book.Resend(ctx, a.Mail, ids, a.Letter)
+	for part := range slices.Chunk(ids, registrar.MaxResent) {
+		tally, err := a.Book.Resend(ctx, a.Mail, part, a.Letter)
 		if tally.Total > 0 {
 			a.Say("Codes that were asked for again: %d. Mailed: %d.", tally.Total, tally.Sent)
 		}
-		if err == nil || ctx.Err() != nil {
-			return
+		if err != nil && ctx.Err() == nil {
+			a.warn(notResent, err)
 		}
-		a.warn(job, err)
+		if err == nil && tally.Sent == tally.Total {
+			continue
+		}
+		for _, id := range part {
+			a.unmailed.Store(id, nil)
+		}
+	}
+}
+
+// retryMails keeps trying the mails that have not gone, also in an earlier run, until ctx ends. No new request waits for it.
+func (a *attendant) retryMails(ctx context.Context) {
+	const longestPause = 5 * time.Minute
+	ids, err := a.Book.AllAwaitingMail()
+	if err != nil {
+		a.warn(notResent, fmt.Errorf("run 'hustings roll send' for any from before this start: %w", err))
+	}
+	for pause := lookEvery; ctx.Err() == nil; ids = a.takeUnmailed() {
+		a.mailAgain(ctx, ids)
+		pause = min(2*pause, longestPause)
+		if len(ids) == 0 {
+			pause = lookEvery
+		}
 		wait.Sleep(ctx, pause)
 	}
+}
+
+func (a *attendant) takeUnmailed() (ids []string) {
+	for id := range a.unmailed.Range {
+		a.unmailed.Delete(id)
+		ids = append(ids, id.(string))
+	}
+	return ids
 }

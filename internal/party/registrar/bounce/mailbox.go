@@ -33,10 +33,19 @@ func Read(path string, use func(file string, mail []byte) error) error {
 	isMaildir := slices.ContainsFunc(entries, func(e fs.DirEntry) bool { return e.IsDir() && e.Name() == "cur" })
 	for _, e := range entries {
 		// A Maildir's own files are its server's indexes, and tmp holds mail that is still arriving.
-		if isMaildir && (!e.IsDir() || e.Name() == "tmp") || !e.IsDir() && (!e.Type().IsRegular() || strings.HasPrefix(e.Name(), ".")) {
+		if isMaildir && (!e.IsDir() || e.Name() == "tmp") || !e.IsDir() && strings.HasPrefix(e.Name(), ".") {
 			continue
 		}
-		if err := Read(filepath.Join(path, e.Name()), use); err != nil {
+		inner := filepath.Join(path, e.Name())
+		switch target, err := os.Stat(inner); {
+		case err != nil:
+			return err
+		case target.IsDir() && !e.IsDir():
+			return fmt.Errorf("%s is a link to a folder: name that folder itself, and move the link away", inner)
+		case !target.IsDir() && !target.Mode().IsRegular():
+			continue
+		}
+		if err := Read(inner, use); err != nil {
 			return err
 		}
 	}

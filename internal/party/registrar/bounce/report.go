@@ -16,6 +16,8 @@ import (
 	"mime/multipart"
 	"net/mail"
 	"net/textproto"
+	"regexp"
+	"slices"
 	"strings"
 )
 
@@ -68,6 +70,9 @@ func Parse(data []byte) (*Report, error) {
 			report.HasText = report.HasText || !isOnlyHeaders(kind, body)
 		case kind == "message/delivery-status" || kind == "message/global-delivery-status":
 			report = parseFields(body)
+			if report == nil {
+				return nil, ErrOtherForm
+			}
 		}
 	}
 	if report == nil {
@@ -102,16 +107,25 @@ func isOnlyHeaders(kind string, body []byte) bool {
 	return (kind == "text/rfc822-headers" || kind == "message/global-headers") && !bytes.Contains(lines, []byte("\n\n"))
 }
 
-// parseFields reads a group of fields for the whole mail, and then one for each recipient. It returns nil if none says what was done.
+// actions are those of RFC 3464, section 2.3.3. A comment may follow one.
+var (
+	actions   = []string{"failed", "delayed", "delivered", "relayed", "expanded"}
+	firstWord = regexp.MustCompile(`^[a-z]+`)
+)
+
+// parseFields reads a group of fields for the whole mail, and then one for each recipient. It returns nil
+// if none says what was done, or if one says it in a word that the standard lacks and no other tells of trouble.
 func parseFields(body []byte) *Report {
-	report, hasAction := new(Report), false
+	report, hasAction, hasUnknown := new(Report), false, false
 	groups := textproto.NewReader(bufio.NewReader(bytes.NewReader(body)))
 	for more := true; more; {
 		fields, err := groups.ReadMIMEHeader()
 		more = err == nil
 		report.EnvelopeID = cmp.Or(report.EnvelopeID, fields.Get("Original-Envelope-Id"))
-		action, _, _ := strings.Cut(strings.ToLower(fields.Get("Action")), " ")
-		hasAction = hasAction || action != ""
+		written := strings.ToLower(fields.Get("Action"))
+		action := firstWord.FindString(written)
+		hasAction = hasAction || written != ""
+		hasUnknown = hasUnknown || written != "" && !slices.Contains(actions, action)
 		if report.Failed || action != "failed" && action != "delayed" {
 			continue
 		}
@@ -121,7 +135,7 @@ func parseFields(body []byte) *Report {
 		report.Destination = untyped(fields.Get("Final-Recipient"))
 		report.Reason = cmp.Or(untyped(fields.Get("Diagnostic-Code")), fields.Get("Status"))
 	}
-	if !hasAction {
+	if !hasAction || hasUnknown && !report.Failed && !report.Delayed {
 		return nil
 	}
 	return report

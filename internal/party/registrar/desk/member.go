@@ -71,6 +71,9 @@ func (d *desk) outcome(h *registrar.History) string {
 	if h.Recalled {
 		next = " The old code no longer works. Now " + send + " the new one."
 	}
+	if h.Recalled && h.PaperCancelled {
+		next += " Tell the member that the ballot paper which went to the old address is cancelled."
+	}
 	return map[registrar.Action]string{
 		registrar.Mailing:    h.Events[len(h.Events)-1].What,
 		registrar.Printing:   "The letter with the code is ready.",
@@ -87,7 +90,7 @@ func editIn(form url.Values) registrar.Edit {
 	read := func(prefix string) registrar.Addresses {
 		return registrar.Addresses{Email: form.Get(prefix + "email"), Postal: strings.ReplaceAll(form.Get(prefix+"address"), "\r\n", "\n")}
 	}
-	return registrar.Edit{Shown: read("shown-"), Typed: read("")}
+	return registrar.Edit{Shown: read("shown-"), Typed: read(""), Paper: registrar.PaperChoice(form.Get("paper"))}
 }
 
 func (d *desk) letter(w http.ResponseWriter, r *http.Request, p page) {

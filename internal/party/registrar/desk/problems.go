@@ -24,6 +24,8 @@ func explain(err error) string {
 	switch {
 	case errors.As(err, new(surprise)):
 		return "Nothing was saved, since " + err.Error() + ". If that is right, tick the box above the button, and save again."
+	case errors.Is(err, registrar.ErrVoidsEnvelope):
+		return "Nothing was saved, since " + err.Error() + ". Ask whether the member posted it, choose below whether it still counts, and save again."
 	case errors.Is(err, registrar.ErrUnconfirmed):
 		return "Take care: the election's servers have not confirmed the change, and may yet make it. In a few minutes, replace the code once more, and then send it."
 	case errors.Is(err, registrar.ErrBeingReplaced):

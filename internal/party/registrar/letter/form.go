@@ -34,6 +34,8 @@ type Form struct {
 
 	e     *election.Election
 	hosts site.Hosts
+	// isFirst says that the form is the first registrar's.
+	isFirst bool
 	// texts has one item for each of the election's languages, the main one first.
 	texts     []*Text
 	languages *Languages
@@ -45,6 +47,7 @@ type Text struct {
 	Title, Introduction string
 	Opens, Closes       string
 	phrases             wording.Phrases
+	paperInDoubt        string
 	// ballot is nil unless the letters include the ballot paper.
 	ballot *election.Wording
 }
@@ -55,7 +58,7 @@ func NewForm(e *election.Election, network *addressbook.Network, registrar int, 
 	f := &Form{
 		Fingerprint: e.Fingerprint(), Registrar: e.Registrars[registrar].Name, Contact: o.Contact,
 		Boards: slices.DeleteFunc(network.MembersURLs(e, e.HostRole()), func(u string) bool { return u == "" }),
-		e:      e, hosts: site.NewHosts(e, network), languages: NewLanguages(e),
+		e:      e, hosts: site.NewHosts(e, network), languages: NewLanguages(e), isFirst: registrar == 0,
 	}
 	if len(f.Boards) == 0 {
 		return nil, errors.New("the address book has no public URL for any node that serves members, so a letter cannot say where to vote")
@@ -92,7 +95,7 @@ func (f Form) Amended(deadline int64, corrections []*election.Correct) *Form {
 		f.texts = append(f.texts, &Text{
 			Tag: tag, Title: e.Wording(entries, tag).Title, Introduction: translate(e.Introduction),
 			Opens: FormatTime(e, e.Opens, tag), Closes: FormatTime(e, deadline, tag),
-			phrases: wording.In(tag, e.Language, e.Mail),
+			phrases: wording.In(tag, e.Language, e.Mail), paperInDoubt: wording.PaperInDoubt(tag, e.Language),
 		})
 	}
 	return &f

@@ -35,11 +35,21 @@ type Letter struct {
 	Reissued bool
 	// ReturnCode goes back with a paper ballot. It is empty if the election takes none.
 	ReturnCode string
-	// PaperCancelled says that an earlier return code no longer counts.
-	PaperCancelled bool
+	// EarlierPaper is what the member must be told of a paper with an earlier return code.
+	EarlierPaper Fate
 
 	class int
 }
+
+// Fate is what has become of a ballot paper.
+type Fate uint8
+
+// A paper is Undecided until a person has said whether it counts.
+const (
+	Kept Fate = iota
+	Undecided
+	Cancelled
+)
 
 // Plain returns a letter that holds no code, to the member in a slot.
 func (f *Form) Plain(m members.Member, slot int) Letter {
@@ -145,14 +155,22 @@ type paragraph struct {
 
 // Personal says whose the code is, and what it replaces.
 func (l Letter) Personal() string {
-	text := l.Say("personal")
+	return strings.TrimSuffix(l.Say("personal")+" "+l.Replaces(), " ")
+}
+
+// Replaces says what has become of the member's earlier code and paper, if anything.
+func (l Letter) Replaces() string {
+	var sentences []string
 	if l.Reissued {
-		text += " " + l.Say("reissued")
+		sentences = append(sentences, l.Say("reissued"))
 	}
-	if l.PaperCancelled {
-		text += " " + l.Say("paper_reissued")
+	switch l.EarlierPaper {
+	case Cancelled:
+		sentences = append(sentences, l.Say("paper_reissued"))
+	case Undecided:
+		sentences = append(sentences, l.paperInDoubt)
 	}
-	return text
+	return strings.Join(sentences, " ")
 }
 
 // Mail returns the letter as a mail.
@@ -270,13 +288,13 @@ func (f *Form) WriteMerge(w io.Writer, letters iter.Seq[Letter]) error {
 	if f.e.TakesPaper() {
 		header = append(header, "return_code")
 	}
-	rows := sheet.NewWriter(w, header...)
+	rows := sheet.NewWriter(w, append(header, "notice")...)
 	for l := range letters {
 		var spare [2]site.Link
 		copy(spare[:], l.Spare)
 		cells := []string{l.ID, l.Name, l.Mailbox(), l.Address, l.Code, l.Own.URL, l.Fingerprint, l.Title, l.Closes, strings.Join(l.Others, "; "), l.Tag, l.Class,
 			spare[0].URL, spare[1].URL, l.Check.URL, l.ReturnCode}
-		rows.InertRow(cells[:len(header)]...)
+		rows.InertRow(append(cells[:len(header)], l.Replaces())...)
 	}
 	return rows.Flush()
 }

@@ -133,7 +133,7 @@ func TestTextStaysText(t *testing.T) {
 		t.Fatal(err)
 	}
 	rows, err := csv.NewReader(strings.NewReader(out.String())).ReadAll()
-	want := []string{"'" + l.ID, "'" + l.Name, "", l.Address, l.Code, l.Own.URL, l.Fingerprint, "'" + l.Title, l.Closes, "'-1<script>", "en", "", l.Spare[0].URL, "", l.Check.URL}
+	want := []string{"'" + l.ID, "'" + l.Name, "", l.Address, l.Code, l.Own.URL, l.Fingerprint, "'" + l.Title, l.Closes, "'-1<script>", "en", "", l.Spare[0].URL, "", l.Check.URL, ""}
 	if err != nil || len(rows) != 2 || !slices.Equal(rows[1], want) {
 		t.Errorf("got %q, %v", rows, err)
 	}

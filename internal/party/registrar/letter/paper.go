@@ -81,7 +81,7 @@ func (l Letter) paperContest(c election.Contest, withdrawn []int) paperContest {
 
 // mailedReturnCode is for a member who gets their ballot paper from the first registrar, and only a mail from this one.
 func (l Letter) mailedReturnCode() paragraph {
-	if l.ReturnCode == "" || l.ballot != nil {
+	if l.ReturnCode == "" || l.isFirst {
 		return paragraph{}
 	}
 	return paragraph{Text: l.Say("paper_code"), Value: l.ReturnCode}

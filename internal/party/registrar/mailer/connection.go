@@ -1,6 +1,7 @@
 package mailer
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -32,8 +33,10 @@ type connection struct {
 	*relay
 	// delivered says that the server has taken a mail on it.
 	delivered bool
-	socket    *socket
-	client    *smtp.Client
+	// patience, if not 0, shortens the wait for each reply before a mail's text.
+	patience time.Duration
+	socket   *socket
+	client   *smtp.Client
 }
 
 // offer hands the server a mail. Servers hang up on idle or long connections,
@@ -45,10 +48,10 @@ func (c *connection) offer(ctx context.Context, m Mail) (stage, error) {
 		return at, nil
 	}
 	v := judge(err, at)
-	if v != dead && v != putOff || c.client == nil || c.allow(commandTimeout) != nil || c.client.Reset() != nil {
+	if v != dead && v != putOff || c.client == nil || c.allowCommand() != nil || c.client.Reset() != nil {
 		c.hangUp()
 	}
-	if used && v == busy && at < sent && ctx.Err() == nil {
+	if used && v == busy && at < sent && !isSilence(err) && ctx.Err() == nil {
 		return c.offer(ctx, m)
 	}
 	return at, err
@@ -56,7 +59,7 @@ func (c *connection) offer(ctx context.Context, m Mail) (stage, error) {
 
 func (c *connection) offerOnce(ctx context.Context, m Mail) (stage, error) {
 	if c.socket == nil {
-		conn, err := (&net.Dialer{Timeout: dialTimeout}).DialContext(ctx, "tcp", c.address)
+		conn, err := (&net.Dialer{Timeout: cmp.Or(c.patience, dialTimeout)}).DialContext(ctx, "tcp", c.address)
 		if err != nil {
 			return opening, err
 		}
@@ -64,7 +67,7 @@ func (c *connection) offerOnce(ctx context.Context, m Mail) (stage, error) {
 	}
 	open := c.socket
 	defer context.AfterFunc(ctx, func() { time.AfterFunc(finishTime, func() { _ = open.Close() }) })()
-	if err := c.allow(commandTimeout); err != nil {
+	if err := c.allowCommand(); err != nil {
 		return opening, err
 	}
 	if c.client == nil {
@@ -119,7 +122,7 @@ func (c *connection) command(steps []step) (stage, error) {
 		together = len(steps)
 	}
 	for group := range slices.Chunk(steps, together) {
-		if err := c.allow(commandTimeout); err != nil {
+		if err := c.allowCommand(); err != nil {
 			return group[0].at, err
 		}
 		var lines []string
@@ -182,6 +185,8 @@ func (c *connection) allow(d time.Duration) error {
 	c.socket.read = 0
 	return c.socket.SetDeadline(time.Now().Add(d))
 }
+
+func (c *connection) allowCommand() error { return c.allow(cmp.Or(c.patience, commandTimeout)) }
 
 // socket bounds what a server can make package smtp hold in memory.
 type socket struct {

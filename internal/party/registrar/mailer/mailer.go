@@ -14,11 +14,13 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
+	"math"
 	"net"
 	"net/mail"
 	"net/url"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -49,6 +51,8 @@ type Config struct {
 	Connections int
 	// Pause is the first wait after the server has asked for one. The default is a second.
 	Pause time.Duration
+	// Patience is how long a mail waits for a relay to begin on it, if another could. The default is 15 seconds.
+	Patience time.Duration
 	// Warn, if not nil, is told of a relay that a mailing goes on without.
 	Warn func(error)
 }
@@ -63,10 +67,10 @@ const (
 
 // Server is the relays to send through.
 type Server struct {
-	relays      []*relay
-	connections int
-	pause       time.Duration
-	warn        func(error)
+	relays          []*relay
+	connections     int
+	pause, patience time.Duration
+	warn            func(error)
 }
 
 // A relay is one SMTP server, and the sender's account there.
@@ -77,6 +81,16 @@ type relay struct {
 	user, password string
 	from           *mail.Address
 	limiter        *rate.Limiter
+	// silentAt is when the server last failed to answer, in any mailing. It is nil once it has answered.
+	silentAt atomic.Pointer[time.Time]
+}
+
+// A relay that has kept a mail waiting for its server's patience, while another could take it, is left alone for restTime.
+const restTime = 5 * time.Minute
+
+func (r *relay) isSilent() bool {
+	at := r.silentAt.Load()
+	return at != nil && time.Since(*at) < restTime
 }
 
 // New checks a configuration. It makes no connection.
@@ -87,7 +101,7 @@ func New(c Config) (*Server, error) {
 	if !(c.Rate >= 0) || c.Connections < 0 || c.Connections > MaxConnections {
 		return nil, fmt.Errorf("the rate must be above 0, and the connections from 1 to %d", MaxConnections)
 	}
-	s := &Server{connections: cmp.Or(c.Connections, DefaultConnections), pause: cmp.Or(c.Pause, time.Second), warn: c.Warn}
+	s := &Server{connections: cmp.Or(c.Connections, DefaultConnections), pause: cmp.Or(c.Pause, time.Second), patience: cmp.Or(c.Patience, 15*time.Second), warn: c.Warn}
 	if s.warn == nil {
 		s.warn = func(error) {}
 	}
@@ -145,3 +159,8 @@ func newRelay(address string, c Config) (*relay, error) {
 
 // Sender returns the address that mail comes from.
 func (s *Server) Sender() string { return s.relays[0].from.Address }
+
+// PerSecond returns the most mails that go in a second, and at least 1.
+func (s *Server) PerSecond() int {
+	return int(max(1, min(math.MaxInt32, float64(s.relays[0].limiter.Limit())*float64(len(s.relays)))))
+}

@@ -4,6 +4,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"net"
 	"net/textproto"
 	"regexp"
 )
@@ -76,4 +77,9 @@ func describe(err error) string {
 		return err.Error()
 	}
 	return fmt.Sprintf("%d %s", reply.Code, reply.Msg)
+}
+
+func isSilence(err error) bool {
+	failure, ok := errors.AsType[net.Error](err)
+	return ok && failure.Timeout()
 }

@@ -64,6 +64,7 @@ type mailing[T any] struct {
 	held []*job[T]
 	// relaysLeft counts the relays that have a connection.
 	relaysLeft atomic.Int64
+	standings  map[*relay]*standing
 }
 
 // standing is how one relay has done in a mailing.
@@ -79,16 +80,18 @@ type standing struct {
 // Send stops when the last has done so, when a relay refuses the sender outright, or when done fails.
 // It then reports the mails that had been put off, and leaves out those that no relay has seen.
 func Send[T any](ctx context.Context, s *Server, mails iter.Seq2[T, Mail], done func(T, *Failure) error) error {
-	m := &mailing[T]{Server: s, done: done, offers: make(chan *job[T]), returns: make(chan *job[T])}
+	m := &mailing[T]{Server: s, done: done, offers: make(chan *job[T]), returns: make(chan *job[T]), standings: map[*relay]*standing{}}
 	m.relaysLeft.Store(int64(len(s.relays)))
 	group, running := errgroup.WithContext(ctx)
 	running, finish := context.WithCancelCause(running)
 	defer finish(nil)
 	for _, r := range s.relays {
-		shared := new(standing)
-		shared.connected.Store(int64(s.connections))
+		m.standings[r] = new(standing)
+		m.standings[r].connected.Store(int64(s.connections))
+	}
+	for _, r := range s.relays {
 		for range s.connections {
-			group.Go(func() error { return m.work(running, finish, &connection{relay: r}, shared) })
+			group.Go(func() error { return m.work(running, finish, &connection{relay: r}, m.standings[r]) })
 		}
 	}
 	group.Go(func() error {
@@ -178,6 +181,9 @@ func (m *mailing[T]) reportHeld() error {
 func (m *mailing[T]) work(ctx context.Context, stop context.CancelCauseFunc, c *connection, s *standing) error {
 	defer c.quit()
 	for pushedBack := 0; ; {
+		for c.isSilent() && m.hasSpare(c.relay) && ctx.Err() == nil {
+			wait.Sleep(ctx, m.pause)
+		}
 		var j *job[T]
 		select {
 		case j = <-m.offers:
@@ -188,7 +194,7 @@ func (m *mailing[T]) work(ctx context.Context, stop context.CancelCauseFunc, c *
 			m.returns <- j
 			return nil
 		}
-		at, failure := c.offer(ctx, j.mail)
+		at, failure := m.offer(ctx, c, j.mail)
 		if failure != nil && ctx.Err() != nil {
 			m.returns <- j
 			return nil
@@ -211,6 +217,26 @@ func (m *mailing[T]) work(ctx context.Context, stop context.CancelCauseFunc, c *
 		}
 		wait.Sleep(ctx, m.pause<<(pushedBack-1))
 	}
+}
+
+// offer gives up on a silent relay early if another can take the mail, and remembers that for later mailings.
+func (m *mailing[T]) offer(ctx context.Context, c *connection, mail Mail) (stage, error) {
+	c.patience = 0
+	if m.hasSpare(c.relay) {
+		c.patience = m.patience
+	}
+	at, failure := c.offer(ctx, mail)
+	if failure == nil {
+		c.silentAt.Store(nil)
+	} else if isSilence(failure) && ctx.Err() == nil {
+		c.silentAt.Store(new(time.Now()))
+	}
+	return at, failure
+}
+
+// hasSpare reports whether the mailing has another relay than one, which has not been silent.
+func (m *mailing[T]) hasSpare(own *relay) bool {
+	return slices.ContainsFunc(m.relays, func(r *relay) bool { return r != own && !r.isSilent() && m.standings[r].connected.Load() > 0 })
 }
 
 // giveUp retires a connection, and returns an error if it was the mailing's last.

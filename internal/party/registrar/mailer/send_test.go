@@ -2,6 +2,7 @@ package mailer
 
 import (
 	"cmp"
+	"context"
 	"crypto/x509"
 	"errors"
 	"fmt"
@@ -335,5 +336,26 @@ func TestPipeliningAfterARefusal(t *testing.T) {
 	failed, err := send(t, Config{URLs: []string{s.start(t)}, Connections: 1}, some(4)...)
 	if members, mails := s.received(); err != nil || len(failed) != 1 || failed[1] != "550 5.1.1 no" || members != 3 || mails != 3 {
 		t.Errorf("%d members got %d mails, and %v failed: %v", members, mails, failed, err)
+	}
+}
+
+// The first relay takes connections, and never greets them.
+func TestASilentRelayHoldsUpNoMail(t *testing.T) {
+	silent, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer silent.Close()
+	working := &script{answer: func(*script, int, string) string { return "" }}
+	server, err := New(Config{URLs: []string{"smtp://" + silent.Addr().String(), working.start(t)}, From: "vote@example.org", Rate: 1e4, Pause: time.Millisecond, Patience: 3 * time.Second})
+	if err != nil {
+		t.Fatal(err)
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), commandTimeout/5)
+	defer cancel()
+	for range 50 {
+		if failure, err := server.SendOne(ctx, Mail{To: "ann@example.org"}); failure != nil || err != nil {
+			t.Fatal(failure, err)
+		}
 	}
 }

@@ -3,6 +3,7 @@ package store
 import (
 	"encoding/binary"
 	"fmt"
+	"strings"
 
 	"github.com/ncruces/go-sqlite3"
 
@@ -101,15 +102,45 @@ func (d *DB) Find(id string) (found Entry, ok bool, err error) {
 	return found, ok, err
 }
 
+const selectEvents = "SELECT n, slot, time, kind, number, detail, clerk, was, sum FROM events WHERE "
+
+// eventAt reads a row of selectEvents.
+func eventAt(s *sqlite3.Stmt) (Event, error) {
+	e := Event{s.ColumnInt64(0), s.ColumnInt(1), s.ColumnInt64(2), s.ColumnText(3), s.ColumnInt(4), s.ColumnText(5), s.ColumnText(6), members.Row(s.ColumnText(7))}
+	if s.ColumnInt64(8) != e.sum() {
+		return Event{}, errSum
+	}
+	return e, nil
+}
+
 func (d *DB) events(where string, arg int64, each func(Event)) error {
-	return d.step("SELECT n, slot, time, kind, number, detail, clerk, was, sum FROM events WHERE "+where, []int64{arg}, func(s *sqlite3.Stmt) error {
-		e := Event{s.ColumnInt64(0), s.ColumnInt(1), s.ColumnInt64(2), s.ColumnText(3), s.ColumnInt(4), s.ColumnText(5), s.ColumnText(6), members.Row(s.ColumnText(7))}
-		if s.ColumnInt64(8) != e.sum() {
-			return errSum
+	return d.step(selectEvents+where, []int64{arg}, func(s *sqlite3.Stmt) error {
+		e, err := eventAt(s)
+		if err == nil {
+			each(e)
 		}
-		each(e)
-		return nil
+		return err
 	})
+}
+
+// LastEvent returns the number of the last event, or 0.
+func (d *DB) LastEvent() (n int64, err error) {
+	err = d.scan("SELECT ifnull(max(n), 0) FROM events", nil, []any{&n}, nil)
+	return n, err
+}
+
+// EventsOfKinds is EventsAfter for some rare kinds. It returns the number of the last event that it has looked at.
+func (d *DB) EventsOfKinds(n int64, kinds []string, each func(Event)) (int64, error) {
+	const part = 1_000_000
+	var quoted []string
+	for _, kind := range kinds {
+		quoted = append(quoted, sqlite3.Quote(kind))
+	}
+	last, err := d.LastEvent()
+	for ; n < last && err == nil; n += part {
+		err = d.events(fmt.Sprintf("n > ? AND n <= %d AND kind IN (%s) ORDER BY n", min(n+part, last), strings.Join(quoted, ", ")), n, each)
+	}
+	return last, err
 }
 
 // EventsAfter gives each event after the nth to each, in order. It reads them in parts,

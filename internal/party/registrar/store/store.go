@@ -19,7 +19,6 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
-	"slices"
 	"sync"
 
 	"github.com/ncruces/go-sqlite3"
@@ -105,9 +104,7 @@ func open(ctx context.Context, path, owner, counts string, accept *Change) (*DB,
 	db.SetMaxOpenConns(connections)
 	db.SetMaxIdleConns(connections)
 	d := &DB{path: path, db: db}
-	d.writes = batch.New(batch.Options{Size: 256, Workers: 1, Pace: writePause}, func(changes []Change) []error {
-		return slices.Repeat([]error{d.commit(changes)}, len(changes))
-	})
+	d.writes = batch.New(batch.Options{Size: 256, Workers: 1, Pace: writePause}, d.commit)
 	err = d.explain(db.PingContext(ctx))
 	if err == nil {
 		err = d.admit(owner)

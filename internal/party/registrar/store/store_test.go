@@ -93,7 +93,7 @@ func TestCheckpointsAmongSeveralWriters(t *testing.T) {
 		defer d.Close()
 		working.Go(func() {
 			for range changes {
-				if err := d.commit([]Change{{Events: []Event{{Detail: strings.Repeat("x", 100_000)}}}}); err != nil {
+				if err := d.commit([]Change{{Events: []Event{{Detail: strings.Repeat("x", 100_000)}}}})[0]; err != nil {
 					t.Error(err)
 				}
 			}

@@ -35,7 +35,10 @@ type Change struct {
 	// Updated holds new details for members who are there. The change fails with
 	// ErrChanged unless the members in Expected are as it gives them, once the slots are dropped.
 	Updated, Expected []members.Row
-	Events            []Event
+	// Overtakes, if not nil, fails the change with ErrChanged if it is true of any event after the one numbered Since.
+	Overtakes func(Event) bool
+	Since     int64
+	Events    []Event
 	// Cleared holds duties to forget, and Owed new ones.
 	Cleared, Owed []Duty
 	// Owned and Tested can only raise the book's Facts.
@@ -46,10 +49,10 @@ type Change struct {
 // ErrChanged is the error of a change that was made from details which are out of date.
 var ErrChanged = errors.New("someone else has changed the member meanwhile")
 
-// Write makes a change. Several goroutines' changes share one sync, and fail together, unless they expect something.
+// Write makes a change. Several goroutines' changes share one sync.
 func (d *DB) Write(c Change) error {
-	if len(c.Expected)+c.Added.Count+c.Dropped > 0 {
-		return d.commit([]Change{c})
+	if c.Added.Count+c.Dropped > 0 {
+		return d.counted(c.apply)
 	}
 	failure, err := d.writes.Do(context.Background(), c)
 	return errors.Join(failure, err)
@@ -67,15 +70,22 @@ func (d *DB) Record(events []Event) error {
 	return nil
 }
 
-func (d *DB) commit(changes []Change) error {
-	return d.counted(func(c *sqlite3.Conn) error {
-		for _, change := range changes {
-			if err := change.apply(c); err != nil {
-				return err
+// commit makes some changes that add and drop no slot. One that is out of date fails alone.
+func (d *DB) commit(changes []Change) []error {
+	failures := make([]error, len(changes))
+	err := d.counted(func(c *sqlite3.Conn) error {
+		for i, change := range changes {
+			failures[i] = change.apply(c)
+			if failures[i] != nil && !errors.Is(failures[i], ErrChanged) {
+				return failures[i]
 			}
 		}
 		return nil
 	})
+	if err != nil {
+		return slices.Repeat([]error{err}, len(changes))
+	}
+	return failures
 }
 
 // Create makes a database for an owner, with a first change. The file has its name only once it
@@ -125,7 +135,11 @@ func createNamed(path, owner, name string, first Change) error {
 	})
 }
 
+// apply has written nothing when it returns ErrChanged, unless the change adds or drops slots.
 func (change Change) apply(c *sqlite3.Conn) error {
+	if err := change.checkNotOvertaken(c); err != nil {
+		return err
+	}
 	if change.Added.Count+change.Dropped > 0 {
 		if err := change.resize(c); err != nil {
 			return err
@@ -158,6 +172,24 @@ func (change Change) apply(c *sqlite3.Conn) error {
 		return errors.Join(s.BindInt(1, e.Slot), s.BindInt64(2, e.Time), s.BindText(3, e.Kind), s.BindInt(4, e.Number), s.BindText(5, e.Detail), s.BindText(6, e.Clerk),
 			s.BindInt64(7, e.sum()), s.BindText(8, string(e.Was)))
 	})
+}
+
+func (change Change) checkNotOvertaken(c *sqlite3.Conn) error {
+	if change.Overtakes == nil {
+		return nil
+	}
+	s, _, err := c.Prepare(selectEvents + "n > ?")
+	if err != nil {
+		return err
+	}
+	err = eachRow(s, []int64{change.Since}, func(s *sqlite3.Stmt) error {
+		e, err := eventAt(s)
+		if err == nil && change.Overtakes(e) {
+			return ErrChanged
+		}
+		return err
+	})
+	return cmp.Or(err, s.Close())
 }
 
 func expect(c *sqlite3.Conn, rows []members.Row) (err error) {

@@ -1,0 +1,228 @@
+package registrar_test
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"hustings/internal/party/registrar"
+	"hustings/internal/party/registrar/letter"
+	"hustings/internal/party/registrar/smtptest"
+	"hustings/internal/testkit/electiontest"
+)
+
+func only(ids ...string) registrar.Selection { return registrar.Selection{Members: ids} }
+
+// newPostalPoll takes paper, and its first registrar has postal addresses. Nothing has been sent.
+func newPostalPoll(t *testing.T) *poll {
+	t.Parallel()
+	p := editedPoll(t, numbered(0, 3), electiontest.TakePaper)
+	p.first.correct("id,address\nm0,1 Quay Street\nm1,2 Quay Street\nm2,3 Quay Street\n")
+	return p
+}
+
+// letterFor prints a member's letter, and returns it with its return code.
+func (o *office) letterFor(id string) (text, returnCode string) {
+	files, _, err := o.Letters(o.t.Context(), o.t.TempDir(), only(id), letter.Options{})
+	check(err)
+	text = read(files[0])
+	return text, printedReturnCode.FindStringSubmatch(text)[1]
+}
+
+func TestAnOldMailboxCannotVoteByPost(t *testing.T) {
+	p := newPostalPoll(t)
+	o := p.first
+	o.send(only("m0"))
+	if mail := o.smtp.Messages()[0].Body; mailedReturnCode.MatchString(mail) {
+		t.Errorf("the first registrar mailed its return code: %s", mail)
+	}
+	merged := o.exported(only("m1"))[0]
+	posted := o.exported(registrar.Selection{Members: []string{"m2"}, Postal: true})[0]
+	o.correct("id,email\nm1,one@example.org\nm2,two@example.org\n")
+	if p.counts(merged["return_code"]) || !p.counts(posted["return_code"]) || posted["email"] != "" {
+		t.Errorf("only the second of these should count: %v, %v", merged, posted)
+	}
+}
+
+// Release 5.0.0 mailed every member's return code. It corrected member 0, who had no letter, and member 1, who had one.
+func TestReturnCodesThatTheFifthReleaseMailed(t *testing.T) {
+	p := newPostalPoll(t)
+	o := p.first
+	o.send(everyone)
+	o.letterFor("m1")
+	var mailed []string
+	for _, id := range []string{"m0", "m1", "m2"} {
+		mailed = append(mailed, o.ReturnCodeOf(o.code(id)))
+	}
+	o.correct("id,email\nm0,zero@example.org\nm1,one@example.org\n")
+	o.send(everyone)
+	check(o.NoteUpgrade())
+	o.reopen()
+	o.correct("id,email\nm2,two@example.org\n")
+	if p.counts(mailed[0]) || p.counts(mailed[2]) {
+		t.Error("a return code works from an old mailbox")
+	}
+	before := len(o.smtp.Messages())
+	wantTally(t, o.send(everyone), 3, 0)
+	for _, mail := range o.smtp.Messages()[before:] {
+		wantText(t, mail.Body, "vote again")
+	}
+	check(o.DecidePaper(t.Context(), []string{"m1"}, false))
+}
+
+func TestACorrectionWhileAFileIsWrittenReplacesItsCode(t *testing.T) {
+	o := newPostalPoll(t).first
+	must(o.CancelPaper(t.Context(), []string{"m0"}))
+	// The warning about that member's notice comes when the file is there, and is not yet noted as written.
+	replaced := 0
+	o.Warn = func(error) { replaced += o.another().correct("id,address\nm1,9 New Road\n").Replace }
+	o.exported(everyone)
+	if next := o.exported(everyone); replaced != 1 || len(next) != 1 || next[0]["address"] != "9 New Road" {
+		t.Errorf("%d codes were replaced, and the next file has %v", replaced, next)
+	}
+}
+
+func TestALetterWhileAClerkCorrectsIsReplaced(t *testing.T) {
+	o := newPostalPoll(t).first
+	other := o.another()
+	o.smtp = smtptest.Start(t, smtptest.Options{Screen: func(smtptest.Message) error {
+		other.letterFor("m0")
+		return nil
+	}})
+	wantText(t, o.signIn(o.openDesk(), "Ann").act("m0", "correct", "address", "9 New Road"), "The old code no longer works", "is cancelled")
+}
+
+func TestAClerkIsAskedBeforeAnEnvelopeIsCancelled(t *testing.T) {
+	p := newPostalPoll(t)
+	ann := p.first.signIn(p.first.openDesk(), "Ann")
+	for id, choice := range map[string]string{"m0": "keep", "m1": "cancel"} {
+		_, code := p.first.letterFor(id)
+		p.counts(code)
+		wantText(t, ann.act(id, "correct", "address", "Leith EH6 "+id), "Nothing was saved, since an envelope has come")
+		wantText(t, ann.act(id, "correct", "address", "Leith EH6 "+id, "paper", choice), "The addresses are saved")
+		next, _ := p.first.letterFor(id)
+		if kept := choice == "keep"; p.counts(code) != kept || strings.Contains(next, "vote again") == kept {
+			t.Errorf("the clerk's choice to %s the paper was not followed", choice)
+		}
+	}
+}
+
+func TestAnOldCopyCancelsNoPaperOnAGuess(t *testing.T) {
+	p := newPostalPoll(t)
+	o := p.first
+	restore := o.backUp()
+	const fix = "id,address\nm0,9 New Road\n"
+	o.correct(fix)
+	slips := p.slips("m0")
+	restore()
+	o.correct(fix)
+	next, _ := o.letterFor("m0")
+	wantText(t, next, "may not count")
+	p.Open().Close()
+	_, err := o.CheckEnvelopes(t.Context(), p.bureauFile(slips))
+	wantError(t, err, "paper decide")
+}
+
+func TestAReadmittedMemberIsToldOfTheirPaper(t *testing.T) {
+	p := newPostalPoll(t)
+	o := p.first
+	check(o.recordEnvelope(p.slips("m0")...))
+	must(o.Strike(t.Context(), []string{"m0"}))
+	d := must(o.Import(list(p.rows), confirmed(nil)))
+	wantText(t, strings.Join(slices.Collect(d.Lines()), "\n"), `void     "m0"`)
+	check(o.Publish(t.Context()))
+	must(p.second.Import(list(p.rows), confirmed(o.slotFile())))
+	check(p.second.Publish(t.Context()))
+	next, code := o.letterFor("m0")
+	wantText(t, next+fmt.Sprint(must(o.History(t.Context(), "m0")).Events), "vote again", "Envelope 1")
+	if !p.counts(code) {
+		t.Error("the new paper does not count")
+	}
+}
+
+func TestACancellationStandsWithoutItsNewCode(t *testing.T) {
+	p := newPostalPoll(t)
+	o := p.first
+	_, code := o.letterFor("m0")
+	check(o.CancelPaperAndDie("m0"))
+	if p.counts(code) {
+		t.Error("the cancelled paper counts")
+	}
+	o.send(everyone)
+	if o.code("m0").Version != 1 {
+		t.Error("the next mailing did not replace the code")
+	}
+}
+
+func TestANoticeGoesWithTheNextCodeOnly(t *testing.T) {
+	o := newPostalPoll(t).first
+	o.exported(everyone)
+	must(o.CancelPaper(t.Context(), []string{"m0"}))
+	must(o.Reissue(t.Context(), []string{"m0", "m1"}))
+	rows := o.exported(everyone)
+	must(o.Reissue(t.Context(), []string{"m0"}))
+	for i, row := range append(rows, o.exported(everyone)...) {
+		if !strings.Contains(row["notice"], "replaces") || strings.Contains(row["notice"], "will not count") != (i == 0) {
+			t.Errorf("row %d says %q", i, row["notice"])
+		}
+	}
+}
+
+// The first letter was stolen, and the second is the member's own.
+func TestTwoMissedReplacementsAreDecidedApart(t *testing.T) {
+	p := newPostalPoll(t)
+	o, member := p.first, []string{"m0"}
+	restore := o.backUp()
+	_, stolen := o.letterFor("m0")
+	must(o.CancelPaper(t.Context(), member))
+	_, own := o.letterFor("m0")
+	must(o.Reissue(t.Context(), member))
+	restore()
+	check(o.DecidePaper(t.Context(), member, true))
+	if p.counts(stolen) || !p.counts(own) {
+		t.Fatal("both papers were treated alike")
+	}
+	check(o.DecidePaper(t.Context(), member, false))
+}
+
+// Member 0's correction was saved. Member 1's is only in the slots' marks, and for member 2 the list is the later.
+func TestARebuiltBookUndoesNoCorrection(t *testing.T) {
+	p := newPoll(t, numbered(0, 3))
+	var saved strings.Builder
+	p.first.correct("id,email\nm0,zero@example.org\n")
+	check(p.first.WriteCorrections(&saved))
+	p.first.correct("id,email\nm1,one@example.org\n")
+	p.first.send(everyone)
+
+	o, options := newOffice(t, p.first.id), confirmed(p.first.slotFile())
+	options.OwnSlots = true
+	options.Corrections = []byte(saved.String())
+	if d := must(o.Import(list(strings.Replace(p.rows, "m2@", "two@", 1)), options)); d.Kept != 1 || d.Doubt != 2 || d.Replace != 0 {
+		t.Errorf("got %+v", d.Counts)
+	}
+	_, err := o.Send(t.Context(), o.server(), everyone, letter.Options{})
+	wantError(t, err, "hustings roll confirm")
+	_, err = o.Send(t.Context(), o.server(), only("m1"), letter.Options{})
+	wantError(t, err, "hustings roll correct")
+	o.vouch()
+	wantTally(t, o.send(everyone), 1, 0)
+	o.correct("id,email\nm1,one@example.org\nm2,two@example.org\n")
+	o.send(everyone)
+	if got := recipients(o.smtp.Messages()); !slices.Equal(got, []string{"one", "two", "zero"}) || o.code("m1") != p.first.code("m1") || o.code("m2").Version != 1 {
+		t.Errorf("mail went to %v, with %v and %v", got, o.code("m1"), o.code("m2"))
+	}
+}
+
+func TestAnOldCopyIsShownTheCorrectionsThatItLacks(t *testing.T) {
+	o := newPoll(t, numbered(0, 2)).first
+	o.correct("id,email\nm0,zero@example.org\n")
+	restore := o.backUp()
+	o.correct("id,email\nm1,one@example.org\n")
+	var saved strings.Builder
+	check(o.WriteCorrections(&saved))
+	restore()
+	wantError(t, o.CheckCorrections([]byte(saved.String())), "first:\n  \"m1\" (Member 1, one@example.org)")
+	o.correct("id,email\nm1,one@example.org\n")
+	check(o.CheckCorrections([]byte(saved.String())))
+}

@@ -1,0 +1,191 @@
+package registrar
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+
+	"hustings/internal/party/registrar/letter"
+	"hustings/internal/party/registrar/store"
+)
+
+// ErrBeingReplaced is the error of giving out a code that may be about to stop working.
+var ErrBeingReplaced = errors.New("the board has not confirmed the replacement of their code, so first run 'hustings roll reissue' for them again")
+
+// A run is the members who are to get something. Others may use the book while it lasts.
+type run struct {
+	form    *letter.Form
+	members roster
+	// wants says whether a member, as they now stand, is still one of them.
+	wants func(member) bool
+	// last is the number of the last event that members account for, and 0 if they were named.
+	last int64
+	// touched says which slots have had a later one.
+	touched []bool
+	// repeated is the number of the event with which the last mailing to everyone again began.
+	repeated int64
+	resumed  bool
+	// held is the number of members who were left out because they are in doubt.
+	held int
+	turn io.Closer
+}
+
+func (r *run) end() {
+	r.members.drop()
+	if r.turn != nil {
+		_ = r.turn.Close() // The lock ends with the process in any case.
+	}
+}
+
+// begin reads the board, and starts a run for the members who have the given ids. With none, it takes
+// the turn for a job, and finds the members who want it.
+func (b *Book) begin(ctx context.Context, job string, ids []string, o letter.Options, wants func(member) bool) (*run, error) {
+	form, err := b.prepare(ctx, o)
+	if err != nil {
+		return nil, err
+	}
+	if err := b.settle(ctx); err != nil {
+		b.warn(err) // The other members need their codes all the same.
+	}
+	if len(ids) > 0 {
+		list, err := b.findAll(ids)
+		for _, m := range list {
+			if !m.state.canVote() {
+				return nil, m.unfit()
+			} else if m.isBeingReplaced() {
+				return nil, fmt.Errorf("member %q: %w", m.ID(), ErrBeingReplaced)
+			} else if m.sent.isUnconfirmed {
+				return nil, fmt.Errorf("member %q is sent nothing, since %s", m.ID(), whyUnconfirmed)
+			}
+		}
+		return &run{form: form, members: rosterOf(list), wants: func(m member) bool { return m.state.canVote() }}, err
+	}
+	turn, err := b.takeTurn(job)
+	if err != nil {
+		return nil, err
+	}
+	r := &run{form: form, wants: func(m member) bool { return wants(m) && !m.inDoubt() }, turn: turn}
+	var doubtful []member
+	keep := func(m member) bool {
+		if m.inDoubt() && wants(m) {
+			doubtful = append(doubtful, m)
+		}
+		return r.wants(m)
+	}
+	list, l, err := b.gather(keep, member.rank)
+	if err != nil {
+		return nil, errors.Join(err, turn.Close())
+	}
+	for _, m := range inOrder(doubtful) {
+		b.warn(fmt.Errorf("member %q (%s) is left out, since %s", m.ID(), m.Member().Describe(), m.doubt()))
+	}
+	r.members = list
+	r.last = l.last
+	r.touched = make([]bool, b.view().Size)
+	r.repeated = l.repeated
+	r.held = len(doubtful)
+	// A reminder takes a code only to an address that has it.
+	if job == reminding || list.len() == 0 {
+		return r, nil
+	}
+	if err := b.CheckConfirmed(); err != nil {
+		r.end()
+		return nil, err
+	}
+	return r, nil
+}
+
+// noteFirst returns those of a run's next members who are still to get something, as they now stand. It stores the event
+// that note gives for each, in a write that fails if they have changed. Nothing with a code may leave before that.
+func (b *Book) noteFirst(ctx context.Context, r *run, next []member, note func(member) store.Event) (noted []member, err error) {
+	for part := range slices.Chunk(next, notedAtOnce) {
+		part, err = b.notePart(ctx, r, part, note)
+		if err != nil {
+			return nil, err
+		}
+		noted = append(noted, part...)
+	}
+	return noted, nil
+}
+
+// notedAtOnce is few enough members to hold up no other writer.
+const notedAtOnce = 2000
+
+func (b *Book) notePart(ctx context.Context, r *run, part []member, note func(member) store.Event) ([]member, error) {
+	isStale, err := b.findTouched(r)
+	if err != nil {
+		return nil, err
+	}
+	for ; ctx.Err() == nil; isStale = anyone {
+		part, err = b.refresh(ctx, r, part, isStale)
+		if err != nil || len(part) == 0 {
+			return nil, err
+		}
+		replaced, err := b.replaceQuoted(ctx, part)
+		if err != nil {
+			return nil, err
+		} else if replaced > 0 {
+			continue
+		}
+		var change store.Change
+		for _, m := range part {
+			change.Expected = append(change.Expected, m.Row)
+			change.Events = append(change.Events, note(m))
+		}
+		if err := b.db.Write(change); !errors.Is(err, store.ErrChanged) {
+			return part, err
+		}
+	}
+	return nil, context.Cause(ctx)
+}
+
+func anyone(member) bool { return true }
+
+// findTouched returns a test of whether anything may have been done for a member since a run began.
+func (b *Book) findTouched(r *run) (func(member) bool, error) {
+	if r.turn == nil {
+		return anyone, nil
+	}
+	err := b.db.EventsAfter(r.last, func(e store.Event) {
+		r.last = e.N
+		if e.Slot != noSlot && e.Slot < len(r.touched) {
+			r.touched[e.Slot] = true
+		}
+	})
+	return func(m member) bool { return r.touched[m.Slot] || m.isQuoted() }, err
+}
+
+// refresh reads the stale ones among some members again, and returns those whom the run still wants.
+func (b *Book) refresh(ctx context.Context, r *run, part []member, isStale func(member) bool) (fresh []member, err error) {
+	for _, m := range part {
+		if isStale(m) {
+			m, err = b.lookAgain(ctx, m)
+			if err != nil {
+				return nil, err
+			}
+		}
+		if r.wants(m) {
+			fresh = append(fresh, m)
+		}
+	}
+	return fresh, nil
+}
+
+// lookAgain returns a member as they now stand. It reads the board
+// if another process has struck the member out or reissued their code.
+func (b *Book) lookAgain(ctx context.Context, was member) (member, error) {
+	m, events, err := b.find(was.ID())
+	if err != nil {
+		return m, err
+	}
+	behind := slices.ContainsFunc(events, func(e store.Event) bool {
+		kind := State(e.Kind)
+		return (kind == reissued || kind == recalled || kind == paperCancelled) && e.Number > m.version || kind == struckOut && m.state.isMailedUnasked()
+	})
+	if behind {
+		err = b.sync(ctx)
+	}
+	return b.view().member(m.Entry, m.sent), err
+}

@@ -1,0 +1,58 @@
+package registrar
+
+import (
+	"errors"
+	"slices"
+
+	"hustings/internal/party/registrar/store"
+)
+
+// reviewed says that reviewUpgrade has been done. It has no slot.
+const reviewed State = "reviewed"
+
+// reviewUpgrade deals, once, with the return codes that release 5.0.0 left good at an address which it had corrected.
+func (b *Book) reviewUpgrade() error {
+	g, err := b.gaps()
+	if err != nil || g.upgrade == 0 || g.isReviewed || !b.id.Election.TakesPaper() {
+		return err
+	}
+	var ids []string
+	_, err = b.db.EventsOfKinds(0, []string{string(readdressed), string(corrected)}, func(e store.Event) { ids = append(ids, e.Was.ID()) })
+	if err != nil {
+		return err
+	}
+	slices.Sort(ids)
+	change := store.Change{Since: g.upgrade, Overtakes: func(e store.Event) bool { return State(e.Kind) == reviewed }}
+	for _, id := range slices.Compact(ids) {
+		m, history, err := b.find(id)
+		if err != nil {
+			return err
+		}
+		change.Events = append(change.Events, b.reviewPapers(m, b.dispatches(m.Row, history, g))...)
+	}
+	change.Events = append(change.Events, b.event(reviewed, noSlot, 0, ""))
+	err = b.db.Write(change)
+	if errors.Is(err, store.ErrChanged) {
+		return nil // Another process came first.
+	}
+	return err
+}
+
+// reviewPapers cancels a member's return codes if they have only gone astray. If the member has had one too, or an envelope has come, a person decides.
+func (b *Book) reviewPapers(m member, all []dispatch) []store.Event {
+	all = slices.DeleteFunc(all, func(d dispatch) bool { return d.version < m.oldestReturnCode() })
+	before := 0
+	for _, d := range all {
+		if b.givesAwayPaper(d, d.strayed(m.Member())) && d.version < int(m.sent.asked) {
+			before = max(before, d.version+1)
+		}
+	}
+	if before == 0 {
+		return nil
+	}
+	wasPosted := func(d dispatch) bool { return d.version < before && (d.to.Address != "" || d.to.Email == "") }
+	if m.sent.hasEnvelope || slices.ContainsFunc(all, wasPosted) {
+		return []store.Event{b.event(paperUndecided, m.Slot, before, "")}
+	}
+	return []store.Event{b.event(paperCancelled, m.Slot, before, "")}
+}

@@ -1,0 +1,92 @@
+package join
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"path/filepath"
+	"time"
+
+	"github.com/gofrs/flock"
+
+	"hustings/internal/party/registrar"
+	"hustings/internal/server/node"
+	"hustings/internal/util/wait"
+)
+
+// A registrar's corrections are kept beside its slots, and sealed as those are.
+func correctionsPath(id *node.Identity, backup string) string {
+	return slotsPath(id, backup) + ".corrections"
+}
+
+// BackUpCorrections is BackUpSlots for the corrections alone, which takes little time however large the roll is.
+func BackUpCorrections(book *registrar.Book) error {
+	return besideEachBackup(book, func(backup string, own node.Channel) error { return writeCorrections(book, backup, own) })
+}
+
+// KeepCorrections backs them up within a second of each, and once more when ctx ends. No clerk waits for it.
+func KeepCorrections(ctx context.Context, book *registrar.Book) {
+	for saved, goesOn := 0, true; goesOn; {
+		goesOn = wait.Sleep(ctx, time.Second)
+		count, err := book.CountCorrections()
+		if err == nil && count > saved {
+			saved = count
+			err = BackUpCorrections(book)
+		}
+		if err != nil {
+			book.Warn(err)
+		}
+	}
+}
+
+func writeCorrections(book *registrar.Book, backup string, own node.Channel) error {
+	if err := checkCorrections(book, backup); err != nil {
+		return err
+	}
+	// Without it, a slow writer could replace a later file.
+	lock := flock.New(filepath.Join(book.Dir(), "saving-corrections.lock"))
+	if err := lock.Lock(); err != nil {
+		return err
+	}
+	err := writeSlots(correctionsPath(book.Identity(), backup), own, book.WriteCorrections)
+	if err != nil {
+		err = fmt.Errorf("the corrections were not saved beside the backup, which 'hustings roll publish' tries again: %w", err)
+	}
+	return errors.Join(err, lock.Close())
+}
+
+// CheckCorrections fails if a restored book lacks a correction that is saved beside a backup which is attached.
+func CheckCorrections(book *registrar.Book) error {
+	steps, err := ReadSteps(".")
+	for _, backup := range steps.Backups {
+		if err == nil {
+			err = checkCorrections(book, backup)
+		}
+	}
+	return err
+}
+
+func checkCorrections(book *registrar.Book, backup string) error {
+	if err := book.CheckConfirmed(); !errors.Is(err, registrar.ErrNotConfirmed) {
+		return err
+	}
+	file, err := backedUpCorrections(book.Identity(), backup)
+	if err != nil {
+		return err
+	}
+	return book.CheckCorrections(file)
+}
+
+// backedUpCorrections returns nothing for the backup of an earlier release.
+func backedUpCorrections(id *node.Identity, backup string) ([]byte, error) {
+	var file bytes.Buffer
+	err := sealedFile(id, correctionsPath(id, backup))(&file)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	} else if err != nil {
+		return nil, fmt.Errorf("%w\nTo go on without it, move it away, and make its corrections again afterwards", err)
+	}
+	return file.Bytes(), nil
+}
