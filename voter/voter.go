@@ -120,12 +120,15 @@ func Connect(ctx context.Context, config Config) (*Client, error) {
 }
 
 // ForClass fetches the keys of another class, and returns a client for its members that
-// shares this one's connections and tables.
+// shares this one's connections and tables. For the same class, it gets a club's new key after a restore.
 func (c *Client) ForClass(ctx context.Context, class int) (*Client, error) {
 	if class < 0 || class >= len(c.e.Classes) {
 		return nil, fmt.Errorf("the election has no class with the index %d", class)
 	}
 	keys, err := c.classKeys(ctx, class)
+	if err == nil {
+		keys, err = c.board.KeysInForce(ctx, keys)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("fetch the election's keys: %w", err)
 	}

@@ -105,7 +105,7 @@ func TestClubWithoutAHome(t *testing.T) {
 	c.contains(c.refusal(" --anchor club/here"), "outside club")
 }
 
-// The same backup is put back twice. The declaration still tells of the risk, and the flag does not work for a second loss.
+// The same backup is put back twice. The declaration tells of both risks, and the flag does not work for a second loss.
 func TestClubRemembersARisk(t *testing.T) {
 	c := startPlainClub(t, 3, true, "Leave this running")
 	c.vote(0)
@@ -123,11 +123,14 @@ func TestClubRemembersARisk(t *testing.T) {
 
 	c.run("", "rm -r club; cp -a older club")
 	c.flags = ""
+	c.flags = " --accept-risk " + logName.FindStringSubmatch(c.refusal(""))[1]
 	c.restart("Leave this running")
 	c.vote(2)
 	c.run("club", "hustings officer stop --keys keys/officer --yes")
 	c.await("the result", func() bool { return strings.Contains(c.read("said"), "Publish ") })
-	c.contains(c.read("club/results/report.html"), "went on from a copy")
+	if told := strings.Count(c.read("club/results/report.html"), "went on from a copy"); told != 2 {
+		t.Errorf("the declaration tells of %d risks, and two were accepted", told)
+	}
 	c.stop()
 	c.contains(c.refusal(" --dir refused"+flag), "has no effect", "may lack ballots")
 }

@@ -1,9 +1,11 @@
 package main
 
 import (
+	"context"
 	"fmt"
 	"path/filepath"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -11,6 +13,7 @@ import (
 	"hustings/cmd/cli"
 	"hustings/internal/club"
 	"hustings/internal/party/officer"
+	"hustings/internal/protocol/election"
 )
 
 func newClubCommand() *cobra.Command {
@@ -38,6 +41,7 @@ func newClubCommand() *cobra.Command {
 					return err
 				}
 			}
+			config.Yes = cmd.Flag("yes").Value.String() == "true"
 			config.Page = pageHash(cmd)
 			config.Say = func(format string, args ...any) { fmt.Fprintf(cmd.ErrOrStderr(), format+"\n", args...) }
 			config.Declare = func(r *audit.Report) error { return writeResults(cmd, filepath.Join(config.Dir, "results"), r) }
@@ -58,7 +62,7 @@ func newClubCommand() *cobra.Command {
 	mail.add(cmd)
 	letterFlags(cmd, &config.Letter)
 	cli.Require(cmd, "public", "backup")
-	cmd.AddCommand(newClubMoveCommand())
+	cmd.AddCommand(newClubMoveCommand(), newClubResumeCommand())
 	return cmd
 }
 
@@ -68,12 +72,13 @@ func anchorFlag(cmd *cobra.Command, place *string) {
 
 func newClubMoveCommand() *cobra.Command {
 	var dir, anchor string
+	var confirm func(question string) error
 	cmd := &cobra.Command{
 		Use:   "move NEW-FOLDER",
 		Short: "Copy a stopped club's folder for another machine, and close the old one",
 		Args:  cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			if err := club.Move(dir, anchor, args[0]); err != nil {
+			if err := club.Move(dir, anchor, args[0], confirm); err != nil {
 				return err
 			}
 			fmt.Fprintf(cmd.ErrOrStderr(), "%s no longer starts. Take %s to one machine, and give the club's command there, with --dir naming it.\n"+
@@ -83,5 +88,24 @@ func newClubMoveCommand() *cobra.Command {
 	}
 	cmd.Flags().StringVar(&dir, "dir", "club", "the election's `folder`")
 	anchorFlag(cmd, &anchor)
+	confirm = yesFlag(cmd)
 	return cmd
+}
+
+func newClubResumeCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "resume",
+		Short: "End the pause of a club that has gone on from a copy",
+		Long: "A club that goes on from a copy is paused, so that you can repeat what the copy has forgotten: changes\n" +
+			"to the closing time, the roll and the ballot paper. Then give this inside its folder, while it runs.",
+		Example: "  hustings club resume --keys keys/officer",
+	}
+	confirm := yesFlag(cmd)
+	return onBoard(cmd, election.Officer, time.Minute, func(ctx context.Context, p party) error {
+		if err := club.Resume(ctx, filepath.Join(p.files.KeyDir, "..", ".."), p.Identity, confirm); err != nil {
+			return err
+		}
+		fmt.Fprintln(cmd.ErrOrStderr(), "The club goes on.")
+		return nil
+	})
 }

@@ -91,6 +91,7 @@ func exportVerified(cmd *cobra.Command, verified *audit.Report, dir string) erro
 		return fmt.Errorf("the copy in %s does not verify: %w", dir, err)
 	}
 	report.Closing = verified.Closing
+	report.AddRisks(verified.Risks)
 	return writeIndex(cmd, dir, report)
 }
 

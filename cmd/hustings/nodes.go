@@ -12,7 +12,6 @@ import (
 	"hustings/internal/party/intake"
 	"hustings/internal/party/issuer"
 	"hustings/internal/protocol/election"
-	"hustings/internal/protocol/record"
 	"hustings/internal/server/node"
 )
 
@@ -24,7 +23,7 @@ func newBoardCommand() *cobra.Command {
 		newEpoch bool
 	)
 	consent := consent{log: func(n *node.Node) tlog.Tree { return board.StoredLog(n.DataDir, n.Election) }}
-	kind, risk, started := record.RiskUnvouched, board.UnvouchedRisk, false
+	kind, risk, started := election.RiskUnvouched, board.UnvouchedRisk, false
 	cmd := cli.NodeCommand(election.Board, "Run a replica of the public board", func(ctx context.Context, n *node.Node) (err error) {
 		options.ReadRate = readMiB << 20
 		// A replica comes here again in a new epoch. It must then still leave out the same replicas, and ask for no further one.
@@ -35,7 +34,7 @@ func newBoardCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if !started && !accepted && kind != record.RiskUnvouched {
+		if !started && !accepted && kind != election.RiskUnvouched {
 			name, err := consent.name(n)
 			return cmp.Or(err, cli.Usagef("%s. To go on all the same, add --accept-risk %s", risk, name))
 		}
@@ -57,11 +56,11 @@ func newBoardCommand() *cobra.Command {
 			return cli.Usagef("--read-rate must be from 1 to 1024")
 		}
 		if len(without) > 0 {
-			kind = record.RiskWithout
+			kind = election.RiskWithout
 			risk = board.WithoutRisk
 		}
 		if newEpoch {
-			kind = record.RiskNewEpoch
+			kind = election.RiskNewEpoch
 			risk = board.NewEpochRisk
 		}
 		for _, number := range without {
@@ -91,7 +90,7 @@ func newIssuerCommand() *cobra.Command {
 	}}
 	cmd := cli.NodeCommand(election.Issuer, "Run a node that signs voters' credentials, blind", func(ctx context.Context, n *node.Node) error {
 		n.DataDir = data
-		accepted, err := consent.accept(n, record.RiskUnvouched, issuer.UnvouchedRisk)
+		accepted, err := consent.accept(n, election.RiskUnvouched, issuer.UnvouchedRisk)
 		if err != nil {
 			return err
 		}

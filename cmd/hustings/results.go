@@ -77,9 +77,10 @@ func newResultsCommand() *cobra.Command {
 }
 
 // askNodes adds to a report what the record does not hold, if source is the URL of a replica: when the poll really closed, and
-// the risks that operators accepted. It asks every replica, so that one cannot put a false time in the declaration.
+// any risk that the log lacks. It asks every replica, so that one cannot put a false time in the declaration.
 func askNodes(cmd *cobra.Command, source string, report *audit.Report) {
 	if !strings.Contains(source, "://") {
+		recallRisks(source, report, warner(cmd))
 		return
 	}
 	e, errElection := election.New(*report.Manifest)
@@ -88,7 +89,7 @@ func askNodes(cmd *cobra.Command, source string, report *audit.Report) {
 		err = network.Verify(e)
 	}
 	if err == nil {
-		report.Risks = askRisks(cmd.Context(), e, network, warner(cmd))
+		report.AddRisks(askRisks(cmd.Context(), e, network, warner(cmd)))
 		report.Closing, err = results.AskClosing(cmd.Context(), remote.Servers(remote.Direct, network.URLs(e, election.Board)...))
 	}
 	if err != nil {
@@ -104,9 +105,6 @@ func writeResults(cmd *cobra.Command, dir string, report *audit.Report) error {
 	}
 	if err := report.WriteText(cmd.OutOrStdout(), false); err != nil {
 		return err
-	}
-	for _, risk := range report.Risks {
-		warner(cmd)(fmt.Errorf("%s %s, so ballots that have receipts may be missing", risk.Party, risk.Kind.Words()))
 	}
 	fmt.Fprintf(cmd.ErrOrStderr(), "\nWrote %s\n", strings.Join(paths, ", "))
 	return nil

@@ -2,14 +2,16 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/mod/sumdb/tlog"
 
+	"hustings/audit"
+	"hustings/internal/party/officer/results"
 	"hustings/internal/protocol/election"
-	"hustings/internal/protocol/record"
 	"hustings/internal/server/node"
 	"hustings/internal/server/risk"
 	"hustings/internal/transport/addressbook"
@@ -32,7 +34,7 @@ type consent struct {
 }
 
 // accept reports whether the flag names the node's log, and was not used before. words says what is at stake.
-func (c consent) accept(n *node.Node, kind record.RiskKind, words string) (bool, error) {
+func (c consent) accept(n *node.Node, kind election.RiskCause, words string) (bool, error) {
 	accepted, err := risk.In(n.KeyDir, n.Election).Accept(c.given, c.log(n), n.Self, kind)
 	if accepted {
 		n.Log.Warn("the operator has accepted a risk for this log", "risk", words)
@@ -62,14 +64,14 @@ func (c consent) run(n *node.Node, run func() error) error {
 }
 
 // askRisks returns what the replicas and issuers say of their operators' use of --accept-risk, and names those that do not say.
-func askRisks(ctx context.Context, e *election.Election, network *addressbook.Network, warn func(error)) []record.Risk {
+func askRisks(ctx context.Context, e *election.Election, network *addressbook.Network, warn func(error)) []election.Risk {
 	var asked []election.Party
 	for party := range e.Parties() {
 		if party.Role == election.Board || party.Role == election.Issuer {
 			asked = append(asked, party)
 		}
 	}
-	uses, errs := parallel.Map(asked, func(party election.Party) ([]record.Risk, error) {
+	uses, errs := parallel.Map(asked, func(party election.Party) ([]election.Risk, error) {
 		return risk.Ask(ctx, party, remote.Peer{URL: network.Nodes[party].Public, Client: remote.Direct})
 	})
 	var silent []election.Party
@@ -82,4 +84,16 @@ func askRisks(ctx context.Context, e *election.Election, network *addressbook.Ne
 		warn(fmt.Errorf("%v did not say whether they were ever started with --accept-risk: ask their operators", silent))
 	}
 	return slices.Concat(uses...)
+}
+
+// recallRisks adds to a report the risks that a folder's index page states.
+func recallRisks(dir string, report *audit.Report, warn func(error)) {
+	risks, err := results.ReadRisks(dir)
+	if err != nil {
+		warn(err)
+	}
+	report.AddRisks(risks)
+	if len(risks) == 0 && !report.Manifest.Rules().LoggedRisks {
+		warn(errors.New("a record from before release 6 cannot show whether a node was ever started with --accept-risk: ask the operators, or give a replica's URL"))
+	}
 }

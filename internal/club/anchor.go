@@ -42,7 +42,9 @@ type custody struct {
 	// Note is that of the latest checkpoint, if any, in an anchor and in a copied or packed folder.
 	Note string `json:"checkpoint,omitempty"`
 	// Risks, in an anchor, lists the risks that were accepted. A copy of the folder from before them has no word of them.
-	Risks []record.Risk `json:"risks,omitempty"`
+	Risks []election.Risk `json:"risks,omitempty"`
+	// Birthmark, in an anchor, is that of the folder in which it was written.
+	Birthmark string `json:"birthmark,omitempty"`
 
 	checkpoint record.Checkpoint
 }
@@ -71,8 +73,13 @@ func readCustody(path string, e *election.Election) (c custody, err error) {
 	return c, nil
 }
 
-func writeCustody(path string, state custodyState, c record.Checkpoint, risks ...record.Risk) error {
-	data, err := json.Marshal(custody{Version: custodyVersion, State: state, Note: string(c.Note), Risks: risks})
+func writeMark(dir string, state custodyState, c record.Checkpoint) error {
+	return custody{State: state, Note: string(c.Note)}.write(filepath.Join(dir, markFile))
+}
+
+func (c custody) write(path string) error {
+	c.Version = custodyVersion
+	data, err := json.Marshal(c)
 	if err != nil {
 		return err
 	}
@@ -86,6 +93,8 @@ type anchor struct {
 	path string
 	// damage is why the file counts as absent, if it exists.
 	damage error
+	// here is the birthmark of the folder that holds the file, if the system gives one.
+	here string
 }
 
 // openAnchor opens the anchor of the election in a folder, or makes room for one. chosen is the operator's place for anchors, if any.
@@ -112,15 +121,30 @@ func openAnchor(dir, chosen string, e *election.Election) (*anchor, error) {
 			failures = errors.Join(failures, err)
 			continue
 		}
-		a.custody, err = readCustody(a.path, e)
-		if errors.Is(err, errDamaged) {
-			a.damage = err
-		} else if err != nil {
+		if err := a.read(e, chosen != ""); err != nil {
 			return nil, errors.Join(err, a.Close())
 		}
 		return a, nil
 	}
 	return nil, errors.Join(fmt.Errorf("a club keeps its anchor outside %s: name a folder that it can write to with --anchor", dir), failures)
+}
+
+// read loads the anchor. In a place that the operator has not chosen, a copy of an anchor shows nothing: it
+// may have gone back with the club's folder, as in a copy of a home folder or of a container's volume.
+func (a *anchor) read(e *election.Election, chosen bool) (err error) {
+	a.here, err = birthmark(filepath.Dir(a.path))
+	if err != nil {
+		return err
+	}
+	a.custody, err = readCustody(a.path, e)
+	if errors.Is(err, errDamaged) {
+		a.damage = err
+		return nil
+	}
+	if !chosen && a.here != "" && a.Birthmark != "" && a.Birthmark != a.here {
+		a.damage = fmt.Errorf("its anchor, %s, is itself a copy", a.path)
+	}
+	return err
 }
 
 // anchorPlaces lists where a folder's anchor may be, best first. The user's state folder is not copied with a club's, whereas
@@ -166,7 +190,8 @@ func within(dir, path string) bool {
 }
 
 func (a *anchor) set(state custodyState, c record.Checkpoint) error {
-	if err := writeCustody(a.path, state, c, a.Risks...); err != nil {
+	next := custody{State: state, Note: string(c.Note), Risks: a.Risks, Birthmark: a.here}
+	if err := next.write(a.path); err != nil {
 		return fmt.Errorf("the club gives no receipt that its anchor does not cover: %w", err)
 	}
 	a.State = state

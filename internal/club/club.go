@@ -5,6 +5,7 @@
 //
 //	manifest.json, network.json   as in any election
 //	custody.json                  whether the election is held here, as anchor.go says
+//	restore.json                  what a copy owes before it may go on, as restore.go says
 //	keys/ROLE                     each party's key folder
 //	data/ROLE, roll               the replica's and mixer's data, and the registrar's book
 //	letters                       codes for the members whom mail does not reach
@@ -20,6 +21,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"net"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -82,6 +84,8 @@ type Config struct {
 	Say func(format string, args ...any)
 	// Confirm asks the officer a question, and fails unless the answer is yes.
 	Confirm func(question string) error
+	// Yes says that Confirm answers every question itself.
+	Yes bool
 	// Decide fails unless the officer gives the numbers that a change to the roll needs.
 	Decide func([]registrar.Decision) error
 	// Declare is given the verified result.
@@ -100,11 +104,21 @@ func rolesIn(m *election.Manifest) []election.Role {
 
 func (c *club) servers() map[election.Role]func(context.Context, *node.Node) error {
 	return map[election.Role]func(context.Context, *node.Node) error{
-		election.Board: func(ctx context.Context, n *node.Node) error {
-			return board.Run(ctx, n, board.Options{AskHealth: c.askHealth, Known: c.known(), Anchor: c.anchor.advance})
-		},
-		election.Issuer: issuer.Run, election.Intake: intake.Run, election.Mixer: mixer.Run,
+		election.Board: c.runBoard, election.Issuer: issuer.Run, election.Intake: intake.Run, election.Mixer: mixer.Run,
 	}
+}
+
+func (c *club) runBoard(ctx context.Context, n *node.Node) error {
+	risks, err := c.ledger().Uses()
+	if err != nil {
+		return err
+	}
+	return board.Run(ctx, n, board.Options{
+		AskHealth: c.askHealth, Known: c.known(), Anchor: c.anchor.advance,
+		// A paused club has no issuer or mixer to wait for, and Known holds the issuer's head.
+		Paused: c.paused, AcceptRisk: c.paused,
+		DeclineExcess: len(risks) > 0 && !c.e.Has(election.KindRestore),
+	})
 }
 
 type club struct {
@@ -114,6 +128,8 @@ type club struct {
 	ids    map[election.Role]*node.Identity
 	nodes  map[election.Role]*node.Node
 	anchor *anchor
+	// paused says that only the replica runs, as restore.go explains.
+	paused bool
 	// codePage is nil unless members can ask for their code again.
 	codePage *codepage.Page
 	// front is the node whose public listener members reach.
@@ -151,7 +167,7 @@ func Run(ctx context.Context, config Config) error {
 	}
 	defer log.Close()
 	err = node.ErrRestart
-	for errors.Is(err, node.ErrRestart) { // A replica that has lost its votes begins a new epoch.
+	for errors.Is(err, node.ErrRestart) { // A pause has ended, or a replica that has lost its votes begins a new epoch.
 		err = c.serve(ctx, slog.New(slog.NewJSONHandler(log, nil)))
 	}
 	if errors.Is(err, board.ErrLost) || errors.Is(err, ledger.ErrFork) {
@@ -162,6 +178,15 @@ func Run(ctx context.Context, config Config) error {
 
 // serve runs the nodes and takes the election's steps, until ctx ends or one of them fails.
 func (c *club) serve(ctx context.Context, log *slog.Logger) error {
+	owed, err := readDuties(c.Dir)
+	if err != nil {
+		return err
+	}
+	c.paused = owed.NewKeys || owed.Settlement
+	steps := c.takeSteps
+	if c.paused {
+		steps = func(ctx context.Context) error { return c.settle(ctx, owed) }
+	}
 	nodes, err := c.openNodes(log)
 	if err != nil {
 		for _, n := range nodes {
@@ -173,10 +198,14 @@ func (c *club) serve(ctx context.Context, log *slog.Logger) error {
 	c.introduced.Do(func() { c.Say("%s\nFingerprint %s\n\n%s\n", c.e.Title, c.e.Fingerprint(), Trust) })
 	group, running := errgroup.WithContext(ctx)
 	for role, n := range nodes {
+		if c.paused && n != c.front {
+			n.Close()
+			continue
+		}
 		group.Go(func() error { return c.servers()[role](running, n) })
 	}
 	group.Go(func() error {
-		if err := c.takeSteps(running); running.Err() == nil {
+		if err := steps(running); running.Err() == nil {
 			return err
 		}
 		return nil
@@ -335,10 +364,10 @@ func (c *club) openNodes(log *slog.Logger) (nodes map[election.Role]*node.Node, 
 	}
 	front := nodes[election.Board]
 	for _, pattern := range []string{"GET /start", "GET /ready", "POST /claim"} {
-		front.Public.Handle(pattern, nodes[election.Issuer].Public)
+		front.Public.Handle(pattern, c.passTo(nodes[election.Issuer]))
 	}
 	for _, pattern := range []string{"POST /ballot", "GET /changes"} {
-		front.Public.Handle(pattern, nodes[election.Intake].Public)
+		front.Public.Handle(pattern, c.passTo(nodes[election.Intake]))
 	}
 	front.Public.HandleFunc("GET "+visitPath, c.serveVisit)
 	if err := c.addCodePage(front); err != nil {
@@ -348,4 +377,12 @@ func (c *club) openNodes(log *slog.Logger) (nodes map[election.Role]*node.Node, 
 		return nodes, err
 	}
 	return nodes, durable.WriteFile(c.path("network.json"), network.Bytes(), 0o644)
+}
+
+// passTo returns the handler for members' requests to a node. A paused club has them try again later.
+func (c *club) passTo(n *node.Node) http.Handler {
+	if c.paused {
+		return n.Answer(func(http.ResponseWriter, *http.Request) error { return errPaused })
+	}
+	return n.Public
 }

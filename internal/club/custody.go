@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"golang.org/x/mod/sumdb/tlog"
 
@@ -32,20 +33,15 @@ func (c *club) stake() tlog.Tree {
 
 // takeCustody returns nil if the folder may start, provided that its log then reaches the anchor's checkpoint.
 func (c *club) takeCustody() error {
-	err := c.ledger().Recall(c.anchor.Risks)
+	if err := c.recallRisks(); err != nil {
+		return err
+	}
+	named, err := c.ledger().Names(c.AcceptRisk, c.stake())
 	if err != nil {
 		return err
 	}
-	accepted, err := c.ledger().Accept(c.AcceptRisk, c.stake(), election.Party{Role: election.Board}, record.RiskCopy)
-	if err != nil {
-		return err
-	}
-	if accepted {
-		c.Say("Going on from this copy, as you have asked. Any ballot that it lacks is lost: ask the members to check their receipts.")
-		if err := registrar.ForgetEnvelopeCount(c.keyDir(election.Registrar), c.e); err != nil {
-			return err
-		}
-		return c.hold(c.issuerHead()) // A still older copy then needs a consent of its own, also if this one fails to start.
+	if named {
+		return c.acceptCopy()
 	}
 	if c.AcceptRisk != "" {
 		c.Say("warning: --accept-risk has no effect, since it names another log or has been used.")
@@ -69,11 +65,74 @@ func (c *club) takeCustody() error {
 	case mark.State == packed && mark.checkpoint.N < a.checkpoint.N:
 		return c.doubt("this election has gone on since the folder was written")
 	case mark.State == packed:
-		return c.hold(mark.checkpoint)
+		return c.takeWord("'hustings club move' wrote it, and another copy of it may have run since", mark.checkpoint)
+	case mark.State == absent && a.State == absent && c.issuerHead().N+c.stake().N > 0:
+		return c.takeWord("it is from a release that kept no anchor", a.checkpoint)
 	case mark.State == absent:
 		return c.hold(a.checkpoint)
 	}
 	return nil
+}
+
+func oweAll(d *duties) {
+	d.NewKeys = true
+	d.Settlement = true
+}
+
+// recallRisks gives the folder the risks that only its anchor knows. It is then a copy from before them, and owes what they did.
+func (c *club) recallRisks() error {
+	known, err := c.ledger().Uses()
+	if err != nil {
+		return err
+	}
+	if !slices.ContainsFunc(c.anchor.Risks, func(use election.Risk) bool { return !slices.Contains(known, use) }) {
+		return nil
+	}
+	if err := changeDuties(c.Dir, oweAll); err != nil {
+		return err
+	}
+	return c.ledger().Recall(c.anchor.Risks)
+}
+
+// acceptCopy goes on from a folder that may lack saved ballots. The duties are written first, so that no crash can skip them.
+func (c *club) acceptCopy() error {
+	if err := changeDuties(c.Dir, oweAll); err != nil {
+		return err
+	}
+	if err := c.ledger().Note(c.stake(), election.Party{Role: election.Board}, election.RiskCopy); err != nil {
+		return err
+	}
+	c.Say("Going on from this copy, as you have asked. Any ballot that it lacks is lost: ask the members to check their receipts.%s", c.olderDangers())
+	if err := registrar.ForgetEnvelopeCount(c.keyDir(election.Registrar), c.e); err != nil {
+		return err
+	}
+	return c.hold(c.issuerHead()) // A still older copy then needs a consent of its own, also if this one fails to start.
+}
+
+// takeWord goes on from a folder that is most likely the latest, though nothing shows it, if the operator says that it is.
+func (c *club) takeWord(why string, at record.Checkpoint) error {
+	err := c.Confirm(fmt.Sprintf("Nothing shows that %s is the latest copy of the election, since %s.\n"+
+		"Is it the latest? The declaration will give your word that it was.", c.Dir, why))
+	if err != nil {
+		return errors.Join(err, c.doubt(why))
+	}
+	if err := changeDuties(c.Dir, func(d *duties) { d.NewKeys = true }); err != nil {
+		return err
+	}
+	if err := c.ledger().Note(c.stake(), election.Party{Role: election.Board}, election.RiskStated); err != nil {
+		return err
+	}
+	return c.hold(at)
+}
+
+// olderDangers says, in a line of its own, what a record with no restore entry cannot prevent.
+func (c *club) olderDangers() string {
+	if c.e.Has(election.KindRestore) {
+		return ""
+	}
+	return "\nwarning: this election is from before release 6, so nothing can cancel what the lost machine gave out. A member who used their code " +
+		"since this copy may be able to vote twice, and another's ballot is then refused. Codes that were sent since this copy may work for " +
+		"other members. If anyone has voted or been added since, it is safer to hold a new election."
 }
 
 // hold anchors the folder at a checkpoint. The anchor comes first, so that a crash leaves no mark without one.
@@ -86,7 +145,7 @@ func (c *club) hold(at record.Checkpoint) (err error) {
 		return err
 	}
 	c.Say("Keep %s until the result. It shows that %s is the latest copy of the election.", c.anchor.path, c.Dir)
-	return writeCustody(c.path(markFile), held, record.Checkpoint{})
+	return writeMark(c.Dir, held, record.Checkpoint{})
 }
 
 // doubt refuses a folder that may lack saved ballots, and says how to go on if there is no better one.
@@ -96,13 +155,15 @@ func (c *club) doubt(why string) error {
 		return errors.Join(errors.New(why), err)
 	}
 	return fmt.Errorf("%s may lack ballots that have receipts, since %s.\nPut back the latest copy. To change machines, use 'hustings club move' on the old one.\n"+
-		"If every later copy is gone for good, add --accept-risk %s. Ballots that were cast since this copy are then lost, and the declaration says that some may be", c.Dir, why, name)
+		"If every later copy is gone for good, add --accept-risk %s. Ballots that were cast since this copy are then lost, and the declaration says that some may be.\n"+
+		"The club then pauses, so that you can repeat later changes to the closing time, the roll and the ballot paper. Leave out --yes, which says that there were none.\n"+
+		"Do not go on if a result has been published, since a second one would show how the lost ballots were marked.%s", c.Dir, why, name, c.olderDangers())
 }
 
 // Move copies a club's folder to a new one, which can start on any machine. It keeps the old one, and every other copy, from starting.
-// anchors is as Config.Anchor. It can be repeated with the same folders.
-func Move(dir, anchors, to string) error {
-	c := &club{Config: Config{Dir: dir, Say: func(string, ...any) {}}}
+// anchors and confirm are as in Config. It can be repeated with the same folders.
+func Move(dir, anchors, to string, confirm func(question string) error) error {
+	c := &club{Config: Config{Dir: dir, Confirm: confirm, Say: func(string, ...any) {}}}
 	var err error
 	c.e, err = node.Files{Manifest: c.path("manifest.json")}.Election()
 	if err != nil {
@@ -131,7 +192,7 @@ func Move(dir, anchors, to string) error {
 	if err := copyFolder(dir, to); err != nil {
 		return err
 	}
-	if err := writeCustody(filepath.Join(to, markFile), copied, latest); err != nil {
+	if err := writeMark(to, copied, latest); err != nil {
 		return err
 	}
 	return c.handOver(to)
@@ -150,10 +211,10 @@ func (c *club) handOver(to string) error {
 	if err := c.anchor.set(left, latest); err != nil {
 		return err
 	}
-	if err := writeCustody(c.path(markFile), left, record.Checkpoint{}); err != nil {
+	if err := writeMark(c.Dir, left, record.Checkpoint{}); err != nil {
 		return err
 	}
-	return writeCustody(filepath.Join(to, markFile), packed, latest)
+	return writeMark(to, packed, latest)
 }
 
 // copyFolder makes a durable copy, which only its owner can read. The copy cannot start.
@@ -169,7 +230,7 @@ func copyFolder(from, to string) error {
 	if err := durable.MkdirAll(to, 0o700); err != nil {
 		return err
 	}
-	if err := writeCustody(filepath.Join(to, markFile), left, record.Checkpoint{}); err != nil {
+	if err := writeMark(to, left, record.Checkpoint{}); err != nil {
 		return err
 	}
 	return fs.WalkDir(os.DirFS(from), ".", func(name string, entry fs.DirEntry, err error) error {

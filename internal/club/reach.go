@@ -30,6 +30,9 @@ func (c *club) reach(ctx context.Context) error {
 
 // askHealth says why members cannot use a node. Every node runs in this process, behind one public URL.
 func (c *club) askHealth(ctx context.Context, of election.Party) error {
+	if c.paused && of.Role != election.Board {
+		return errPaused
+	}
 	if err := c.nodes[of.Role].Working(); err != nil {
 		return err
 	}

@@ -44,16 +44,24 @@ func (c *club) updateRoll(ctx context.Context, phase election.Phase) error {
 	if phase > election.Voting {
 		return nil
 	}
-	err := c.enrol(ctx, phase)
 	if phase == election.Setup {
-		return err
-	} else if err != nil {
-		c.Say("warning: the roll does not follow %s: %v", c.MembersFile, err)
+		return c.enrol(ctx, phase)
 	}
-	if err := c.finishChanges(ctx); err != nil {
-		c.Say("warning: changes that were imported are not on the roll, so some members have no code: %v", err)
-	}
+	c.followList(ctx, phase)
 	return nil
+}
+
+// followList is updateRoll for an approved roll. It reports whether that now equals the list.
+func (c *club) followList(ctx context.Context, phase election.Phase) bool {
+	unread := c.enrol(ctx, phase)
+	if unread != nil {
+		c.Say("warning: the roll does not follow %s: %v", c.MembersFile, unread)
+	}
+	unfinished := c.finishChanges(ctx)
+	if unfinished != nil {
+		c.Say("warning: changes that were imported are not on the roll, so some members have no code: %v", unfinished)
+	}
+	return unread == nil && unfinished == nil
 }
 
 func (c *club) enrol(ctx context.Context, phase election.Phase) error {

@@ -235,10 +235,11 @@ func (c *club) declare(ctx context.Context) error {
 	if report.Closing, err = results.AskClosing(ctx, self.Peers(election.Board)); err != nil {
 		return err
 	}
-	report.Risks, err = c.ledger().Uses()
+	risks, err := c.ledger().Uses()
 	if err != nil {
 		return err
 	}
+	report.AddRisks(risks)
 	if err := errors.Join(results.WriteIndex(folder, report), c.Declare(report)); err != nil {
 		return err
 	}

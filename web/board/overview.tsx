@@ -17,6 +17,7 @@ import { Panel } from "./panel.tsx";
 import { Mixers, Replicas, Services } from "./parties.tsx";
 import { PhasePanel } from "./phase.tsx";
 import { ResultPanels } from "./result.tsx";
+import { Risks } from "./risks.tsx";
 import { PHASES, readStatus } from "./status.ts";
 import { TurnoutPanel } from "./turnout.tsx";
 import { useChecking, Verify } from "./verify.tsx";
@@ -95,6 +96,7 @@ export function Overview({ board, live }: { board: Board; live: LivePoll }) {
           {t("forgedReportText")}
         </Notice>
       )}
+      <Risks board={board} final={final} />
       {status ? <PhasePanel election={election} status={status} stale={failed} /> : <Busy label="loading" />}
       {settingUp && <Checklist board={board} />}
       {status && (

@@ -4,7 +4,7 @@ import { equalBytes, join, uint, utf8 } from "../protocol/bytes.ts";
 import type { Entry } from "../protocol/entry.ts";
 import { demand, required } from "../protocol/failure.ts";
 import { decodeAllProper, encodeAll, type Point } from "../protocol/group.ts";
-import { ballotKey, mixerKeyContext, type JointKeys } from "../protocol/keys.ts";
+import { ballotKey, keysAfter, mixerKeyContext, type JointKeys } from "../protocol/keys.ts";
 import { at } from "../protocol/lists.ts";
 import type { Election } from "../protocol/manifest.ts";
 import { verifyProof } from "../protocol/schnorr.ts";
@@ -75,6 +75,10 @@ export class Ceremony {
       verifyProof(this.election.suite.group, mixerKeyContext(this.election, entry), keys, entry.proof),
     );
     this.backups++;
+  }
+
+  restore(entry: Entry<"restore">): void {
+    this.keys = this.keys?.map((keys) => keysAfter(this.election, keys, entry));
   }
 
   private combine(confirms: number, mixerKeys: readonly (readonly Point[])[]): void {

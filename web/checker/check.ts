@@ -82,13 +82,14 @@ async function readLog(record: RecordCopy, election: Election, options: Options)
   return entries;
 }
 
-function summarize({ size, phase, poll }: Log): Report["log"] {
+function summarize({ size, phase, poll, risks: logged }: Log): Report["log"] {
   const [claims, ballots] = [
     sum(poll.turnout.map((each) => each.claims)),
     sum(poll.turnout.map((each) => each.ballots)),
   ];
   const { repeatedRandomness } = poll;
-  return { entries: size, phase, claims, ballots, unusedCredentials: claims - ballots, repeatedRandomness };
+  const risks = logged.map((e) => ({ party: partyName(e.role, e.party), kind: e.cause, at: e.at, entries: e.entries }));
+  return { entries: size, phase, claims, ballots, unusedCredentials: claims - ballots, repeatedRandomness, risks };
 }
 
 function countPapers(

@@ -43,6 +43,18 @@ const holderDecryption: Rule<Entry<"holder-decryption" | "custodian-decryption">
   apply: (log, e) => log.mix.decryption(e),
 };
 
+type Risk = Entry<"replica-risk" | "issuer-risk">;
+
+const risk: Rule<Risk> = {
+  phases: [...UNTIL_CLOSE, "mixing"],
+  uniqueKey: (e) => [e.party, e.cause, e.at, e.entries],
+  apply({ risks }, entry) {
+    const own = risks.filter(({ role, party }) => role === entry.role && party === entry.party);
+    demand(own.length < 64, "L34", "the node has logged too many risks");
+    risks.push(entry);
+  },
+};
+
 function approve({ ceremony, roll, escrow }: Log, entry: Entry<"approve">): void {
   demand(ceremony.complete, "L10", "a key or a backup is missing");
   demand(roll.ready, "L10", "the registrars' lists are empty, or differ in length");
@@ -179,12 +191,20 @@ const RULES: { readonly [K in Kind]: Rule<Entry<K>> } = {
     uniqueKey: (e) => [e.contest],
     apply: (log, e) => log.seal.direction(e),
   },
+  restore: {
+    phases: [...AFTER_APPROVAL, "closing"],
+    uniqueKey: (e) => [hex(e.salt)],
+    apply: (log, e) => log.ceremony.restore(e),
+  },
+  "replica-risk": risk,
+  "issuer-risk": risk,
 };
 
 export class Log {
   size = 0;
   phase: Phase = "unstarted";
   result?: Entry<"result">;
+  readonly risks: Risk[] = [];
   readonly ceremony: Ceremony;
   readonly escrow: Escrow;
   readonly roll: Roll;

@@ -43,6 +43,8 @@ export interface Report {
     readonly unusedCredentials: number;
     /** The number of ballots with a ciphertext that starts with the same element as an earlier one. */
     readonly repeatedRandomness: number;
+    /** Each time that an operator went on from a log that may have lacked saved ballots. */
+    readonly risks: readonly { party: string; kind: string; at: number; entries: number }[];
   };
   /** For each box, the authors of its valid chain, in order. */
   chains?: readonly (readonly string[])[];

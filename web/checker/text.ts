@@ -80,6 +80,11 @@ export function describe({
     lines.push(
       `unused credentials: ${log.unusedCredentials}`,
       `ballots that repeat randomness: ${log.repeatedRandomness}`,
+      ...log.risks.map(({ party, kind, entries }) =>
+        kind === "stated"
+          ? `${party} went on from ${entries} entries on its operator's word that they were the latest`
+          : `WARNING: ${party} accepted a risk (${kind}) at ${entries} entries, so ballots that have receipts may be missing`,
+      ),
     );
   }
   for (const chain of new Set(chains.map((authors) => authors.join(", ")))) lines.push(`shuffled by: ${chain}`);

@@ -240,6 +240,14 @@ export class Wallet {
     return this.replace(items.map((item) => [item, ERASED]));
   }
 
+  /** Puts a secret in the place of a receipt, in one step. */
+  reopen(secret?: Uint8Array): Promise<void> {
+    return this.replace([
+      ["receipt", ERASED],
+      ["restored", secret ?? ERASED],
+    ]);
+  }
+
   /** Erases every item, and in the same step stores a receipt if there is one. */
   async clear(receipt?: Uint8Array): Promise<void> {
     this.changes++;

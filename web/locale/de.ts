@@ -374,6 +374,9 @@ export const de: Messages = {
   recoveryBad: "Das ist nicht der richtige Notfallcode. Vergleichen Sie ihn mit Ihrer Notiz.",
   closedTitle: "Die Abstimmung ist beendet",
   closedText: "Es können keine Stimmzettel mehr abgegeben werden, und dieser Browser hat keinen für Sie abgegeben.",
+  lostTitle: "Ihr hier abgegebener Stimmzettel ging verloren und wird nicht gezählt",
+  lostText:
+    "Der Server der Wahl ist ausgefallen und läuft mit einer früheren Kopie weiter. Bitte stimmen Sie erneut ab.",
   lateText: "Die Abstimmung endete, bevor dieser Stimmzettel ankam. Er wurde nicht gespeichert und wird nicht gezählt.",
   lateClaimedText:
     "Die Abstimmung endete, bevor der Stimmzettel aus diesem Browser ankam. Wenn Sie auf einem anderen Gerät abgestimmt haben, ist jener Stimmzettel gespeichert und zählt.",

@@ -363,6 +363,8 @@ export const en = {
   recoveryBad: "This is not the right recovery code. Compare it with what you wrote down.",
   closedTitle: "Voting has closed",
   closedText: "No more ballots can be cast, and this browser did not cast one for you.",
+  lostTitle: "The ballot that you cast here was lost, and will not be counted",
+  lostText: "The election’s server failed, and went on from an earlier copy. Please vote again.",
   lateText: "Voting closed before this ballot arrived. It was not saved, and will not be counted.",
   lateClaimedText:
     "Voting closed before the ballot from this browser arrived. If you finished on another device, that ballot is saved and counts.",

@@ -361,6 +361,8 @@ export const es: Messages = {
   recoveryBad: "No es el código de recuperación correcto. Compárelo con el que anotó.",
   closedTitle: "La votación se ha cerrado",
   closedText: "Ya no se pueden depositar papeletas, y este navegador no depositó ninguna suya.",
+  lostTitle: "La papeleta que depositó aquí se perdió y no se contará",
+  lostText: "El servidor de la elección falló y continuó desde una copia anterior. Vote de nuevo.",
   lateText: "La votación se cerró antes de que llegara esta papeleta. No se guardó y no se contará.",
   lateClaimedText:
     "La votación se cerró antes de que llegara la papeleta de este navegador. Si terminó en otro dispositivo, aquella papeleta está guardada y cuenta.",

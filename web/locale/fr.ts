@@ -372,6 +372,9 @@ export const fr: Messages = {
   recoveryBad: "Ce n’est pas le bon code de secours. Comparez-le avec vos notes.",
   closedTitle: "Le vote est clos",
   closedText: "Plus aucun bulletin ne peut être déposé, et ce navigateur n’en a déposé aucun pour vous.",
+  lostTitle: "Le bulletin que vous avez déposé ici a été perdu, et ne sera pas compté",
+  lostText:
+    "Le serveur de l’élection est tombé en panne, et a repris à partir d’une copie antérieure. Veuillez voter à nouveau.",
   lateText: "Le vote a été clos avant l’arrivée de ce bulletin. Il n’a pas été enregistré, et ne sera pas compté.",
   lateClaimedText:
     "Le vote a été clos avant l’arrivée du bulletin de ce navigateur. Si vous avez terminé sur un autre appareil, ce bulletin-là est enregistré et compte.",

@@ -367,6 +367,8 @@ export const pt: Messages = {
   recoveryBad: "Este não é o código de recuperação certo. Compare-o com o que você anotou.",
   closedTitle: "A votação se encerrou",
   closedText: "Não é mais possível depositar cédulas, e este navegador não depositou nenhuma sua.",
+  lostTitle: "A cédula que você depositou aqui foi perdida e não será contada",
+  lostText: "O servidor da eleição falhou e continuou a partir de uma cópia anterior. Vote novamente.",
   lateText: "A votação se encerrou antes de esta cédula chegar. Ela não foi guardada e não será contada.",
   lateClaimedText:
     "A votação se encerrou antes de a cédula deste navegador chegar. Se você concluiu em outro aparelho, aquela cédula está guardada e vale.",

@@ -1,8 +1,9 @@
 /** The bytes and signatures of the log's entries (log.md, and the chapters that add kinds to it). */
 import { Cursor, fromUtf8, join, utf8 } from "./bytes.ts";
 import { demand, required } from "./failure.ts";
+import { isClub } from "./hosts.ts";
 import { at, generate, majority } from "./lists.ts";
-import type { Election, Role } from "./manifest.ts";
+import { LAST_TIME, type Election, type Role } from "./manifest.ts";
 import { isSignature } from "./signature.ts";
 
 /** What a correct entry has in place of a contest, for the election's title. */
@@ -172,6 +173,15 @@ function pile(f: Fields) {
   return { box: f.box(), contest: f.uint(1), copies: f.uint(4), marks: generate(f.uint(2), () => f.uint(2)) };
 }
 
+const CAUSES = ["unvouched", "without", "epoch", "split", "copy", "stated"] as const;
+
+function risk(f: Fields) {
+  const cause = required(CAUSES[f.uint(1)], "L1", "the cause of a risk is unknown");
+  const time = f.uint(6);
+  demand(time <= LAST_TIME, "L1", "the time of a risk is past the year 9999");
+  return { cause, at: time, entries: f.uint(4) };
+}
+
 /** Each kind's number, its author, and the fields that follow the author's index. */
 const KINDS = {
   start: [1, "officer", nothing],
@@ -221,20 +231,25 @@ const KINDS = {
   attest: [72, "registrar", (f) => ({ number: f.uint(2), papers: f.take(32) })],
   papers: [73, "officer", (f) => ({ next: f.take(32), piles: generate(f.uint(2), () => pile(f)) })],
   direction: [74, "chair", (f) => ({ contest: f.uint(1), option: f.uint(1) })],
+  restore: [80, "issuer", (f) => ({ salt: f.take(16), keys: f.election.classes.map(() => f.take(96)) })],
+  "replica-risk": [81, "board", risk],
+  "issuer-risk": [82, "issuer", risk],
 } as const satisfies Record<string, readonly [number, Role | "voter", (f: Fields) => object]>;
 
 export type Kind = keyof typeof KINDS;
 
-function electionHas({ rules, hasSeal, manifest }: Election, kind: Kind): boolean {
+export function electionHas({ rules, hasSeal, manifest }: Election, kind: Kind): boolean {
   if (kind === "unseal") return hasSeal;
   if (kind === "marks" || kind === "attest" || kind === "papers") return !!manifest.return_address;
+  if (kind === "restore") return rules.restores && isClub(manifest);
+  if (kind === "replica-risk" || kind === "issuer-risk") return rules.loggedRisks;
   if (kind === "middle-list") return rules.pairs;
   if (kind === "consent") return rules.consent;
   return rules.changes || kindNumber(kind) < 30;
 }
 
 interface Envelope {
-  /** The author's index in its role. It is 0 for the officer, the replicas and a voter. */
+  /** The author's index in its role. It is 0 for the officer, the replicas together and a voter. */
   readonly party: number;
   /** The kind and the fields: the bytes that are signed. */
   readonly body: Uint8Array;
@@ -255,9 +270,9 @@ export function kindNumber(kind: Kind): number {
   return KINDS[kind][0];
 }
 
-function readSignatures(f: Fields, role: Role | "voter", party: number): Envelope["signatures"] {
+function readSignatures(f: Fields, role: Role | "voter", party: number, joint: boolean): Envelope["signatures"] {
   if (role === "voter") return [];
-  if (role !== "board") return [{ signer: party, signature: f.take(64) }];
+  if (!joint) return [{ signer: party, signature: f.take(64) }];
   return generate(majority(f.election.cards.board.length), () => ({ signer: f.index(role), signature: f.take(64) }));
 }
 
@@ -268,10 +283,11 @@ export function parseEntry(election: Election, bytes: Uint8Array): Entry {
   const kind = required(KIND_NAMES.get(f.uint(1)), "L1", "the kind of entry is unknown");
   const [, role, read] = KINDS[kind];
   demand(electionHas(election, kind), "L1", "this election has no such kind of entry");
-  const party = role === "officer" || role === "board" || role === "voter" ? 0 : f.index(role);
+  const joint = role === "board" && kind !== "replica-risk";
+  const party = role === "officer" || joint || role === "voter" ? 0 : f.index(role);
   const fields = read(f);
   const body = bytes.subarray(0, f.offset);
-  const signatures = readSignatures(f, role, party);
+  const signatures = readSignatures(f, role, party, joint);
   f.end();
   return { kind, role, party, body, signatures, ...fields } as Entry;
 }

@@ -36,6 +36,13 @@ export function ballotKey(mixerKeys: readonly (readonly Point[])[]): Point[] {
   return key;
 }
 
+/** Returns a class's keys as a club's restore entry leaves them, and makes check L33. */
+export function keysAfter({ suite }: Election, keys: JointKeys, restore: Entry<"restore">): Keys {
+  const key = at(restore.keys, keys.class);
+  const credential = required(decodeProper(suite.g2, key), "L33", "the issuer's new key does not decode");
+  return { ...keys, credential, publicShares: [key] };
+}
+
 /** Returns one entry of each party in a role, with its signature checked. */
 function fromEach<E extends Entry>(election: Election, role: Role, entries: readonly E[]): E[] {
   return election.cards[role].map((_, party) => {

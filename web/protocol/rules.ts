@@ -69,6 +69,11 @@ export interface Rules {
   /** A manifest may hold the result, take paper ballots or name a chair. */
   readonly seals: boolean;
 
+  /** A replica or issuer logs each risk that its operator accepts. */
+  readonly loggedRisks: boolean;
+  /** A club that goes on from a copy logs new credential keys. */
+  readonly restores: boolean;
+
   /** The most slots in a roll whose manifest gives no limit. */
   readonly defaultSlots: number;
   /** The most that all members may weigh together. */
@@ -113,6 +118,9 @@ export function rulesOf(version: number): Rules {
     codePages: version >= 5,
     listsByColumn: version >= 5,
     seals: version >= 5,
+
+    loggedRisks: version >= 6,
+    restores: version >= 6,
 
     defaultSlots: version >= 5 ? 1e8 : version === 4 ? 2e7 : 1e9,
     mostVotes: version >= 5 ? 9e13 : 1e13,

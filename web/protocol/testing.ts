@@ -64,6 +64,7 @@ export const LOGS = [
   "v5/member-limit",
   "v5/claims",
   "v5/unsealing",
+  "v6/restore",
 ];
 
 /** Returns a repeatable source of whole numbers below a bound. */

@@ -4,7 +4,7 @@ import type { Board } from "../client/board.ts";
 import { castOutcome, receiptNote } from "../client/memory.ts";
 import { Voter } from "../client/voter.ts";
 import type { Code } from "../protocol/code.ts";
-import { Action, Busy, Dialog, Icon } from "../ui/parts.tsx";
+import { Action, Busy, Dialog, Icon, Notice } from "../ui/parts.tsx";
 import type { LivePoll } from "../ui/poll.ts";
 import { useText } from "../ui/text.tsx";
 import { ballotOf } from "./ballot.tsx";
@@ -131,6 +131,11 @@ export function Visit({ board, codes, live, device, unattended, onStage, onLeave
           </button>
         )}
       </div>
+      {voter.lost && !saved && standing.is !== "casting" && (
+        <Notice tone="bad" title={t("lostTitle")}>
+          {marking && t("lostText")}
+        </Notice>
+      )}
       {marking && <News vote={vote} poll={poll} />}
       {standing.is === "saved" && poll && <LateNews voter={voter} poll={poll} told={standing.saved.told} />}
       {screen()}

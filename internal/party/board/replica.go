@@ -61,6 +61,7 @@ import (
 	"hustings/internal/server/hotstuff/upgrade"
 	"hustings/internal/server/node"
 	"hustings/internal/server/node/savedlog"
+	"hustings/internal/server/risk"
 	"hustings/internal/server/site"
 	"hustings/internal/util/durable"
 	"hustings/internal/util/wait"
@@ -87,6 +88,10 @@ type Options struct {
 	NewEpoch bool
 	// AcceptRisk lets most replicas restart without the mixers and issuers that do not answer. See [UnvouchedRisk].
 	AcceptRisk bool
+	// Paused keeps the replica from opening, closing, unsealing or declaring. Parties can still write their entries.
+	Paused bool
+	// DeclineExcess is that of [pending.Config].
+	DeclineExcess bool
 	// Known holds checkpoints that have stood. The replica serves none until its log extends them, and a lone one stops if it cannot.
 	Known []record.Checkpoint
 	// Anchor, if set, is given each checkpoint before any reader or receipt is. Its error stops the replica.
@@ -174,7 +179,8 @@ func Run(ctx context.Context, n *node.Node, options Options) error {
 }
 
 func (r *replica) serve(ctx context.Context) error {
-	return r.closeLog(r.node.Serve(ctx, r.run))
+	logRisks := func(ctx context.Context) error { return risk.In(r.node.KeyDir, r.e).Log(ctx, r.node) }
+	return r.closeLog(r.node.Serve(ctx, r.run, logRisks))
 }
 
 func open(n *node.Node, options Options) (*replica, error) {
@@ -264,7 +270,7 @@ func (r *replica) openRest(options Options) error {
 	}
 	r.endorser = &endorsing.Endorser{
 		Election: r.e, Self: r.self, Key: r.key, Log: r.log, Now: r.now, State: r.state, Mesh: r.mesh, Pending: r.pending, Counter: r.counter,
-		Services: r.services, Chart: r.chart, Health: r.health, Wake: wakeEndorser, Unchecked: r.uncheckedSize,
+		Services: r.services, Chart: r.chart, Health: r.health, Wake: wakeEndorser, Unchecked: r.uncheckedSize, Paused: options.Paused,
 	}
 	r.reporter = &reporting.Reporter{
 		Monitor: r.health, Node: r.node, Now: r.now, Swarm: r.blobs.Swarm, Counter: r.counter, Chart: r.chart,

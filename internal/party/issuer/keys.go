@@ -2,6 +2,7 @@ package issuer
 
 import (
 	"context"
+	"crypto/rand"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -11,6 +12,7 @@ import (
 
 	"hustings/internal/crypto/dkg"
 	"hustings/internal/protocol/election"
+	"hustings/internal/server/node"
 	"hustings/internal/server/partykey"
 	"hustings/internal/transport/boardapi"
 	"hustings/internal/util/wait"
@@ -32,7 +34,7 @@ func (is *issuer) generateKeys(ctx context.Context) error {
 		if state.Deals(class) != nil {
 			return nil
 		}
-		deal, err := e.NewDeal(self, class, is.Key.Secret(e.ID, "credential key"))
+		deal, err := e.NewDeal(self, class, keySeed(is.Identity))
 		if err != nil {
 			return err
 		}
@@ -58,9 +60,23 @@ func (is *issuer) generateKeys(ctx context.Context) error {
 	if err := is.pin(confirms); err != nil {
 		return err
 	}
+	if restore := state.LastRestore(); restore != nil {
+		_, shares = e.NewRestore(keySeed(is.Identity), restore.Salt)
+	}
 	is.shares.Set(shares)
 	is.Log.Info("holds its share of the credential key")
 	return is.forEachClass(ctx, maxPosting, func(ctx context.Context, class int) error { return is.post(ctx, confirms[class]) })
+}
+
+func keySeed(id *node.Identity) [32]byte { return id.Key.Secret(id.Election.ID, "credential key") }
+
+// ReplaceKeys gives a club's issuer new credential keys. The issuer must not be running, since it reads its keys as it starts.
+func ReplaceKeys(ctx context.Context, id *node.Identity) error {
+	var salt election.Salt
+	_, _ = rand.Read(salt[:]) // It never fails.
+	restore, _ := id.Election.NewRestore(keySeed(id), salt)
+	_, err := id.Board.Post(ctx, id.Sign(restore))
+	return err
 }
 
 func (is *issuer) forEachClass(ctx context.Context, limit int, do func(ctx context.Context, class int) error) error {
@@ -85,7 +101,7 @@ func (is *issuer) post(ctx context.Context, entry election.Entry) error {
 
 var errOtherKeys = errors.New("the board's log gives other credential keys than this issuer has confirmed: the board may have shown it two logs")
 
-// pin makes these the only keys that the issuer will ever confirm or sign under.
+// pin makes these the only keys that the issuer will ever confirm.
 // Otherwise a forked board could give one voter a key of their own, and so recognise their ballot.
 func (is *issuer) pin(confirms []*election.Confirm) error {
 	hash := sha256.New()

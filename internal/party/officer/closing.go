@@ -17,8 +17,8 @@ import (
 
 // This file holds the officer's ways to change when the poll closes.
 
-// timetable returns what a replica that has joined says of the election, waiting for one until ctx ends.
-func timetable(ctx context.Context, id *node.Identity) (election.Summary, error) {
+// Timetable returns what a replica that has joined says of the election, waiting for one until ctx ends.
+func Timetable(ctx context.Context, id *node.Identity) (election.Summary, error) {
 	return hedge.Retry(ctx, func() (election.Summary, error) {
 		status, err := Status(ctx, id)
 		if err != nil {
@@ -41,7 +41,7 @@ const endsHold = " The hold on the result is over by then, so the chair, if ther
 
 // Extension prepares to move the closing time later. Unless the officer is sure, it refuses one that looks like a slip.
 func Extension(ctx context.Context, id *node.Identity, closes time.Time, sure bool) (Change, error) {
-	current, err := timetable(ctx, id)
+	current, err := Timetable(ctx, id)
 	when, added := FormatTime(closes.Unix(), closes.Location()), closes.Unix()-current.Deadline
 	c := Change{Entry: &election.Extend{Deadline: closes.Unix()}, Effect: "The poll now closes on " + when + "."}
 	// The board would answer an entry that it holds already with that entry's receipt, whatever has followed it.
@@ -107,7 +107,7 @@ func StopQuestion(ctx context.Context, id *node.Identity) (string, error) {
 // Ending prepares to let a poll close that an outage holds open past its closing time. A replica
 // could keep an End entry that was signed too early and post it later, so it prepares none before then.
 func Ending(ctx context.Context, id *node.Identity) (Change, error) {
-	current, err := timetable(ctx, id)
+	current, err := Timetable(ctx, id)
 	switch {
 	case err != nil:
 		return Change{}, err

@@ -47,6 +47,8 @@ type boardView struct {
 	Delivery election.Delivery `json:"delivery"`
 	// Versions holds the version of each code that this registrar has reissued.
 	Versions map[int]int `json:"versions"`
+	// Restores holds the restore entries of a club.
+	Restores []restore `json:"restores,omitempty"`
 
 	holds holds
 	self  int
@@ -101,6 +103,8 @@ func (v *boardView) note(e *election.Election, entry election.Entry) {
 		if x.Registrar == v.self {
 			v.Versions[x.Slot] = x.Version
 		}
+	case *election.Restore:
+		v.noteRestore(x)
 	case *election.Claim:
 		if missing := x.Slot/8 + 1 - len(v.Claims); missing > 0 {
 			v.Claims = append(v.Claims, make([]byte, missing)...)

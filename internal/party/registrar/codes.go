@@ -38,10 +38,10 @@ func (c Codes) Code(slot, version int) election.Code {
 // Publish adds the slots from first to first+n-1 to the roll, each in the class that
 // classOf gives. It can safely be repeated.
 func Publish(ctx context.Context, id *node.Identity, first, n int, classOf func(slot int) int) (*record.Receipt, error) {
-	return publish(ctx, id, first, n, classOf, election.Draw{})
+	return publish(ctx, id, first, n, classOf, election.Draw{}, election.Salt{})
 }
 
-func publish(ctx context.Context, id *node.Identity, first, n int, classOf func(slot int) int, draw election.Draw) (*record.Receipt, error) {
+func publish(ctx context.Context, id *node.Identity, first, n int, classOf func(slot int) int, draw election.Draw, salt election.Salt) (*record.Receipt, error) {
 	codes, err := NewCodes(id.Election, id.Key)
 	if err != nil {
 		return nil, err
@@ -55,7 +55,7 @@ func publish(ctx context.Context, id *node.Identity, first, n int, classOf func(
 	if err != nil {
 		return nil, err
 	}
-	blob, err := codes.writeKeys(id.Election, store.Put, first, n, classOf)
+	blob, err := codes.salted(salt).writeKeys(id.Election, store.Put, first, n, classOf)
 	if err != nil {
 		return nil, err
 	}

@@ -102,8 +102,8 @@ type Report struct {
 	// Closing is when the poll really closed. The record holds no times, so Verify leaves it
 	// for the caller to fill in from the replicas' word.
 	Closing record.Closing `json:"closing,omitzero"`
-	// Risks lists the safeguards that operators set aside. The caller fills it in likewise.
-	Risks []record.Risk `json:"risks,omitempty"`
+	// Risks lists the safeguards that operators set aside. A record before version 6 does not hold them: see AddRisks.
+	Risks []election.Risk `json:"risks,omitempty"`
 	// VotedThenLeft is how many members left the organisation after they had voted. Only the registrars
 	// know that, so Verify leaves it nil for the caller to fill in.
 	VotedThenLeft *int `json:"voted_then_left,omitempty"`
@@ -116,6 +116,8 @@ type Report struct {
 	Servers []string `json:"-"`
 
 	poll *count.Poll
+	// entries is the size of the log.
+	entries int64
 }
 
 func (r *Report) describe(e *election.Election) {
@@ -132,6 +134,7 @@ func (r *Report) summarise(s election.Summary, c record.Checkpoint, status verif
 	r.OnPaper = s.OnPaper
 	r.UnusedCredentials = s.Claims - s.Ballots
 	r.Checkpoint = string(c.Note)
+	r.entries = c.N
 	r.Phase = s.Phase
 	r.Rejected = status.Rejected
 	for _, box := range status.Boxes {
@@ -235,6 +238,12 @@ func (r *Report) writeCount(out io.Writer, stages bool) {
 	}
 	if r.VotedThenLeft != nil {
 		fmt.Fprintln(out, r.DescribeLeavers())
+	}
+	if warning := r.RiskWarning(); warning != "" {
+		fmt.Fprintf(out, "\nWarning: %s\n", warning)
+	}
+	for _, sentence := range r.DescribeRisks() {
+		fmt.Fprintln(out, sentence)
 	}
 	if len(r.Changes) > 0 {
 		fmt.Fprintln(out, "\n== Changes by the officer")

@@ -20,6 +20,8 @@ type Checked struct {
 	// log did not yet hold the keys for it, or they could not be read. Apply then checks that proof.
 	proved bool
 	signed bool
+	// under holds the keys under which Check judged a claim or a ballot.
+	under *Keys
 }
 
 // Proved reports whether an entry's signatures and proofs hold, and none waits for keys that the log lacked.
@@ -58,8 +60,8 @@ func (m Manner) fewest() (ballots, claims int) {
 }
 
 // Check parses entries and verifies their signatures and proofs, in batches on all
-// cores. It may run ahead of Apply, and at the same time, since the keys that it reads
-// never change. If the keys for a claim or ballot have not been applied yet, Apply
+// cores. It may run ahead of Apply, and at the same time.
+// If the keys for a claim or ballot have not been applied yet, Apply
 // checks that entry later by itself, which is slow.
 func (s *State) Check(entries [][]byte) []Checked { return s.CheckIn(Thrifty, entries) }
 
@@ -147,11 +149,13 @@ func (s *State) beginBatch(checked []*Checked) (checks []unsettled) {
 				claims = append(claims, entry)
 				places = append(places, k)
 				claimAt = append(claimAt, checked[i])
+				checked[i].under = keys
 			}
 		case *Ballot:
 			if keys != nil {
 				ballots = append(ballots, entry)
 				ballotAt = append(ballotAt, checked[i])
+				checked[i].under = keys
 			}
 		}
 	}
@@ -174,7 +178,8 @@ func (s *State) verdict(c Checked) *Refusal {
 	if !c.signed {
 		panic("election: applying an entry that was never checked")
 	}
-	if c.Refusal != nil || c.proved {
+	outdated := c.under != nil && c.under.salt != s.setup.keys.salt
+	if !outdated && (c.Refusal != nil || c.proved) {
 		return c.Refusal
 	}
 	if entry, ok := c.Entry.(proved); ok {

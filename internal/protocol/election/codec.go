@@ -171,9 +171,9 @@ func (e *Election) parse(raw []byte) (Entry, []byte, *Refusal) {
 	c := codec{e: e, decoding: true, data: raw[1:]}
 	entry.fields(&c)
 	signatures := c.data
-	switch entry.Kind().Author() {
-	case "":
-	case Board:
+	switch kind := entry.Kind(); {
+	case kind.Author() == "":
+	case kind.Joint():
 		c.take(Majority(len(e.Replicas)) * endorsementSize)
 	default:
 		c.take(ed25519.SignatureSize)

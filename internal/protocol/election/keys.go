@@ -18,6 +18,8 @@ type Keys struct {
 
 	e       *Election
 	classes []*ClassKeys
+	// salt is that of the Restore which gave the credential keys, if one did.
+	salt Salt
 }
 
 // ClassKeys are all the keys that a member of one class needs.

@@ -54,6 +54,9 @@ const (
 	KindAttest                Kind = 72
 	KindPapers                Kind = 73
 	KindDirection             Kind = 74
+	KindRestore               Kind = 80
+	KindReplicaRisk           Kind = 81
+	KindIssuerRisk            Kind = 82
 )
 
 // kinds says what each kind is called, which version of the record first has it, who
@@ -61,7 +64,7 @@ const (
 var kinds = [256]struct {
 	name  string
 	since int
-	// author is empty for voters, and Board for a majority of replicas.
+	// author is empty for voters.
 	author      Role
 	first, last Phase
 	create      func() Entry
@@ -113,6 +116,9 @@ var kinds = [256]struct {
 	KindAttest:                {"attest", 5, Registrar, Mixing, Mixing, blank[Attest]},
 	KindPapers:                {"papers", 5, Officer, Mixing, Mixing, blank[Papers]},
 	KindDirection:             {"direction", 5, Chair, Approved, Mixing, blank[Direction]},
+	KindRestore:               {"restore", 6, Issuer, Approved, Closing, blank[Restore]},
+	KindReplicaRisk:           {"replica-risk", 6, Board, Setup, Mixing, func() Entry { return &Risk{Party: Party{Role: Board}} }},
+	KindIssuerRisk:            {"issuer-risk", 6, Issuer, Setup, Mixing, func() Entry { return &Risk{Party: Party{Role: Issuer}} }},
 }
 
 func blank[T any, P interface {
@@ -129,9 +135,11 @@ func (k Kind) String() string {
 	return kinds[k].name
 }
 
-// Author is the role that writes entries of this kind: Board for a majority of
-// replicas, and empty for voters.
+// Author is the role that writes entries of this kind, and empty for voters.
 func (k Kind) Author() Role { return kinds[k].author }
+
+// Joint reports whether a majority of the replicas sign entries of this kind together.
+func (k Kind) Joint() bool { return k.Author() == Board && k != KindReplicaRisk }
 
 // ParseKind returns the kind that String calls name.
 func ParseKind(name string) (Kind, error) {

@@ -79,6 +79,11 @@ type Rules struct {
 	// Seals: a manifest may hold the result, take paper ballots or name a chair. Nothing is then decrypted before an unseal entry.
 	Seals bool
 
+	// LoggedRisks: a replica or issuer logs each use of --accept-risk.
+	LoggedRisks bool
+	// Restores: a club that goes on from a copy logs new credential keys.
+	Restores bool
+
 	// DefaultSlots is the most slots in a roll whose manifest gives no limit.
 	DefaultSlots int
 	// MaxVotes bounds the weight of all members together.
@@ -132,6 +137,9 @@ func newRules(version int) Rules {
 		MaxVotes:     maxVotes(version),
 
 		Seals: version >= 5,
+
+		LoggedRisks: version >= 6,
+		Restores:    version >= 6,
 
 		ShuffleForm: min(version, lists.TallBands),
 		ResultForm:  resultForm(version),
@@ -196,6 +204,10 @@ func (e *Election) Has(kind Kind) bool {
 		return e.HasSeal()
 	case KindMarks, KindAttest, KindPapers:
 		return e.TakesPaper()
+	case KindRestore:
+		return e.Rules().Restores && e.IsClub()
+	case KindReplicaRisk, KindIssuerRisk:
+		return e.Rules().LoggedRisks
 	}
 	return kinds[kind].create != nil && kinds[kind].since <= e.Version
 }

@@ -21,10 +21,10 @@ func (e *Election) Sign(entry Entry, key ed25519.PrivateKey) []byte {
 // Author returns the party that signs an entry, unless voters or the replicas
 // together write its kind.
 func (e *Election) Author(entry Entry) (Party, bool) {
-	switch role := entry.Kind().Author(); role {
-	case "", Board:
+	switch role := entry.Kind().Author(); {
+	case role == "" || entry.Kind().Joint():
 		return Party{}, false
-	case Officer:
+	case role == Officer:
 		return Party{Officer, 0}, true
 	default:
 		return Party{role, int(e.Encode(entry)[1])}, true

@@ -3,7 +3,7 @@
 //
 // Signatures and proofs are checked in batches, on all cores, while earlier entries are
 // still being applied. Some entries add keys that later entries are checked under: a
-// roll, an issuer's confirmation and a mixer's key. Such an entry ends its batch, and
+// roll, an issuer's confirmation or restore, and a mixer's key. Such an entry ends its batch, and
 // the next batch is not checked until it has been applied.
 package replay
 
@@ -58,7 +58,7 @@ func (e *InvalidError) Unwrap() error { return e.cause }
 
 // BringsKeys reports whether the checks on later entries may depend on this one.
 func BringsKeys(raw []byte) bool {
-	return len(raw) > 0 && slices.Contains([]election.Kind{election.KindConfirm, election.KindMixerKey, election.KindRoll}, election.Kind(raw[0]))
+	return len(raw) > 0 && slices.Contains([]election.Kind{election.KindConfirm, election.KindMixerKey, election.KindRoll, election.KindRestore}, election.Kind(raw[0]))
 }
 
 // Apply applies one checked entry if the state accepts it, and loads the keys of a Roll.

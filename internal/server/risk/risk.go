@@ -2,7 +2,8 @@
 //
 //  1. A consent names one log, with a name that the node has printed.
 //  2. A name works once. It holds a random part, which its use erases, so a flag that is left in a service's settings does nothing later.
-//  3. A use is on the disk before it has any effect, and the node serves the list of its uses for the declaration.
+//  3. A use is on the disk before it has any effect. The node puts it on the record, and also serves the list
+//     of its uses, since a record before version 6 cannot hold them.
 package risk
 
 import (
@@ -21,7 +22,6 @@ import (
 	"golang.org/x/mod/sumdb/tlog"
 
 	"hustings/internal/protocol/election"
-	"hustings/internal/protocol/record"
 	"hustings/internal/server/node"
 	"hustings/internal/transport/remote"
 	"hustings/internal/util/durable"
@@ -41,8 +41,8 @@ type Ledger struct{ path string }
 type stored struct {
 	Version int `json:"version"`
 	// Offer is the random part of the names that can be accepted now.
-	Offer string        `json:"offer,omitempty"`
-	Uses  []record.Risk `json:"uses,omitempty"`
+	Offer string          `json:"offer,omitempty"`
+	Uses  []election.Risk `json:"uses,omitempty"`
 }
 
 // In returns the ledger in a key folder.
@@ -91,23 +91,42 @@ func (l Ledger) Name(log tlog.Tree) (string, error) {
 	return s.name(log), err
 }
 
-// Accept reports whether given is the unused name of a log. If so, it notes the use.
-func (l Ledger) Accept(given string, log tlog.Tree, by election.Party, kind record.RiskKind) (bool, error) {
+// Names reports whether given is the unused name of a log.
+func (l Ledger) Names(given string, log tlog.Tree) (bool, error) {
 	if given == "" {
 		return false, nil
 	}
 	s, err := l.read()
-	if err != nil || s.Offer == "" || given != s.name(log) {
+	return err == nil && s.Offer != "" && given == s.name(log), err
+}
+
+// Accept is Names, and also notes the use.
+func (l Ledger) Accept(given string, log tlog.Tree, by election.Party, cause election.RiskCause) (bool, error) {
+	named, err := l.Names(given, log)
+	if !named {
 		return false, err
 	}
-	s.Offer = ""
-	s.Uses = append(s.Uses, record.Risk{Party: by, Kind: kind, At: time.Now().Unix(), Entries: log.N})
-	err = l.write(s)
+	err = l.Note(log, by, cause)
 	return err == nil, err
 }
 
+// Note records that a node goes on from a log. No name that was given out before works any more.
+func (l Ledger) Note(log tlog.Tree, by election.Party, cause election.RiskCause) error {
+	s, err := l.read()
+	if err != nil {
+		return err
+	}
+	s.Offer = ""
+	use := election.Risk{Party: by, Cause: cause, At: time.Now().Unix(), Entries: log.N}
+	for slices.Contains(s.Uses, use) { // The log would take two equal ones for one.
+		use.At++
+	}
+	s.Uses = append(s.Uses, use)
+	return l.write(s)
+}
+
 // Recall adds the uses that were noted elsewhere, and that the ledger lacks since it is an older copy.
-func (l Ledger) Recall(uses []record.Risk) error {
+func (l Ledger) Recall(uses []election.Risk) error {
 	if len(uses) == 0 {
 		return nil
 	}
@@ -115,7 +134,7 @@ func (l Ledger) Recall(uses []record.Risk) error {
 	if err != nil {
 		return err
 	}
-	lacking := slices.DeleteFunc(slices.Clone(uses), func(use record.Risk) bool { return slices.Contains(s.Uses, use) })
+	lacking := slices.DeleteFunc(slices.Clone(uses), func(use election.Risk) bool { return slices.Contains(s.Uses, use) })
 	if len(lacking) == 0 {
 		return nil
 	}
@@ -124,9 +143,29 @@ func (l Ledger) Recall(uses []record.Risk) error {
 }
 
 // Uses lists the consents that were used, oldest first.
-func (l Ledger) Uses() ([]record.Risk, error) {
+func (l Ledger) Uses() ([]election.Risk, error) {
 	s, err := l.read()
 	return s.Uses, err
+}
+
+// Log puts each use on the record, if its version can hold them.
+func (l Ledger) Log(ctx context.Context, n *node.Node) error {
+	uses, err := l.Uses()
+	if err != nil {
+		return err
+	}
+	for _, use := range uses {
+		if !n.Election.Has(use.Kind()) {
+			continue
+		}
+		_, err := n.Board.Post(ctx, n.Sign(&use))
+		if errors.As(err, new(*election.Refusal)) {
+			n.Log.Warn("the record does not take a risk that was accepted, so tell the officer of it", "error", err)
+		} else if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // The role is in the path since a replica and an issuer may share a URL.
@@ -139,15 +178,15 @@ func (l Ledger) Serve(n *node.Node) {
 		if err != nil {
 			return err
 		}
-		return node.ReplyJSON(w, req, append([]record.Risk{}, uses...))
+		return node.ReplyJSON(w, req, append([]election.Risk{}, uses...))
 	}))
 }
 
 // Ask returns a node's word on its own uses.
-func Ask(ctx context.Context, party election.Party, at remote.Peer) ([]record.Risk, error) {
-	var uses []record.Risk
+func Ask(ctx context.Context, party election.Party, at remote.Peer) ([]election.Risk, error) {
+	var uses []election.Risk
 	if err := remote.CallJSON(ctx, at, path(party.Role), maxSize, askTimeout, &uses); err != nil {
 		return nil, err
 	}
-	return slices.DeleteFunc(uses, func(use record.Risk) bool { return use.Party != party || use.Kind.Words() == "" }), nil
+	return slices.DeleteFunc(uses, func(use election.Risk) bool { return use.Party != party || use.Cause.Words() == "" }), nil
 }

@@ -159,7 +159,7 @@ func (p *Poll) Sign(entry election.Entry) []byte {
 	if author, ok := p.Author(entry); ok {
 		return p.Election.Sign(entry, p.keys[author].Signing())
 	}
-	if entry.Kind().Author() != election.Board {
+	if !entry.Kind().Joint() {
 		return p.Encode(entry)
 	}
 	var endorsements []election.Endorsement

@@ -22,6 +22,7 @@ type Voter struct {
 	Secret     group.Scalar
 	Credential group.Element
 	Signature  blindsig.Signature
+	blind      [32]byte
 }
 
 // vote is the plaintext of a ballot that was posted.
@@ -69,12 +70,35 @@ func (p *Poll) NewVoters(n int) []Voter {
 
 // issue makes the voters at some slots of one class.
 func (p *Poll) issue(slots []int) ([]Voter, error) {
-	n, keys := len(slots), p.State.Keys().Class(p.ClassOf(slots[0]).Index)
-	secrets, messages, blinds := make([]group.Scalar, n), make([][32]byte, n), make([][32]byte, n)
+	secrets, blinds := make([]group.Scalar, len(slots)), make([][32]byte, len(slots))
 	for i := range slots {
 		secrets[i] = group.RandomScalar()
 		rand.Read(blinds[i][:])
 	}
+	return p.issueWith(slots, secrets, blinds)
+}
+
+// Restore posts a club's restore entry, and signs under its keys from then on.
+func (p *Poll) Restore(salt election.Salt) {
+	p.t.Helper()
+	restore, secrets := p.NewRestore(p.Key(election.Issuer, 0).Secret(p.ID, "credential key"), salt)
+	p.Post(restore)
+	for class, secret := range secrets {
+		p.shares[class][0] = secret
+	}
+}
+
+// Renew returns a voter's claim and credential under the present keys. It posts nothing.
+func (p *Poll) Renew(v Voter) Voter {
+	p.t.Helper()
+	renewed, err := p.issueWith([]int{v.Claim.Slot}, []group.Scalar{v.Secret}, [][32]byte{v.blind})
+	p.check(err)
+	return renewed[0]
+}
+
+func (p *Poll) issueWith(slots []int, secrets []group.Scalar, blinds [][32]byte) ([]Voter, error) {
+	n, keys := len(slots), p.State.Keys().Class(p.ClassOf(slots[0]).Index)
+	messages := make([][32]byte, n)
 	for i, credential := range schnorr.Publics(p.Group, secrets) {
 		messages[i] = credential
 	}
@@ -95,7 +119,7 @@ func (p *Poll) issue(slots []int) ([]Voter, error) {
 	voters := make([]Voter, n)
 	for i, slot := range slots {
 		claim, err := p.NewClaim(p.Codes(slot), blinded[i])
-		voters[i] = Voter{claim, secrets[i], messages[i], signatures[i]}
+		voters[i] = Voter{claim, secrets[i], messages[i], signatures[i], blinds[i]}
 		errs = append(errs, err)
 	}
 	return voters, errors.Join(errs...)

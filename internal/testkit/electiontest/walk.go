@@ -231,7 +231,7 @@ func (w *Walk) signed(body []byte) []byte {
 	raw := slices.Clone(body)
 	switch role := election.Kind(body[0]).Author(); {
 	case role == "":
-	case role == election.Board:
+	case election.Kind(body[0]).Joint():
 		replicas := w.Perm(len(w.Replicas))[:election.Majority(len(w.Replicas))]
 		if !w.oneIn(10) {
 			slices.Sort(replicas)

@@ -19,10 +19,33 @@ func (c *Client) Keys(ctx context.Context) (*election.Keys, error) {
 	if err != nil {
 		return nil, err
 	}
-	return c.e.KeysFrom(entries)
+	keys, err := c.e.KeysFrom(entries)
+	if err != nil {
+		return nil, err
+	}
+	return c.KeysInForce(ctx, keys)
 }
 
-// ClassKeys is Keys for one class, and downloads nothing of the others.
+// KeysInForce returns the keys of the set-up as a club's latest restore has changed them. In any other election it asks nothing.
+func (c *Client) KeysInForce(ctx context.Context, first *election.Keys) (*election.Keys, error) {
+	if !c.e.Has(election.KindRestore) {
+		return first, nil
+	}
+	restores, err := c.AllEntries(ctx, election.KindRestore)
+	if err != nil {
+		return nil, err
+	}
+	if len(restores) == 0 {
+		return first, nil
+	}
+	keys, refusal := first.After(restores[len(restores)-1].(*election.Restore))
+	if refusal != nil {
+		return nil, refusal
+	}
+	return keys, nil
+}
+
+// ClassKeys returns the keys of the set-up for one class, and downloads nothing of the others.
 func (c *Client) ClassKeys(ctx context.Context, class int) (*election.Keys, error) {
 	entries, err := c.keyEntries(ctx, fmt.Sprint("&class=", class), 1)
 	if err != nil {

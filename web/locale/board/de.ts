@@ -33,6 +33,11 @@ export const de: BoardMessages = {
     "Die Wahlserver antworten gerade nicht. Vielleicht sind sie ausgefallen, oder dieses Gerät ist offline. Die Seite versucht es weiter. Was sie zeigt, kann veraltet sein.",
   forgedText:
     "Das öffentliche Protokoll enthält mehr Stimmzettel, als Mitglieder mit der Stimmabgabe begonnen haben. Das beweist, dass Stimmzettel gefälscht wurden.",
+  riskTitle: "Einige Stimmzettel mit Beleg könnten fehlen",
+  riskText:
+    "Ein Betreiber hat einen Server neu gestartet, ohne Nachweis, dass er alle Stimmzettel enthielt ({time}). Wenn Sie abgestimmt haben, prüfen Sie unten Ihren Beleg.",
+  riskStatedText:
+    "Die Wahl wurde umgezogen oder aktualisiert. Ihr Betreiber hat erklärt, dass kein Stimmzettel zurückblieb.",
   forgedReportTitle: "Ein Server meldet gefälschte Stimmzettel",
   forgedReportText:
     "Ihm zufolge enthält das öffentliche Protokoll mehr Stimmzettel, als Mitglieder mit der Stimmabgabe begonnen haben. Dann kann diese Wahl kein Ergebnis haben. Sagen Sie es der Wahlleitung. Ob es stimmt, erfahren Sie unten bei „Die Wahl selbst prüfen“.",

@@ -30,6 +30,10 @@ export const en = {
     "The election’s servers do not answer just now. They may be down, or this device may be offline. The page keeps trying, and what it shows may be out of date.",
   forgedText:
     "The public record holds more ballots than there are members who began to vote. That proves that some ballots are forged.",
+  riskTitle: "Some ballots that have receipts may be missing",
+  riskText:
+    "An operator restarted a server without proof that it held every ballot ({time}). If you have voted, check your receipt below.",
+  riskStatedText: "The election was moved or upgraded. Its operator has stated that no ballot was left behind.",
   forgedReportTitle: "One server reports forged ballots",
   forgedReportText:
     "It says that the public record holds more ballots than there are members who began to vote. If so, this election can have no result. Tell the election officer. To find out whether it is true, see “Check the election yourself” below.",

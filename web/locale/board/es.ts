@@ -32,6 +32,11 @@ export const es: BoardMessages = {
     "Los servidores de la elección no responden ahora. Puede que no funcionen, o que este dispositivo no tenga conexión. La página sigue intentándolo, y lo que muestra puede estar desactualizado.",
   forgedText:
     "El registro público tiene más papeletas que miembros que empezaron a votar. Eso prueba que hay papeletas falsificadas.",
+  riskTitle: "Pueden faltar algunas papeletas que tienen recibo",
+  riskText:
+    "Un operador reinició un servidor sin prueba de que tuviera todas las papeletas ({time}). Si ha votado, compruebe su recibo abajo.",
+  riskStatedText:
+    "La elección se trasladó o se actualizó. Su operador ha declarado que no quedó atrás ninguna papeleta.",
   forgedReportTitle: "Un servidor informa de papeletas falsificadas",
   forgedReportText:
     "Dice que el registro público tiene más papeletas que miembros que empezaron a votar. Si es así, esta elección no puede tener resultado. Avise a la junta electoral. Para saber si es cierto, vea abajo «Compruebe la elección».",

@@ -33,6 +33,11 @@ export const fr: BoardMessages = {
     "Les serveurs de l’élection ne répondent pas pour le moment. Ils sont peut-être en panne, ou cet appareil est hors ligne. La page continue d’essayer, et ce qu’elle affiche n’est peut-être plus à jour.",
   forgedText:
     "Le registre public contient plus de bulletins qu’il n’y a de membres ayant commencé à voter. Cela prouve que des bulletins sont faux.",
+  riskTitle: "Des bulletins qui ont un reçu peuvent manquer",
+  riskText:
+    "Un opérateur a redémarré un serveur sans preuve qu’il contenait tous les bulletins ({time}). Si vous avez voté, vérifiez votre reçu ci-dessous.",
+  riskStatedText:
+    "L’élection a été déplacée ou mise à jour. Son opérateur a déclaré qu’aucun bulletin n’a été laissé de côté.",
   forgedReportTitle: "Un serveur signale de faux bulletins",
   forgedReportText:
     "Selon lui, le registre public contient plus de bulletins qu’il n’y a de membres ayant commencé à voter. Si c’est vrai, cette élection ne peut pas avoir de résultat. Prévenez le responsable de l’élection. Pour le savoir, voyez plus bas « Vérifier l’élection vous-même ».",

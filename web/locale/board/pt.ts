@@ -32,6 +32,10 @@ export const pt: BoardMessages = {
     "Os servidores da eleição não respondem no momento. Eles podem estar fora do ar, ou este dispositivo pode estar sem conexão. A página continua tentando, e o que ela mostra pode estar desatualizado.",
   forgedText:
     "O registro público tem mais cédulas do que membros que começaram a votar. Isso prova que há cédulas falsificadas.",
+  riskTitle: "Podem faltar algumas cédulas que têm comprovante",
+  riskText:
+    "Um operador reiniciou um servidor sem prova de que ele tinha todas as cédulas ({time}). Se você votou, confira o seu comprovante abaixo.",
+  riskStatedText: "A eleição foi transferida ou atualizada. O operador declarou que nenhuma cédula ficou para trás.",
   forgedReportTitle: "Um servidor informa que há cédulas falsificadas",
   forgedReportText:
     "Segundo ele, o registro público tem mais cédulas do que membros que começaram a votar. Se for assim, esta eleição não pode ter resultado. Avise a comissão eleitoral. Para saber se é verdade, veja abaixo “Verifique você mesmo a eleição”.",

@@ -40,10 +40,18 @@ func (c Code) heading() []byte {
 
 // NewCode returns a registrar's return code. It follows from the registrar's key, so none need be stored.
 func NewCode(registrar *node.Identity, slot, version, class int) Code {
+	return NewSaltedCode(registrar, slot, version, class, election.Salt{})
+}
+
+// NewSaltedCode is NewCode with the salt of a club's restore entry, or with none if that is zero.
+func NewSaltedCode(registrar *node.Identity, slot, version, class int, salt election.Salt) Code {
 	c := Code{Slot: slot, Registrar: registrar.Self.Index, Version: version, Class: class}
 	key := registrar.Key.Secret(registrar.Election.ID, "return codes")
 	mac := hmac.New(sha256.New, key[:])
 	mac.Write(c.heading())
+	if salt != (election.Salt{}) {
+		mac.Write(salt[:])
+	}
 	copy(c.tag[:], mac.Sum(nil))
 	return c
 }
@@ -101,19 +109,28 @@ type Slot struct {
 	OnRoll, Claimed bool
 	// Oldest is the first version of the registrar's return code that was not cancelled.
 	Oldest int
+	// Salts gives the salt of each code. If it is nil, none has one.
+	Salts func(slot, version int) election.Salt
 }
 
 // A Roll looks a slot up.
 type Roll func(slot int) Slot
 
+func (r Roll) salt(slot, version int) election.Salt {
+	if salts := r(slot).Salts; salts != nil {
+		return salts(slot, version)
+	}
+	return election.Salt{}
+}
+
 // CheckGenuine is ParseCodes for a registrar, which also refuses a code in its name that it never gave out.
-func CheckGenuine(registrar *node.Identity, typed []string) ([]Code, error) {
+func CheckGenuine(registrar *node.Identity, salt func(slot, version int) election.Salt, typed []string) ([]Code, error) {
 	codes, err := ParseCodes(registrar.Election, typed)
 	if err != nil {
 		return nil, err
 	}
 	own := codes[registrar.Self.Index]
-	genuine := NewCode(registrar, own.Slot, own.Version, own.Class)
+	genuine := NewSaltedCode(registrar, own.Slot, own.Version, own.Class, salt(own.Slot, own.Version))
 	if !hmac.Equal(own.tag[:], genuine.tag[:]) {
 		return nil, fmt.Errorf("%s never gave out that return code", registrar.Self)
 	}
@@ -122,7 +139,7 @@ func CheckGenuine(registrar *node.Identity, typed []string) ([]Code, error) {
 
 // Check returns the codes of an envelope, or else why a registrar does not accept it.
 func Check(registrar *node.Identity, roll Roll, typed []string) ([]Code, error) {
-	codes, err := CheckGenuine(registrar, typed)
+	codes, err := CheckGenuine(registrar, roll.salt, typed)
 	if err != nil {
 		return nil, err
 	}
