@@ -67,6 +67,10 @@ func heldKeys(cmd *cobra.Command, dir string) (partykey.Ring, error) {
 			warner(cmd)(fmt.Errorf("this backup LACKS the key of your %s: make another on that machine before you destroy the old one", j.Role))
 			continue
 		}
+		if j.IsErased() {
+			warner(cmd)(errors.New("this backup LACKS the key of your mixer, which is gone from this machine: keep the old one unless you have erased that key after the result"))
+			continue
+		}
 		ring[j.Role], err = partykey.Load(setup.FilesIn(cmp.Or(j.Service, j.Dir)).KeyDir)
 		if err != nil {
 			return nil, cli.WithHint(err, "only root can read the key of a node that is a service")

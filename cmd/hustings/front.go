@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"time"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
@@ -19,6 +20,8 @@ import (
 	"hustings/internal/server/site"
 	"hustings/internal/setup"
 	"hustings/internal/setup/service"
+	"hustings/internal/util/durable"
+	"hustings/internal/util/wait"
 )
 
 func newFrontCommand() *cobra.Command {
@@ -102,9 +105,32 @@ func withRoster(cmd *cobra.Command, run func(party) error) *cobra.Command {
 	})
 }
 
+// changingRoster is withRoster for a command that signs a whole new roster. Those take turns, or one would undo another.
+func changingRoster(cmd *cobra.Command, run func(party) error) *cobra.Command {
+	return asParty(cmd, "", func(p party) error {
+		turn, err := durable.LockJob(p.files.KeyDir, "fronts")
+		for errors.Is(err, durable.ErrLocked) && wait.Sleep(cmd.Context(), 50*time.Millisecond) {
+			turn, err = durable.LockJob(p.files.KeyDir, "fronts")
+		}
+		if err != nil {
+			return err
+		}
+		defer turn.Close()
+		answered, err := p.SwapRosters(cmd.Context())
+		if err != nil {
+			return err
+		}
+		mayBeRestored := p.Addresses().Nodes[p.Self].Moved > 0
+		if mayBeRestored && p.Roster(p.Self).Serial == 0 && answered < election.Majority(len(p.Election.Replicas)) {
+			return errors.New("this party's fronts are not known here, and too few replicas answer at their peer addresses: give the command again when most do")
+		}
+		return run(p)
+	})
+}
+
 func newFrontAddCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "add NAME FOLDER", Short: "Make the folder of a new front, in an issuer's or intake node's folder", Args: cobra.ExactArgs(2)}
-	return withRoster(cmd, func(p party) error {
+	return changingRoster(cmd, func(p party) error {
 		name, folder := cmd.Flags().Arg(0), cmd.Flags().Arg(1)
 		if _, err := os.Lstat(folder); !errors.Is(err, fs.ErrNotExist) {
 			return cmp.Or(err, fmt.Errorf("%s exists already: name a new folder", folder))
@@ -120,7 +146,7 @@ func newFrontAddCommand() *cobra.Command {
 
 func newFrontRemoveCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "remove NAME", Short: "Withdraw a front's key, which also stops that front", Args: cobra.ExactArgs(1)}
-	return withRoster(cmd, func(p party) error {
+	return changingRoster(cmd, func(p party) error {
 		name := cmd.Flags().Arg(0)
 		if err := p.RemoveFront(name); err != nil {
 			return err

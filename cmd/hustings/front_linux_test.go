@@ -16,6 +16,7 @@ import (
 	"hustings/internal/protocol/election"
 	"hustings/internal/server/node"
 	"hustings/internal/testkit/votertest"
+	"hustings/internal/transport/addressbook"
 )
 
 // startBalancer runs the shipped configuration, with only its addresses, user and size changed.
@@ -109,4 +110,40 @@ func TestBalancer(t *testing.T) {
 	if log := w.read("haproxy.log"); strings.Contains(log, voterAddress) {
 		t.Errorf("the balancer logged a member's address:\n%s", log)
 	}
+}
+
+// newFrontsWorld has the folder of the first party with a role, whose nodes run in the test's process.
+func newFrontsWorld(t *testing.T, role election.Role) (*world, *votertest.Poll) {
+	t.Parallel()
+	w, p := newWorld(t, "node"), votertest.Start(t, election.TestSmall).Open()
+	w.write("manifest.json", string(p.Bytes))
+	w.write("network.json", string(p.Network.Bytes()))
+	w.check(p.Cluster().Key(role, 0).Save(w.path("keys")))
+	return w, p
+}
+
+func TestFrontCommandsAtOnceAllHold(t *testing.T) {
+	w, _ := newFrontsWorld(t, election.Issuer)
+	w.run("", "for name in a b c d e f; do hustings front add --allow-insecure $name $name & done; wait")
+	if listed := w.run("", "hustings front list --allow-insecure 2>/dev/null | sort | xargs"); listed != "a b c d e f\n" {
+		t.Errorf("the fronts are %s", listed)
+	}
+}
+
+func TestARestoredNodeLearnsOfItsFronts(t *testing.T) {
+	w, p := newFrontsWorld(t, election.Intake)
+	self := election.Party{Role: election.Intake}
+	restored, err := p.Network.TakeOver(p.Election, self, p.Cluster().Key(election.Intake, 0).Signing(), addressbook.Address{}, time.Now())
+	w.check(err)
+	w.run("", "hustings front add --allow-insecure a a; rm keys/*.fronts")
+	w.write("network.json", string(restored.Bytes()))
+	node := w.start("", "hustings intake --allow-insecure --plain-http --listen "+w.hosts["node"]+publicPort+" 2>log &")
+	w.await("its list of fronts", func() bool { return strings.Contains(w.run("", "ls keys"), ".fronts") })
+	w.check(node.stop())
+
+	w.run("", "rm keys/*.fronts")
+	for i := range p.Replicas {
+		p.Cluster().StopNode(election.Party{Role: election.Board, Index: i})
+	}
+	w.refused("", "hustings front add --allow-insecure b b", "fronts are not known")
 }

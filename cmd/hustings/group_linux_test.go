@@ -33,3 +33,15 @@ func TestAGroupsNodesOutlastOneThatMoves(t *testing.T) {
 		t.Errorf("the issuer that has moved is a service:\n%s", out)
 	}
 }
+
+func TestEraseFindsAMixerThatRunsWithAnotherDataFolder(t *testing.T) {
+	g := openByHand(t)
+	g.run("auditor", "true")
+	g.voteFromCommandLine()
+	g.keepVoting(g.codes[10:])()
+	g.declare()
+	g.run("south/mixer", "mkdir other")
+	g.refused("south/mixer", "hustings mixer erase --data other", "nothing was erased")
+	g.check(g.nodes["mixer.south"].stop())
+	g.refused("south/mixer", "hustings mixer erase --data none", "nothing was erased")
+}

@@ -170,6 +170,32 @@ func TestAnIssuerConfirmsOneKeyOnly(t *testing.T) {
 	}
 }
 
+// Its own signed confirmation in the log shows which keys it had pinned. Nothing else does.
+func TestAnIssuerMendsADamagedPinOnlyFromItsOwnConfirmation(t *testing.T) {
+	b := newLyingBoard(t, electiontest.Config{})
+	keys, _ := b.Folders(party(0))
+	damage := func() { b.Check(os.Truncate(filepath.Join(keys, b.ID.String()+".confirmed"), 0)) }
+	b.StopNode(party(0))
+	damage()
+	b.start(0)
+	b.awaitIssuers(0)
+	if err := b.ended[0].Load(); err != nil {
+		t.Fatal(*err)
+	}
+
+	for _, i := range everyone {
+		b.StopNode(party(i))
+	}
+	damage()
+	b.Check(os.Remove(filepath.Join(keys, b.ID.String()+".checkpoint")))
+	b.show(append(slices.Clone(b.opened[:5]), b.Sign(must(b.NewDeal(4, 0, [32]byte{1})))), 0)
+	b.start(0)
+	b.awaitIssuers(0)
+	if err := b.ended[0].Load(); err == nil || !strings.Contains((*err).Error(), "is damaged") {
+		t.Errorf("the issuer took up a second key: %v", err)
+	}
+}
+
 func TestOnlyAnIssuerCanAskForShares(t *testing.T) {
 	b := newLyingBoard(t, electiontest.Config{})
 	claim := b.claim(1, b.request())

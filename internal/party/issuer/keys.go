@@ -6,7 +6,9 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"os"
 	"runtime"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -90,13 +92,18 @@ func (is *issuer) forEachClass(ctx context.Context, limit int, do func(ctx conte
 
 // post returns once the board holds this entry, or the one that this issuer posted before a restart.
 func (is *issuer) post(ctx context.Context, entry election.Entry) error {
-	if refusal := is.follower.state.Peek(entry).Refusal; refusal != nil && refusal.Reason == election.Taken {
+	if is.hasPosted(entry) {
 		return nil
 	}
 	if _, err := is.Board.Post(ctx, is.Sign(entry)); err != nil && !errors.As(err, new(*boardapi.TakenError)) {
 		return fmt.Errorf("post the %s entry: %w", entry.Kind(), err)
 	}
 	return nil
+}
+
+func (is *issuer) hasPosted(entry election.Entry) bool {
+	refusal := is.follower.state.Peek(entry).Refusal
+	return refusal != nil && refusal.Reason == election.Taken
 }
 
 var errOtherKeys = errors.New("the board's log gives other credential keys than this issuer has confirmed: the board may have shown it two logs")
@@ -108,5 +115,16 @@ func (is *issuer) pin(confirms []*election.Confirm) error {
 	for _, confirm := range confirms {
 		hash.Write(is.Election.Encode(confirm))
 	}
-	return partykey.Pin(is.file(pinFile), "keys", election.Hash(hash.Sum(nil)), errOtherKeys)
+	pin := func() error {
+		return partykey.Pin(is.file(pinFile), "keys", election.Hash(hash.Sum(nil)), errOtherKeys)
+	}
+	err := pin()
+	if !errors.Is(err, partykey.ErrDamagedPin) || slices.ContainsFunc(confirms, func(c *election.Confirm) bool { return !is.hasPosted(c) }) {
+		return err
+	}
+	is.Log.Warn("its pin is damaged, and is written again from its own confirmations in the log")
+	if err := os.Remove(is.file(pinFile)); err != nil {
+		return err
+	}
+	return pin()
 }

@@ -45,7 +45,15 @@ func Erase(ctx context.Context, id *node.Identity, published *record.Log, keys, 
 			return err
 		}
 	}
+	if _, err := os.Stat(data); err != nil {
+		return fmt.Errorf("nothing was erased: %w\nname the mixer's data folder with --data, or make an empty one if it is gone", err)
+	}
 	// A mixer that is running would keep its secrets in memory.
+	keyLock, err := node.LockMixerKey(keys)
+	if err != nil {
+		return fmt.Errorf("nothing was erased: %w", err)
+	}
+	defer keyLock.Close()
 	lock, err := durable.Lock(data)
 	if err != nil {
 		return fmt.Errorf("nothing was erased: %w", err)

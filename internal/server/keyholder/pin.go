@@ -30,5 +30,9 @@ func (v *View) pinList(box int, list election.Hash) error {
 // the permutation.
 func (v *View) PinProof(sealed []byte, proof election.Hash) error {
 	name := sha256.Sum256(sealed)
-	return partykey.Pin(v.file(fmt.Sprintf(".proof-%x.pin", name[:16])), "proof", proof, ErrOtherProof)
+	err := partykey.Pin(v.file(fmt.Sprintf(".proof-%x.pin", name[:16])), "proof", proof, ErrOtherProof)
+	if errors.Is(err, partykey.ErrDamagedPin) { // It is always safe to give the shuffle up, and make another.
+		return fmt.Errorf("%w; it may be that %w", err, ErrOtherProof)
+	}
+	return err
 }

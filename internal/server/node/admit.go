@@ -92,7 +92,8 @@ func (n *Node) admit(state *tls.ConnectionState) error {
 	if err := n.hearRosters(roster); err != nil {
 		return err
 	}
-	if n.Roster(party).Index(ProvedKey(state)) < 0 {
+	// A front that has since been removed may connect, or it could never hear of that. servePeer gives it nothing else.
+	if roster.Party != party || roster.Index(ProvedKey(state)) < 0 {
 		return errNotOnRoster
 	}
 	return nil
@@ -108,6 +109,7 @@ func (n *Node) servePeer(w http.ResponseWriter, r *http.Request) error {
 	count := func(outcome string) { n.guard.requests.WithLabelValues(party.String(), outcome).Inc() }
 	if roster := n.Roster(party); roster.Index(ProvedKey(r.TLS)) < 0 {
 		count("removed")
+		w.Header().Set("Connection", "close")
 		if r.URL.Path == rostersPath { // The proof lets the front stop.
 			return ReplyJSON(w, r, []addressbook.Roster{roster})
 		}

@@ -126,6 +126,9 @@ func (c Config) Open(role election.Role) (*Node, error) {
 		}
 		n.PeerListener, err = net.Listen("tcp", cmp.Or(c.PeerListen, ListenAddress(id.Network.Nodes[id.Self].Peer)))
 	}
+	if err == nil && role == election.Mixer {
+		n.keyLock, err = LockMixerKey(c.KeyDir)
+	}
 	if err == nil {
 		err = n.OpenFront(c.Front)
 	}
@@ -139,6 +142,9 @@ func (c Config) Open(role election.Role) (*Node, error) {
 	}
 	return n, nil
 }
+
+// LockMixerKey fails while a mixer runs with the key in a folder, wherever its data is.
+func LockMixerKey(keyDir string) (io.Closer, error) { return durable.LockJob(keyDir, "mixer") }
 
 // OpenAsFront is Open for a front, which has only a public listener.
 func (c Config) OpenAsFront() (*Node, error) {
@@ -195,7 +201,7 @@ func (n *Node) checkDisk() {
 
 // Close frees the listeners and the data folder of a node that is not being served.
 func (n *Node) Close() {
-	for _, held := range []io.Closer{n.PublicListener, n.PeerListener, n.MetricsListener, n.lock} {
+	for _, held := range []io.Closer{n.PublicListener, n.PeerListener, n.MetricsListener, n.lock, n.keyLock} {
 		if held != nil {
 			_ = held.Close() // Serve may have closed it.
 		}

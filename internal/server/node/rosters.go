@@ -138,11 +138,14 @@ func (id *Identity) swapRostersWith(ctx context.Context, peer remote.Peer, known
 
 // followRosters keeps a node's rosters up to date, and stops a front that has been removed.
 func (n *Node) followRosters(ctx context.Context) error {
+	informed := false
 	for again := true; again; again = wait.Sleep(ctx, swapEvery) {
 		err := n.syncRoster()
-		if len(n.allRosters()) > 0 { // An election without fronts sends nothing.
+		// A restored node must ask whether it has fronts. After that, an election without any sends nothing.
+		if !informed || len(n.allRosters()) > 0 {
 			var answered int
 			answered, err = n.SwapRosters(ctx)
+			informed = answered >= election.Majority(len(n.Election.Replicas))
 			n.admitted.CompareAndSwap(false, answered > 0)
 		}
 		if err != nil {

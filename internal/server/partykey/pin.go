@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"path/filepath"
+	"regexp"
 
 	"hustings/internal/protocol/election"
 	"hustings/internal/util/durable"
@@ -39,14 +40,22 @@ func Once(path string, first func() ([]byte, error)) ([]byte, error) {
 	return data, durable.SyncDir(filepath.Dir(path))
 }
 
+// ErrDamagedPin refuses a pin that cannot be read. Taking it for a missing one could let a party use a second value.
+var ErrDamagedPin = errors.New("is damaged")
+
+var pinForm = regexp.MustCompile(`^\{"version": 1, "[a-z]+": "[0-9a-f]{64}"\}\n$`)
+
 // Pin commits a party to one value for good, by writing its hash to a file in the key
 // folder. what says in one word what the hash is of. Pinning the same hash again succeeds.
 // If the file holds a different one, the error matches the error other.
 func Pin(path, what string, h election.Hash, other error) error {
 	pin := fmt.Appendf(nil, "{\"version\": %d, %q: %q}\n", OnceVersion, what, h)
 	pinned, err := Once(path, func() ([]byte, error) { return pin, nil })
-	if err == nil && !bytes.Equal(pinned, pin) {
-		return fmt.Errorf("refusing the %s %s: %w (see %s)", what, h, other, path)
+	switch {
+	case err != nil || bytes.Equal(pinned, pin):
+		return err
+	case !pinForm.Match(pinned):
+		return fmt.Errorf("%s %w, so it is not known which %s this party had pinned: see \"A disk is full or damaged\" in the runbook", path, ErrDamagedPin, what)
 	}
-	return err
+	return fmt.Errorf("refusing the %s %s: %w (see %s)", what, h, other, path)
 }

@@ -80,9 +80,6 @@ func (c *Config) enter(ctx context.Context, seats []*joining) error {
 		return err
 	}
 	for _, j := range seats {
-		if j.progress.Election != e.ID {
-			j.progress.Steps = Steps{Left: j.progress.Left}
-		}
 		j.progress.Invitation = j.Invitation.Hash()
 		if err := j.store(e, network); err != nil {
 			return err
@@ -213,6 +210,9 @@ func (j *joining) store(e *election.Election, network *addressbook.Network) erro
 		if err := errors.Join(durable.WriteFile(files.Network, network.Bytes(), 0o644), durable.WriteFile(files.Manifest, e.Bytes, 0o644)); err != nil {
 			return err
 		}
+	}
+	if j.progress.Election != e.ID {
+		j.progress.Steps = Steps{Left: j.progress.Left, Invitation: j.progress.Invitation}
 	}
 	j.progress.Role = j.Role
 	j.progress.Election = e.ID

@@ -14,6 +14,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"hustings/internal/party/registrar"
 	"hustings/internal/protocol/election"
@@ -98,8 +99,12 @@ func (c *Config) Run(ctx context.Context) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, release(seats)) }()
+	kept := slices.DeleteFunc(slices.Clone(seats), func(j *joining) bool { return Joined{j.progress.Steps, j.Dir}.IsErased() })
+	if len(kept) < len(seats) {
+		c.Warn(errors.New("your mixer is left out, since its key is gone: unless you have erased it after the result, use 'hustings restore'"))
+	}
 	entered := true
-	for _, j := range seats {
+	for _, j := range kept {
 		confirmed, err := j.confirmed(ctx)
 		if err != nil {
 			return err
@@ -117,7 +122,7 @@ func (c *Config) Run(ctx context.Context) (err error) {
 		}
 	}
 	var here []*joining
-	for _, j := range seats {
+	for _, j := range kept {
 		if !j.Elsewhere && !j.progress.Left {
 			here = append(here, j)
 		} else if j.progress.Role != "" {

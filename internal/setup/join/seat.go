@@ -1,12 +1,18 @@
 package join
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
 
 	"hustings/internal/party/officer"
 	"hustings/internal/protocol/election"
 	"hustings/internal/server/node"
+	"hustings/internal/server/partykey"
 	"hustings/internal/setup"
 	"hustings/internal/transport/addressbook"
 )
@@ -67,6 +73,15 @@ func (s Seat) Check() error {
 type Joined struct {
 	Steps
 	Dir string
+}
+
+// IsErased reports whether the role is a mixer that has run on this machine, and no longer has its key.
+func (j Joined) IsErased() bool {
+	lacksKey := func(dir string) bool {
+		_, err := os.Stat(filepath.Join(setup.FilesIn(dir).KeyDir, partykey.KeyFile))
+		return errors.Is(err, fs.ErrNotExist)
+	}
+	return j.Role == election.Mixer && j.Done && !j.Left && lacksKey(j.Dir) && lacksKey(cmp.Or(j.Service, j.Dir))
 }
 
 // FindJoined returns them all.

@@ -86,7 +86,7 @@ func (s *Systemd) Install(ctx context.Context) (units []Unit, err error) {
 	if err := errors.Join(errJoined, errFront); err != nil {
 		return nil, err
 	}
-	nodes := slices.DeleteFunc(slices.Clone(joined), func(j join.Joined) bool { return !node.IsOnline(j.Role) || j.Left })
+	nodes := slices.DeleteFunc(slices.Clone(joined), func(j join.Joined) bool { return !node.IsOnline(j.Role) || j.Left || j.IsErased() })
 	switch {
 	case slices.ContainsFunc(nodes, func(j join.Joined) bool { return !j.Done }):
 		return nil, errors.New("this party has steps left: run 'hustings join' until it says that the node is set up")

@@ -87,7 +87,7 @@ func (c copier) Get(ctx context.Context, h election.Hash) ([]byte, error) {
 		if err == nil {
 			break
 		}
-		if data, err = chunk.Folder(folder).Get(ctx, h); err == nil && os.Link(chunk.Folder(folder).Path(h), c.dir.Path(h)) != nil {
+		if data, err = chunk.Folder(folder).Get(ctx, h); err == nil && !linkPublic(chunk.Folder(folder).Path(h), c.dir.Path(h)) {
 			_, err = c.store.Put(data)
 		}
 	}
@@ -95,4 +95,11 @@ func (c copier) Get(ctx context.Context, h election.Hash) ([]byte, error) {
 		return c.swarm.Limit(c.standstill).Get(ctx, h)
 	}
 	return data, err
+}
+
+// linkPublic reports whether it has made a hard link. It makes none to a file that a web server could not read, since a link keeps the mode.
+func linkPublic(file, link string) bool {
+	const othersRead = 0o004
+	info, err := os.Stat(file)
+	return err == nil && info.Mode()&othersRead != 0 && os.Link(file, link) == nil
 }

@@ -6,7 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -164,10 +166,21 @@ func TestFronts(t *testing.T) {
 				thieves = append(thieves, map[*node.Identity]remote.Peer{issuer: thief.Link, taker: thief.Peers(election.Board)[0]}[party])
 			}
 			must(call(thieves[0], "/checkpoint", nil)) // Only the first holds a connection.
+			off := front.files
+			off.KeyDir = t.TempDir()
+			c.Check(os.CopyFS(off.KeyDir, os.DirFS(front.files.KeyDir)))
+			c.Check(os.Chmod(filepath.Join(off.KeyDir, "front.key"), 0o600))
 			c.Check(party.RemoveFront(front.FrontName))
 			must(party.SwapRosters(c.Ctx))
 			if err := front.ended(); !strings.Contains(fmt.Sprint(err), "has removed this front") {
 				t.Errorf("the front ended with %v", err)
+			}
+			// A front that was off, or cut off, at its removal must hear of it too.
+			returned := must(off.LoadFront())
+			c.Check(returned.LinkTo(p.URL(election.Issuer, 0)))
+			must(returned.SwapRosters(c.Ctx))
+			if slices.Contains(returned.Roster(party.Self).Names(), front.FrontName) {
+				t.Errorf("%s: a front that connects afresh does not hear of its removal", party.Self)
 			}
 			for i, thief := range thieves {
 				if _, err := call(thief, "/checkpoint", nil); err == nil {

@@ -1,0 +1,45 @@
+package join
+
+import (
+	"errors"
+	"io"
+	"testing"
+
+	"hustings/internal/protocol/election"
+	"hustings/internal/testkit/clustertest"
+	"hustings/internal/testkit/electiontest"
+)
+
+// joined returns the seat of a role that has taken every step under some manifest, and has no key.
+func joined(t *testing.T, role election.Role) Seat {
+	progress, err := OpenProgress(FolderOf(role))
+	if err != nil {
+		t.Fatal(err)
+	}
+	progress.Steps = Steps{Role: role, Election: election.Hash{1}, Done: true}
+	if err := errors.Join(progress.Save(), progress.Close()); err != nil {
+		t.Fatal(err)
+	}
+	return Seat{Role: role, Dir: FolderOf(role)}
+}
+
+func TestASecondManifestHasItsOwnSteps(t *testing.T) {
+	t.Chdir(t.TempDir())
+	seats, err := (&Config{Seats: []Seat{joined(t, election.Custodian)}}).begin()
+	if err != nil {
+		t.Fatal(err)
+	}
+	second := clustertest.New(t, electiontest.Config{})
+	if err := errors.Join(seats[0].store(second.Election, second.Network), release(seats)); err != nil || seats[0].progress.Done {
+		t.Errorf("got %v, and the steps %+v", err, seats[0].progress.Steps)
+	}
+}
+
+func TestAGroupGoesOnWithoutAMixerThatIsErased(t *testing.T) {
+	t.Chdir(t.TempDir())
+	var warned error
+	c := &Config{Seats: []Seat{joined(t, election.Mixer)}, Messages: io.Discard, Warn: func(err error) { warned = err }}
+	if err := c.Run(t.Context()); err != nil || warned == nil {
+		t.Errorf("got %v, and the warning %v", err, warned)
+	}
+}
