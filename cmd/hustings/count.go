@@ -6,8 +6,11 @@ import (
 	"io"
 	"os"
 	"slices"
+	"strings"
+	"unicode/utf8"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/text/encoding"
 
 	"hustings/cmd/cli"
 	"hustings/internal/protocol/count"
@@ -19,6 +22,7 @@ func newCountCommand() *cobra.Command {
 		rule   string
 		seed   count.Seed
 		asJSON bool
+		saved  = encoding.Nop
 	)
 	cmd := &cobra.Command{
 		Use:   "count --rule scottish-stv FILE.blt",
@@ -30,12 +34,15 @@ func newCountCommand() *cobra.Command {
 			if !count.Rule(rule).Ranked() {
 				return cli.Usagef("--rule is %q, but a BLT file holds rankings, whose rules are %s, %s and %s", rule, count.ScottishSTV, count.Meek, count.ERS97)
 			}
-			file, err := readBLT(cmd.InOrStdin(), args[0])
+			file, err := readBLT(cmd.InOrStdin(), args[0], saved)
 			if err != nil {
 				return err
 			}
+			if !asJSON && strings.ContainsRune(file.Title+strings.Join(file.Names, ""), utf8.RuneError) {
+				return cli.WithHint(fmt.Errorf("%s: its names are not in UTF-8", args[0]), "give its encoding, such as --encoding windows-1252")
+			}
 			result := file.Count(count.Rule(rule), seed)
-			drawn := slices.ContainsFunc(result.Stages, func(s count.Stage) bool { return len(s.Lot) > 0 })
+			drawn := slices.ContainsFunc(result.Stages, func(s count.Stage) bool { return len(s.Lot)+len(s.SeatLot) > 0 })
 			if drawn && !cmd.Flags().Changed("seed") {
 				cmd.PrintErrln("note: a tie was settled by lot from the all-zero seed; give --seed for a draw that nobody could foresee")
 			}
@@ -53,6 +60,7 @@ func newCountCommand() *cobra.Command {
 	cmd.Flags().Func("seed", "64 hexadecimal `digits` to draw lots from (default all zeros)", func(text string) error {
 		return seed.UnmarshalText([]byte(text))
 	})
+	encodingFlag(cmd, &saved, "the file's")
 	// --json gives stable fields, and is off since people read plain text. Turn it on for a script.
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print the result as one JSON object")
 	return cmd
@@ -69,7 +77,7 @@ func withQuota(result count.ContestResult) any {
 	}{result, json.Number(result.Figure(result.Stages[len(result.Stages)-1].Quota))}
 }
 
-func readBLT(stdin io.Reader, path string) (*count.BLT, error) {
+func readBLT(stdin io.Reader, path string, saved encoding.Encoding) (*count.BLT, error) {
 	in := stdin
 	if path != "-" {
 		f, err := os.Open(path)
@@ -79,7 +87,7 @@ func readBLT(stdin io.Reader, path string) (*count.BLT, error) {
 		defer f.Close()
 		in = f
 	}
-	file, err := blt.Read(in)
+	file, err := blt.Read(saved.NewDecoder().Reader(in))
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}

@@ -2,8 +2,10 @@ package main
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"io"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -17,6 +19,7 @@ func newRecountCommand() *cobra.Command {
 	var (
 		options  audit.Options
 		departed []int
+		chosen   []int
 		asJSON   bool
 	)
 	cmd := &cobra.Command{
@@ -36,7 +39,10 @@ func newRecountCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			vacancies, sitting, err := report.Recount(index, departed...)
+			vacancies, sitting, err := report.RecountAfterTies(index, chosen, departed...)
+			if errors.Is(err, count.ErrUnsettledTie) {
+				return cli.WithHint(err, "say with --tie-won-by who took the undecided seats")
+			}
 			if err != nil {
 				return err
 			}
@@ -49,6 +55,7 @@ func newRecountCommand() *cobra.Command {
 				if err := writeVacancy(out, v, names); err != nil {
 					return err
 				}
+				noteOtherContests(out, report, index, v.Replacement)
 			}
 			_, err = fmt.Fprintf(out, "\nNow sitting: %s\n", cmp.Or(count.ListNames(sitting, names), "nobody"))
 			return err
@@ -56,6 +63,7 @@ func newRecountCommand() *cobra.Command {
 	}
 	flags := cmd.Flags()
 	flags.IntSliceVar(&departed, "without", nil, "the `numbers` of the candidates who have left, from 1, in the order of their leaving")
+	flags.IntSliceVar(&chosen, "tie-won-by", nil, "the `numbers` of those who took the seats that declared ties left undecided, in the order of the ties")
 	electionFlag(cmd, &options)
 	// --json gives stable fields, and is off since people read plain text. Turn it on for a script.
 	flags.BoolVar(&asJSON, "json", false, "print the recounts as one JSON object")
@@ -77,14 +85,29 @@ func writeVacancy(out io.Writer, v count.Vacancy, names []string) error {
 		return err
 	}
 	outcome := "No candidate is left, so the seat stays empty."
-	switch {
+	switch added := len(v.Recount.Winners) - len(v.Protected); {
 	case v.Replacement != 0:
 		outcome = fmt.Sprintf("%s takes the seat of %s.", names[v.Replacement-1], names[v.Departed-1])
 	case v.Recount.Undecided > 0:
 		outcome = "The seat is undecided."
+	case added > 0:
+		outcome = "That ends the tie."
 	case v.Recount.Reopened > 0:
 		outcome = "No candidate wins the seat, so it stays empty."
 	}
 	_, err := fmt.Fprintln(out, outcome)
 	return err
+}
+
+// noteOtherContests warns if a replacement also stood in a linked contest, whose recounts the record does not hold.
+func noteOtherContests(out io.Writer, report *audit.Report, index, replacement int) {
+	if replacement == 0 {
+		return
+	}
+	own := report.Manifest.Contests[index]
+	for _, other := range report.Manifest.Contests {
+		if own.IsLinkedTo(other) && slices.Contains(other.OptionNames(), own.Candidates[replacement-1].Name) {
+			fmt.Fprintf(out, "They also stood in the linked contest %s. If they have filled a vacancy there, put %d before this departure in --without.\n", other.ID, replacement)
+		}
+	}
 }

@@ -11,7 +11,6 @@ import (
 	"strings"
 
 	"github.com/spf13/cobra"
-	"golang.org/x/text/encoding/htmlindex"
 
 	"hustings/cmd/cli"
 	"hustings/internal/party/registrar"
@@ -42,12 +41,7 @@ func listFlags(cmd *cobra.Command, o *members.Options) {
 		o.Columns = append(o.Columns, members.Column{Heading: heading})
 		return nil
 	})
-	flags.Func("encoding", "the `name` of a CSV file's encoding, such as windows-1252 (default UTF-8)", func(name string) (err error) {
-		if o.Encoding, err = htmlindex.Get(name); err != nil {
-			return fmt.Errorf("want a name such as windows-1252, windows-1250, macintosh or shift_jis: %w", err)
-		}
-		return nil
-	})
+	encodingFlag(cmd, &o.Encoding, "a CSV file's")
 	flags.StringArrayVar(&o.Eligible, "eligible", nil, "a `status` that may vote; can be repeated, and members with any other are left out")
 	flags.StringArrayVar(&o.LeaveOut, "leave-out", nil, "leave out the members whom the column with this `heading` marks as dead or inactive; can be repeated")
 	flags.StringArrayVar(&o.Multiline, "multiline", nil, "allow line breaks in the column with this `heading`; can be repeated, and needs --expect-members")

@@ -68,6 +68,12 @@ for (const version of [1, 2, 3, 4]) {
   });
 }
 
+test("both checkers count a record of version 5 by the rules that it had", async (t) => {
+  const folder = writeFolder(t, new Map());
+  await run("tar", "-xzf", "cmd/hustings/testdata/released/counts5.tar.gz", "-C", folder);
+  assert.equal((await agreeOn(join(folder, "record"))).verdict, "verified");
+});
+
 const { good, cases } = recordVectors("checker");
 
 test("fuzz: both checkers blame the publisher, by the same check, for a changed file", async (t) => {

@@ -1,7 +1,7 @@
 /** Counts every contest (count.md). Fields are made in the order in which the result's digest hashes them. */
 import { hex } from "../protocol/bytes.ts";
 import type { Box } from "../protocol/classes.ts";
-import { at, generate, sum } from "../protocol/lists.ts";
+import { at, generate, levels, sum } from "../protocol/lists.ts";
 import { isShort, isStv, type Marks, type Rule, type Shape } from "../protocol/marks.ts";
 import {
   voted,
@@ -15,13 +15,14 @@ import {
   type Turnout,
 } from "../protocol/result.ts";
 import { readShare, type Share } from "../protocol/share.ts";
+import { countStv } from "./courses.ts";
 import { Ers97Count } from "./ers97.ts";
 import { Limits } from "./limits.ts";
 import { contestSeed } from "./lot.ts";
 import { MeekCount } from "./meek.ts";
 import { ScottishCount } from "./scottish.ts";
 import { isSpoiled, type Pile } from "./seal.ts";
-import { levels, Seats, standing } from "./seats.ts";
+import { Seats, standing } from "./seats.ts";
 import { formatTotals, optional, rising, VOTE, votesOf, type Contest, type Outcome, type Paper } from "./totals.ts";
 
 /** Returns each option's votes. There are under 10¹⁴, so a number holds them exactly. */
@@ -91,22 +92,23 @@ function countApproval(contest: Contest): Outcome {
 }
 
 export const RULES: Readonly<Record<Rule, (contest: Contest) => Outcome>> = {
-  "scottish-stv": (contest) => new ScottishCount(contest).count(),
-  meek: (contest) => new MeekCount(contest).count(),
-  ers97: (contest) => new Ers97Count(contest).count(),
+  "scottish-stv": (contest) => countStv(ScottishCount, contest),
+  meek: (contest) => countStv(MeekCount, contest),
+  ers97: (contest) => countStv(Ers97Count, contest),
   approval: countApproval,
   motion: countMotion,
 };
 
 /** Says how each limit was met, and who would have won without any, if that is somebody else. */
-function limitsMet(contest: Contest, winners: readonly number[]): Pick<ContestResult, "limits" | "without_limits"> {
+function limitsMet(contest: Contest, { winners, stages }: Outcome): Pick<ContestResult, "limits" | "without_limits"> {
   if (!contest.limits) return {};
   const lowered = new Limits(contest, standing(contest)).least;
   const limits = contest.limits.map(({ tag, least = 0, most }, i): LimitResult => {
     const elected = winners.filter((winner) => contest.candidates?.[winner - 1]?.tags?.includes(tag)).length;
     return { tag, ...optional({ least, most, waived: least - at(lowered, i) }), elected };
   });
-  const free = RULES[contest.rule]({ ...contest, limits: undefined }).winners;
+  const realStages = contest.older?.freshLots ? [] : stages;
+  const free = RULES[contest.rule]({ ...contest, limits: undefined, realStages }).winners;
   return { limits, ...(free.join() !== winners.join() && { without_limits: free }) };
 }
 
@@ -172,7 +174,7 @@ function countContest(poll: Poll, earlier: readonly ContestResult[]): ContestRes
     direction: poll.directions?.[index],
     seed: contestSeed(poll.seed, index),
   };
-  const { undecided = 0, tied, winners, quota, motion, stages } = RULES[rule](contest);
+  const { undecided = 0, tied, too_many_ties, winners, quota, motion, stages } = RULES[rule](contest);
   const unfilled = seats - winners.length - undecided;
   return {
     id,
@@ -186,9 +188,9 @@ function countContest(poll: Poll, earlier: readonly ContestResult[]): ContestRes
       valid_votes: Number(votesOf(papers)),
     }),
     ...(rule !== "motion" && optional({ seats, unfilled })),
-    ...optional({ reopened: reopen ? unfilled : 0, undecided, tied, withdrawn, elected_elsewhere }),
+    ...optional({ reopened: reopen ? unfilled : 0, undecided, tied, too_many_ties, withdrawn, elected_elsewhere }),
     winners,
-    ...limitsMet(contest, winners),
+    ...limitsMet(contest, { winners, stages }),
     ...optional({ quota }),
     ...(motion && { motion }),
     stages,

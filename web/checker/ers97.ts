@@ -21,7 +21,8 @@ export class Ers97Count extends PileCount {
   }
 
   protected override precedence(a: number, b: number): number {
-    const first = [this.totals, ...this.history].find((totals) => totals[a - 1] !== totals[b - 1]);
+    const earlier = this.course ? [] : this.history;
+    const first = [this.totals, ...earlier].find((totals) => totals[a - 1] !== totals[b - 1]);
     return first ? Number(at(first, b - 1) - at(first, a - 1)) : 0;
   }
 
@@ -52,18 +53,18 @@ export class Ers97Count extends PileCount {
     }
     const certain = this.takeDoomed() ?? this.hopeless();
     if (!certain && this.aboveQuota().length > 0) this.moveSurplus();
-    else this.beginExclusion(certain ?? this.pick(this.unguarded(), lowest));
+    else this.beginExclusion(certain ?? this.pickLowest());
   }
 
   /**
-   * Returns the most candidates at the bottom who, with every surplus, could not overtake the next. Surpluses
-   * wait only if they could not change who is last, either.
+   * Returns the most candidates at the bottom who, with every surplus, could not overtake the next. In an older
+   * record, surpluses wait only if they could not change who is last, either.
    */
   private hopeless(): Choice | undefined {
     const order = this.unguarded().sort((a, b) => Number(this.total(a) - this.total(b)));
     const totals = order.map((candidate) => this.total(candidate));
     const surpluses = sumOf(this.aboveQuota().map((each) => this.total(each) - this.quota));
-    if (surpluses > at(totals, 1) - at(totals, 0)) return undefined;
+    if (this.contest.older?.surplusFirst && surpluses > at(totals, 1) - at(totals, 0)) return undefined;
     let behind = sumOf(totals) + surpluses;
     for (let k = order.length - 1; k >= 1; k--) {
       behind -= at(totals, k);
@@ -76,6 +77,7 @@ export class Ers97Count extends PileCount {
 
   private moveSurplus(): void {
     const cause = this.pickSurplus();
+    if (!cause) return;
     const surplus = this.total(cause.surplus) - this.quota;
     const pile = this.takePile(cause.surplus);
     const last = at(pile, pile.length - 1);
@@ -87,8 +89,9 @@ export class Ers97Count extends PileCount {
     this.endStage(cause);
   }
 
-  private beginExclusion(choice: Choice): void {
-    if (!this.exclude(choice)) return;
+  private beginExclusion(choice?: Choice): void {
+    if (!choice) return;
+    this.exclude(choice);
     if (this.endUnopposed(exclusion(choice))) return;
     this.excluded = choice.chosen;
     this.waiting = choice.chosen.flatMap((holder) => this.takePile(holder).map((paper) => ({ holder, paper })));

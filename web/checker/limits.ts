@@ -1,5 +1,5 @@
 /** Which sets of winners meet a contest's limits (seats.md, "Limits"). */
-import { at, sum } from "../protocol/lists.ts";
+import { at, generate, levels, sum } from "../protocol/lists.ts";
 import type { Shape } from "../protocol/marks.ts";
 
 /** What the winners must be: how many, and for each limit how few and how many may have its tag. */
@@ -12,7 +12,7 @@ interface Demand {
 /** Candidates who have the same tags, and so can take each other's places. A tag is 1 if they have it, and otherwise 0. */
 interface Kind {
   readonly tags: readonly number[];
-  count: number;
+  readonly members: number[];
 }
 
 /** Returns what is still demanded once a number of candidates with some tags have won. */
@@ -24,30 +24,47 @@ function after({ size, least, most }: Demand, tags: readonly number[], count: nu
   };
 }
 
-/** Tries each number of winners of each kind. It follows no dead end twice, so check M21 bounds its work. */
-function canMeet(whole: Demand, kinds: readonly Kind[]): boolean {
+/**
+ * Returns how many winners to take of each kind, if any numbers meet a demand. It follows no dead end twice, so check
+ * M21 bounds its work.
+ */
+function meet(whole: Demand, kinds: readonly Kind[]): number[] | undefined {
   const tried = new Set<string>();
-  const left = kinds.map((_, from) => sum(kinds.slice(from).map(({ count }) => count)));
-  function search(demand: Demand, from: number): boolean {
+  const supply = (some: readonly Kind[]) => sum(some.map(({ members }) => members.length));
+  const ahead = generate(kinds.length + 1, (from) => kinds.slice(from)).map((rest) => ({
+    left: supply(rest),
+    holders: whole.least.map((_, i) => supply(rest.filter(({ tags }) => tags[i]))),
+    mostTags: Math.max(0, ...rest.map(({ tags }) => sum(tags))),
+  }));
+  function search(demand: Demand, from: number): number[] | undefined {
     const { size, least, most } = demand;
-    if (size < 0 || most.some((each) => each < 0) || least.some((each) => each > size)) return false;
-    if (size === 0) return true;
-    const key = [from, size, least, most].join();
-    if (size > (left[from] ?? 0) || tried.has(key)) return false;
+    const { left, holders, mostTags } = at(ahead, from);
+    if (size < 0 || size > left || sum(least) > size * mostTags) return undefined;
+    if (least.some((each, i) => each > Math.min(size, at(holders, i)))) return undefined;
+    if (most.some((each, i) => each < Math.max(0, size - left + at(holders, i)))) return undefined;
+    if (size === 0) return [];
+    const key = String.fromCharCode(from, size, ...least, ...most.map((each) => Math.min(each, size)));
+    if (tried.has(key)) return undefined;
     tried.add(key);
-    const { tags, count } = at(kinds, from);
-    for (let taken = Math.min(count, size); taken >= 0; taken--) {
-      if (search(after(demand, tags, taken), from + 1)) return true;
+    const { tags, members } = at(kinds, from);
+    for (let taken = Math.min(members.length, size); taken >= 0; taken--) {
+      const rest = search(after(demand, tags, taken), from + 1);
+      if (rest) return [taken, ...rest];
     }
-    return false;
+    return undefined;
   }
   return search(whole, 0);
 }
+
+/** So many results are remembered. A stage changes little, so one of them answers most questions. */
+const REMEMBERED = 128;
 
 export class Limits {
   /** For each candidate, from the first. */
   private readonly tags: readonly (readonly number[])[];
   private demand: Demand;
+  /** The possible results that were found last. */
+  private found: number[][] = [];
 
   /** Lowers the number of seats, and then each `least`, until the candidates who stand can meet them. */
   constructor({ seats, limits = [], candidates = [] }: Shape, standing: readonly number[]) {
@@ -57,6 +74,7 @@ export class Limits {
     for (const [i, { least = 0 }] of limits.entries()) {
       for (let wanted = least; wanted >= 0; wanted--) {
         this.demand = { ...this.demand, least: this.demand.least.with(i, wanted) };
+        this.found = [];
         if (this.allow([], standing)) break;
       }
     }
@@ -72,20 +90,28 @@ export class Limits {
     return this.demand.least;
   }
 
-  /** Returns a name that candidates share exactly if they have the same tags. */
-  kindOf(candidate: number): string {
-    return at(this.tags, candidate - 1).join("");
+  /** Returns a number that candidates share exactly if they have the same tags. */
+  kindOf(candidate: number): number {
+    return at(this.tags, candidate - 1).reduce((bits, tag) => 2 * bits + tag, 0);
   }
 
   /** Tells whether some possible result holds all of `chosen`, and otherwise only some of `others`. */
   allow(chosen: readonly number[], others: readonly number[]): boolean {
-    const kinds = new Map<string, Kind>();
-    for (const candidate of others) {
-      const kind = kinds.get(this.kindOf(candidate)) ?? { tags: at(this.tags, candidate - 1), count: 0 };
-      kind.count++;
-      kinds.set(this.kindOf(candidate), kind);
-    }
+    const allowed = new Set([...chosen, ...others]);
+    const fits = (result: number[]) =>
+      result.every((each) => allowed.has(each)) && chosen.every((each) => result.includes(each));
+    if (this.found.some(fits)) return true;
+
+    const kinds = this.kindsAmong(others);
     const rest = chosen.reduce((demand, candidate) => after(demand, at(this.tags, candidate - 1), 1), this.demand);
-    return canMeet(rest, [...kinds.values()]);
+    const added = meet(rest, kinds)?.flatMap((taken, i) => at(kinds, i).members.slice(0, taken));
+    if (added) this.found = [[...chosen, ...added], ...this.found.slice(0, REMEMBERED)];
+    return added !== undefined;
+  }
+
+  /** Sorts them by their tags, so that a search soon leaves each tag's last holder behind. */
+  private kindsAmong(candidates: readonly number[]): Kind[] {
+    const groups = levels(candidates, (a, b) => this.kindOf(b) - this.kindOf(a));
+    return groups.map((members) => ({ tags: at(this.tags, at(members, 0) - 1), members }));
   }
 }

@@ -23,20 +23,23 @@ export class MeekCount extends StvCount {
   }
 
   protected nextStage(): void {
-    const choice = this.takeDoomed() ?? (this.reached ? undefined : this.pickLowest());
-    if (!choice) {
+    const doomed = this.takeDoomed();
+    if (!doomed && this.reached) {
       this.iterate({});
       return;
     }
-    if (!this.exclude(choice)) return;
+    const choice = doomed ?? this.pickLowest();
+    if (!choice) return;
+    this.exclude(choice);
     if (this.endUnopposed(exclusion(choice))) return;
     this.iterate(exclusion(choice));
   }
 
-  private pickLowest(): Choice {
+  private pickLowest(): Choice | undefined {
     const unguarded = this.unguarded();
     const bottom = unguarded.map((candidate) => this.total(candidate)).reduce(lowest) + this.surplus();
-    return this.settle(unguarded.filter((candidate) => this.total(candidate) <= bottom));
+    const tied = unguarded.filter((candidate) => this.total(candidate) <= bottom);
+    return this.chooseLosers(tied, [], this.surplus());
   }
 
   private surplus(): bigint {

@@ -1,6 +1,6 @@
 /** What Scottish STV and ERS97 share: each paper lies in one candidate's pile, and moves from pile to pile. */
 import { at, generate } from "../protocol/lists.ts";
-import { highest, StvCount, type Choice } from "./stv.ts";
+import { highest, lowest, StvCount, type Choice } from "./stv.ts";
 import type { Paper } from "./totals.ts";
 
 export interface ValuedPaper extends Paper {
@@ -38,10 +38,12 @@ export abstract class PileCount extends StvCount {
     return at(this.piles, candidate - 1).splice(0);
   }
 
-  /** Chooses the candidate with the highest or the lowest total. */
-  protected pick(among: readonly number[], extreme: typeof highest): Choice {
-    const earlier = generate(this.history.length - 1, (i) => i + 1);
-    return this.settle(this.extremes(among, extreme), extreme, this.inOrderForTies(earlier));
+  private earlierStages(): number[] {
+    return this.inOrderForTies(generate(this.history.length - 1, (i) => i + 1));
+  }
+
+  protected pickLowest(): Choice | undefined {
+    return this.chooseLosers(this.extremes(this.unguarded(), lowest), this.earlierStages());
   }
 
   protected aboveQuota(): number[] {
@@ -50,7 +52,9 @@ export abstract class PileCount extends StvCount {
 
   /** Returns the largest surplus's holder, and the stage's account of that choice. */
   protected pickSurplus() {
-    const { chosen, ...tie } = this.pick(this.aboveQuota(), highest);
+    const choice = this.settle(this.extremes(this.aboveQuota(), highest), highest, this.earlierStages());
+    if (!choice) return undefined;
+    const { chosen, ...tie } = choice;
     return { surplus: at(chosen, 0), ...tie };
   }
 }

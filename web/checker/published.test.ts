@@ -21,7 +21,9 @@ function countFile(rule: StvRule, name: string): Outcome {
   const end = rows.findIndex(([weight]) => weight === 0);
   const papers = rows.slice(0, end).map((row) => ({ weight: BigInt(at(row, 0)), marks: row.slice(1, -1) }));
   const shape = { id: name, rule, options: at(heading, 0), seats: at(heading, 1) };
-  return RULES[rule]({ ...shape, papers, absent: [], electorate: 0, seed: new Uint8Array(32) });
+  // pyRCV2 lacks rule 5.2.2(b), as version 5 does.
+  const older = { surplusFirst: name === "ers97/r86" };
+  return RULES[rule]({ ...shape, older, papers, absent: [], electorate: 0, seed: new Uint8Array(32) });
 }
 
 const wards = () => JSON.parse(read("meek.json")) as Record<string, { winners: number[]; final_votes: Stage["votes"] }>;

@@ -1,13 +1,11 @@
 /** Scottish STV (stv.md). */
 import { PileCount } from "./piles.ts";
-import { exclusion, lowest, type Choice } from "./stv.ts";
+import { exclusion, type Choice } from "./stv.ts";
 import { votesOf, type Outcome } from "./totals.ts";
 
 export class ScottishCount extends PileCount {
-  override count(): Outcome {
-    const quota = votesOf(this.papers) / BigInt(this.contest.seats + 1) + 1n;
-    this.quota = this.vote * quota;
-    return { ...super.count(), quota: Number(quota) };
+  override outcome(): Outcome {
+    return { ...super.outcome(), quota: Number(this.quota / this.vote) };
   }
 
   protected stageQuota(): undefined {
@@ -19,6 +17,7 @@ export class ScottishCount extends PileCount {
   }
 
   protected firstStage(): void {
+    this.quota = this.vote * (votesOf(this.papers) / BigInt(this.contest.seats + 1) + 1n);
     this.dealFirstPreferences();
     this.endStage({});
   }
@@ -26,11 +25,12 @@ export class ScottishCount extends PileCount {
   protected nextStage(): void {
     const doomed = this.takeDoomed();
     if (!doomed && this.aboveQuota().length > 0) this.moveSurplus();
-    else this.moveExcluded(doomed ?? this.pick(this.unguarded(), lowest));
+    else this.moveExcluded(doomed ?? this.pickLowest());
   }
 
   private moveSurplus(): void {
     const cause = this.pickSurplus();
+    if (!cause) return;
     const total = this.total(cause.surplus);
     for (const paper of this.takePile(cause.surplus))
       this.transfer(paper, ((total - this.quota) * paper.value) / total);
@@ -38,8 +38,9 @@ export class ScottishCount extends PileCount {
     this.endStage(cause);
   }
 
-  private moveExcluded(choice: Choice): void {
-    if (!this.exclude(choice)) return;
+  private moveExcluded(choice?: Choice): void {
+    if (!choice) return;
+    this.exclude(choice);
     for (const candidate of choice.chosen) {
       for (const paper of this.takePile(candidate)) this.transfer(paper, paper.value);
       this.totals[candidate - 1] = 0n;

@@ -10,17 +10,6 @@ export function standing(contest: Shape & Pick<Contest, "absent">): number[] {
   return generate(candidatesIn(contest), (i) => i + 1).filter((candidate) => !contest.absent.includes(candidate));
 }
 
-/** Sorts some options, and cuts them into groups that the order does not tell apart. */
-export function levels(options: Iterable<number>, order: (a: number, b: number) => number): number[][] {
-  const groups: number[][] = [];
-  for (const option of [...options].sort(order)) {
-    const last = groups.at(-1);
-    if (last?.[0] && order(last[0], option) === 0) last.push(option);
-    else groups.push([option]);
-  }
-  return groups;
-}
-
 export class Seats {
   readonly continuing: Set<number>;
   /** In their order of election. */
@@ -76,7 +65,7 @@ export class Seats {
   private boundByLimits(test: (candidate: number) => boolean): number[] {
     const { limits } = this;
     if (!limits) return [];
-    const answers = new Map<string, boolean>();
+    const answers = new Map<number, boolean>();
     return [...this.continuing].filter((candidate) => {
       const kind = limits.kindOf(candidate);
       if (!answers.has(kind)) answers.set(kind, test(candidate));

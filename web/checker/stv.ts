@@ -1,9 +1,9 @@
 /** What the three STV rules share: the end of a stage, ties, and the choice of whom to exclude (stv.md). */
-import { at, generate } from "../protocol/lists.ts";
+import { at, generate, levels } from "../protocol/lists.ts";
 import { candidatesIn } from "../protocol/marks.ts";
 import type { Stage } from "../protocol/result.ts";
 import { draw } from "./lot.ts";
-import { levels, Seats } from "./seats.ts";
+import { Seats } from "./seats.ts";
 import {
   formatTotals,
   formatUnits,
@@ -19,6 +19,13 @@ import {
 /** Whom a stage chose for its surplus or its exclusion, and how any tie for that was settled. */
 export interface Choice extends Pick<Stage, "tied" | "tie_broken_at" | "lot"> {
   readonly chosen: readonly number[];
+}
+
+/** Under `declare_ties`, whom a count takes at each fork. It stops at the fork after those. */
+export interface Course {
+  readonly choices: readonly number[];
+  /** Whether it leaves out the forks among the hopeless, and between surpluses. */
+  readonly short: boolean;
 }
 
 /** Why a stage took place. */
@@ -62,8 +69,14 @@ export abstract class StvCount {
   private readonly stages: Stage[] = [];
   /** Those who are tied for the open seats, once that has been declared. */
   private tied: readonly number[] = [];
+  /** Those among whom the course gives no choice, once the count has come to them. */
+  fork: readonly number[] = [];
+  private forksPassed = 0;
 
-  constructor(protected readonly contest: Contest) {
+  constructor(
+    protected readonly contest: Contest,
+    protected readonly course?: Course,
+  ) {
     const candidates = candidatesIn(contest);
     this.copies = generate(contest.reopen ? contest.seats : 0, (i) => candidates + 1 + i);
     this.seats = new Seats(contest);
@@ -81,7 +94,13 @@ export abstract class StvCount {
 
   count(): Outcome {
     this.firstStage();
-    while (this.seats.open > 0 && this.seats.continuing.size > 0 && this.tied.length === 0) this.nextStage();
+    while (this.seats.open > 0 && this.seats.continuing.size > 0 && this.tied.length + this.fork.length === 0) {
+      this.nextStage();
+    }
+    return this.outcome();
+  }
+
+  outcome(): Outcome {
     const winners = rising(this.seats.elected.filter((option) => !this.copies.includes(option)));
     return {
       ...(this.tied.length > 0 && { undecided: this.seats.open, tied: this.tied }),
@@ -123,15 +142,75 @@ export abstract class StvCount {
     return this.doomed.length > 0 ? { chosen: this.doomed.splice(0) } : undefined;
   }
 
-  /** Chooses one of some candidates who are tied. It looks at the given `stages` in turn, and then draws a lot. */
-  protected settle(tied: readonly number[], extreme = lowest, stages: readonly number[] = []): Choice {
+  /**
+   * Chooses one of some candidates who are tied. It looks at the given `stages` in turn, and then draws a lot or follows
+   * the course. It returns nothing if that has run out.
+   */
+  protected settle(tied: readonly number[], extreme: typeof lowest, stages: readonly number[]): Choice | undefined {
     if (tied.length === 1) return { chosen: tied };
     let left = tied;
     for (const stage of stages) {
       left = this.extremes(left, extreme, at(this.history, stage - 1));
       if (left.length === 1) return { chosen: left, tied, tie_broken_at: stage };
     }
-    return { chosen: draw(this.contest.seed, this.stages.length + 1, left).slice(0, 1), tied, lot: left };
+    if (!this.course)
+      return { chosen: draw(this.contest.seed, this.ticketsFor(left), left).slice(0, 1), tied, lot: left };
+    if (this.course.short && extreme === highest) return { chosen: left.slice(0, 1), tied };
+    const taken = this.course.choices[this.forksPassed];
+    this.forksPassed++;
+    if (taken) return { chosen: [taken], tied };
+    this.fork = left;
+    return undefined;
+  }
+
+  /** Returns the stage whose tickets a lot takes. */
+  private ticketsFor(drawn: readonly number[]): number {
+    const { realStages = [] } = this.contest;
+    const shared = realStages.map(({ lot = [] }) => lot.filter((each) => drawn.includes(each)).length);
+    const nearest = shared.lastIndexOf(Math.max(2, ...shared));
+    return (nearest < 0 ? this.stages.length : nearest) + 1;
+  }
+
+  /** Chooses whom to exclude of those at the bottom. It returns nothing if their tie ends the count instead. */
+  protected chooseLosers(bottom: readonly number[], stages: readonly number[], surplus = 0n): Choice | undefined {
+    const unwanted = this.unwanted(bottom);
+    const tied = unwanted.length > 0 ? unwanted : bottom;
+    if (this.course && tied.length > 1) {
+      const voteless = tied.every((each) => this.total(each) === 0n);
+      if (unwanted.length > 0 || (voteless && this.field(tied) >= this.seats.open)) return { chosen: tied };
+      if (voteless || this.isForLastSeats(tied)) {
+        this.declare(tied);
+        return undefined;
+      }
+      if (this.course.short && this.areHopeless(tied, surplus)) return { chosen: tied };
+    }
+    const choice = this.settle(tied, lowest, stages);
+    // Only an older record draws a lot under `declare_ties`.
+    if (!choice?.lot || !this.contest.declare_ties || !this.isForLastSeats(choice.lot)) return choice;
+    this.declare(choice.lot);
+    return undefined;
+  }
+
+  /** Returns those in a tie with "Re-open nominations" whom no paper prefers to it. */
+  private unwanted(tied: readonly number[]): number[] {
+    const copy = this.nextCopy;
+    if (this.contest.older?.drawsTies || !tied.includes(copy)) return [];
+    const prefers = ({ marks }: Paper, option: number) =>
+      marks.find((mark) => mark === option || mark === copy) === option;
+    return tied.filter((option) => option !== copy && !this.papers.some((paper) => prefers(paper, option)));
+  }
+
+  private isForLastSeats(tied: readonly number[]): boolean {
+    return tied.length === this.seats.continuing.size || this.field() === this.seats.open + 1;
+  }
+
+  private areHopeless(tied: readonly number[], surplus: bigint): boolean {
+    const continuing = [...this.seats.continuing];
+    return this.seats.without(tied).some((next) => {
+      const below = continuing.filter((each) => this.total(each) < this.total(next));
+      const votes = sumOf(below.map((each) => this.total(each)));
+      return votes + surplus < this.total(next) && this.field(below) >= this.seats.open;
+    });
   }
 
   /** Returns those of some candidates who have the highest or the lowest total. */
@@ -140,15 +219,9 @@ export abstract class StvCount {
     return rising(among.filter((option) => totals[option - 1] === best));
   }
 
-  /** Takes the chosen out of the continuing candidates. It returns false if a declared tie ends the count instead. */
-  protected exclude({ chosen, lot }: Choice): boolean {
-    const last = lot?.length === this.seats.continuing.size || this.field() === this.seats.open + 1;
-    if (lot && last && this.contest.declare_ties) {
-      this.declare(lot);
-      return false;
-    }
+  /** Takes the chosen out of the continuing candidates. */
+  protected exclude({ chosen }: Choice): void {
     for (const candidate of chosen) this.seats.continuing.delete(candidate);
-    return true;
   }
 
   /** Ends a stage whose exclusion fills the seats, with no paper moved. It returns false if the count must go on. */
@@ -164,7 +237,7 @@ export abstract class StvCount {
     const before = this.seats.elected.length;
     this.history.push([...this.totals]);
     const seat_lot = this.electQualified();
-    if (this.seats.open === 0) {
+    if (this.seats.open === 0 || this.tied.length > 0) {
       this.record(cause, before, { seat_lot });
       return;
     }
@@ -187,15 +260,20 @@ export abstract class StvCount {
       if (this.seats.open === 0) break;
       const possible = group.filter((candidate) => this.seats.mayWin(candidate));
       if (!this.qualifies(this.total(at(group, 0)))) break;
-      if (possible.length > this.seats.open && !this.drawsForLastSeats) break;
+      if (possible.length > this.seats.open && this.course) this.tied = rising(possible);
+      if (possible.length > this.seats.open && (this.course || !this.drawsForLastSeats)) break;
       drawn.push(...this.seats.electByLot(possible, this.stages.length + 1));
     }
     return rising(drawn);
   }
 
+  /** The first copy of "Re-open nominations" that has not been elected, or 0. */
+  get nextCopy(): number {
+    return this.copies.find((copy) => !this.seats.elected.includes(copy)) ?? 0;
+  }
+
   private bringNextCopy(): void {
-    const next = this.copies.find((copy) => !this.seats.elected.includes(copy));
-    if (next) this.seats.continuing.add(next);
+    if (this.nextCopy) this.seats.continuing.add(this.nextCopy);
   }
 
   private electTheRest(): void {
@@ -206,15 +284,24 @@ export abstract class StvCount {
     }
   }
 
+  declareAll(): void {
+    this.declare(rising(this.seats.continuing));
+  }
+
   private declare(tied: readonly number[]): void {
-    const clear = this.seats.without(tied);
+    this.electLast(this.seats.without(tied));
+    this.tied = tied;
+  }
+
+  /** Adds to the last stage's elected those of some candidates who have no seat yet. */
+  electLast(candidates: readonly number[]): void {
+    const clear = candidates.filter((each) => !this.seats.elected.includes(each));
     for (const candidate of clear) this.seats.elect(candidate);
     const { elected = [], seat_lot, ...last } = at(this.stages, this.stages.length - 1);
     this.stages[this.stages.length - 1] = {
       ...last,
       ...optional({ elected: rising([...elected, ...clear]), seat_lot }),
     };
-    this.tied = tied;
   }
 
   /** `before` is the number who had been elected when the stage began. */

@@ -20,10 +20,15 @@ export interface Contest extends Shape {
   /** The option for which the chair casts the votes that were left to them, if any. */
   readonly direction?: number;
   readonly seed: Uint8Array;
+  /** For the count without limits: the stages of the real one. */
+  readonly realStages?: ContestResult["stages"];
 }
 
 /** What a rule makes of a contest. */
-export type Outcome = Pick<ContestResult, "undecided" | "tied" | "winners" | "quota" | "motion" | "stages">;
+export type Outcome = Pick<
+  ContestResult,
+  "undecided" | "tied" | "too_many_ties" | "winners" | "quota" | "motion" | "stages"
+>;
 
 export const rising = (options: Iterable<number>) => [...options].sort((a, b) => a - b);
 

@@ -292,7 +292,7 @@ interface BoxCountVectors extends Record<"name" | "manifest" | "seed" | "digest"
   result: Result;
 }
 
-const BOX_COUNTS = ["v2/count", "v5/count-rules"].flatMap((file) =>
+const BOX_COUNTS = ["v2/count", "v5/count-rules", "v6/count-rules"].flatMap((file) =>
   (readVectors(file) as BoxCountVectors[]).map((v) => ({ file, v })),
 );
 

@@ -21,3 +21,14 @@ export function distinct(values: readonly unknown[]): boolean {
 export function sum(values: readonly number[]): number {
   return values.reduce((total, value) => total + value, 0);
 }
+
+/** Sorts some options, and cuts them into groups that the order does not tell apart. */
+export function levels(options: Iterable<number>, order: (a: number, b: number) => number): number[][] {
+  const groups: number[][] = [];
+  for (const option of [...options].sort(order)) {
+    const last = groups.at(-1);
+    if (last?.[0] && order(last[0], option) === 0) last.push(option);
+    else groups.push([option]);
+  }
+  return groups;
+}

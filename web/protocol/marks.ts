@@ -37,6 +37,18 @@ export interface OwnRules {
   readonly chair_decides?: boolean;
 }
 
+/** The ways in which a record of version 5 or before is counted differently (versions.md). */
+export interface OlderCount {
+  /** `declare_ties` stops only a lot for the last exclusion, and "Re-open nominations" may lose a tie to anyone. */
+  readonly drawsTies?: boolean;
+  /** ERS97 defers a surplus only under clause (a) of its rule 5.2.2. */
+  readonly surplusFirst?: boolean;
+  /** The count without limits does not repeat the lots of the real one. */
+  readonly freshLots?: boolean;
+  /** No paper that marks "Re-open nominations" is short. */
+  readonly reopenExcuses?: boolean;
+}
+
 /** What packing and counting need to know of a contest. A motion has 3 or 4 options, and 1 seat. */
 export interface Shape extends OwnRules {
   readonly id: string;
@@ -48,6 +60,7 @@ export interface Shape extends OwnRules {
   readonly quorum?: string;
   /** Limits read their tags, and linked contests their names. */
   readonly candidates?: readonly { readonly name: string; readonly tags?: readonly string[] }[];
+  readonly older?: OlderCount;
 }
 
 /** Returns the number of options that are not "Re-open nominations". */
@@ -64,7 +77,7 @@ export function leastMarks(shape: Shape, withdrawn: number): number {
 
 /** Tells whether a marking has too few marks, which spoils it in that contest. */
 export function isShort(shape: Shape, marks: readonly number[], withdrawn: number): boolean {
-  const reopens = marks.includes(candidatesIn(shape) + 1);
+  const reopens = marks.includes(candidatesIn(shape) + 1) && (marks.length === 1 || shape.older?.reopenExcuses);
   return marks.length > 0 && marks.length < leastMarks(shape, withdrawn) && !reopens;
 }
 

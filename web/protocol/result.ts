@@ -1,6 +1,7 @@
 /** The result of a count, with the fields of count.md. Options are numbered from 1. */
 import { sha256 } from "@noble/hashes/sha2.js";
 import { join, uint, utf8 } from "./bytes.ts";
+import { levels } from "./lists.ts";
 import type { Limit, Rule } from "./marks.ts";
 
 export interface Stage {
@@ -70,6 +71,7 @@ export interface ContestResult {
   readonly reopened?: number;
   readonly undecided?: number;
   readonly tied?: readonly number[];
+  readonly too_many_ties?: boolean;
   readonly withdrawn?: readonly number[];
   readonly elected_elsewhere?: readonly number[];
   readonly winners: readonly number[];
@@ -112,15 +114,18 @@ export function excludedAt({ excluded, excluded_together = [] }: Stage): readonl
 }
 
 /**
- * Returns the winners of an STV count in their order of election: by stage, and within one by falling total. Those who
- * are level in both share a place.
+ * Returns the winners of an STV count in their order of election: by stage, and within one by falling total. ERS97
+ * orders equal totals by the earliest stage at which they differ. Those who are still level share a place.
  */
-export function orderOfElection({ stages, winners }: ContestResult): number[][] {
-  return stages.flatMap(({ elected: options = [], votes }) => {
-    const elected = options.filter((option) => winners.includes(option));
-    const units = (option: number) => BigInt((votes[option] ?? "0").replace(".", ""));
-    const totals = [...new Set(elected.map(units))].sort((a, b) => Number(b - a));
-    return totals.map((total) => elected.filter((option) => units(option) === total));
+export function orderOfElection({ rule, stages, winners }: ContestResult): number[][] {
+  const units = ({ votes }: Stage, option: number) => BigInt((votes[option] ?? "0").replace(".", ""));
+  return stages.flatMap((stage, i) => {
+    const deciding = rule === "ers97" ? [stage, ...stages.slice(0, i)] : [stage];
+    function precedence(a: number, b: number): number {
+      const first = deciding.find(({ votes }) => votes[a] !== votes[b]);
+      return first ? Number(units(first, b) - units(first, a)) : 0;
+    }
+    return levels(stage.elected?.filter((option) => winners.includes(option)) ?? [], precedence);
   });
 }
 

@@ -1,4 +1,5 @@
 /** Names each way in which the versions of the record differ. No other code looks at a manifest's version. */
+import type { OlderCount } from "./marks.ts";
 
 /** The version that new elections get. */
 export const VERSION = 6;
@@ -73,6 +74,7 @@ export interface Rules {
   readonly loggedRisks: boolean;
   /** A club that goes on from a copy logs new credential keys. */
   readonly restores: boolean;
+  readonly olderCount: OlderCount;
 
   /** The most slots in a roll whose manifest gives no limit. */
   readonly defaultSlots: number;
@@ -121,6 +123,12 @@ export function rulesOf(version: number): Rules {
 
     loggedRisks: version >= 6,
     restores: version >= 6,
+    olderCount: {
+      drawsTies: version < 6,
+      surplusFirst: version < 6,
+      freshLots: version < 6,
+      reopenExcuses: version < 6,
+    },
 
     defaultSlots: version >= 5 ? 1e8 : version === 4 ? 2e7 : 1e9,
     mostVotes: version >= 5 ? 9e13 : 1e13,

@@ -63,7 +63,7 @@ func (p Paper) printContest(w io.Writer, index int) {
 	if contest.Rule == count.Motion {
 		fmt.Fprintln(w, count.MotionRule(contest.Majority, contest.Quorum, contest.ChairDecides))
 	}
-	for _, rule := range contest.OwnRules(p.Contests) {
+	for _, rule := range contest.OwnRules(p.Contests, p.Older) {
 		fmt.Fprintln(w, rule)
 	}
 	names := contest.OptionNames()
@@ -94,7 +94,7 @@ func (p Paper) parseMarks(index int, text string) ([]int, error) {
 		}
 	}
 	contest, withdrawn := p.Contests[index].Counting(), len(p.Withdrawn[index])
-	if contest.IsShort(marks, withdrawn) {
+	if contest.IsShort(marks, withdrawn, p.Older) {
 		return nil, fmt.Errorf("that is too few: mark %s, or leave the contest blank", contest.MarksRule(withdrawn))
 	}
 	return marks, err

@@ -125,6 +125,15 @@ func Correction(ctx context.Context, id *node.Identity, at election.Place, langu
 	if language == "" && len(e.Translations) > 0 {
 		c.Effect += " This replaces its translations too, until you correct each with --language."
 	}
+	shown, err := id.Board.Wording(ctx, language)
+	if err != nil {
+		return Change{}, err
+	}
+	warnings, err := checkLinkedName(e, shown, at, text)
+	if err != nil {
+		return Change{}, err
+	}
+	c.Effect += warnings
 	return c.asked(), nil
 }
 

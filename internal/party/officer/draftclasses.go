@@ -3,6 +3,7 @@ package officer
 import (
 	"cmp"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -102,14 +103,12 @@ func (d *Draft) CheckRoll(e *election.Election, members map[string]int) error {
 
 // motionRule reads a contest's majority and quorum, either of which may be missing.
 func (d *Draft) motionRule(at string, c draftContest) (majority count.Share, quorum count.Quorum) {
-	compact := func(value any) string { return strings.Join(strings.Fields(fmt.Sprint(value)), "") }
 	if c.Majority != nil {
 		majority = count.Share(compact(c.Majority))
 		d.doc.check(at+"majority", majority.CheckMajority())
 	}
 	if c.Quorum != nil {
-		quorum = count.Quorum(compact(c.Quorum))
-		d.doc.check(at+"quorum", quorum.Check())
+		quorum = d.quorum(at+"quorum", c.Quorum)
 	}
 	for setting, value := range map[string]any{"majority": c.Majority, "quorum": c.Quorum} {
 		if value != nil && c.Rule != count.Motion {
@@ -117,4 +116,26 @@ func (d *Draft) motionRule(at string, c draftContest) (majority count.Share, quo
 		}
 	}
 	return majority, quorum
+}
+
+func compact(value any) string { return strings.Join(strings.Fields(fmt.Sprint(value)), "") }
+
+// inThousands matches a whole number such as 12,500.
+var inThousands = regexp.MustCompile(`^\d{1,3}(,\d{3})+$`)
+
+func (d *Draft) quorum(at string, value any) count.Quorum {
+	text := compact(value)
+	if inThousands.MatchString(text) {
+		text = strings.ReplaceAll(text, ",", "")
+	}
+	quorum := count.Quorum(text)
+	switch _, hasPoint := value.(float64); {
+	case hasPoint: // 1.000 may mean one or a thousand.
+		d.doc.failf(at, `write the quorum without a point, such as 1000, or as a share of the members, such as "10%%"`)
+	case quorum.Check() != nil:
+		d.doc.check(at, quorum.Check())
+	case quorum.Members(d.Manifest.MaxSlots()) > d.Manifest.MaxSlots():
+		d.doc.failf(at, "a quorum of %s could never be met, since max_members allows only %d", quorum, d.Manifest.MaxSlots())
+	}
+	return quorum
 }

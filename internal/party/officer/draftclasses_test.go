@@ -88,7 +88,7 @@ func TestBadClassesAndMotionRulesAreRefusedByLine(t *testing.T) {
 		{`majority = "2 / 3"`, `majority = ""`, "not a share"},
 		{"quorum = 100", "quorum = 0", "neither a number"},
 		{"quorum = 100", "quorum = -5", "neither a number"},
-		{"quorum = 100", "quorum = 0.1", "neither a number"},
+		{"quorum = 100", "quorum = 0.1", "without a point"},
 		{"quorum = 100", `quorum = "110%"`, "neither a number"},
 	} {
 		before, after, _ := strings.Cut(federation, c.from)

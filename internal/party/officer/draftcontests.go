@@ -153,7 +153,7 @@ func (d *Draft) addOwnRules(index int, c draftContest) {
 		d.doc.failf(at+"reopen", "reopen adds %q by itself: remove the candidate of that name", count.ReopenName)
 	}
 	if len(d.doc.problems) == 0 {
-		d.doc.check(at, contest.CheckOwnRules(earlier))
+		d.doc.check(at, contest.CheckOwnRules(earlier, count.Older{}))
 	}
 	if len(d.doc.problems) == 0 {
 		d.doc.check(at+"limit/0/", contest.ToCount(nil).CheckReachable())
@@ -234,7 +234,7 @@ func (d *Draft) addRecommended(at string, names []string, contest *election.Cont
 	if !contest.Rule.Ranked() {
 		slices.Sort(contest.Recommended)
 	}
-	d.doc.check(at, contest.CheckRecommended())
+	d.doc.check(at, contest.CheckRecommended(count.Older{}))
 }
 
 // checkSamePeople refuses names that would escape a link by a capital, an accent or a space.

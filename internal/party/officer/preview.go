@@ -115,7 +115,7 @@ func (p Preview) writeContest(out io.Writer, c election.Contest) {
 	default:
 		fmt.Fprintf(out, "%s, by %s. Rank %s.\n", plural(c.Seats, prize), c.Rule.Title(), c.Counting().MarksRule(0))
 	}
-	for _, rule := range c.OwnRules(p.Manifest.Contests) {
+	for _, rule := range c.OwnRules(p.Manifest.Contests, p.Manifest.Rules().OlderCount) {
 		fmt.Fprintln(out, rule)
 	}
 	p.writeLinks(out, c)

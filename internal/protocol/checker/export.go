@@ -28,10 +28,16 @@ func (r *Report) checkContest(index int) error {
 // Recount fills casual vacancies in the contest at an index. Each departed candidate, numbered
 // from 1, leaves in turn, and those who still sit are protected. It also returns who sits in the end.
 func (r *Report) Recount(contest int, departed ...int) (vacancies []Vacancy, sitting []int, err error) {
+	return r.RecountAfterTies(contest, nil, departed...)
+}
+
+// RecountAfterTies is Recount for a contest that has had declared ties. chosen lists, tie by tie,
+// the options to which the organisation gave the undecided seats.
+func (r *Report) RecountAfterTies(contest int, chosen []int, departed ...int) (vacancies []Vacancy, sitting []int, err error) {
 	if err := r.checkContest(contest); err != nil {
 		return nil, nil, err
 	}
-	return r.poll.FillVacancies(contest, r.Seed, departed)
+	return r.poll.FillVacancies(contest, r.Seed, departed, chosen)
 }
 
 // WriteBLT writes the rankings of the STV contest at an index, for any STV program to count.
@@ -46,6 +52,7 @@ func (r *Report) WriteBLT(w io.Writer, contest int) error {
 	result := r.Result.Contests[contest]
 	file := count.BLT{Title: c.Title, Seats: c.Seats, Names: c.OptionNames(), Withdrawn: slices.Concat(result.Withdrawn, result.ElectedElsewhere)}
 	slices.Sort(file.Withdrawn)
+	file.Rules = r.poll.Questions[contest].BLTRules()
 	file.Papers, file.Blank = r.poll.Papers(contest)
 	return file.Write(w)
 }

@@ -2,6 +2,7 @@ package count
 
 import (
 	"bufio"
+	"encoding/json"
 	"fmt"
 	"io"
 	"maps"
@@ -22,15 +23,48 @@ type BLT struct {
 	// Blank is the number of papers that rank nobody.
 	Blank  int
 	Papers *Papers
+	Rules  BLTRules
+}
+
+// BLTRulesPrefix starts the comment that gives a file's BLTRules, as JSON.
+const BLTRulesPrefix = "# hustings rules 1: "
+
+// BLTRules is what a contest's count needs beyond the standard form. Other programs know nothing of it.
+type BLTRules struct {
+	// Reopen says that the last name is "Re-open nominations".
+	Reopen      bool    `json:"reopen,omitempty"`
+	DeclareTies bool    `json:"declare_ties,omitempty"`
+	Limits      []Limit `json:"limits,omitempty"`
+	// Tags has a list for each candidate, if there are Limits.
+	Tags [][]string `json:"tags,omitempty"`
+	Older
+}
+
+// BLTRules leaves out whatever cannot change the contest's count.
+func (q Question) BLTRules() BLTRules {
+	rules := BLTRules{Reopen: q.Reopen, DeclareTies: q.DeclareTies, Limits: q.Limits}
+	rules.DrawsTies = q.Older.DrawsTies && (q.Reopen || q.DeclareTies)
+	rules.SurplusFirst = q.Older.SurplusFirst && q.Rule == ERS97
+	if len(q.Limits) > 0 {
+		rules.Tags = q.Tags
+		rules.FreshLots = q.Older.FreshLots
+	}
+	return rules
+}
+
+// Question returns the file's contest, under an STV rule.
+func (b *BLT) Question(rule Rule) Question {
+	contest := Contest{ID: b.Title, Rule: rule, Seats: b.Seats, Candidates: len(b.Names), Reopen: b.Rules.Reopen}
+	if contest.Reopen {
+		contest.Candidates--
+	}
+	return Question{Contest: contest, Withdrawn: b.Withdrawn, DeclareTies: b.Rules.DeclareTies, Limits: b.Rules.Limits, Tags: b.Rules.Tags, Older: b.Rules.Older}
 }
 
 // Count counts the ballots by an STV rule, drawing any lots from seed. With the
 // Seed of an election's ContestResult, it repeats that contest's lots.
 func (b *BLT) Count(rule Rule, seed Seed) ContestResult {
-	contest := Contest{ID: b.Title, Rule: rule, Seats: b.Seats, Candidates: len(b.Names)}
-	result := countSTV(Question{Contest: contest, Withdrawn: b.Withdrawn}, b.Papers, nil, seed)
-	result.Blank = b.Blank + result.passedOver
-	return result
+	return b.Question(rule).count(&contestVotes{papers: b.Papers, unspoiled: b.Blank + b.Papers.Len()}, seed, nil)
 }
 
 // Write writes the standard form, with equal rankings merged and in sorted order.
@@ -59,6 +93,13 @@ func (b *BLT) Write(w io.Writer) error {
 	fmt.Fprintln(out, "0")
 	for _, text := range slices.Concat(b.Names, []string{b.Title}) {
 		fmt.Fprintf(out, "\"%s\"\n", strings.ReplaceAll(OneLine(text), `"`, `""`))
+	}
+	rules, err := json.Marshal(b.Rules)
+	if err != nil {
+		return err
+	}
+	if string(rules) != "{}" {
+		fmt.Fprintf(out, "%s%s\n", BLTRulesPrefix, rules)
 	}
 	return out.Flush()
 }

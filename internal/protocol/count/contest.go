@@ -105,13 +105,14 @@ func (c Contest) MaxMarks() int {
 	}
 }
 
-// MinMarks is the fewest options that a voter may choose, unless they choose none or "Re-open nominations",
+// MinMarks is the fewest options that a voter may choose, unless they choose none or only "Re-open nominations",
 // when some number of candidates have withdrawn.
 func (c Contest) MinMarks(withdrawn int) int { return min(c.LeastMarks, c.Candidates-withdrawn) }
 
 // IsShort reports whether a valid marking has too few marks, when some number of candidates have withdrawn.
-func (c Contest) IsShort(options []int, withdrawn int) bool {
-	return len(options) > 0 && len(options) < c.MinMarks(withdrawn) && !slices.Contains(options, c.Candidates+1)
+func (c Contest) IsShort(options []int, withdrawn int, older Older) bool {
+	isExcused := slices.Contains(options, c.Candidates+1) && (len(options) == 1 || older.ReopenExcuses)
+	return len(options) > 0 && len(options) < c.MinMarks(withdrawn) && !isExcused
 }
 
 // Validate checks the rule, and the numbers of candidates, seats and marks.

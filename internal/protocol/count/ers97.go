@@ -39,7 +39,11 @@ func (e *ers97) end(stage Stage) {
 	}
 	stage.Quota = e.quota.Decimal()
 	e.recordTotals(&stage)
-	e.endStage(stage, standard{compare: e.byStanding, qualifies: e.qualifies, noLot: true})
+	compare := e.byStanding
+	if e.course != nil { // No earlier stage settles a tie for the last seats.
+		compare = e.byVotes
+	}
+	e.endStage(stage, standard{compare: compare, qualifies: e.qualifies, noLot: true})
 }
 
 // shareOf divides votes into parts, rounding up to a hundredth.
@@ -59,26 +63,26 @@ func (e *ers97) qualifies(candidate int) bool {
 // next moves a surplus or excludes (5.2).
 func (e *ers97) next() {
 	var stage Stage
-	waiting, trailing := e.withSurplus(), e.trailing()
+	trailing := e.trailing()
 	switch {
 	case len(e.doomed) > 0:
 		e.moveExcluded(stage, e.doomed)
 	case len(trailing) > 0:
 		e.moveExcluded(stage, trailing)
-	case len(waiting) > 0:
-		stage.Surplus = e.pick(&stage, waiting, slices.MaxFunc)
-		e.moveSurplus(stage.Surplus)
-		e.end(stage)
+	case len(e.withSurplus()) > 0:
+		if e.pickSurplus(&stage) {
+			e.moveSurplus(stage.Surplus)
+			e.end(stage)
+		}
 	default:
-		lowest := e.pick(&stage, e.unguarded(), slices.MinFunc)
-		if !e.declaresTie(stage.Lot) {
-			e.moveExcluded(stage, []int{lowest})
+		if losers := e.pickLosers(&stage); losers != nil {
+			e.moveExcluded(stage, losers)
 		}
 	}
 }
 
 // trailing returns the most candidates who, even with every surplus, are not ahead of the next one (5.2.5).
-// It returns none if the surpluses could change the order of the lowest two (5.2.2).
+// If there are any, the surpluses wait (5.2.2).
 func (e *ers97) trailing() []int {
 	order := e.unguarded()
 	slices.SortStableFunc(order, e.byVotes)
@@ -86,7 +90,7 @@ func (e *ers97) trailing() []int {
 	for _, c := range e.withSurplus() {
 		behind += e.votes[c] - e.quota
 	}
-	if len(order) > 1 && behind > e.votes[order[1]]-e.votes[order[0]] {
+	if e.q.Older.SurplusFirst && len(order) > 1 && behind > e.votes[order[1]]-e.votes[order[0]] {
 		return nil
 	}
 	var sizes []int

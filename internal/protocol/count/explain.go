@@ -35,17 +35,24 @@ func (r Rule) Title() string {
 	return map[Rule]string{ScottishSTV: "Scottish STV", Meek: "Meek STV", ERS97: "ERS97 STV"}[r]
 }
 
-// Explain says how an STV rule counts.
-func (r Rule) Explain() string {
-	const common = "Each ballot counts for its first choice, and passes to later choices when a candidate has more votes than they need or too few to win. " +
-		"A candidate who reaches the quota is sure of a seat, because there are not enough votes for more candidates to reach it than there are seats."
+// Explain says how an STV rule counts, with or without limits.
+func (r Rule) Explain(hasLimits bool) string {
+	common := "Each ballot counts for its first choice, and passes to later choices when a candidate has more votes than they need or too few to win. "
+	switch {
+	case hasLimits:
+		common += "A candidate who reaches the quota wins a seat only if the limits leave one for them."
+	case r == ERS97:
+		common += "A candidate who reaches the quota wins a seat, unless they are tied for the last one."
+	default:
+		common += "A candidate who reaches the quota is sure of a seat, because there are not enough votes for more candidates to reach it than there are seats."
+	}
 	switch r {
 	case Meek:
 		return common + " Under Meek's method, each winner keeps the same share of every vote that reaches them, at any stage, and passes on the rest. " +
 			"The quota falls as ballots run out of choices."
 	case ERS97:
 		return common + " Under the Electoral Reform Society's rules of 1997, a surplus is passed on by the last ballots that the winner received, " +
-			"and waits if it could not change who is excluded next. The number of votes needed falls as ballots run out of choices."
+			"and waits if it could not save those who are excluded next. The number of votes needed falls as ballots run out of choices."
 	default:
 		return common
 	}
@@ -93,8 +100,10 @@ func (q Question) OwnRules(linked []string) []string {
 	if q.LeastMarks > 1 {
 		rules.say("If withdrawals leave fewer than %d candidates, it is enough to mark them all.", q.LeastMarks)
 	}
-	if q.Reopen && q.LeastMarks > 0 {
+	if q.Reopen && q.LeastMarks > 0 && q.Older.ReopenExcuses {
 		rules.say("One that marks %q may mark fewer.", ReopenName)
+	} else if q.Reopen && q.LeastMarks > 0 {
+		rules.say("A ballot may also mark %q alone.", ReopenName)
 	}
 	if q.Reopen && q.Rule.Ranked() {
 		rules.say("%q stands like a candidate for every seat. A seat that it wins stays unfilled.", ReopenName)
@@ -116,9 +125,13 @@ func (q Question) OwnRules(linked []string) []string {
 	if len(linked) > 0 {
 		rules.say("The winners of these contests leave this one, and ballots pass over them: %s.", strings.Join(linked, "; "))
 	}
-	if q.DeclareTies && q.Rule.Ranked() {
-		rules.say("A tie for the last place is declared, and not settled by lot. A tie earlier in the count may still need a lot.")
-	} else if q.DeclareTies {
+	switch {
+	case !q.DeclareTies:
+	case q.Rule.Ranked() && q.Older.DrawsTies:
+		rules.say("A tie for the last place is declared if only a lot could settle it. A tie earlier in the count may still need a lot.")
+	case q.Rule.Ranked():
+		rules.say("A tie for the last place is declared, and not settled by lot. So is any seat whose winner would depend on a lot earlier in the count.")
+	default:
 		rules.say("A tie for the last place is declared, and not settled by lot.")
 	}
 	return rules

@@ -2,6 +2,7 @@ package count
 
 import (
 	"cmp"
+	"math/big"
 	"slices"
 	"sync"
 
@@ -108,18 +109,47 @@ func (g *gregory) byStanding(a, b int) int { return cmp.Or(g.byVotes(a, b), g.by
 // looksForward reports whether a tie is broken at the earliest stage that can, and not the latest.
 func (g *gregory) looksForward() bool { return g.q.Rule == ERS97 }
 
-// pick returns the candidate with the extreme standing, and notes in stage how any tie was broken.
-func (g *gregory) pick(stage *Stage, among []int, extreme func([]int, func(a, b int) int) int) int {
-	picked := extreme(among, g.byStanding)
-	tied := filter(among, func(c int) bool { return g.byVotes(c, picked) == 0 })
-	if len(tied) == 1 {
-		return picked
+// extreme is slices.MinFunc or slices.MaxFunc.
+type extreme func([]int, func(a, b int) int) int
+
+// levelAt returns those of some candidates who have the extreme total.
+func (g *gregory) levelAt(end extreme, among []int) []int {
+	picked := end(among, g.byVotes)
+	return filter(among, func(c int) bool { return g.byVotes(c, picked) == 0 })
+}
+
+// pickSurplus notes in stage whose surplus moves. It reports false if the count has stopped instead.
+func (g *gregory) pickSurplus(stage *Stage) bool {
+	level := g.levelAt(slices.MaxFunc, g.withSurplus())
+	if len(level) > 1 {
+		stage.Tied = level
+		level = g.chooseSurplus(stage, g.countBack(stage, level, slices.MaxFunc))
 	}
-	stage.Tied = tied
-	lot := filter(tied, func(c int) bool { return g.byPast(c, picked) == 0 })
-	if len(lot) > 1 {
-		stage.Lot = lot
-		return g.seed.draw(g.nextStage(), lot)[0]
+	if level == nil {
+		return false
+	}
+	stage.Surplus = level[0]
+	return true
+}
+
+// pickLosers returns whom a stage excludes when no surplus waits, or nil if the count has ended instead.
+func (g *gregory) pickLosers(stage *Stage) []int {
+	lowest := g.levelAt(slices.MinFunc, g.unguarded())
+	return g.chooseLosers(stage, tie{
+		among:    lowest,
+		voteless: g.votes[lowest[0]] == 0,
+		hopeless: func() bool {
+			return g.areHopeless(lowest, new(big.Int), func(c int) *big.Int { return big.NewInt(int64(g.votes[c])) })
+		},
+		countBack: func(stage *Stage, among []int) []int { return g.countBack(stage, among, slices.MinFunc) },
+	})
+}
+
+// countBack returns those of some tied candidates who have the extreme past. If that is one, it notes in stage where the tie was broken.
+func (g *gregory) countBack(stage *Stage, tied []int, end extreme) []int {
+	picked := end(tied, g.byPast)
+	if level := filter(tied, func(c int) bool { return g.byPast(c, picked) == 0 }); len(level) > 1 {
+		return level
 	}
 	stages := slices.Backward(g.result.Stages)
 	if g.looksForward() {
@@ -132,7 +162,7 @@ func (g *gregory) pick(stage *Stage, among []int, extreme func([]int, func(a, b 
 			break
 		}
 	}
-	return picked
+	return []int{picked}
 }
 
 // recordTotals writes the totals into a stage, and adds them to the past.

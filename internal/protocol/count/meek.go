@@ -108,12 +108,14 @@ func (m *meek) excludeLowest() {
 	reach := new(big.Int).Add(m.votes[slices.MinFunc(unguarded, m.byVotes)], m.surplus)
 	lowest := filter(unguarded, func(c int) bool { return m.votes[c].Cmp(reach) <= 0 })
 	var stage Stage
-	if len(lowest) > 1 {
-		stage.Tied = lowest
-		stage.Lot = lowest
-	}
-	if !m.declaresTie(stage.Lot) {
-		m.moveExcluded(stage, m.seed.draw(m.nextStage(), lowest)[:1])
+	losers := m.chooseLosers(&stage, tie{
+		among:     lowest,
+		voteless:  m.votes[slices.MaxFunc(lowest, m.byVotes)].Sign() == 0,
+		hopeless:  func() bool { return m.areHopeless(lowest, m.surplus, func(c int) *big.Int { return m.votes[c] }) },
+		countBack: func(_ *Stage, among []int) []int { return among },
+	})
+	if losers != nil {
+		m.moveExcluded(stage, losers)
 	}
 }
 

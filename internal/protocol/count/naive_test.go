@@ -2,6 +2,7 @@ package count_test
 
 import (
 	"fmt"
+	"maps"
 	"math/big"
 	"slices"
 
@@ -12,8 +13,7 @@ import (
 // tries every set of candidates against the limits, and shares only the lot with the real count.
 // Its numbers are in units of 10⁻⁹ under every rule, so it is for small contests only.
 type naive struct {
-	Question
-	seed  Seed
+	naiveStart
 	slips []*slip
 	state map[int]string // "continuing", "elected", "doomed" or nothing
 	// options counts the candidates and the copies of "Re-open nominations".
@@ -25,6 +25,63 @@ type naive struct {
 	quota  int64
 	tied   []int
 	done   bool
+	// script says whom to take at each lot, under declared ties. fork is the lot that came after those.
+	script, fork []int
+}
+
+// naiveStart is all that a naive count or recount starts from.
+type naiveStart struct {
+	Question
+	seed  Seed
+	piles []pile
+	// absent lists those who have won elsewhere or have left. In a recount, seated lists the options that have a seat, and vacant seats are open.
+	absent, seated []int
+	vacant         int
+}
+
+func (s naiveStart) followsCourses() bool {
+	return s.DeclareTies && s.Rule.Ranked() && !s.Older.DrawsTies
+}
+
+const tooManyCourses = "too many courses"
+
+// count tries every way in which the lots could fall, if ties are declared. It has no short cut for those who have no votes.
+func (s naiveStart) count() string {
+	if !s.followsCourses() {
+		return newNaive(s).count()
+	}
+	wins, ends, fewest, most := map[int]int{}, 0, s.Seats, 0
+	for scripts := [][]int{nil}; len(scripts) > 0; scripts = scripts[1:] {
+		if len(scripts) > 100 {
+			return tooManyCourses
+		}
+		n := newNaive(s)
+		n.script = scripts[0]
+		n.count()
+		for _, c := range n.fork {
+			scripts = append(scripts, append(slices.Clone(scripts[0]), c))
+		}
+		if n.fork != nil {
+			continue
+		}
+		ends++
+		people := pick(n.tied, func(c int) bool { return c <= s.Candidates })
+		for _, c := range people {
+			wins[c] += 0
+		}
+		for _, c := range n.winners() {
+			wins[c]++
+		}
+		taken := len(n.winners()) + min(n.open(), len(people))
+		most = max(most, taken)
+		if len(people) < len(n.tied) {
+			taken = len(n.winners())
+		}
+		fewest = min(fewest, taken)
+	}
+	possible := slices.Sorted(maps.Keys(wins))
+	sure := pick(possible, func(c int) bool { return wins[c] == ends })
+	return fmt.Sprintln(sure, pick(possible, func(c int) bool { return wins[c] < ends }), fewest < most, most-len(sure))
 }
 
 type slip struct {
@@ -37,10 +94,13 @@ type slip struct {
 
 const nano = 1_000_000_000
 
-func newNaive(q Question, seed Seed, piles []pile) *naive {
-	n := &naive{Question: q, seed: seed, state: map[int]string{}, options: q.Candidates, size: q.Seats}
+func newNaive(q naiveStart) *naive {
+	n := &naive{naiveStart: q, state: map[int]string{}, options: q.Candidates, size: q.Seats}
+	if q.vacant > 0 {
+		n.size = len(q.seated) + q.vacant
+	}
 	for c := 1; c <= q.Candidates; c++ {
-		if !slices.Contains(q.Withdrawn, c) {
+		if !n.isOut(c) {
 			n.state[c] = "continuing"
 		}
 	}
@@ -51,8 +111,9 @@ func newNaive(q Question, seed Seed, piles []pile) *naive {
 		n.options += q.Seats
 		n.state[q.Candidates+1] = "continuing"
 	}
-	for _, p := range piles {
-		if len(p.marks) < min(q.LeastMarks, q.Candidates-len(q.Withdrawn)) && !slices.Contains(p.marks, q.Candidates+1) {
+	for _, p := range q.piles {
+		isExcused := slices.Equal(p.marks, []int{q.Candidates + 1}) || q.Older.ReopenExcuses && slices.Contains(p.marks, q.Candidates+1)
+		if len(p.marks) < min(q.LeastMarks, q.Candidates-len(q.Withdrawn)) && !isExcused {
 			continue
 		}
 		var ranking []int
@@ -67,6 +128,36 @@ func newNaive(q Question, seed Seed, piles []pile) *naive {
 		}
 	}
 	return n
+}
+
+func (n *naive) isOut(c int) bool {
+	return slices.Contains(n.Withdrawn, c) || slices.Contains(n.absent, c)
+}
+
+func (n *naive) needsSeat(c int) bool { return !slices.Contains(n.seated, c) }
+
+func (n *naive) contenders() []int {
+	return pick(n.having("continuing"), func(c int) bool { return n.needsSeat(c) || c > n.Candidates })
+}
+
+func (n *naive) winners() []int {
+	all := slices.Compact(slices.Sorted(slices.Values(append(n.having("elected"), n.seated...))))
+	return pick(all, func(c int) bool { return c <= n.Candidates })
+}
+
+// draw takes one of those who are level. Past the end of a script it takes anyone, since that count is thrown away.
+func (n *naive) draw(level []int) int {
+	switch {
+	case len(level) == 1 || !n.followsCourses():
+		return n.seed.Draw(len(n.totals)+1, level)[0]
+	case len(n.script) > 0:
+		taken := n.script[0]
+		n.script = n.script[1:]
+		return taken
+	case n.fork == nil:
+		n.fork = level
+	}
+	return level[0]
 }
 
 func pick[T any](from []T, keep func(T) bool) []T {
@@ -85,7 +176,9 @@ func (n *naive) listSlates() {
 		}
 	}
 	for _, l := range n.Limits {
-		n.slates = pick(n.slates, func(s []int) bool { return len(s) <= n.Seats && (l.Most == 0 || n.holders(s, l.Tag) <= l.Most) })
+		n.slates = pick(n.slates, func(s []int) bool {
+			return len(s) <= n.size && len(s)-len(pick(s, n.needsSeat)) == len(n.seated) && (l.Most == 0 || n.holders(s, l.Tag) <= l.Most)
+		})
 	}
 	n.size = len(slices.MaxFunc(n.slates, func(a, b []int) int { return len(a) - len(b) }))
 	n.slates = pick(n.slates, func(s []int) bool { return len(s) == n.size })
@@ -125,11 +218,13 @@ func (n *naive) choice(ranking []int) int {
 	return append(pick(ranking, func(c int) bool { return n.state[c] == "continuing" }), 0)[0]
 }
 
-func (n *naive) open() int          { return n.size - len(n.having("elected")) }
+func (n *naive) open() int {
+	return n.size - len(n.seated) - len(pick(n.having("elected"), n.needsSeat))
+}
 func (n *naive) now() map[int]int64 { return n.totals[len(n.totals)-1] }
 
 func (n *naive) field(without ...int) (field int) {
-	for _, c := range pick(n.having("continuing"), func(c int) bool { return !slices.Contains(without, c) }) {
+	for _, c := range pick(n.contenders(), func(c int) bool { return !slices.Contains(without, c) }) {
 		field++
 		if c > n.Candidates {
 			field += n.open() - 1
@@ -139,7 +234,7 @@ func (n *naive) field(without ...int) (field int) {
 }
 
 func (n *naive) unguarded() []int {
-	return pick(n.having("continuing"), func(c int) bool { return n.possible(0, c) })
+	return pick(n.contenders(), func(c int) bool { return n.possible(0, c) })
 }
 
 func (n *naive) set(state string, candidates ...int) {
@@ -166,7 +261,8 @@ func (n *naive) elect(qualifies func(c int) bool, history []map[int]int64, lots 
 		if !qualifies(group[0]) {
 			break
 		}
-		group = pick(group, func(c int) bool { return n.possible(c) })
+		n.set("elected", pick(group, func(c int) bool { return !n.needsSeat(c) })...)
+		group = pick(group, func(c int) bool { return n.needsSeat(c) && n.possible(c) })
 		if !lots && len(group) > n.open() {
 			return group
 		}
@@ -182,12 +278,15 @@ func (n *naive) elect(qualifies func(c int) bool, history []map[int]int64, lots 
 func (n *naive) endStage(totals map[int]int64, qualifies func(c int) bool) {
 	n.totals = append(n.totals, totals)
 	live := pick(n.having("continuing"), func(c int) bool { return c > n.Candidates })
-	if n.Rule == ERS97 {
+	switch {
+	case n.followsCourses():
+		n.tied = n.elect(qualifies, nil, false)
+	case n.Rule == ERS97:
 		n.elect(qualifies, n.totals, false)
-	} else {
+	default:
 		n.elect(qualifies, nil, true)
 	}
-	n.done = n.open() == 0
+	n.done = n.open() == 0 || n.tied != nil
 	if n.done {
 		return
 	}
@@ -200,7 +299,7 @@ func (n *naive) endStage(totals map[int]int64, qualifies func(c int) bool) {
 
 func (n *naive) fillLastSeats() {
 	n.done = n.field() <= n.open()
-	for _, c := range pick(n.having("continuing"), func(int) bool { return n.done }) {
+	for _, c := range pick(n.contenders(), func(int) bool { return n.done }) {
 		n.set("elected", c)
 		for further := c + 1; c > n.Candidates && n.open() > 0; further++ {
 			n.set("elected", further)
@@ -209,15 +308,30 @@ func (n *naive) fillLastSeats() {
 }
 
 // loser draws one of those who are level, or declares their tie.
-func (n *naive) loser(level []int) []int {
-	continuing := n.having("continuing")
+func (n *naive) loser(level []int, history []map[int]int64) []int {
+	unwanted := pick(level, func(c int) bool {
+		return c <= n.Candidates && !slices.ContainsFunc(n.slips, func(s *slip) bool {
+			at := slices.Index(s.ranking, c)
+			return at >= 0 && !slices.Contains(s.ranking[:at], n.Candidates+1)
+		})
+	})
+	if !n.Older.DrawsTies && slices.Max(level) > n.Candidates && len(unwanted) > 0 {
+		return []int{n.draw(n.best(unwanted, -1, history))}
+	}
+	continuing := n.contenders()
+	if !n.followsCourses() && history != nil {
+		level = n.best(level, -1, history)
+	}
 	if n.DeclareTies && len(level) > 1 && (len(level) == len(continuing) || n.field() == n.open()+1) {
 		n.set("elected", pick(continuing, func(c int) bool { return !slices.Contains(level, c) })...)
 		n.tied = level
 		n.done = true
 		return nil
 	}
-	return n.seed.Draw(len(n.totals)+1, level)[:1]
+	if history != nil {
+		level = n.best(level, -1, history)
+	}
+	return []int{n.draw(level)}
 }
 
 // exclude reports whether papers must move.
@@ -275,14 +389,14 @@ func (n *naive) scottish() {
 		case n.done:
 			return
 		case out == nil && len(n.overQuota()) > 0:
-			from := n.seed.Draw(len(n.totals)+1, n.best(n.overQuota(), 1, latestFirst))[0]
+			from := n.draw(n.best(n.overQuota(), 1, latestFirst))
 			for _, s := range n.heldBy(from) {
 				n.move(s, s.value/10_000*(totals[from]-n.quota)/totals[from]*10_000)
 			}
 			moved = append(moved, from)
 			continue
 		case out == nil:
-			out = n.loser(n.best(n.unguarded(), -1, latestFirst))
+			out = n.loser(n.best(n.unguarded(), -1, nil), latestFirst)
 		}
 		n.exclude(out)
 		for _, s := range n.heldBy(out...) {
@@ -313,7 +427,7 @@ func (n *naive) ers97() {
 			out = n.trailing()
 		}
 		if out == nil && len(n.overQuota()) > 0 {
-			from := n.seed.Draw(len(n.totals)+1, n.best(n.overQuota(), 1, n.totals))[0]
+			from := n.draw(n.best(n.overQuota(), 1, n.totals))
 			last := slices.MaxFunc(n.heldBy(from), func(a, b *slip) int { return a.arrived - b.arrived }).arrived
 			batch := pick(n.heldBy(from), func(s *slip) bool { return s.arrived == last && n.choice(s.ranking) != 0 })
 			for _, s := range batch {
@@ -324,7 +438,7 @@ func (n *naive) ers97() {
 			continue
 		}
 		if out == nil {
-			out = n.loser(n.best(n.unguarded(), -1, n.totals))
+			out = n.loser(n.best(n.unguarded(), -1, nil), n.totals)
 		}
 		for more := n.exclude(out); more; more = !n.done && len(n.heldBy(out...)) > 0 {
 			highest := int64(0)
@@ -346,7 +460,7 @@ func (n *naive) trailing() (most []int) {
 		surplus += n.now()[c] - n.quota
 	}
 	lowest := n.now()[n.best(n.unguarded(), -1, nil)[0]]
-	if len(pick(n.unguarded(), func(c int) bool { return n.now()[c] < lowest+surplus })) > 1 {
+	if n.Older.SurplusFirst && len(pick(n.unguarded(), func(c int) bool { return n.now()[c] < lowest+surplus })) > 1 {
 		return nil
 	}
 	for _, next := range n.unguarded() {
@@ -408,7 +522,7 @@ func (n *naive) meek() {
 			n.exclude(out)
 		} else if !qualified && !n.done {
 			lowest := totals[n.best(n.unguarded(), -1, nil)[0]]
-			n.exclude(n.loser(pick(n.unguarded(), func(c int) bool { return totals[c] <= lowest+surplus })))
+			n.exclude(n.loser(pick(n.unguarded(), func(c int) bool { return totals[c] <= lowest+surplus }), nil))
 		}
 	}
 }
@@ -416,7 +530,7 @@ func (n *naive) meek() {
 func (n *naive) approval() {
 	totals := map[int]int64{}
 	for _, s := range n.slips {
-		for _, c := range pick(s.ranking, func(c int) bool { return !slices.Contains(n.Withdrawn, c) }) {
+		for _, c := range pick(s.ranking, func(c int) bool { return !n.isOut(c) }) {
 			totals[c] += nano
 		}
 	}
@@ -427,7 +541,7 @@ func (n *naive) approval() {
 // count returns who won, who is tied, the seats re-opened and undecided, and every total at every stage.
 func (n *naive) count() string {
 	map[Rule]func(){ScottishSTV: n.scottish, ERS97: n.ers97, Meek: n.meek, Approval: n.approval}[n.Rule]()
-	winners := pick(n.having("elected"), func(c int) bool { return c <= n.Candidates })
+	winners := n.winners()
 	reopened, undecided := 0, 0
 	if n.tied != nil {
 		undecided = n.open()

@@ -131,13 +131,25 @@ func (r *ContestResult) listWinners(names []string) string {
 }
 
 // orderOfElection returns the winners by the stage that elected them, and within one by falling total.
-// Those who are level in both share a place.
+// ERS97 orders equal totals by the earliest stage at which they differ. Those who are still level share a place.
 func (r *ContestResult) orderOfElection() (places [][]int) {
 	for _, stage := range r.Stages {
 		elected := filter(stage.Elected, func(c int) bool { return slices.Contains(r.Winners, c) })
-		slices.SortStableFunc(elected, func(a, b int) int { return stage.Total(b).Compare(stage.Total(a)) })
+		deciding := []Stage{stage}
+		if r.Rule == ERS97 && len(elected) > 1 {
+			deciding = append(deciding, r.Stages[:stage.Stage]...)
+		}
+		precedence := func(a, b int) int {
+			for _, s := range deciding {
+				if order := s.Total(b).Compare(s.Total(a)); order != 0 {
+					return order
+				}
+			}
+			return 0
+		}
+		slices.SortStableFunc(elected, precedence)
 		for i, c := range elected {
-			if i == 0 || stage.Total(c) != stage.Total(elected[i-1]) {
+			if i == 0 || precedence(c, elected[i-1]) != 0 {
 				places = append(places, nil)
 			}
 			places[len(places)-1] = append(places[len(places)-1], c)
@@ -173,6 +185,12 @@ func (r *ContestResult) Notes(names []string) []string {
 		notes.say("Seats left unfilled, for want of candidates whom the limits allow: %d of %d.", wanting, r.Seats)
 	} else if wanting > 0 {
 		notes.say("Seats left unfilled, for want of candidates: %d of %d.", wanting, r.Seats)
+	}
+	if r.TooManyTies {
+		notes.say("So many candidates were level that not every way of settling their ties could be tried. All who were still in the count are named as tied.")
+	}
+	if r.Undecided > 0 && r.Rule.Ranked() && !r.TooManyTies {
+		notes.say("Which of the tied would win depends on how a tie in the count is settled.")
 	}
 	if r.Undecided > 0 {
 		notes.say("No lot was drawn for the tie. The organisation's own rules must settle it.")

@@ -123,6 +123,20 @@ func (p *Papers) ranking(standing []bool) (papers int) {
 	return papers
 }
 
+// preferredTo marks the options that some paper ranks without having ranked the last option before them.
+func (p *Papers) preferredTo(last int) []bool {
+	preferred := make([]bool, last)
+	for ranking := range p.All() {
+		for _, option := range ranking {
+			if option == last {
+				break
+			}
+			preferred[option] = true
+		}
+	}
+	return preferred
+}
+
 // rewrite returns new papers, with each ranking as edit leaves it. A ranking that it empties is dropped.
 // It is called from all cores, and may change its argument.
 func (p *Papers) rewrite(edit func(ranking []int) []int) *Papers {

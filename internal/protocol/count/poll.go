@@ -19,12 +19,13 @@ type Poll struct {
 // Question is a contest, with the rules and facts that only its count needs.
 type Question struct {
 	Contest
+	Older Older
 	// Majority and Quorum belong to a motion, and may be empty.
 	Majority Share
 	Quorum   Quorum
 	// Answers says that the candidates are answers to a question, and not people.
 	Answers bool
-	// DeclareTies leaves a tie for the last seats undecided.
+	// DeclareTies leaves undecided each seat that turns on a tie.
 	DeclareTies bool
 	// Limits bound the seats by the candidates' Tags, which has a list for each.
 	Limits []Limit
@@ -41,6 +42,10 @@ type Question struct {
 
 	// electedElsewhere and departed list those who have won a linked contest, and those who have left since the count.
 	electedElsewhere, departed []int
+	// vacant is the number of seats that a recount fills.
+	vacant int
+	// realStages is set for the count without limits.
+	realStages []Stage
 }
 
 // isOut reports whether a candidate takes no part in the count.
@@ -122,6 +127,9 @@ func (q Question) count(votes *contestVotes, seed Seed, protected []int) (r Cont
 	r.Blank = votes.unspoiled - votes.short - r.Valid
 	if len(q.Limits) > 0 {
 		q.Limits = nil
+		if !q.Older.FreshLots {
+			q.realStages = r.Stages
+		}
 		free := q.count(votes, seed, protected).Winners
 		if !slices.Equal(free, r.Winners) {
 			r.WithoutLimits = free
@@ -169,7 +177,7 @@ func (p *Poll) gather(question int) *contestVotes {
 // setAsideShort takes out the papers with too few marks, and adds up the marks on the rest.
 func (v *contestVotes) setAsideShort(q Question) {
 	v.papers = v.papers.rewrite(func(options []int) []int {
-		if q.IsShort(options, len(q.Withdrawn)) {
+		if q.IsShort(options, len(q.Withdrawn), q.Older) {
 			return nil
 		}
 		return options

@@ -15,25 +15,29 @@ type race struct {
 	elected    []bool
 	// protected marks those who sit already, in the recount for a vacancy.
 	protected []bool
+	// reopened marks, in a recount, the copies of "Re-open nominations" whose seats are empty already.
+	// Each contends like any other copy, but takes no open seat.
+	reopened []bool
 	// limits is nil if the contest has none.
 	limits *limits
 }
 
-// newRace starts a race among some options, of which any past the candidates do not yet continue.
+// newRace starts a race among some options, of which any past the candidates are copies of "Re-open nominations". Only the first copy continues.
 func newRace(q Question, options int, protected []int, seed Seed) *race {
 	seats := q.Seats
-	if len(q.departed) > 0 {
-		seats = len(protected) + 1 // A recount fills only the vacancy.
+	if q.vacant > 0 {
+		seats = len(protected) + q.vacant // A recount fills only the vacancies.
 	}
 	r := &race{
 		q: q, seed: seed, open: seats - len(protected),
-		continuing: make([]bool, options+1), elected: make([]bool, options+1), protected: make([]bool, options+1),
+		continuing: make([]bool, options+1), elected: make([]bool, options+1), protected: make([]bool, options+1), reopened: make([]bool, options+1),
 	}
-	for c := 1; c <= q.Candidates; c++ {
+	for c := 1; c <= min(options, q.Candidates+1); c++ {
 		r.continuing[c] = !q.isOut(c)
 	}
 	for _, c := range protected {
-		r.protected[c] = true
+		r.protected[c] = !r.isReopening(c)
+		r.reopened[c] = r.isReopening(c)
 	}
 	if len(q.Limits) > 0 {
 		r.limits = newLimits(q, seats, protected, r.contenders())
@@ -60,6 +64,13 @@ func (r *race) contenders() []int {
 func (r *race) isContinuing(c int) bool { return r.continuing[c] }
 func (r *race) isElected(c int) bool    { return r.elected[c] }
 func (r *race) isReopening(c int) bool  { return c > r.q.Candidates }
+
+// hasSeat reports whether an option's election leaves the open seats as they are.
+func (r *race) hasSeat(c int) bool { return r.protected[c] || r.reopened[c] }
+
+func (r *race) winners() []int {
+	return r.those(func(c int) bool { return r.elected[c] && !r.isReopening(c) })
+}
 
 // allows reports whether some possible result holds all of in, and none of out. Both are contenders.
 func (r *race) allows(in, out []int) bool {
@@ -97,7 +108,7 @@ func (r *race) findGuarded(before []int) []int {
 func (r *race) elect(c int) {
 	r.continuing[c] = false
 	r.elected[c] = true
-	if !r.protected[c] {
+	if !r.hasSeat(c) {
 		r.open--
 	}
 }
@@ -126,8 +137,8 @@ func (r *race) electBy(s standard, stage int) (e election) {
 	for len(order) > 0 && r.open > 0 && s.qualifies(order[0]) {
 		group := filter(order, func(c int) bool { return s.compare(c, order[0]) == 0 })
 		order = order[len(group):]
-		sitting := filter(group, func(c int) bool { return r.protected[c] })
-		group = filter(group, func(c int) bool { return !r.protected[c] && r.allows([]int{c}, nil) })
+		sitting := filter(group, r.hasSeat)
+		group = filter(group, func(c int) bool { return !r.hasSeat(c) && r.allows([]int{c}, nil) })
 		for _, c := range sitting {
 			r.elect(c)
 			e.elected = append(e.elected, c)
@@ -153,7 +164,7 @@ func (r *race) electBy(s standard, stage int) (e election) {
 
 // conclude writes who won into a result, which has its undecided seats already.
 func (r *race) conclude(result *ContestResult) {
-	result.Winners = append([]int{}, r.those(func(c int) bool { return r.elected[c] && !r.isReopening(c) })...)
+	result.Winners = append([]int{}, r.winners()...)
 	result.Unfilled = r.q.Seats - len(result.Winners) - result.Undecided
 	if r.q.Reopen {
 		result.Reopened = result.Unfilled

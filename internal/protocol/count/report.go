@@ -39,6 +39,9 @@ func (r *ContestResult) Reasons(i int, names []string) []string {
 	if stage.TieBrokenAt != 0 {
 		reasons.say("There was a tie between %s. Their totals at stage %d decided it.", ListNames(stage.Tied, names), stage.TieBrokenAt)
 	}
+	if len(stage.Tied) > 0 && stage.TieBrokenAt == 0 && len(stage.Lot) == 0 {
+		reasons.say("There was a tie between %s. No lot was drawn, and the count goes on in the order of their numbers.", ListNames(stage.Tied, names))
+	}
 	for _, lot := range [][]int{stage.Lot, stage.SeatLot} {
 		if len(lot) > 0 {
 			reasons.say("There was a tie between %s. It was decided by lot.", ListNames(lot, names))
@@ -74,6 +77,8 @@ func (r *ContestResult) explainMove(reasons *sentences, i int, names []string) {
 		reasons.say("The exclusion goes on, with the papers of the next lower value.")
 	case slices.ContainsFunc(r.Stages[:i], func(s Stage) bool { return slices.Contains(s.Doomed, excluded[0]) }):
 		reasons.say("Excluded to meet the limits: %s.", who)
+	case r.Rule != ERS97 && len(excluded) > 1:
+		reasons.say("Excluded together, since none of them could win: %s.", who)
 	case r.Rule != ERS97:
 		reasons.say("No surplus is left, and %s has %s, so is excluded.", who, fewest)
 	case len(excluded) == 1:
@@ -114,6 +119,9 @@ func (r *ContestResult) WriteReport(w io.Writer, names []string, stages bool) er
 	names = r.Labels(names)
 	out := bufio.NewWriter(w) // It keeps its first error for Flush.
 	fmt.Fprintf(out, "%d valid, %d blank", r.Valid, r.Blank)
+	if r.Spoiled > 0 {
+		fmt.Fprintf(out, ", %d spoiled", r.Spoiled)
+	}
 	if r.ValidVotes > r.Valid {
 		fmt.Fprintf(out, ", %d votes after weighting", r.ValidVotes)
 	}

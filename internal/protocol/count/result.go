@@ -64,7 +64,9 @@ type ContestResult struct {
 	// Undecided is the number of Seats that a declared tie leaves open, among those who are Tied.
 	Undecided int   `json:"undecided,omitempty"`
 	Tied      []int `json:"tied,omitempty"`
-	Withdrawn []int `json:"withdrawn,omitempty"`
+	// TooManyTies says that the count had too many courses to follow, so that everyone who was still in it is Tied.
+	TooManyTies bool  `json:"too_many_ties,omitempty"`
+	Withdrawn   []int `json:"withdrawn,omitempty"`
 	// ElectedElsewhere lists those who left the count by winning a linked contest.
 	ElectedElsewhere []int `json:"elected_elsewhere,omitempty"`
 	// Winners is in rising order. A motion has one: For if it is carried, and otherwise Against.

@@ -2,7 +2,6 @@ package count
 
 import (
 	"math/bits"
-	"slices"
 )
 
 // scottish is a count by the Weighted Inclusive Gregory method, as in rules 45 to 52
@@ -15,11 +14,11 @@ func countScottish(g *gregory) {
 	s.quota = Votes(s.result.Quota) * OneVote
 	s.end(Stage{})
 	for !s.over {
-		switch waiting := s.withSurplus(); {
+		switch {
 		case len(s.doomed) > 0:
 			s.moveExcluded(Stage{}, s.doomed)
-		case len(waiting) > 0:
-			s.moveSurplus(waiting)
+		case len(s.withSurplus()) > 0:
+			s.moveSurplus()
 		default:
 			s.excludeLowest()
 		}
@@ -31,9 +30,11 @@ func (s scottish) end(stage Stage) {
 	s.endStage(stage, standard{compare: s.byVotes, qualifies: func(c int) bool { return s.votes[c] >= s.quota }})
 }
 
-func (s scottish) moveSurplus(waiting []int) {
+func (s scottish) moveSurplus() {
 	var stage Stage
-	stage.Surplus = s.pick(&stage, waiting, slices.MaxFunc)
+	if !s.pickSurplus(&stage) {
+		return
+	}
 	total := uint64(s.votes[stage.Surplus])
 	s.transfer(stage.Surplus, total-uint64(s.quota), total)
 	s.votes[stage.Surplus] = s.quota
@@ -42,9 +43,8 @@ func (s scottish) moveSurplus(waiting []int) {
 
 func (s scottish) excludeLowest() {
 	var stage Stage
-	lowest := s.pick(&stage, s.unguarded(), slices.MinFunc)
-	if !s.declaresTie(stage.Lot) {
-		s.moveExcluded(stage, []int{lowest})
+	if losers := s.pickLosers(&stage); losers != nil {
+		s.moveExcluded(stage, losers)
 	}
 }
 

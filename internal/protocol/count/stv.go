@@ -2,6 +2,7 @@ package count
 
 import (
 	"slices"
+	"sync"
 )
 
 // stv is what the three STV rules share: the end of a stage, and how a count stops.
@@ -13,6 +14,11 @@ type stv struct {
 	doomed  []int
 	guarded []int
 	over    bool
+	// wanted marks the candidates whom some paper prefers to "Re-open nominations".
+	wanted func() []bool
+	// course is nil if ties go to a lot. Otherwise fork lists the level candidates at whom it ran out, if it did.
+	course *course
+	fork   []int
 }
 
 // countSTV counts the papers of a valid contest. Papers pass over the withdrawn
@@ -23,21 +29,29 @@ func countSTV(q Question, papers *Papers, protected []int, seed Seed) ContestRes
 		options += q.Seats
 		papers = papers.withCopies(q.Candidates+1, q.Seats)
 	}
-	s := &stv{race: newRace(q, options, protected, seed), result: newContestResult(q, seed)}
-	if q.Reopen {
-		s.continuing[q.Candidates+1] = true
+	wanted := sync.OnceValue(func() []bool { return papers.preferredTo(q.Candidates + 1) })
+	valid := papers.ranking(newRace(q, options, protected, seed).continuing)
+	run := func(c *course) *stv {
+		s := &stv{race: newRace(q, options, protected, seed), result: newContestResult(q, seed), wanted: wanted, course: c}
+		switch q.Rule {
+		case Meek:
+			countMeek(s, papers)
+		case ERS97:
+			countERS97(newGregory(s, papers))
+		default:
+			countScottish(newGregory(s, papers))
+		}
+		return s
 	}
-	s.result.protected = protected
-	s.result.Valid = papers.ranking(s.continuing)
-	s.result.passedOver = papers.Len() - s.result.Valid
-	switch q.Rule {
-	case Meek:
-		countMeek(s, papers)
-	case ERS97:
-		countERS97(newGregory(s, papers))
-	default:
-		countScottish(newGregory(s, papers))
+	var s *stv
+	if q.DeclareTies && !q.Older.DrawsTies {
+		s = countEveryCourse(run, mostCounts(valid, q.Options()))
+	} else {
+		s = run(nil)
 	}
+	s.result.protected = s.those(func(c int) bool { return s.protected[c] })
+	s.result.Valid = valid
+	s.result.passedOver = papers.Len() - valid
 	s.conclude(&s.result)
 	return s.result
 }
@@ -63,6 +77,7 @@ func (s *stv) isUnopposed() bool { return s.field(s.contenders()) <= s.open }
 // endStage records a stage that has its totals, and elects those who meet the standard.
 func (s *stv) endStage(stage Stage, by standard) {
 	stage.Stage = s.nextStage()
+	by.noLot = by.noLot || s.course != nil
 	e := s.electBy(by, stage.Stage)
 	stage.Elected = e.elected
 	stage.SeatLot = e.lot
@@ -79,11 +94,14 @@ func (s *stv) endStage(stage Stage, by standard) {
 	}
 	s.doomed = union(s.doomed, stage.Doomed)
 	s.result.Stages = append(s.result.Stages, stage)
-	if s.open == 0 {
+	switch {
+	case s.open == 0:
 		s.stop(nil)
-	} else if s.isUnopposed() {
+	case s.course != nil && e.level != nil:
+		s.declare(e.level, nil)
+	case s.isUnopposed():
 		s.stop(s.contenders())
-	} else {
+	default:
 		guarded := s.findGuarded(s.guarded)
 		s.lastStage().Guarded = without(guarded, s.guarded)
 		s.guarded = guarded
@@ -130,17 +148,4 @@ func (s *stv) stopAtExclusion(stage Stage) {
 	stage.Quota = last.Quota
 	s.result.Stages = append(s.result.Stages, stage)
 	s.stop(s.contenders())
-}
-
-// declaresTie ends the count, if the lot that an exclusion needs would settle a tie that is to be declared.
-func (s *stv) declaresTie(lot []int) bool {
-	contenders := s.contenders()
-	isForLastSeats := len(lot) == len(contenders) || s.field(contenders) == s.open+1
-	if !s.q.DeclareTies || len(lot) == 0 || !isForLastSeats {
-		return false
-	}
-	s.stop(without(contenders, lot))
-	s.result.Undecided = s.open
-	s.result.Tied = lot
-	return true
 }

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+
+	"hustings/internal/protocol/count"
 )
 
 // This file holds the entries by which the officer changes what a ballot paper shows.
@@ -215,6 +217,8 @@ func (x *Correct) apply(s *State) {
 
 // Wording is what the ballot paper says in one language, after the officer's changes.
 type Wording struct {
+	// Older is the election's own. It changes what a paper says of its rules, and which marks are too few.
+	Older    count.Older `json:"-"`
 	Title    string
 	Contests []Contest
 	// Withdrawn maps a contest's index to its withdrawn candidates, in rising order.
@@ -233,7 +237,7 @@ type Correction struct {
 // An empty language is the manifest's own.
 func (e *Election) Wording(entries []Entry, language string) *Wording {
 	translate := func(text string) string { return cmp.Or(e.Translations[language][text], text) }
-	w := &Wording{Title: translate(e.Title), Contests: slices.Clone(e.Contests)}
+	w := &Wording{Older: e.Rules().OlderCount, Title: translate(e.Title), Contests: slices.Clone(e.Contests)}
 	for i := range w.Contests {
 		c := &w.Contests[i]
 		c.Title, c.Text, c.Candidates = translate(c.Title), translate(c.Text), slices.Clone(c.Candidates)

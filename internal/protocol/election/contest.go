@@ -32,7 +32,7 @@ type Contest struct {
 	// LeastMarks and MostMarks bound the marks on a paper that is not blank. One with too few is spoiled in this contest.
 	LeastMarks int `json:"least_marks,omitempty"`
 	MostMarks  int `json:"most_marks,omitempty"`
-	// DeclareTies leaves a tie for the last seats undecided, where a lot would settle it.
+	// DeclareTies leaves undecided each seat that turns on a tie.
 	DeclareTies bool `json:"declare_ties,omitempty"`
 	// Limits bound the seats that candidates with a tag may hold.
 	Limits []count.Limit `json:"limits,omitempty"`
@@ -94,14 +94,16 @@ func (c Contest) OptionNames() []string {
 }
 
 // OwnRules says in plain words what the contest, which is one of all, adds to its Rule.
-func (c Contest) OwnRules(all []Contest) []string {
+func (c Contest) OwnRules(all []Contest, older count.Older) []string {
 	var linked []string
 	for _, other := range all {
 		if slices.Contains(c.WithoutWinnersOf, other.ID) {
 			linked = append(linked, other.Title)
 		}
 	}
-	rules := c.ToCount(nil).OwnRules(linked)
+	q := c.ToCount(nil)
+	q.Older = older
+	rules := q.OwnRules(linked)
 	if c.ChairDecides {
 		rules = append(rules, "A member may leave their vote to the chair, who casts all such votes one way. If the chair does not, they are abstentions.")
 	}
@@ -111,12 +113,17 @@ func (c Contest) OwnRules(all []Contest) []string {
 	return rules
 }
 
+// IsLinkedTo reports whether the winners of either contest leave the other.
+func (c Contest) IsLinkedTo(other Contest) bool {
+	return slices.Contains(c.WithoutWinnersOf, other.ID) || slices.Contains(other.WithoutWinnersOf, c.ID)
+}
+
 func (c Contest) hasOwnRules() bool {
 	return c.Question || c.Reopen || c.LeastMarks != 0 || c.MostMarks != 0 || c.DeclareTies || len(c.Limits) > 0 || len(c.WithoutWinnersOf) > 0
 }
 
 // CheckOwnRules makes checks M20 to M23 on a contest that follows some earlier ones. Counting().Validate makes those on its numbers.
-func (c Contest) CheckOwnRules(earlier []Contest) error {
+func (c Contest) CheckOwnRules(earlier []Contest, older count.Older) error {
 	switch {
 	case c.Rule == count.Motion && c.hasOwnRules():
 		return errors.New("a motion has no options, reopen, least_marks, most_marks, declare_ties, limits or without_winners_of")
@@ -127,16 +134,16 @@ func (c Contest) CheckOwnRules(earlier []Contest) error {
 	case len(c.Limits) > 0 && c.DeclareTies:
 		return errors.New("there is no rule for limits together with declare_ties")
 	}
-	return errors.Join(c.checkLimits(), c.checkLinks(earlier), c.CheckRecommended())
+	return errors.Join(c.checkLimits(), c.checkLinks(earlier), c.CheckRecommended(older))
 }
 
 // CheckRecommended makes check M23.
-func (c Contest) CheckRecommended() error {
+func (c Contest) CheckRecommended(older count.Older) error {
 	counting := c.Counting()
 	switch err := counting.CheckMarks(c.Recommended); {
 	case err != nil:
 		return fmt.Errorf("recommended: %w", err)
-	case counting.IsShort(c.Recommended, 0):
+	case counting.IsShort(c.Recommended, 0, older):
 		return fmt.Errorf("recommended has too few marks: it must have %s", counting.MarksRule(0))
 	case !c.Rule.Ranked() && !slices.IsSorted(c.Recommended):
 		return errors.New("recommended must be in rising order, since its marks are not ranked")

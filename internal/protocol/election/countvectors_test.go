@@ -144,8 +144,13 @@ func TestCountVectors(t *testing.T) {
 
 // TestContestRuleVectors pins counts under every rule that version 5 added, drawn at random, with few papers so that ties are common.
 func TestContestRuleVectors(t *testing.T) {
+	pinContestRules(t, 5)
+	pinContestRules(t, 6)
+}
+
+func pinContestRules(t *testing.T, version int) {
 	cryptotest.SetGlobalRandom(t, 1)
-	base := electiontest.New(t, electiontest.Config{Version: 5, Suite: election.Production, Registrars: 1, Replicas: 1, Issuers: 1, Mixers: 1}).Bytes
+	base := electiontest.New(t, electiontest.Config{Version: version, Suite: election.Production, Registrars: 1, Replicas: 1, Issuers: 1, Mixers: 1}).Bytes
 	var all []countVector
 	for seed := range uint64(4) {
 		var m election.Manifest
@@ -172,7 +177,7 @@ func TestContestRuleVectors(t *testing.T) {
 		v.Name = fmt.Sprint("random rules ", seed+1)
 		all = append(all, v)
 	}
-	vectortest.Pin(t, vectorsDir+"v5/count-rules.json", all)
+	vectortest.Pin(t, fmt.Sprintf("%sv%d/count-rules.json", vectorsDir, version), all)
 }
 
 // TestBadContestRulesAreRefused pins manifests that each fail one check on a contest's own rules.

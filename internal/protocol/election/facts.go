@@ -58,6 +58,7 @@ func (e *Election) Poll(facts Facts, tallies []*count.Tally) *count.Poll {
 	p := &count.Poll{Form: e.Rules().ResultForm, Classes: facts.Turnout}
 	for i, c := range e.Contests {
 		p.Questions = append(p.Questions, c.ToCount(facts.Withdrawn[i]))
+		p.Questions[i].Older = e.Rules().OlderCount
 		p.Questions[i].Direction = facts.Directions[i]
 	}
 	for _, class := range e.Classes {

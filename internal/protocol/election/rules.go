@@ -83,6 +83,8 @@ type Rules struct {
 	LoggedRisks bool
 	// Restores: a club that goes on from a copy logs new credential keys.
 	Restores bool
+	// OlderCount names the ways in which the count is not today's.
+	OlderCount count.Older
 
 	// DefaultSlots is the most slots in a roll whose manifest gives no limit.
 	DefaultSlots int
@@ -132,6 +134,13 @@ func newRules(version int) Rules {
 		ContestRules: version >= 5,
 
 		ListsByColumn: version >= 5,
+
+		OlderCount: count.Older{
+			DrawsTies:     version < 6,
+			SurplusFirst:  version < 6,
+			FreshLots:     version < 6,
+			ReopenExcuses: version < 6,
+		},
 
 		DefaultSlots: defaultSlots(version),
 		MaxVotes:     maxVotes(version),

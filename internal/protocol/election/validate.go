@@ -43,7 +43,7 @@ func (m *Manifest) validateContests() error {
 		return err
 	}
 	for i, c := range m.Contests { // These checks compare lists whose lengths are now known to be small.
-		if err := c.CheckOwnRules(m.Contests[:i]); err != nil {
+		if err := c.CheckOwnRules(m.Contests[:i], m.Rules().OlderCount); err != nil {
 			return fmt.Errorf("contest %.40q: %w", c.ID, err)
 		}
 	}

@@ -124,9 +124,9 @@ func summarise(r *audit.Report) *summary {
 			RollChange: r.RollChanges[listed.ID], BLT: fmt.Sprintf("contest-%d.blt", i+1), Margin: r.DescribeMargin(listed),
 		}
 		if c.Rule.Ranked() {
-			c.Rules = []string{c.Rule.Explain()}
+			c.Rules = []string{c.Rule.Explain(len(c.Limits) > 0)}
 		}
-		c.Rules = append(c.Rules, listed.OwnRules(r.Contests)...)
+		c.Rules = append(c.Rules, listed.OwnRules(r.Contests, r.Manifest.Rules().OlderCount)...)
 		for _, class := range s.Classes {
 			if slices.Contains(c.Classes, class.ID) {
 				c.Electorate = append(c.Electorate, class.Title)

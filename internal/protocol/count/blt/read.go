@@ -39,6 +39,8 @@ func Read(r io.Reader) (*count.BLT, error) {
 		var err error
 		switch {
 		case line == "":
+		case strings.HasPrefix(line, "# hustings rules"): // of any version
+			err = p.readRules(line)
 		case p.names != nil:
 			err = p.names.add(number, line)
 		case line[0] != '#':
@@ -176,6 +178,9 @@ func (p *parser) finish() (*count.BLT, error) {
 	p.file.Seats = p.contest.Seats
 	if p.file.Names, p.file.Title, err = p.names.finish(); err != nil {
 		return nil, err
+	}
+	if err := checkRules(&p.file); err != nil {
+		return nil, fmt.Errorf("the comment with the contest's rules: %w", err)
 	}
 	return &p.file, nil
 }

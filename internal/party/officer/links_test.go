@@ -1,0 +1,39 @@
+package officer
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"hustings/internal/protocol/election"
+)
+
+func TestACorrectedNameCannotMakeOrBreakALinkUnnoticed(t *testing.T) {
+	e := &election.Election{Manifest: election.Manifest{Version: election.Version, Contests: []election.Contest{
+		{ID: "north", Candidates: []election.Candidate{{Name: "Ann Reid"}, {Name: "Bob"}}},
+		{ID: "all", Candidates: []election.Candidate{{Name: "Ann Ried"}, {Name: "Bob"}}, WithoutWinnersOf: []string{"north"}},
+		{ID: "apart", Candidates: []election.Candidate{{Name: "Ann Ried"}}},
+	}}}
+	annLeaves := []election.Entry{&election.Withdraw{Contest: 0, Candidate: 1}}
+	robert := []election.Entry{&election.Correct{Place: election.Place{Contest: 0, Candidate: 2}, Text: "Robert"}}
+	for _, c := range []struct {
+		earlier            []election.Entry
+		contest, candidate int
+		name, want         string
+	}{
+		{nil, 1, 1, "Ann Reid", "could win both"},
+		{nil, 0, 1, "ann ried", "could win both"},
+		{nil, 1, 2, "Robert", `stays linked to "Bob"`},
+		{nil, 2, 1, "Ann Reid", ""},
+		{annLeaves, 1, 1, "Ann Reid", ""},
+		{robert, 1, 2, "Robert", ""},
+	} {
+		said, err := checkLinkedName(e, e.Wording(c.earlier, ""), election.Place{Contest: c.contest, Candidate: c.candidate}, c.name)
+		if err != nil {
+			said = fmt.Sprint(err)
+		}
+		if !strings.Contains(said, c.want) || c.want == "" && said != "" {
+			t.Errorf("%+v: it says %q", c, said)
+		}
+	}
+}

@@ -1,0 +1,135 @@
+package count
+
+import (
+	"math/big"
+	"slices"
+)
+
+// This file settles every tie for an exclusion or a surplus. docs/specification/seats.md gives the rules.
+
+// A course says how one count with DeclareTies goes on where a lot would be drawn.
+type course struct {
+	// choices gives, for each such fork in turn, the place of the candidate who is taken. The count stops at the next one.
+	choices []int
+	// short leaves out the forks among hopeless candidates, and those between surpluses.
+	short bool
+}
+
+// A tie is the unguarded candidates who have the lowest total, in rising order. It may hold only one.
+type tie struct {
+	among []int
+	// voteless says that none of them has a vote.
+	voteless bool
+	// hopeless is areHopeless, on the rule's own totals.
+	hopeless func() bool
+	// countBack returns those whom the earlier stages leave tied, and notes in stage where it left only one.
+	countBack func(stage *Stage, among []int) []int
+}
+
+// chooseLosers returns whom a stage excludes, and notes in it how a tie was settled.
+// It returns nil if the tie has ended the count instead.
+func (s *stv) chooseLosers(stage *Stage, t tie) []int {
+	unwanted := s.unwanted(t.among)
+	if len(unwanted) > 0 {
+		t.among = unwanted
+	}
+	if len(t.among) == 1 {
+		return t.among
+	}
+	if s.course != nil {
+		switch {
+		case len(unwanted) > 0, t.voteless && s.canSpare(t.among):
+			return t.among
+		case t.voteless, s.isForLastSeats(t.among):
+			s.declare(t.among, without(s.contenders(), t.among))
+			return nil
+		case s.course.short && t.hopeless():
+			return t.among
+		}
+	}
+	stage.Tied = t.among
+	level := t.countBack(stage, t.among)
+	if s.q.DeclareTies && len(level) > 1 && s.isForLastSeats(level) { // only under Older.DrawsTies
+		s.declare(level, without(s.contenders(), level))
+		return nil
+	}
+	return s.takeOne(stage, level)
+}
+
+// chooseSurplus returns which of some level candidates passes on a surplus, or nil if the count has stopped at a fork.
+func (s *stv) chooseSurplus(stage *Stage, level []int) []int {
+	if s.course != nil && s.course.short {
+		return level[:1]
+	}
+	return s.takeOne(stage, level)
+}
+
+// takeOne returns one of some candidates whom no vote tells apart, or nil if the count has stopped at a fork.
+func (s *stv) takeOne(stage *Stage, level []int) []int {
+	switch {
+	case len(level) == 1:
+		return level
+	case s.course == nil:
+		stage.Lot = level
+		return s.seed.draw(s.stageOfLot(level), level)[:1]
+	case len(s.course.choices) == 0:
+		s.fork = level
+		s.over = true
+		return nil
+	}
+	place := s.course.choices[0]
+	s.course.choices = s.course.choices[1:]
+	return level[place : place+1]
+}
+
+// stageOfLot returns the stage whose tickets a lot among some candidates takes. The count without
+// limits repeats the real count's nearest lot, so that the limits get no credit for chance.
+func (s *stv) stageOfLot(level []int) int {
+	stage, most := s.nextStage(), 2
+	for _, drawn := range s.q.realStages {
+		if shared := len(level) - len(without(level, drawn.Lot)); shared >= most {
+			stage = drawn.Stage
+			most = shared
+		}
+	}
+	return stage
+}
+
+// unwanted returns those in a tie with "Re-open nominations" whom no paper prefers to it.
+func (s *stv) unwanted(tied []int) []int {
+	if s.q.Older.DrawsTies || !slices.ContainsFunc(tied, s.isReopening) {
+		return nil
+	}
+	return filter(tied, func(c int) bool { return !s.isReopening(c) && !s.wanted()[c] })
+}
+
+// isForLastSeats reports whether whoever survives an exclusion among some candidates is elected, or is still level with all the rest.
+func (s *stv) isForLastSeats(tied []int) bool {
+	contenders := s.contenders()
+	return len(tied) == len(contenders) || s.field(contenders) == s.open+1
+}
+
+// canSpare reports whether the open seats can be filled without some contenders.
+func (s *stv) canSpare(some []int) bool { return s.field(without(s.contenders(), some)) >= s.open }
+
+// areHopeless reports whether the lowest contenders lie in a group that no seat needs, and whose votes
+// together with a surplus are fewer than those of the next contender.
+func (s *stv) areHopeless(lowest []int, surplus *big.Int, total func(c int) *big.Int) bool {
+	order := s.contenders()
+	slices.SortStableFunc(order, func(a, b int) int { return total(a).Cmp(total(b)) })
+	behind := new(big.Int).Set(surplus)
+	for k := 1; k < len(order); k++ {
+		behind.Add(behind, total(order[k-1]))
+		if k >= len(lowest) && behind.Cmp(total(order[k])) < 0 {
+			return s.canSpare(order[:k])
+		}
+	}
+	return false
+}
+
+// declare ends the count with some contenders elected, and others tied for the seats that remain.
+func (s *stv) declare(tied, elected []int) {
+	s.stop(elected)
+	s.result.Undecided = s.open
+	s.result.Tied = tied
+}

@@ -1,0 +1,31 @@
+/**
+ * Both checkers count random polls, which combine every rule with a contest's own rules, withdrawals and paper ballots.
+ * The Go test that draws them also holds them to a third, naive counter. POLLS chooses their number.
+ */
+import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
+import { join } from "node:path";
+import { test } from "node:test";
+import { fromHex } from "../protocol/bytes.ts";
+import type { Result } from "../protocol/result.ts";
+import { count, type Poll } from "./count.ts";
+import { run, writeFolder } from "./testing.ts";
+
+type Counted = Omit<Poll, "seed"> & { seed: string; result: Result };
+
+test("both checkers count every combination of rules alike", async (t) => {
+  const file = join(writeFolder(t, new Map()), "polls.json");
+  const flags = [`-polls=${process.env["POLLS"] ?? 600}`, `-polls-to=${file}`];
+  const go = await run("go", "test", "./internal/protocol/count", "-count=1", "-run=EveryCombination", ...flags);
+  assert.equal(go.status, 0, go.stdout + go.stderr);
+  const polls = JSON.parse(readFileSync(file, "utf8"), (_, value: unknown) => value ?? undefined) as Counted[];
+  for (const [i, { seed, result, ...poll }] of polls.entries()) {
+    const { contests } = count({ ...poll, seed: fromHex(seed) });
+    assert.deepEqual({ i, contests }, { i, contests: result.contests });
+    assert.equal(
+      JSON.stringify(contests),
+      JSON.stringify(result.contests),
+      "the digest needs the same order of fields",
+    );
+  }
+});
