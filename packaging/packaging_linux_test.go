@@ -116,6 +116,10 @@ func (p proxy) kept(t *testing.T, config string) string {
 	want := site.Expected{Election: electiontest.New(t, electiontest.Config{Edit: func(m *election.Manifest) { m.Page = sha256.Sum256(page) }}).Election, Page: page}
 	files := site.New(want.Election, func() *addressbook.Network { return new(addressbook.Network) }, site.Page{HTML: page}, nil).Handler(1 << 20)
 	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if strings.HasPrefix(r.URL.Path, "/codes/") {
+			fmt.Fprint(w, r.Header.Get("X-Forwarded-For"))
+			return
+		}
 		fmt.Fprintln(output, r.Header)
 		if r.Method == http.MethodGet {
 			_ = files(w, r) // Only the page is needed.
@@ -161,6 +165,9 @@ func (p proxy) kept(t *testing.T, config string) string {
 		if time.Since(began) > time.Minute {
 			t.Fatalf("the proxy does not answer:\n%s", must(os.ReadFile(output.Name())))
 		}
+	}
+	if asker := post("https://"+address+"/codes/", "member=7"); asker != memberAddress {
+		t.Errorf("a code page is told that its form comes from %q, and cannot keep its limits", asker)
 	}
 	post("https://"+address+"/slot/7?half", "")
 	post("https://"+address+"/slot/7?none", "")

@@ -2,8 +2,10 @@ package main
 
 import (
 	"context"
+	"encoding/binary"
 	"fmt"
 	"net/http"
+	"net/netip"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -69,6 +71,14 @@ func (w *world) heldBy(front string, protocols ...string) (client *http.Client) 
 	return client
 }
 
+// holdsPortTowards reports whether a connection to a front's public port is in the state TIME-WAIT.
+func (w *world) holdsPortTowards(front string) bool {
+	sockets, err := os.ReadFile("/proc/net/tcp")
+	w.check(err)
+	to := netip.MustParseAddrPort(w.hosts[front] + publicPort)
+	return strings.Contains(string(sockets), fmt.Sprintf(" %08X:%04X 06 ", binary.NativeEndian.Uint32(to.Addr().AsSlice()), to.Port()))
+}
+
 // Fronts are added during a poll, behind the real HAProxy. One is paused, so that its kernel still takes connections.
 // A third front stands in for the node, so that it too gives its name.
 func TestBalancer(t *testing.T) {
@@ -86,7 +96,7 @@ func TestBalancer(t *testing.T) {
 			w.hosts[name]+publicPort, w.hosts[name]+metricsPort, p.URL(election.Issuer, 0)))
 	}
 	w.refused("", "hustings front add --allow-insecure a other", "already has a front named a")
-	w.heldBy("b")
+	w.heldBy("b").CloseIdleConnections()
 	held := w.heldBy("a")
 	w.heldBy("node", "hustings-issuer")
 
@@ -107,6 +117,9 @@ func TestBalancer(t *testing.T) {
 	}
 	w.contains(w.read("a/log"), "has removed this front")
 	w.contains(w.run("", "hustings front list --allow-insecure"), "node\nb\n")
+	if w.holdsPortTowards("b") {
+		t.Error("a closed connection keeps one of the balancer's ports for a minute")
+	}
 	if log := w.read("haproxy.log"); strings.Contains(log, voterAddress) {
 		t.Errorf("the balancer logged a member's address:\n%s", log)
 	}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"hustings/internal/protocol/election"
+	"hustings/internal/testkit/bugtest"
 	"hustings/internal/testkit/electiontest"
 	"hustings/internal/transport/addressbook"
 )
@@ -129,5 +130,14 @@ func TestOnlyTheFirstURLCountsAsApprovedAfterAMove(t *testing.T) {
 		if got := stored.Nodes[issuer]; got.Moved != sent.Moved || got.Public != before.Nodes[issuer].Public || got.Unapproved() != unapproved {
 			t.Errorf("%+v became %+v", before.Nodes[issuer], got)
 		}
+	}
+}
+
+func TestAMoveToLoopbackIsRefused(t *testing.T) {
+	bugtest.Expect(t, "journal/move-to-loopback.md", "is followed")
+	p, issuer, first, _ := moving(t)
+	moved, err := first.Move(p.Election, issuer, p.Key(election.Issuer, 1).Signing(), addressbook.Address{Public: "https://127.0.0.1:8443"}, time.Unix(2000, 0))
+	if err == nil && first.Follow(p.Election, moved) != first {
+		t.Error("a move to a loopback address is followed")
 	}
 }

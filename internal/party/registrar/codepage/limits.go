@@ -65,7 +65,11 @@ func sourceOf(r *http.Request) netip.Addr {
 		return peer.Addr()
 	}
 	entries := strings.Split(strings.Join(r.Header.Values("X-Forwarded-For"), ","), ",")
-	source, _ := netip.ParseAddr(strings.TrimSpace(entries[len(entries)-1])) // A failure gives zero.
+	last := strings.TrimSpace(entries[len(entries)-1])
+	if withPort, err := netip.ParseAddrPort(last); err == nil {
+		return withPort.Addr()
+	}
+	source, _ := netip.ParseAddr(last) // A failure gives zero.
 	return source
 }
 

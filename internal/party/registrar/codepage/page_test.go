@@ -107,11 +107,12 @@ func TestFormLimitsItsRate(t *testing.T) {
 		request func(i int) *http.Request
 		want    int
 	}{
-		"one address":        {func(int) *http.Request { return form("192.0.2.1", "417") }, one},
-		"one IPv6 network":   {func(i int) *http.Request { return form(fmt.Sprintf("[2001:db8::%x]", i), "417") }, one},
-		"many addresses":     {func(i int) *http.Request { return form(fmt.Sprintf("[2001:db8:%x::]", i), "417") }, all},
-		"one behind a proxy": {func(i int) *http.Request { return proxied(fmt.Sprintf("2001:db8:%x::, 192.0.2.1", i)) }, one},
-		"a silent proxy":     {func(int) *http.Request { return proxied("") }, all},
+		"one address":             {func(int) *http.Request { return form("192.0.2.1", "417") }, one},
+		"one IPv6 network":        {func(i int) *http.Request { return form(fmt.Sprintf("[2001:db8::%x]", i), "417") }, one},
+		"many addresses":          {func(i int) *http.Request { return form(fmt.Sprintf("[2001:db8:%x::]", i), "417") }, all},
+		"one behind a proxy":      {func(i int) *http.Request { return proxied(fmt.Sprintf("2001:db8:%x::, 192.0.2.1", i)) }, one},
+		"a proxy that adds ports": {func(i int) *http.Request { return proxied(fmt.Sprint("192.0.2.1:", i+1)) }, one},
+		"a silent proxy":          {func(int) *http.Request { return proxied("") }, all},
 		"a header and no proxy": {func(i int) *http.Request {
 			r := form("192.0.2.1", "417")
 			r.Header.Set("X-Forwarded-For", fmt.Sprintf("2001:db8:%x::", i))
