@@ -383,7 +383,7 @@ func TestGuidesClubSurvivesACrash(t *testing.T) {
 	w.await("the opening", func() bool { return strings.Contains(w.run("club", "hustings status"), "Members may vote") })
 	w.run("first", vote+mail.Messages()[0].Code())
 
-	const edited = "members.csv differs from the roll, and that has no effect: 2 members are new"
+	const edited = "members.csv differs from the roll, and that has no effect: 2 new"
 	w.write("members.csv", memberList(5))
 	w.await("a warning of the edit", func() bool { return strings.Contains(w.read("first.txt"), edited) })
 	w.write("members.csv", memberList(3))

@@ -105,3 +105,9 @@ func TestMembersFromTheListToTheErasure(t *testing.T) {
 	}
 	w.check(club.stop())
 }
+
+func TestAClubsFirstStartSumsUpItsList(t *testing.T) {
+	c := newPlainClub(t, 1, false)
+	c.write("members.csv", "id,name,email,language\n1,Ann,ann@members.example,cy\n")
+	c.restart("Members whose language the election lacks, and who get its main one: 1.")
+}

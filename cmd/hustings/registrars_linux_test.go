@@ -310,3 +310,32 @@ func TestJoinFollowsAWrongListThatWasPublished(t *testing.T) {
 	v.again("north/registrar", "keys for all")
 	v.contains(v.read("north/registrar/said"), "keys for all 4 slots")
 }
+
+func TestLaterListsThatAddNobodyAreCompared(t *testing.T) {
+	const first, second = "east/registrar", "north/registrar"
+	v := inviteTwoRegistrars(t)
+	v.publishes(3)
+	v.write(first+"/members.csv", memberList(2))
+	v.write(second+"/members.csv", strings.Replace(memberList(3), "Member 1;", "Robin Other;", 1))
+	v.flags = map[string]string{first: " --strike 1"}
+	v.again(first, "keys for all|has yet to find the same members")
+	v.again(second)
+	if v.running[second].wait() == nil {
+		t.Fatal("the second registrar was not stopped")
+	}
+	v.contains(v.read(second+"/said"), `differs  "00001"`, `differs  "00002"`, "--differ 2")
+	v.contains(v.run(second, "hustings roll status --json"), `"struck":0`)
+
+	v.write(second+"/members.csv", strings.Replace(memberList(2), "Member 1;", "Robin Other;", 1))
+	v.flags[second] = " --strike 1 --differ 1"
+	v.again(second)
+	v.ends(second)
+	v.ends(first)
+	// Neither needs the other to repeat its own run.
+	v.flags = nil
+	v.again(first, "keys for all")
+	v.again(second, "keys for all")
+	if files := v.run("", "find officer/setup -name 'slots*'"); files != "" {
+		t.Errorf("the officer still has %s", files)
+	}
+}

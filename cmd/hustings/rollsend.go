@@ -169,7 +169,7 @@ func withMailing(cmd *cobra.Command, confirm func(string) error, hint string, se
 		case tally.Failed > 0:
 			return cli.WithHint(fmt.Errorf("the mail server refused, or never answered, %d of the mails", tally.Failed), hint)
 		case tally.Held > 0:
-			return fmt.Errorf("%d members were left out, since their addresses may be out of date", tally.Held)
+			return fmt.Errorf("members who were left out, since their addresses may be out of date: %d", tally.Held)
 		}
 		return nil
 	})

@@ -73,6 +73,7 @@ func (c *club) enrol(ctx context.Context, phase election.Phase) error {
 	return c.withBook(func(book *registrar.Book) error {
 		c.describe(list)
 		o := registrar.ImportOptions{SkipProblems: c.Reading.Lenient}
+		o.Show = c.confirmer().Show
 		if book.Len() > 0 {
 			o.Confirmer = c.confirmer()
 		}
@@ -127,7 +128,7 @@ func (c *club) publish(ctx context.Context, book *registrar.Book) error {
 	}
 	status, err := book.Status(ctx)
 	if status.Overtaken > 0 {
-		c.Say("warning: %d members used their code just before it was to stop working, so no new code goes out. Stop this, and give the same command again to decide.", status.Overtaken)
+		c.Say("warning: %d of the members used their code just before it was to stop working, so no new code goes out. Stop this, and give the same command again to decide.", status.Overtaken)
 	}
 	return err
 }
@@ -162,7 +163,7 @@ func (c *club) compareMembers(ctx context.Context) {
 	case err != nil:
 		c.Say("warning: %s cannot be compared with the roll, which stays as it was: %v", c.MembersFile, err)
 	case d.Changes():
-		c.Say("warning: %s differs from the roll, and that has no effect: %d members are new, %d have changed and %d are missing. "+
+		c.Say("warning: %s differs from the roll, and that has no effect: %d new, %d changed and %d missing. "+
 			"To make the roll follow the list, stop this and give the same command again.", c.MembersFile, d.Added+d.Readmit, d.Changed, d.Strike+d.Claimed)
 	}
 }

@@ -10,8 +10,11 @@ import (
 	"io/fs"
 	"net/http"
 	"path/filepath"
+	"slices"
+	"sync"
 	"time"
 
+	"hustings/internal/party/registrar"
 	"hustings/internal/protocol/election"
 	"hustings/internal/server/node"
 	"hustings/internal/transport/remote"
@@ -24,9 +27,12 @@ import (
 //
 // A word stays at the server when its registrar has stopped, and perhaps taken another list. So the first
 // registrar's word bears a random challenge, which the others repeat, and says whether it has published those slots.
+//
+// The word also has a digest of the first registrar's list, since a later one may change names and strike members without a new slot.
+// Another registrar repeats the word only if its own list has that digest, or it has compared the two.
 
 const (
-	maxSealedWord = 64 + node.ChannelOverhead
+	maxSealedWord = 128 + node.ChannelOverhead
 	// freshAnswer is the most time that may pass between a challenge and the last of its answers.
 	freshAnswer = time.Minute
 )
@@ -36,7 +42,20 @@ type rollWord struct {
 	Digest    election.Hash
 	Challenge [16]byte
 	Published bool
+	List      election.Hash
+	// WantsSlots says that the other registrar needs the slot file, to compare the lists.
+	WantsSlots bool
 }
+
+// Offer is the roll that the first registrar shows the others.
+type Offer struct {
+	// Slots and List are its digests.
+	Slots, List election.Hash
+	File        registrar.SlotFile
+}
+
+// ErrOtherList says that the first registrar has a list which this one has not compared with its own.
+var ErrOtherList = errors.New("the first registrar has another list")
 
 // ErrOtherSlots says that the first registrar's digest is not this one's.
 var ErrOtherSlots = errors.New("the first registrar has other slots")
@@ -55,23 +74,23 @@ func counterparts(id *node.Identity) (others []election.Party) {
 }
 
 // ShowRoll leaves the first registrar's digest for the others, and says whether it has published those slots.
-func (c *Client) ShowRoll(ctx context.Context, id *node.Identity, digest election.Hash, published bool) error {
-	return c.leaveWord(ctx, id, rollWord{Digest: digest, Published: published})
+func (c *Client) ShowRoll(ctx context.Context, id *node.Identity, o Offer, published bool) error {
+	return c.leaveWord(ctx, id, rollWord{Digest: o.Slots, List: o.List, Published: published})
+}
+
+// AgreeOnList waits, for the first registrar, until every other one has accepted a list whose slots all of them have published.
+func (c *Client) AgreeOnList(ctx context.Context, id *node.Identity, o Offer) error {
+	return c.awaitAnswers(ctx, id, rollWord{Digest: o.Slots, List: o.List, Published: true}, o.File)
 }
 
 // AgreeOnRoll waits, for the first registrar, until every other one is running and has the same digest.
-func (c *Client) AgreeOnRoll(ctx context.Context, id *node.Identity, digest election.Hash) error {
+func (c *Client) AgreeOnRoll(ctx context.Context, id *node.Identity, o Offer) error {
 	// The first round lasts until the last registrar comes, and another may have left by then.
 	for round := 0; ; round++ {
-		word, began := rollWord{Digest: digest}, time.Now()
+		word, began := rollWord{Digest: o.Slots, List: o.List}, time.Now()
 		rand.Read(word.Challenge[:])
-		if err := c.leaveWord(ctx, id, word); err != nil {
+		if err := c.awaitAnswers(ctx, id, word, o.File); err != nil {
 			return err
-		}
-		for _, other := range counterparts(id) {
-			if err := c.awaitAnswer(ctx, id, other, word); err != nil {
-				return err
-			}
 		}
 		if round > 0 && time.Since(began) < freshAnswer {
 			return nil
@@ -79,10 +98,27 @@ func (c *Client) AgreeOnRoll(ctx context.Context, id *node.Identity, digest elec
 	}
 }
 
-func (c *Client) awaitAnswer(ctx context.Context, id *node.Identity, other election.Party, word rollWord) error {
+func (c *Client) awaitAnswers(ctx context.Context, id *node.Identity, word rollWord, file registrar.SlotFile) error {
+	if err := c.leaveWord(ctx, id, word); err != nil {
+		return err
+	}
+	for _, other := range counterparts(id) {
+		send := sync.OnceValue(func() error { return c.sendSlotsTo(ctx, id, other, file) })
+		if err := c.awaitAnswer(ctx, id, other, word, send); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (c *Client) awaitAnswer(ctx context.Context, id *node.Identity, other election.Party, word rollWord, sendSlots func() error) error {
 	const tellAfter = 3 // A registrar who is running answers sooner.
 	for tries := 0; ; tries++ {
-		if theirs, err := c.readWord(ctx, id, other); err != nil || theirs == word {
+		theirs, err := c.readWord(ctx, id, other)
+		if err == nil && theirs.WantsSlots && theirs.List == word.List {
+			err = sendSlots()
+		}
+		if err != nil || theirs == word {
 			return err
 		}
 		if tries == tellAfter && c.Waiting != nil {
@@ -95,8 +131,8 @@ func (c *Client) awaitAnswer(ctx context.Context, id *node.Identity, other elect
 }
 
 // AnswerOnRoll shows the first registrar that this one has a digest now, and reports whether the first
-// has published those slots. It fails with ErrOtherSlots if the first has another digest.
-func (c *Client) AnswerOnRoll(ctx context.Context, id *node.Identity, digest election.Hash) (published bool, err error) {
+// has published those slots. It fails with ErrOtherSlots if the first has another digest, and with ErrOtherList unless its list is one of some.
+func (c *Client) AnswerOnRoll(ctx context.Context, id *node.Identity, digest election.Hash, lists ...election.Hash) (published bool, err error) {
 	word, err := c.readWord(ctx, id, firstRegistrar)
 	switch {
 	case err != nil:
@@ -104,7 +140,36 @@ func (c *Client) AnswerOnRoll(ctx context.Context, id *node.Identity, digest ele
 	case word.Digest != digest:
 		return false, ErrOtherSlots
 	}
-	return word.Published, c.leaveWord(ctx, id, word)
+	return word.Published, c.answer(ctx, id, word, lists)
+}
+
+// AnswerOnList is AnswerOnRoll for a registrar who has published all its slots, as the first has.
+func (c *Client) AnswerOnList(ctx context.Context, id *node.Identity, lists ...election.Hash) error {
+	word, err := c.readWord(ctx, id, firstRegistrar)
+	if err != nil {
+		return err
+	}
+	return c.answer(ctx, id, word, lists)
+}
+
+// FirstsList returns the digest of the list that the first registrar last showed.
+func (c *Client) FirstsList(ctx context.Context, id *node.Identity) (election.Hash, error) {
+	word, err := c.readWord(ctx, id, firstRegistrar)
+	return word.List, err
+}
+
+func (c *Client) answer(ctx context.Context, id *node.Identity, word rollWord, lists []election.Hash) error {
+	word.WantsSlots = !slices.Contains(lists, word.List)
+	if err := c.leaveWord(ctx, id, word); err != nil || !word.WantsSlots {
+		return err
+	}
+	return ErrOtherList
+}
+
+// Answers reports whether the set-up server is running.
+func (c *Client) Answers(ctx context.Context) bool {
+	_, err := c.callOnce(ctx, "/name", nil, maxNameSize, askTimeout)
+	return err == nil
 }
 
 // leaveWord replaces this registrar's word for each of its counterparts.

@@ -378,8 +378,8 @@ func TestARegistrarPublishesOnlyOnceTheOtherHasTheSameSlots(t *testing.T) {
 	wantError(t, d.parties[mixer].ask(t.Context(), "/roll/registrar:1", []byte("x")), "only registrars")
 	slots, other := election.Hash{1}, election.Hash{2}
 	// The second registrar had the same slots once, and has stopped.
-	check(t, first.ShowRoll(t.Context(), ids[registrar1], slots, false))
-	if must(second.AnswerOnRoll(t.Context(), ids[registrar2], slots)) {
+	check(t, first.ShowRoll(t.Context(), ids[registrar1], Offer{Slots: slots, List: slots}, false))
+	if must(second.AnswerOnRoll(t.Context(), ids[registrar2], slots, slots)) {
 		t.Error("the first registrar has not published")
 	}
 	var told atomic.Bool
@@ -392,16 +392,16 @@ func TestARegistrarPublishesOnlyOnceTheOtherHasTheSameSlots(t *testing.T) {
 			if _, err := second.AnswerOnRoll(t.Context(), ids[registrar2], other); !errors.Is(err, ErrOtherSlots) {
 				t.Errorf("the second registrar got %v", err)
 			}
-			for !must(second.AnswerOnRoll(t.Context(), ids[registrar2], slots)) {
+			for !must(second.AnswerOnRoll(t.Context(), ids[registrar2], slots, slots)) {
 				time.Sleep(askEvery)
 			}
 		})
 	}
-	check(t, first.AgreeOnRoll(t.Context(), ids[registrar1], slots))
+	check(t, first.AgreeOnRoll(t.Context(), ids[registrar1], Offer{Slots: slots, List: slots}))
 	if !told.Load() {
 		t.Error("it agreed with a registrar who had stopped")
 	}
-	check(t, first.ShowRoll(t.Context(), ids[registrar1], slots, true))
+	check(t, first.ShowRoll(t.Context(), ids[registrar1], Offer{Slots: slots, List: slots}, true))
 	answering.Wait()
 }
 

@@ -98,7 +98,12 @@ func (c *Client) ReceiveSlots(ctx context.Context, id *node.Identity, use func(f
 // DropSpentSlots has the server delete this registrar's slot file, unless it has more than the slots that are settled.
 // The first registrar sends one on every run, and one that nobody needs would outlast every registrar's erasure.
 func (c *Client) DropSpentSlots(ctx context.Context, id *node.Identity, settled int) error {
-	errNone := errors.New("there is no spent file")
+	return c.TakeSlots(ctx, id, func(_ registrar.SlotFile, slots int) (bool, error) { return slots <= settled, nil })
+}
+
+// TakeSlots is ReceiveSlots without the wait. It does nothing if there is no file, and leaves one that use does not take.
+func (c *Client) TakeSlots(ctx context.Context, id *node.Identity, use func(file registrar.SlotFile, slots int) (taken bool, err error)) error {
+	errNone := errors.New("there is no file to take")
 	once := func(_ context.Context, request func() error) error {
 		err := request()
 		if problem, answered := errors.AsType[*remote.Problem](err); answered && problem.Code == remote.NotFound {
@@ -106,11 +111,11 @@ func (c *Client) DropSpentSlots(ctx context.Context, id *node.Identity, settled 
 		}
 		return err
 	}
-	err := c.useSlots(ctx, id, once, func(_ registrar.SlotFile, slots int) error {
-		if slots > settled {
-			return errNone
+	err := c.useSlots(ctx, id, once, func(file registrar.SlotFile, slots int) error {
+		if taken, err := use(file, slots); err != nil || taken {
+			return err
 		}
-		return nil
+		return errNone
 	})
 	if errors.Is(err, errNone) {
 		return nil

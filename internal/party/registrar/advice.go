@@ -17,7 +17,7 @@ func (b *Book) advise(m member, events []store.Event) (tell, do string) {
 	case m.state == Claimed:
 		return "Your codes have been used. That does not show that a ballot was saved: nobody can see whether one followed, not even this desk. " +
 				"If you have a receipt, your ballot is saved. If not, go back to the voting page on the same device, or use your recovery code, while voting is open.",
-			"Used codes cannot be given back, and no new code can help. If the member never used them, tell the election officer."
+			"Used codes cannot be given back, and no new code can help. If the member has lost theirs before finishing, the registrar can send the same one with --member. If the member never used them, tell the election officer."
 	case m.isDisputed && !v.LastCall:
 		return "Because of a mistake in the list of voters, your codes do not work. You need new ones.", "Tell the registrar that " + dispute + "."
 	case m.state == Struck:

@@ -14,7 +14,6 @@ import (
 	"time"
 
 	"golang.org/x/sync/semaphore"
-	"golang.org/x/time/rate"
 
 	"hustings/internal/party/registrar/members"
 	"hustings/internal/protocol/election"
@@ -187,8 +186,11 @@ func (b *Book) Follow(ctx context.Context) {
 	defer chores.Wait()
 	chores.Go(func() { b.reportWhenDue(ctx) })
 	chores.Go(func() { b.keepIndex(ctx) })
-	moves := rate.Sometimes{Interval: time.Minute}
-	b.keepUp(ctx, followEvery, func() { moves.Do(func() { b.learnMoves(ctx) }) })
+	chores.Go(func() {
+		b.learnMoves(ctx)
+		b.followMoves(ctx)
+	})
+	b.keepUp(ctx, followEvery, func() {})
 }
 
 // keepUp reads the board at an interval until ctx ends, and calls then after each reading.
@@ -209,6 +211,13 @@ func (b *Book) keepUp(ctx context.Context, every time.Duration, then func()) {
 func (b *Book) learnMoves(ctx context.Context) {
 	if err := b.id.SwapMoves(ctx); err != nil {
 		b.warn(fmt.Errorf("letters may name a replica's old address: %w", err))
+	}
+}
+
+// followMoves repeats that until ctx ends.
+func (b *Book) followMoves(ctx context.Context) {
+	for wait.Sleep(ctx, syncEvery) {
+		b.learnMoves(ctx)
 	}
 }
 

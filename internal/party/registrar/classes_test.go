@@ -85,7 +85,7 @@ func TestAFolderAndASlotFileOfVersion1StillOpen(t *testing.T) {
 	if got := must(first.Members([]string{"m0", "m1"})); got[1].Describe() != "Member 1, m1@example.org" {
 		t.Errorf("got %+v", got)
 	}
-	if got := string(first.slotFile()); !strings.HasPrefix(got, fmt.Sprintf("hustings-slots 3 %s 2\n", p.ID)) || !slices.Equal(first.slots(), []string{"m1", "m0"}) {
+	if got := string(first.slotFile()); !strings.HasPrefix(got, fmt.Sprintf("hustings-slots 4 %s 2\n", p.ID)) || !slices.Equal(first.slots(), []string{"m1", "m0"}) {
 		t.Errorf("the slot file is %q", got)
 	}
 	must(newOffice(t, offlineIdentity(p, 1)).Import(list(numbered(0, 2)), registrar.ImportOptions{Slots: registrar.SlotsIn(fmt.Appendf(nil, "hustings-slots 1 %s\nm1\nm0\n", p.ID))}))

@@ -383,6 +383,7 @@ func (c *comparison) leave(e store.Entry, isListed bool) error {
 		}
 		if !wasDecided(history, "") || c.isBlocking(e.Slot) {
 			c.decide(lineVoterLeft, e, "", "")
+			c.noteUnknownVoter(e, history)
 		}
 	case owed:
 	case c.view.isStriking(e.Slot, sumUp(history)):
@@ -418,8 +419,16 @@ func (c *comparison) keepVoter(e store.Entry, row members.Row, history []store.E
 	}
 	if differences(was, now).any() || moves && !wasDecided(history, "class "+class) || c.isBlocking(e.Slot) {
 		c.decide(lineVoterChanged, voter, row, "class "+class)
+		c.noteUnknownVoter(voter, history)
 		c.rewrite(e, now.Row())
 	} else {
 		c.update(e, now.Row(), history)
+	}
+}
+
+// noteUnknownVoter says so if the book cannot tell who had the code that a slot has used.
+func (c *comparison) noteUnknownVoter(e store.Entry, history []store.Event) {
+	if c.view.member(e, sumUp(history)).missedReplacement() {
+		c.note(lineVoterUnknown, e.Row, "")
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"time"
 
 	"hustings/internal/party/registrar/letter"
@@ -175,10 +176,15 @@ func (b *Book) writeFiles(ctx context.Context, dir string, s Selection, o letter
 	if err := b.warnOfUnreachable(r.members); err != nil {
 		return nil, 0, err
 	}
+	var watchers sync.WaitGroup
+	defer watchers.Wait()
+	writing, stop := context.WithCancel(ctx)
+	defer stop()
+	watchers.Go(func() { b.followMoves(writing) })
+	watchers.Go(func() { b.keepUp(writing, syncEvery, func() {}) })
 	began := time.Now()
 	err = r.members.inParts(out.perFile, func(part []member) error {
-		// A candidate may withdraw during a long run.
-		if err := b.withPaper(ctx, r.form); err != nil {
+		if err := b.renewForm(ctx, r); err != nil {
 			return err
 		}
 		part, err := b.noteFirst(ctx, r, part, func(m member) store.Event { return b.event(drafted, m.Slot, m.version, out.emailOf(m)) })
@@ -199,6 +205,16 @@ func (b *Book) writeFiles(ctx context.Context, dir string, s Selection, o letter
 	return files, n, err
 }
 
+// renewForm gives a long run's next file the present deadline, title, addresses and ballot paper.
+func (b *Book) renewForm(ctx context.Context, r *run) error {
+	v := b.view()
+	if err := v.tooLate(); err != nil {
+		return err
+	}
+	r.form = r.form.Amended(v.Deadline, v.Titles).Moved(b.id.Addresses())
+	return b.withPaper(ctx, r.form)
+}
+
 // warnOfUnreachable tells of the members whose mail has failed, and to whom no letter can be posted.
 func (b *Book) warnOfUnreachable(list roster) error {
 	var ids []string
@@ -213,7 +229,7 @@ func (b *Book) warnOfUnreachable(list roster) error {
 		return nil
 	})
 	if unreachable > 0 {
-		b.warn(fmt.Errorf("mail has not reached %d members who have no postal address, such as %q: hand them their codes, or correct their addresses", unreachable, ids))
+		b.warn(fmt.Errorf("mail has not reached %d of the members who have no postal address, such as %q: hand them their codes, or correct their addresses", unreachable, ids))
 	}
 	return err
 }

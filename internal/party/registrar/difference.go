@@ -82,7 +82,7 @@ func (c Counts) AllDecisions() []Decision {
 		{"readmit", c.Readmit, "struck members who are on the list", "They will get a vote again. If they should have none, take them off the list."},
 		{"claimed", c.Claimed, "members who have used their code, and are missing or changed", "They keep that vote. Make sure that none is on the list under another id, and that no other person now has their id."},
 		{"undo", c.Undo, "members whose corrections the list undoes", "It has their old details under another name. If one is the same person, put the correction on the list, or their code goes to the old address."},
-		{"differ", c.Differ, "members with another name than on the first registrar's list, or with a namesake's address", "Make sure that each id is the same person on both lists, or they cannot vote."},
+		{"differ", c.Differ, "members who have another name or a namesake's address on the first registrar's list, or whom only one of the two lists strikes", "Make sure that each id is the same person on both lists, or they cannot vote."},
 		{"doubt", c.Doubt, "members with another name or address than the lost folder had", "Either may be the later. They keep their codes and are sent nothing, until you give each one's right details to 'hustings roll correct', which replaces a code that went elsewhere."},
 	}
 }
@@ -126,6 +126,8 @@ const (
 	lineUndone
 	lineStranger
 	lineDiffers
+	lineOnlyOurs
+	lineOnlyTheirs
 	lineResumed
 	lineReadmitted
 	lineMoved
@@ -134,6 +136,7 @@ const (
 	lineVoterChanged
 	lineVoterStranger
 	lineVoterLeft
+	lineVoterUnknown
 )
 
 // lineFormats are given the id, the details as they were, and as they become.
@@ -149,6 +152,8 @@ var lineFormats = [...]string{
 	lineStranger:      "doubt    %q (%s) had another name or address in the lost folder%s",
 	lineVoterStranger: "claimed  %q (%s) has used their code, and had another name or address%s",
 	lineDiffers:       "differs  %q (%s) from the first registrar's member%s",
+	lineOnlyOurs:      "differs  %q (%s) is on your list, and not on the first registrar's%s",
+	lineOnlyTheirs:    "differs  %q (%s) is on the first registrar's list, and not on yours%s",
 	lineResumed:       "readmit  %q (%s), whom you have asked to strike%s",
 	lineReadmitted:    "readmit  %q, who was struck as (%s), as (%s)",
 	lineMoved:         "move     %q: strike (%s), and add (%s)",
@@ -156,6 +161,7 @@ var lineFormats = [...]string{
 	lineStruck:        "strike   %q (%s)%s",
 	lineVoterChanged:  "claimed  %q has used their code as (%s), and is listed as (%s)",
 	lineVoterLeft:     "claimed  %q (%s) has used their code, and cannot be struck%s",
+	lineVoterUnknown:  "claimed  %q with a code that this folder never sent, so the voter may be someone other than (%s)%s",
 }
 
 func (d *Difference) note(kind lineKind, was, now members.Row) {

@@ -226,3 +226,19 @@ func TestAnOldCopyIsShownTheCorrectionsThatItLacks(t *testing.T) {
 	o.correct("id,email\nm1,one@example.org\n")
 	check(o.CheckCorrections([]byte(saved.String())))
 }
+
+func TestEachFileOfLettersHasThePresentBallotPaper(t *testing.T) {
+	t.Parallel()
+	p := editedPoll(t, numbered(0, 501), electiontest.TakePaper)
+	p.Open()
+	p.first.Progress = func(tally registrar.Tally) {
+		if tally.Sent < tally.Total {
+			p.Reword()
+		}
+	}
+	files, _, err := p.first.Letters(t.Context(), t.TempDir(), registrar.Selection{All: true}, letter.Options{})
+	check(err)
+	if strings.Contains(read(files[0]), "Do NOT") || !strings.Contains(read(files[1]), "Do NOT") {
+		t.Error("only the second file should have the corrected text")
+	}
+}

@@ -48,8 +48,14 @@ func (c *comparison) checkSlot(p pair, filings []filing) {
 	case own != f.class && p.Slot >= c.file.published:
 		c.differ(otherClass, f.id, f.class, own)
 	// The file has the present name only at the slot where a member is still to vote.
-	case !p.isListed() || hasLater || c.view.isStruck(p.Slot) || c.view.claimed(p.Slot) || c.hasVoted(p.Entry):
-	case !c.file.isOwn:
+	case c.file.isOwn || hasLater || c.view.isStruck(p.Slot) || c.view.claimed(p.Slot) || c.hasVoted(p.Entry):
+	case p.isListed() && f.hasLeft:
+		c.Differ++
+		c.note(lineOnlyOurs, p.Row, "")
+	case !p.isListed() && c.file.showsLeavers && !f.hasLeft && !c.list.Skips(p.ID()):
+		c.Differ++
+		c.note(lineOnlyTheirs, p.Row, "")
+	case p.isListed():
 		c.checkName(c.list.Over(p.listed.Row, p.Row), f, filings)
 	}
 }

@@ -13,6 +13,7 @@ import (
 	"hustings/internal/party/registrar/letter"
 	"hustings/internal/protocol/election"
 	"hustings/internal/server/node"
+	"hustings/internal/testkit/bugtest"
 	"hustings/internal/testkit/electiontest"
 	"hustings/internal/transport/addressbook"
 	"hustings/internal/util/durable"
@@ -109,8 +110,8 @@ func TestASlotFileIsTrustedForOrderAlone(t *testing.T) {
   "spirit" is on`)
 	wantError(t, follow(heading+"\nm0\nm1\nm2\nM1\n"), "second slot")
 	wantError(t, follow(heading+"\nm0\nm2\n"), `"m1" is on line 3 of your list`)
-	wantError(t, follow(strings.Replace(heading, " 3 ", " 3 0", 1)+"\nm0\nm1\nm2\n"), "another election")
-	wantError(t, follow(strings.Replace(heading, " 3 ", " 4 ", 1)), "has version 4")
+	wantError(t, follow(strings.Replace(heading, " 4 ", " 4 0", 1)+"\nm0\nm1\nm2\n"), "another election")
+	wantError(t, follow(strings.Replace(heading, " 4 ", " 5 ", 1)), "has version 5")
 	wantError(t, follow(heading+"x\nm0\nm1\nm2\n"), "the number of slots that are published")
 	wantError(t, follow(""), "not a hustings-slots file")
 	for range 2 {
@@ -176,5 +177,17 @@ func TestANewDrawLosesNoCorrectionThatIsMadeWhileItAsks(t *testing.T) {
 	_, err := o.Import(list(numbered(0, 3)), options)
 	if got := must(o.Members([]string{"m1"}))[0].Email; got != "new@example.org" {
 		t.Errorf("the address is %s, after %v", got, err)
+	}
+}
+
+// The second list gives the father's id to the son's house, and has no email address by which to tell.
+func TestNamesakesAreNotSwappedBetweenListsThatShareNoAddress(t *testing.T) {
+	bugtest.Expect(t, "journal/what-no-list-shows.md", "the swapped namesakes were taken")
+	p := electiontest.New(t, electiontest.Config{})
+	first, second := newOffice(t, offlineIdentity(p, 0)), newOffice(t, offlineIdentity(p, 1))
+	must(first.Import(list("3,Cy Diaz,son@example.org\n4,Cy Diaz,dad@example.org\n"), registrar.ImportOptions{}))
+	_, err := second.Import(listOf("id,name,address\n4,Cy Diaz,1 Son Street\n3,Cy Diaz,2 Dad Road\n"), registrar.ImportOptions{Slots: first.WriteSlots})
+	if err == nil {
+		t.Error("the swapped namesakes were taken")
 	}
 }

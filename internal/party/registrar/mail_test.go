@@ -194,7 +194,7 @@ func TestFullMailboxesGetLetters(t *testing.T) {
 	if _, n, err := o.Letters(t.Context(), t.TempDir(), everyone, letter.Options{}); n != 18 || o.undelivered() != nil {
 		t.Fatalf("there are %d letters: %v", n, err)
 	}
-	wantError(t, errors.Join(warnings...), "18 members who have no postal address")
+	wantError(t, errors.Join(warnings...), "18 of the members who have no postal address")
 	if tally := o.send(everyone); tally.Deferred != 18 || tally.OnPaper != 18 {
 		t.Errorf("got %+v", tally)
 	}

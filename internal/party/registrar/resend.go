@@ -166,6 +166,10 @@ func (b *Book) AllAwaitingMail() (due []string, err error) {
 
 // Resend mails those of some members who are AwaitingMail. So it can be repeated after a failure.
 func (b *Book) Resend(ctx context.Context, server *mailer.Server, ids []string, o letter.Options) (Tally, error) {
+	// Send would mail a member who has just claimed.
+	if err := b.syncAndLearn(ctx); err != nil {
+		return Tally{}, err
+	}
 	due, err := b.AwaitingMail(ids)
 	if err != nil {
 		return Tally{}, err

@@ -179,3 +179,11 @@ func TestALostCodeIsMailedIfItsLetterHasNoAddress(t *testing.T) {
 		t.Error("nothing was mailed")
 	}
 }
+
+func TestAMemberWhoHasReservedCanBeSentTheSameCode(t *testing.T) {
+	p := openPoll(t, numbered(0, 1))
+	check(p.claimAs("m0"))
+	if got := p.first.printed(only("m0")); !slices.Equal(got, []election.Code{p.first.code("m0")}) {
+		t.Errorf("the letter holds %v", got)
+	}
+}

@@ -7,6 +7,7 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -248,4 +249,15 @@ func TestAReplacementThatFailedBeforeTheCopyDoesNotExcuseALaterOne(t *testing.T)
 	if tally := o.send(everyone); tally.Sent != 0 || tally.Held != 1 {
 		t.Errorf("the stranger was mailed the replacement: %+v", tally)
 	}
+}
+
+func TestAnOldCopyDoesNotSayWhoUsedALaterCode(t *testing.T) {
+	p := openPoll(t, numbered(0, 2))
+	restore := p.first.backUp()
+	p.first.correct(plain + "m0,Zoe Hart,zoe@example.org\n")
+	p.first.send(everyone)
+	check(p.claimAs("m0"))
+	restore()
+	d := must(p.first.Import(list(numbered(1, 2)), confirmed(nil)))
+	wantText(t, strings.Join(slices.Collect(d.Lines()), "\n"), "the voter may be someone other than (Member 0")
 }

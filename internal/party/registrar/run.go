@@ -52,15 +52,15 @@ func (b *Book) begin(ctx context.Context, job string, ids []string, o letter.Opt
 	if len(ids) > 0 {
 		list, err := b.findAll(ids)
 		for _, m := range list {
-			if !m.state.canVote() {
+			if !m.canBeNamed() {
 				return nil, m.unfit()
-			} else if m.isBeingReplaced() {
+			} else if m.isBeingReplaced() && m.state != Claimed {
 				return nil, fmt.Errorf("member %q: %w", m.ID(), ErrBeingReplaced)
 			} else if m.sent.isUnconfirmed {
 				return nil, fmt.Errorf("member %q is sent nothing, since %s", m.ID(), whyUnconfirmed)
 			}
 		}
-		return &run{form: form, members: rosterOf(list), wants: func(m member) bool { return m.state.canVote() }}, err
+		return &run{form: form, members: rosterOf(list), wants: member.canBeNamed}, err
 	}
 	turn, err := b.takeTurn(job)
 	if err != nil {
@@ -96,6 +96,9 @@ func (b *Book) begin(ctx context.Context, job string, ids []string, o letter.Opt
 	}
 	return r, nil
 }
+
+// canBeNamed reports whether a member may be sent their code on request. One who has claimed needs it to finish their vote.
+func (m member) canBeNamed() bool { return m.state.canVote() || m.state == Claimed }
 
 // noteFirst returns those of a run's next members who are still to get something, as they now stand. It stores the event
 // that note gives for each, in a write that fails if they have changed. Nothing with a code may leave before that.

@@ -190,6 +190,7 @@ func (b *Book) mail(ctx context.Context, server *mailer.Server, r *run, note fun
 			}
 		})
 	})
+	watchers.Go(func() { b.followMoves(sending) })
 	watchers.Go(func() {
 		for wait.Sleep(sending, reportEvery) {
 			b.report(sending, nil)
@@ -256,7 +257,7 @@ func (b *Book) eachDue(ctx context.Context, r *run, ahead int, note func(member)
 				v := b.view()
 				if v != seen {
 					seen = v
-					r.form = r.form.Amended(v.Deadline, v.Titles)
+					r.form = r.form.Amended(v.Deadline, v.Titles).Moved(b.id.Addresses())
 				}
 				switch {
 				case !r.wants(now) || !now.hasEmail():

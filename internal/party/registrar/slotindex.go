@@ -22,6 +22,8 @@ type slotIndex struct {
 	published int
 	draw      election.Draw
 	isOwn     bool
+	// showsLeavers is false for the file of an earlier release.
+	showsLeavers bool
 	// persons holds the name and address in each slot's marks, in order.
 	persons func() []members.Person
 }
@@ -31,39 +33,50 @@ type filing struct {
 	slot      int
 	id, class string
 	marks     members.Marks
+	hasLeft   bool
 }
 
 func parseFiling(slot int, line string) (f filing, err error) {
 	id, rest, _ := strings.Cut(line, "\t")
-	class, marked, _ := strings.Cut(rest, "\t")
+	class, rest, _ := strings.Cut(rest, "\t")
+	marked, note, _ := strings.Cut(rest, "\t")
 	marks, err := members.ParseMarks(marked)
-	return filing{slot, id, class, marks}, err
+	return filing{slot, id, class, marks, strings.TrimSpace(note) == hasLeft}, err
 }
 
-// readSlotFile returns an index that the caller must drop.
-func (b *Book) readSlotFile(file SlotFile) (*slotIndex, error) {
+// eachFiling gives use each of a slot file's slots, with its line, and returns the heading.
+func (b *Book) eachFiling(file SlotFile, use func(f filing, line []byte) error) (heading string, err error) {
 	reader, writer := io.Pipe()
 	var writing sync.WaitGroup
 	defer writing.Wait()
 	defer reader.Close()
 	writing.Go(func() { writer.CloseWithError(file(writer)) })
-	x := &slotIndex{records: spill.NewSorter(b.dir)}
-	var persons []members.Person
-	var record []byte
-	heading, number := "", 1
-	err := readLines("the slot file", reader, b.slotsHeading(), func(first string, line []byte) error {
+	slots, number := 0, 1
+	err = readLines("the slot file", reader, b.slotsHeading(), func(first string, line []byte) error {
 		heading = first
 		number++
 		if len(bytes.TrimSpace(line)) == 0 {
 			return nil
 		}
-		f, err := parseFiling(x.len(), string(line))
+		f, err := parseFiling(slots, string(line))
 		if err != nil {
 			return fmt.Errorf("line %d of the slot file: %w", number, err)
 		}
-		if err := CheckLimit(f.slot+1, &b.id.Election.Manifest); err != nil {
+		slots++
+		if err := CheckLimit(slots, &b.id.Election.Manifest); err != nil {
 			return err
 		}
+		return use(f, line)
+	})
+	return heading, err
+}
+
+// readSlotFile returns an index that the caller must drop.
+func (b *Book) readSlotFile(file SlotFile) (*slotIndex, error) {
+	x := &slotIndex{records: spill.NewSorter(b.dir)}
+	var persons []members.Person
+	var record []byte
+	heading, err := b.eachFiling(file, func(f filing, line []byte) error {
 		persons = append(persons, f.marks.Person())
 		key := members.KeyOf(f.id)
 		record = append(record[:0], key[:]...)
@@ -78,6 +91,7 @@ func (b *Book) readSlotFile(file SlotFile) (*slotIndex, error) {
 		x.drop()
 		return nil, err
 	}
+	x.showsLeavers = strings.HasPrefix(heading, b.slotsHeading())
 	x.published = min(x.published, x.len())
 	x.persons = sync.OnceValue(func() []members.Person {
 		slices.Sort(persons)

@@ -3,11 +3,13 @@ package registrar
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"os"
 	"slices"
 	"strconv"
@@ -22,7 +24,7 @@ import (
 
 // A SlotFile writes out a slot file, which may be larger than the memory. That has a heading, which ends in the number of slots that
 // its writer has published and the name of their draw, and then a line for each slot: the member's id, their class if the election has classes,
-// and their marks, with tabs between them. Earlier releases wrote no marks.
+// their marks, and hasLeft if the writer has struck the slot or means to, with tabs between them. Version 3 lacks the last, and earlier ones the marks too.
 // It lets nobody vote, but with the board it shows who has claimed.
 type SlotFile func(io.Writer) error
 
@@ -64,8 +66,10 @@ func (c *lineCounter) Write(text []byte) (int, error) {
 	return len(text), nil
 }
 
-// slotsVersion is the version of a slot file. Versions 1 and 2 are also read.
-const slotsVersion = 3
+// slotsVersion is the version of a slot file. Earlier ones are also read.
+const slotsVersion = 4
+
+const hasLeft = "left"
 
 // slotsHeading is how the first line of a slot file begins.
 func (b *Book) slotsHeading() string {
@@ -79,7 +83,7 @@ func readHeading(heading string) (published int, draw election.Draw, err error) 
 	switch {
 	case len(fields) == 0: // The file has no slots.
 		return 0, draw, nil
-	case fields[1] != strconv.Itoa(slotsVersion):
+	case fields[1] < "3":
 		return 0, draw, nil
 	}
 	number, name, _ := strings.Cut(strings.Join(fields[3:], " "), " ")
@@ -93,8 +97,8 @@ func readHeading(heading string) (published int, draw election.Draw, err error) 
 // AsPublished marks as published all the slots in a file of an earlier version, which could not say so itself.
 func AsPublished(file []byte) []byte {
 	heading, order, _ := bytes.Cut(file, []byte("\n"))
-	if fields := strings.Fields(string(heading)); len(fields) == 3 && fields[1] < strconv.Itoa(slotsVersion) {
-		return fmt.Appendf(nil, "%s %d %s %d\n%s", fields[0], slotsVersion, fields[2], bytes.Count(order, []byte("\n")), order)
+	if fields := strings.Fields(string(heading)); len(fields) == 3 && fields[1] < "3" {
+		return fmt.Appendf(nil, "%s 3 %s %d\n%s", fields[0], fields[2], bytes.Count(order, []byte("\n")), order)
 	}
 	return file
 }
@@ -121,6 +125,10 @@ func (b *Book) writeSlots(w io.Writer, onlyPublished bool) error {
 	if err != nil {
 		return err
 	}
+	leavers, err := b.leavers()
+	if err != nil {
+		return err
+	}
 	out := bufio.NewWriterSize(w, 1<<20)
 	fmt.Fprintf(out, "%s %d", b.slotsHeading(), facts.Owned)
 	if draw != (election.Draw{}) {
@@ -128,12 +136,39 @@ func (b *Book) writeSlots(w io.Writer, onlyPublished bool) error {
 	}
 	fmt.Fprintln(out)
 	err = b.writeBySlot(out, slots, func(e store.Entry) string {
-		return e.ID() + "\t" + b.slotClass(e.Row) + "\t" + e.Member().Marks(b.id.Election.ID[:]).String() + "\n"
+		line := e.ID() + "\t" + b.slotClass(e.Row) + "\t" + b.marksOf(e.Row).String()
+		if leavers[e.Slot] {
+			line += "\t" + hasLeft
+		}
+		return line + "\n"
 	})
 	if err != nil {
 		return err
 	}
 	return out.Flush()
+}
+
+// leavers returns the slots that are struck, or that this registrar means to strike, by the last reading of the board.
+func (b *Book) leavers() (map[int]bool, error) {
+	v := b.view()
+	slots := maps.Clone(v.Struck)
+	for slot := range v.Removals {
+		if slots[slot] {
+			continue
+		}
+		history, err := b.eventsOf(slot)
+		if err != nil {
+			return nil, err
+		}
+		slots[slot] = v.isStriking(slot, sumUp(history)) && !v.claimed(slot)
+	}
+	duties, err := b.db.Duties()
+	for _, d := range duties {
+		if d.Version == 0 && !v.claimed(d.Slot) {
+			slots[d.Slot] = true
+		}
+	}
+	return slots, err
 }
 
 // writeBySlot writes a text for each of the book's first slots, in their order. It calls describe on all cores.
@@ -214,6 +249,21 @@ func (b *Book) SlotsDigest() (election.Hash, error) {
 			class = ""
 		}
 		return string(key[:]) + class + "\n"
+	})
+	return election.Hash(sum.Sum(nil)), err
+}
+
+// ListDigest is the same for two slot files that have the same ids, classes and names in the slots which have not left.
+func (b *Book) ListDigest(file SlotFile) (election.Hash, error) {
+	sum := sha256.New()
+	_, err := b.eachFiling(file, func(f filing, _ []byte) error {
+		if f.hasLeft {
+			return nil
+		}
+		key := members.KeyOf(f.id)
+		// Registrars may hold different addresses, so those stand in only for a name that is lacking.
+		_, err := fmt.Fprintln(sum, f.slot, string(key[:]), f.class, cmp.Or(f.marks[0], f.marks[1]))
+		return err
 	})
 	return election.Hash(sum.Sum(nil)), err
 }

@@ -32,6 +32,9 @@ type Steps struct {
 	Options map[string]string `json:"options,omitempty"`
 	// Slots is the size of the roll that a registrar may have published.
 	Slots int `json:"slots,omitempty"`
+	// OwnList and FirstsList are the digests of a registrar's list and of the first registrar's, when they were last found to agree.
+	OwnList    election.Hash `json:"own_list,omitzero"`
+	FirstsList election.Hash `json:"firsts_list,omitzero"`
 	// Backups are the files of a registrar's key, beside each of which it keeps the order of its slots.
 	Backups []string `json:"backups,omitempty"`
 	// Done says that a node or custodian has no step left.

@@ -9,6 +9,7 @@ import (
 	"sync"
 
 	"hustings/internal/party/registrar"
+	"hustings/internal/protocol/election"
 	"hustings/internal/server/node"
 	"hustings/internal/setup"
 	"hustings/internal/util/durable"
@@ -19,6 +20,7 @@ import (
 //
 // A published slot cannot be taken back. So the first registrar publishes only while each other one shows the digest
 // of the same slots, and they publish only on its word that it has. Until then, any of them can begin again with another list.
+// A list that adds nobody is compared too, before its strikes and replacements are posted.
 func (j *joining) publishRoll(ctx context.Context, id *node.Identity) (err error) {
 	// The roll may yet be published by hand.
 	if err := j.progress.noteBackup(j.Backup); err != nil {
@@ -73,7 +75,7 @@ func (r *rolling) importList(ctx context.Context, slots registrar.SlotFile) erro
 		if d.Slots == r.book.Owned() && !d.Changes() {
 			return nil
 		}
-		return r.Confirm(fmt.Sprintf("Publish a roll of %d slots, of which %d are new, %d changed and %d to be struck?", d.Slots, d.Slots-r.book.Owned(), d.Changed, d.Strike))
+		return r.Confirm(fmt.Sprintf("Publish a roll of %d slots, with %d new, %d changed and %d to be struck?", d.Slots, d.Slots-r.book.Owned(), d.Changed, d.Strike))
 	}
 	return r.Import(ctx, r.book, o)
 }
@@ -97,14 +99,14 @@ func (r *rolling) lead(ctx context.Context) error {
 			return err
 		}
 	}
-	digest, err := r.book.SlotsDigest()
+	roll, err := r.ownRoll()
 	if err != nil {
 		return err
 	}
 	// The digest goes first, since a registrar who finds another digest than its own waits for new slots.
 	var done []int
 	offer := sync.OnceValue(func() error {
-		if err := r.client.ShowRoll(ctx, r.id, digest, false); err != nil {
+		if err := r.client.ShowRoll(ctx, r.id, roll, false); err != nil {
 			return err
 		}
 		return r.client.SendSlots(ctx, r.id, r.book.WriteSlots, done...)
@@ -119,7 +121,7 @@ func (r *rolling) lead(ctx context.Context) error {
 	if err != nil {
 		return err
 	} else if slices.Min(published) == r.book.Len() {
-		return r.publishAgreed(ctx)
+		return r.leadWithoutAdding(ctx, roll)
 	}
 	for i, n := range published {
 		if n == r.book.Len() {
@@ -127,7 +129,7 @@ func (r *rolling) lead(ctx context.Context) error {
 		}
 	}
 	if err = offer(); err == nil && published[0] < r.book.Len() {
-		err = r.client.AgreeOnRoll(ctx, r.id, digest)
+		err = r.client.AgreeOnRoll(ctx, r.id, roll)
 	}
 	if err == nil {
 		err = r.publishAgreed(ctx)
@@ -135,12 +137,56 @@ func (r *rolling) lead(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return r.client.ShowRoll(ctx, r.id, digest, true)
+	return errors.Join(r.noteAgreement(roll.List, roll.List), r.client.ShowRoll(ctx, r.id, roll, true))
+}
+
+func (r *rolling) ownRoll() (roll setup.Offer, err error) {
+	roll.File = r.book.WriteSlots
+	roll.Slots, err = r.book.SlotsDigest()
+	if err != nil {
+		return roll, err
+	}
+	roll.List, err = r.book.ListDigest(roll.File)
+	return roll, err
+}
+
+// leadWithoutAdding ends the first registrar's part if every registrar has published all the slots.
+func (r *rolling) leadWithoutAdding(ctx context.Context, roll setup.Offer) error {
+	if r.mustCompare(ctx, roll) {
+		if err := r.client.AgreeOnList(ctx, r.id, roll); err != nil {
+			return err
+		}
+	}
+	return errors.Join(r.noteAgreement(roll.List, roll.List), r.publishAgreed(ctx))
+}
+
+// mustCompare is false if a list that adds nobody has been agreed before, and the set-up server is away.
+func (r *rolling) mustCompare(ctx context.Context, roll setup.Offer) bool {
+	return roll.List != r.progress.OwnList || r.client.Answers(ctx)
+}
+
+func (r *rolling) noteAgreement(own, firsts election.Hash) error {
+	r.progress.OwnList = own
+	r.progress.FirstsList = firsts
+	return r.progress.Save()
+}
+
+// compareWith imports the list with the first registrar's slot file, and so has a person confirm how they differ.
+func (r *rolling) compareWith(ctx context.Context, slots registrar.SlotFile) error {
+	if err := r.importList(ctx, slots); err != nil || slots == nil {
+		return err
+	}
+	own, errOwn := r.book.ListDigest(r.book.WriteSlots)
+	firsts, err := r.book.ListDigest(slots)
+	if err := errors.Join(errOwn, err); err != nil {
+		return err
+	}
+	return r.noteAgreement(own, firsts)
 }
 
 // follow is each other registrar's part.
 func (r *rolling) follow(ctx context.Context) error {
-	err := r.importList(ctx, r.Slots)
+	err := r.compareWith(ctx, r.Slots)
 	needsSlots := errors.Is(err, registrar.ErrNeedsSlots)
 	if needsSlots && r.book.Owned() < r.book.Len() {
 		// The server no longer has the slot file that this book took, so its differences from the list are shown from the book.
@@ -174,7 +220,7 @@ func (r *rolling) receiveSlots(ctx context.Context) (err error) {
 			// A file that adds nothing was sent twice for an earlier list.
 			imported = count > r.book.Owned()
 			if imported {
-				return r.importList(ctx, slots)
+				return r.compareWith(ctx, slots)
 			}
 			if differs, err := r.book.Contradicts(slots); err != nil || !differs {
 				return err
@@ -196,24 +242,68 @@ func (r *rolling) awaitFirst(ctx context.Context) error {
 		return err
 	case lengths[0] > r.book.Len(): // Even the slots of a wrong list must be taken, once they are published.
 		return setup.ErrOtherSlots
-	case min(lengths[0], lengths[r.id.Self.Index]) >= r.book.Len():
-		return nil
 	}
-	digest, err := r.book.SlotsDigest()
+	roll, err := r.ownRoll()
 	if err != nil {
 		return err
 	}
-	for told := false; ; told = true {
-		if published, err := r.client.AnswerOnRoll(ctx, r.id, digest); err != nil || published {
+	isSettled := min(lengths[0], lengths[r.id.Self.Index]) >= r.book.Len()
+	if isSettled && !r.mustCompare(ctx, roll) {
+		return nil
+	}
+	for told := ""; ; {
+		why := "the first registrar has yet to publish these members, or to say that it has"
+		published, err := r.answer(ctx, roll, isSettled)
+		if errors.Is(err, setup.ErrOtherList) {
+			why = "the first registrar's last list has other members or names than yours, and you will be shown how"
+			compared, err := r.compareIfSent(ctx)
+			if err != nil {
+				return err
+			} else if compared {
+				return r.awaitFirst(ctx)
+			}
+		} else if err != nil || published {
 			return err
 		}
-		if !told {
-			r.say("Waiting, since the first registrar has yet to publish these members, or to say that it has. Its 'hustings join' must be running.")
+		if told != why {
+			told = why
+			r.say("Waiting, since %s. Its 'hustings join' must be running.", why)
 		}
 		if !wait.Sleep(ctx, askEvery) {
 			return context.Cause(ctx)
 		}
 	}
+}
+
+// answer accepts the first registrar's list if it is the same as this one's, or has been compared with it.
+func (r *rolling) answer(ctx context.Context, roll setup.Offer, isSettled bool) (published bool, err error) {
+	compared := roll.List
+	if roll.List == r.progress.OwnList {
+		compared = r.progress.FirstsList
+	}
+	if isSettled {
+		published, err = true, r.client.AnswerOnList(ctx, r.id, roll.List, compared)
+	} else {
+		published, err = r.client.AnswerOnRoll(ctx, r.id, roll.Slots, roll.List, compared)
+	}
+	if err != nil || !published {
+		return false, err
+	}
+	return true, r.noteAgreement(roll.List, compared)
+}
+
+// compareIfSent is compareWith, once the first registrar has sent the slot file of its present list.
+func (r *rolling) compareIfSent(ctx context.Context) (compared bool, err error) {
+	err = r.client.TakeSlots(ctx, r.id, func(slots registrar.SlotFile, _ int) (bool, error) {
+		sent, errSent := r.book.ListDigest(slots)
+		present, err := r.client.FirstsList(ctx, r.id)
+		if err := errors.Join(errSent, err); err != nil || sent != present {
+			return true, err // An earlier list's file is of no more use.
+		}
+		compared = true
+		return true, r.compareWith(ctx, slots)
+	})
+	return compared, err
 }
 
 // publishAgreed puts the book's keys on the board.

@@ -34,6 +34,7 @@ type Form struct {
 
 	e     *election.Election
 	hosts site.Hosts
+	page  string
 	// isFirst says that the form is the first registrar's.
 	isFirst bool
 	// texts has one item for each of the election's languages, the main one first.
@@ -57,9 +58,9 @@ type Text struct {
 func NewForm(e *election.Election, network *addressbook.Network, registrar int, deadline int64, o Options) (*Form, error) {
 	f := &Form{
 		Fingerprint: e.Fingerprint(), Registrar: e.Registrars[registrar].Name, Contact: o.Contact,
-		Boards: slices.DeleteFunc(network.MembersURLs(e, e.HostRole()), func(u string) bool { return u == "" }),
-		e:      e, hosts: site.NewHosts(e, network), languages: NewLanguages(e), isFirst: registrar == 0,
+		e: e, page: o.Page, languages: NewLanguages(e), isFirst: registrar == 0,
 	}
+	f = f.Moved(network)
 	if len(f.Boards) == 0 {
 		return nil, errors.New("the address book has no public URL for any node that serves members, so a letter cannot say where to vote")
 	}
@@ -68,8 +69,6 @@ func NewForm(e *election.Election, network *addressbook.Network, registrar int, 
 	}
 	if o.Page != "" && e.Rules().PageAddresses {
 		return nil, errors.New("this election's manifest says where the voting page is, so that all registrars' letters agree: leave out --page")
-	} else if o.Page != "" {
-		f.hosts = f.hosts.WithFirst(o.Page)
 	}
 	for i, card := range e.Registrars {
 		switch page := e.CodePageOf(i); {
@@ -81,6 +80,20 @@ func NewForm(e *election.Election, network *addressbook.Network, registrar int, 
 		}
 	}
 	return f.Amended(deadline, nil), nil
+}
+
+// Moved returns the form with the nodes' present addresses.
+func (f Form) Moved(network *addressbook.Network) *Form {
+	boards := slices.DeleteFunc(network.MembersURLs(f.e, f.e.HostRole()), func(u string) bool { return u == "" })
+	if len(boards) == 0 {
+		return &f
+	}
+	f.Boards = boards
+	f.hosts = site.NewHosts(f.e, network)
+	if f.page != "" {
+		f.hosts = f.hosts.WithFirst(f.page)
+	}
+	return &f
 }
 
 // Amended returns the form with the poll's current deadline, and the title as the log's corrections have left it.

@@ -193,3 +193,11 @@ func TestMonthsAreNamed(t *testing.T) {
 		}
 	}
 }
+
+func TestAFormFollowsAMove(t *testing.T) {
+	moved := &addressbook.Network{Nodes: map[election.Party]addressbook.Address{{Role: election.Issuer, Index: 2}: {Public: "https://new.example.org"}}}
+	l := newForm(t, 1, election.Hash{1}, Options{}).Moved(moved).Letter(ann, code)
+	if !strings.HasPrefix(l.Own.URL, "https://new.example.org/") {
+		t.Errorf("the link is %s", l.Own.URL)
+	}
+}

@@ -101,3 +101,15 @@ func TestAFooterIsNoMember(t *testing.T) {
 		t.Errorf("got %q, %v and %v", l.inOrder(), l.Problems, l.Warnings)
 	}
 }
+
+func TestAddressesThatMayBeStrangers(t *testing.T) {
+	shared := "id,name,email\n"
+	for i := range 7 {
+		shared += fmt.Sprintf("%d,Member %[1]d,none@none.com\n", i)
+	}
+	for text, want := range map[string]string{shared: "gets all their codes", "id,name,email\n1,Bo,b@example.co": "cut short"} {
+		if got := readWith(t, text, Options{}).Warnings; len(got) != 1 || !strings.Contains(got[0].Message, want) {
+			t.Errorf("%q has the warnings %v", text, got)
+		}
+	}
+}

@@ -211,8 +211,11 @@ type List struct {
 	refused map[int]bool
 	// likenesses holds those of the rows, until the duplicates have been found.
 	likenesses *spill.Sorter
-	scratch    string
-	firstLine  int
+	// mailboxes and lastLine are needed only while the file is read.
+	mailboxes *spill.Sorter
+	lastLine  int
+	scratch   string
+	firstLine int
 	// classes holds what SpellClass was given.
 	classes map[string]string
 	// vetoed counts the rows that Options.LeaveOut has left out.

@@ -84,12 +84,15 @@ func ReadFile(path string, o Options) (*List, error) {
 // wrong with the content is among the list's problems.
 func Read(r io.Reader, o Options) (*List, error) {
 	l := &List{
-		rows: spill.NewSorter(o.Scratch), likenesses: spill.NewSorter(o.Scratch), scratch: o.Scratch, refused: map[int]bool{}, classes: map[string]string{},
+		rows: spill.NewSorter(o.Scratch), likenesses: spill.NewSorter(o.Scratch), mailboxes: spill.NewSorter(o.Scratch),
+		scratch: o.Scratch, refused: map[int]bool{}, classes: map[string]string{},
 		voting: statuses{}, notVoting: statuses{}, Weights: map[Weight]int{}, skipped: map[Key]bool{},
 	}
 	defer func() {
 		l.likenesses.Drop()
 		l.likenesses = nil
+		l.mailboxes.Drop()
+		l.mailboxes = nil
 	}()
 	file := bufio.NewReader(r)
 	if magic, err := file.Peek(len(zipMagic)); err != nil && !errors.Is(err, io.EOF) {
@@ -143,6 +146,13 @@ func (l *List) readCSV(r io.Reader, stored map[int][]storedCell, o *Options) (*L
 	} else if err != nil {
 		return nil, err
 	}
+	if err := l.warnOfSharedMailboxes(); err != nil {
+		return nil, err
+	}
+	if source.last != '\n' && l.lastLine > 0 && !o.Corrections {
+		l.Warnings.Add(l.lastLine, "the file ends with no line break: make sure that it was not cut short in this row")
+	}
+	slices.SortStableFunc(l.Warnings, func(a, b Problem) int { return cmp.Compare(a.Line, b.Line) })
 	l.judgeStrayEmails()
 	l.judgeStatuses()
 	l.judgeNumber()
@@ -160,6 +170,8 @@ type rowSource struct {
 	lineEnd byte
 	// used is the number of bytes read since the last row ended.
 	used int
+	// last is the last byte that was read.
+	last byte
 }
 
 func (s *rowSource) Read(p []byte) (int, error) {
@@ -170,6 +182,9 @@ func (s *rowSource) Read(p []byte) (int, error) {
 	s.used += n
 	if s.lineEnd != '\n' {
 		copy(p, bytes.ReplaceAll(p[:n], []byte{s.lineEnd}, []byte("\n")))
+	}
+	if n > 0 {
+		s.last = p[n-1]
 	}
 	return n, err
 }
@@ -347,6 +362,7 @@ func (h *header) parse(r *parsedRow) {
 }
 
 func (l *List) addRow(r *parsedRow) error {
+	l.lastLine = r.line
 	switch {
 	case errors.Is(r.problem, errLeftOut):
 		l.notVoting.add(l.header.cell(r.cells, Status))
@@ -362,7 +378,7 @@ func (l *List) addRow(r *parsedRow) error {
 			l.notVoting.add(status)
 		}
 	default:
-		if err := l.add(r); err != nil {
+		if err := errors.Join(l.add(r), l.addMailbox(r)); err != nil {
 			return err
 		}
 		l.noteRights(r.line, r.member, r.cells)
