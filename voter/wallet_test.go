@@ -85,6 +85,9 @@ func TestAWalletWithAReceiptKeepsNothingElse(t *testing.T) {
 	if err := os.CopyFS(folder, os.DirFS(before)); err != nil {
 		t.Fatal(err)
 	}
+	if err := os.WriteFile(filepath.Join(folder, ".tmp-1"), []byte("the marks of a run that was killed"), 0o600); err != nil {
+		t.Fatal(err)
+	}
 	wantFiles(must(b.Wallet(dir, codes)), 1)
 	if err := wallet.Restore(b.ctx, secret); err != nil {
 		t.Fatal(err)
