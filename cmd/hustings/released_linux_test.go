@@ -21,7 +21,7 @@ import (
 // These tests read files that earlier releases wrote: one for each version of the record.
 // testdata/released/make.sh says what they are, and how they were made.
 
-const lastReleased = 4
+const lastReleased = 5
 
 // A release is the files of one version, unpacked.
 type release struct {
@@ -106,7 +106,8 @@ func TestReleasedReceiptVerifiesOffline(t *testing.T) {
 // oldPoll is an earlier release's poll that goes on in the folder "poll".
 type oldPoll struct {
 	release
-	board string
+	board     string
+	hasIntake bool
 }
 
 // resume starts a stopped poll's replicas, issuers and intake node, and the mixers named.
@@ -130,7 +131,7 @@ func (w release) resume(state string, mixers ...string) *oldPoll {
 		}
 		w.start("poll", line+" 2>>log &")
 	}
-	p := &oldPoll{w, "http://" + w.hosts["poll"] + ":21303"}
+	p := &oldPoll{w, "http://" + w.hosts["poll"] + ":21303", state == "voting"}
 	w.await("the board", func() bool { return w.get(p.board+"/healthz") == "ok\n" })
 	return p
 }
@@ -163,9 +164,11 @@ func (p *oldPoll) vote(member int, marks string) (string, error) {
 // finish waits for the result, and checks the exported record and the old receipt.
 func (p *oldPoll) finish(ballots int) {
 	p.Helper()
-	p.run("poll", "hustings results --follow "+p.board+" && hustings export "+p.board+" record && hustings verify record")
+	p.run("poll", "hustings results --follow "+p.board+" && hustings export "+p.board+" record && hustings verify record --seen receipt.txt")
 	p.contains(p.read("poll/results/turnout.csv"), fmt.Sprintf(",members,%d\r", min(5+p.version, 7)), fmt.Sprintf(",ballots,%d\r", ballots))
-	p.run("poll", "hustings receipt receipt.txt --manifest manifest.json --network network.json")
+	if p.hasIntake || !election.RulesOf(p.version).Fronts { // With fronts, only an intake node is asked about a ballot.
+		p.run("poll", "hustings receipt receipt.txt --manifest manifest.json --network network.json")
+	}
 }
 
 func TestReleasedPollStoppedWhileVotingFinishes(t *testing.T) { eachRelease(t, release.finishVoting) }

@@ -5,6 +5,7 @@
 #	./make.sh 2 /path/to/a/build/of/5cb1a39
 #	./make.sh 3 /path/to/a/build/of/b7a05b1
 #	./make.sh 4 /path/to/a/build/of/3dc2007e
+#	./make.sh 5 /path/to/a/build/of/b317e9f4
 #
 # The archive holds:
 #	voting/      a poll that was killed with two ballots saved and a third credential claimed
@@ -15,7 +16,7 @@
 # The keys in it protect nothing. The poll closes by hand, so it never goes out of date.
 set -euo pipefail
 version=$1 program=$(realpath "$2") archive=$(realpath "$(dirname "$0")")/version$1.tar.gz work=$(mktemp -d)
-hustings() { "$program" "$@"; }
+hustings() { "$program" "$@" $( ((version < 5)) || echo --yes); }
 pids=()
 crash() { { kill -9 "${pids[@]}" && wait "${pids[@]}"; } 2>/dev/null || true; pids=(); }
 trap 'crash; rm -r "$work"' EXIT
@@ -33,6 +34,7 @@ mkdir -p "$work/voting/cards" "$work/records" && cd "$work/voting"
 port=21300 board=http://127.0.0.1:21303
 for party in officer-1 registrar-1 custodian-{1,2,3} mixer-{1,2,3} "${servers[@]}"; do
 	addresses=()
+	[[ $party != intake-1 ]] || ((version < 5)) || port=$((port + version)) # The manifest fixes it, and the versions are tested side by side.
 	[[ $party != [bi]* ]] || addresses+=(--public "http://127.0.0.1:$((port++))")
 	[[ $party != [bm]* ]] || addresses+=(--peer "127.0.0.1:$((port++))")
 	hustings keys create --role "${party%-*}" --name "$party" --keys "$party/keys" --card "cards/$party.card" "${addresses[@]}" >/dev/null
@@ -41,6 +43,7 @@ hustings init
 sed -i 's/^opens.*/opens = "2020-01-01 09:00 UTC"/; s/^closes =.*/closes = "2200-01-01 09:00 UTC"/; s/^closes_by_hand.*/closes_by_hand = true/
 	s/^grace.*/grace = "1s"/; s/^mixer_deadline.*/mixer_deadline = "2s"/
 	s/First Candidate/Ada/; s/Second Candidate/Bo/; s/Third Candidate/Cy/; /^statement/d; s/The wording of the motion/Meet in May/' election.toml
+((version < 5)) || python3 -c 'import re; text = open("election.toml").read(); open("election.toml", "w").write(re.sub(r"(?m)^\[\[group]]\n.*\n.*\n", "", text))'
 hustings officer manifest --keys officer-1/keys
 start "${servers[@]}" mixer-{1,2,3}
 hustings officer start --keys officer-1/keys
@@ -67,7 +70,7 @@ if ((version >= 2)); then
 	hustings officer correct board 3 --statement 'Keeps bees.' --keys officer-1/keys
 	hustings roll reissue 6 "${registrar[@]}"
 	echo '7,Member 7,member7@members.example' >>members.csv
-	hustings roll import members.csv --update "${registrar[@]}"
+	hustings roll import members.csv $( ((version >= 5)) || echo --update) "${registrar[@]}"
 	hustings roll publish "${registrar[@]}"
 	hustings officer amend --add 1 --keys officer-1/keys
 fi
@@ -129,5 +132,5 @@ END
 fi
 for record in records/*; do hustings verify "$record" --json >"$record.json"; done
 cp voting/board-1/data/page.html page.html
-for copy in */board-*/data/page.html; do ln -f page.html "$copy"; done # The archive then holds it once.
+for copy in $(find ./*/ -size "$(stat -c %s page.html)c"); do ! cmp -s page.html "$copy" || ln -f page.html "$copy"; done # The archive then holds it once.
 tar --owner 0 --group 0 --numeric-owner --sort name -czf "$archive" voting mixing $(ls -d decrypting 2>/dev/null) records
