@@ -9,9 +9,13 @@ import (
 // vote casts the ballot of the member who got the nth mail.
 func (c *plainClub) vote(n int) {
 	c.Helper()
-	c.await("the opening", func() bool { return c.get(c.url()+"/can-vote") == "ok\n" })
+	c.awaitOpening()
 	c.run("", fmt.Sprintf("hustings vote --manifest club/manifest.json --network club/network.json --dir voter-%d --yes --gap 0 --mark rules=for --code %s",
 		n, c.mail.Messages()[n].Code()))
+}
+
+func (c *plainClub) awaitOpening() {
+	c.await("the opening", func() bool { return c.get(c.url()+"/can-vote") == "ok\n" })
 }
 
 // refusal returns what a club says that must not start.

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"net"
@@ -26,6 +27,8 @@ type plainClub struct {
 	flags string
 	// unconfirmed leaves out --yes, which a club with no answer has otherwise.
 	unconfirmed bool
+	// public, if set, takes the place of the world's own URL.
+	public string
 }
 
 // startPlainClub returns once the club has said some words. Unless open is set, its poll opens in two weeks.
@@ -53,7 +56,9 @@ func (c *plainClub) command() string {
 	return "hustings club election.toml members.csv --backup stick --from vote@club.test --smtp " + c.mail.URL + " --public " + c.url() + c.flags
 }
 
-func (c *plainClub) url() string { return "http://" + net.JoinHostPort(c.hosts["club"], "18080") }
+func (c *plainClub) url() string {
+	return cmp.Or(c.public, "http://"+net.JoinHostPort(c.hosts["club"], "18080"))
+}
 
 func (c *plainClub) stop() {
 	if c.running != nil {

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -83,18 +84,34 @@ func askNodes(cmd *cobra.Command, source string, report *audit.Report) {
 		recallRisks(source, report, warner(cmd))
 		return
 	}
-	e, errElection := election.New(*report.Manifest)
-	network, err := voter.FetchNetwork(cmd.Context(), source)
-	if err = errors.Join(errElection, err); err == nil {
-		err = network.Verify(e)
+	e, err := election.New(*report.Manifest)
+	var network *voter.Network
+	if err == nil {
+		network, err = findNetwork(cmd.Context(), e, append([]string{source}, report.Servers...))
 	}
 	if err == nil {
 		report.AddRisks(askRisks(cmd.Context(), e, network, warner(cmd)))
 		report.Closing, err = results.AskClosing(cmd.Context(), remote.Servers(remote.Direct, network.URLs(e, election.Board)...))
 	}
 	if err != nil {
-		warner(cmd)(fmt.Errorf("the time at which the poll closed is left out, since only a replica can give it: %w", err))
+		warner(cmd)(fmt.Errorf("the time at which the poll closed is left out, and so may be a risk that the log lacks, since only the nodes can give those: %w", err))
 	}
+}
+
+// findNetwork returns the address book of the first server that gives a good one.
+func findNetwork(ctx context.Context, e *election.Election, urls []string) (*voter.Network, error) {
+	var failures error
+	for _, url := range urls {
+		network, err := voter.FetchNetwork(ctx, url)
+		if err == nil {
+			err = network.Verify(e)
+		}
+		if err == nil {
+			return network, nil
+		}
+		failures = errors.Join(failures, err)
+	}
+	return nil, failures
 }
 
 // writeResults prints a verified result, and writes its files into the folder dir.

@@ -21,6 +21,8 @@ import (
 const (
 	custodyVersion       = 1
 	anchorFile, markFile = "anchor.json", "custody.json"
+	// declaredFile is an empty file beside an anchor, which says that the election has a result.
+	declaredFile = "declared"
 	// maxCustodySize has room for a checkpoint and thousands of risks.
 	maxCustodySize = 1 << 20
 )
@@ -205,4 +207,21 @@ func (a *anchor) advance(c record.Checkpoint) error {
 		return nil
 	}
 	return a.set(held, c)
+}
+
+func (a *anchor) declaredPath() string { return filepath.Join(filepath.Dir(a.path), declaredFile) }
+
+func (a *anchor) noteResult() error { return durable.WriteFile(a.declaredPath(), nil, 0o600) }
+
+// checkNoResult keeps a copy from decrypting a second list of ballots.
+func (a *anchor) checkNoResult() error {
+	_, err := os.Stat(a.declaredPath())
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	if err != nil {
+		return err
+	}
+	return errors.New("this election already has a result, and a second one would show how the ballots that this copy lacks were marked: " +
+		"go by the first record, or hold a new election if that is lost")
 }

@@ -130,9 +130,8 @@ func (c *club) olderDangers() string {
 	if c.e.Has(election.KindRestore) {
 		return ""
 	}
-	return "\nwarning: this election is from before release 6, so nothing can cancel what the lost machine gave out. A member who used their code " +
-		"since this copy may be able to vote twice, and another's ballot is then refused. Codes that were sent since this copy may work for " +
-		"other members. If anyone has voted or been added since, it is safer to hold a new election."
+	return "\nwarning: this election is from before release 6, so nothing can cancel the credentials that the lost machine gave out. A member who " +
+		"used their code since this copy may be able to vote twice, and another's ballot is then refused. If anyone has, it is safer to hold a new election."
 }
 
 // hold anchors the folder at a checkpoint. The anchor comes first, so that a crash leaves no mark without one.

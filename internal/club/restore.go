@@ -11,6 +11,7 @@ import (
 
 	"hustings/internal/party/issuer"
 	"hustings/internal/party/officer"
+	"hustings/internal/party/registrar"
 	"hustings/internal/protocol/election"
 	"hustings/internal/server/node"
 	"hustings/internal/transport/remote"
@@ -81,6 +82,11 @@ func (c *club) settle(ctx context.Context, owed duties) error {
 		return fmt.Errorf("%s is from before the roll was approved, so it cannot know whose any code is. Hold a new election in an empty folder, "+
 			"and tell the members that any earlier codes are void", c.Dir)
 	}
+	if poll.Phase < election.Mixing {
+		if err := c.anchor.checkNoResult(); err != nil {
+			return err
+		}
+	}
 	if owed.NewKeys {
 		if err := c.replaceKeys(ctx, poll.Phase); err != nil {
 			return err
@@ -94,12 +100,17 @@ func (c *club) settle(ctx context.Context, owed duties) error {
 	return node.ErrRestart
 }
 
-// replaceKeys ends every credential and code that another copy gave out, and puts the risk on the record.
-func (c *club) replaceKeys(ctx context.Context, phase election.Phase) error {
-	if c.e.Has(election.KindRestore) && phase >= election.Approved && phase <= election.Closing {
-		if err := issuer.ReplaceKeys(ctx, c.ids[election.Issuer]); err != nil {
-			return err
-		}
+// replaceKeys voids what another copy gave out, as far as the record's version allows, and puts the risk on the record.
+func (c *club) replaceKeys(ctx context.Context, phase election.Phase) (err error) {
+	switch {
+	case phase < election.Approved || phase > election.Closing:
+	case c.e.Has(election.KindRestore):
+		err = issuer.ReplaceKeys(ctx, c.ids[election.Issuer])
+	default:
+		err = registrar.SaltLaterCodes(ctx, c.keyDir(election.Registrar), c.ids[election.Registrar])
+	}
+	if err != nil {
+		return err
 	}
 	if phase != election.Unstarted {
 		if err := c.ledger().Log(ctx, c.front); err != nil {
@@ -166,12 +177,20 @@ func Resume(ctx context.Context, dir string, asOfficer *node.Identity, confirm f
 		return err
 	}
 	e := asOfficer.Election
-	if awaitsDeadline(poll) && time.Now().Unix() >= poll.Deadline && e.Has(election.KindEnd) {
-		return fmt.Errorf("the copy's closing time, %s, has passed, so members whose ballots were lost could not vote again: "+
-			"first run 'hustings officer extend', or 'hustings officer end' to close without them", officer.FormatTime(poll.Deadline, time.Local))
+	if err := checkDeadline(e, poll, time.Now()); err != nil {
+		return err
 	}
 	if err := confirm(describeCopy(e, poll) + "\nHave you repeated every such step?"); err != nil {
 		return err
 	}
 	return changeDuties(dir, func(d *duties) { d.Settlement = false })
+}
+
+// checkDeadline refuses to let a poll close at a time that the officer may have extended since the copy.
+func checkDeadline(e *election.Election, poll election.Summary, now time.Time) error {
+	if !awaitsDeadline(poll) || now.Unix() < poll.Deadline || !e.Has(election.KindEnd) {
+		return nil
+	}
+	return fmt.Errorf("the copy's closing time, %s, has passed, so members whose ballots were lost could not vote again: "+
+		"first run 'hustings officer extend', or 'hustings officer end' to close without them", officer.FormatTime(poll.Deadline, time.Local))
 }

@@ -214,6 +214,9 @@ func (c *club) declare(ctx context.Context) error {
 	if _, err := hedge.Retry(ctx, func() ([]*record.Receipt, error) { return self.Board.Entries(ctx, 0, 1, election.KindResult) }); err != nil {
 		return err
 	}
+	if err := c.anchor.noteResult(); err != nil {
+		return err
+	}
 	folder := c.path("record")
 	verify := func() (*audit.Report, error) {
 		return audit.Verify(ctx, folder, audit.Options{Election: c.e.ID.String(), EveryLink: true})

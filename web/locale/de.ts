@@ -64,6 +64,9 @@ export const de: Messages = {
   receiptOnBoard: "Das öffentliche Protokoll enthält diesen Stimmzettel.",
   receiptNotOnBoard:
     "Die Server haben diesen Stimmzettel nicht gezeigt. Bewahren Sie den Beleg auf. Bleibt es dabei, informieren Sie die Wahlleitung.",
+  receiptMissing: "Dieser Stimmzettel wurde nicht gefunden",
+  receiptVoteAgain:
+    "Wenn es Ihrer ist, verwenden Sie Ihren Brief erneut auf dem Gerät, auf dem Sie abgestimmt haben. Solange die Abstimmung läuft, können Sie dann noch einmal abstimmen.",
   receiptOffline:
     "Die Unterschriften beweisen, dass der Stimmzettel gespeichert wurde. Diese Seite erreicht die Server gerade nicht, um auch dort nachzufragen.",
   entry: "Nummer im öffentlichen Protokoll",

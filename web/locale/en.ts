@@ -65,6 +65,9 @@ export const en = {
   receiptOnBoard: "The public record holds this ballot.",
   receiptNotOnBoard:
     "The servers did not show this ballot. Keep the receipt. If this lasts, tell the election officer.",
+  receiptMissing: "This ballot was not found in the public record",
+  receiptVoteAgain:
+    "If it is yours, use your letter again on the device where you voted. You can then vote again, while voting is open.",
   receiptOffline: "Its signatures prove that the ballot was saved. This page cannot reach the servers just now.",
   entry: "Number in the public record",
   ballotFingerprintHelp: "It names this sealed ballot, and will be on your receipt.",

@@ -63,6 +63,9 @@ export const es: Messages = {
   receiptOnBoard: "El registro público contiene esta papeleta.",
   receiptNotOnBoard:
     "Los servidores no han mostrado esta papeleta. Conserve el recibo. Si sigue así, avise a la junta electoral.",
+  receiptMissing: "No se encontró esta papeleta en el registro público",
+  receiptVoteAgain:
+    "Si es la suya, use de nuevo su carta en el dispositivo en el que votó. Podrá votar otra vez mientras la votación siga abierta.",
   receiptOffline:
     "Sus firmas prueban que la papeleta se guardó. Ahora esta página no llega a los servidores para consultarlos también.",
   entry: "Número en el registro público",

@@ -64,6 +64,9 @@ export const fr: Messages = {
   receiptOnBoard: "Le registre public contient ce bulletin.",
   receiptNotOnBoard:
     "Les serveurs n’ont pas montré ce bulletin. Gardez le reçu. Si cela dure, prévenez le responsable de l’élection.",
+  receiptMissing: "Ce bulletin est introuvable dans le registre public",
+  receiptVoteAgain:
+    "Si c’est le vôtre, utilisez à nouveau votre lettre sur l’appareil où vous avez voté. Vous pourrez alors revoter, tant que le vote est ouvert.",
   receiptOffline:
     "Ses signatures prouvent que le bulletin a été enregistré. Pour l’instant, cette page ne peut pas joindre les serveurs pour le leur demander aussi.",
   entry: "Numéro dans le registre public",

@@ -63,6 +63,9 @@ export const pt: Messages = {
   receiptOnBoard: "O registro público contém esta cédula.",
   receiptNotOnBoard:
     "Os servidores não mostraram esta cédula. Guarde o comprovante. Se isso continuar, avise a comissão eleitoral.",
+  receiptMissing: "Esta cédula não foi encontrada no registro público",
+  receiptVoteAgain:
+    "Se ela é sua, use a sua carta de novo no aparelho em que votou. Você poderá votar outra vez enquanto a votação estiver aberta.",
   receiptOffline:
     "As assinaturas provam que a cédula foi guardada. No momento, esta página não consegue falar com os servidores para consultá-los também.",
   entry: "Número no registro público",

@@ -78,6 +78,14 @@ export async function startClub(
         await says(ready);
       }
     },
+    /** Goes on with --accept-risk from the copy that `putBack` leaves in the club's place. */
+    restore(putBack: () => void) {
+      return this.restart(async () => {
+        putBack();
+        await once(start().child, "close");
+        args.push("--accept-risk", /--accept-risk (\d+-\w+)/.exec(said)?.[1] ?? assert.fail(said));
+      });
+    },
     async stop() {
       await halt();
       rmSync(dir, { recursive: true });

@@ -8,6 +8,7 @@ import { isAsSaved, misprints } from "../client/receipt.ts";
 import { equalBytes } from "../protocol/bytes.ts";
 import { spell } from "../protocol/code.ts";
 import { NO_CONTEST } from "../protocol/entry.ts";
+import { isClub } from "../protocol/hosts.ts";
 import { findReceipt } from "../protocol/receipt.ts";
 import { FileForm } from "./forms.tsx";
 import { Busy, Code, Fact, Notice } from "./parts.tsx";
@@ -65,9 +66,10 @@ function Signed({ board, poll, ballot, text }: { board: Board; poll?: Poll; ball
   const missing = answer === "receiptNotOnBoard" && verdict !== "receiptAltered";
   return (
     <div class="stack">
-      <Notice tone={missing ? "warn" : TONES[verdict]} title={t(verdict)}>
+      <Notice tone={missing ? "warn" : TONES[verdict]} title={t(missing ? "receiptMissing" : verdict)}>
         <p>{t(`${verdict}Text`)}</p>
         {answer ? t(answer) : <Busy label="receiptAsking" />}
+        {missing && isClub(manifest) && <p>{t("receiptVoteAgain")}</p>}
       </Notice>
       <dl class="facts">
         <Fact label="receiptElection" wide>

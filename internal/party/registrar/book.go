@@ -75,8 +75,10 @@ type Book struct {
 // folder is what a Book shares with those that As returns.
 type folder struct {
 	dir, keyDir string
-	id          *node.Identity
-	codes       Codes
+	// unlogged holds the restores of a club whose record cannot.
+	unlogged []restore
+	id       *node.Identity
+	codes    Codes
 	// classes maps the id of each class to its index.
 	classes map[string]int
 	lock    io.Closer
@@ -105,6 +107,9 @@ func Open(dir, keyDir string, id *node.Identity) (_ *Book, err error) {
 		b.classes[class.ID] = class.Index
 	}
 	if b.codes, err = NewCodes(id.Election, id.Key); err != nil {
+		return nil, err
+	}
+	if b.unlogged, err = readUnlogged(keyDir, id.Election); err != nil {
 		return nil, err
 	}
 	// Erase takes this lock for itself, as every command of the earlier releases did.

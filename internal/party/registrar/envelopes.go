@@ -50,7 +50,7 @@ func (b *Book) returnCode(c election.Code) string {
 	if !b.id.Election.TakesPaper() {
 		return ""
 	}
-	return paper.NewSaltedCode(b.id, c.Slot, c.Version, c.Class, b.view().salt(c.Slot, c.Version)).Format(b.id.Election)
+	return paper.NewSaltedCode(b.id, c.Slot, c.Version, c.Class, b.salt(c.Slot, c.Version)).Format(b.id.Election)
 }
 
 // RecordEnvelope notes a returned envelope, and returns the number to write on it. If one with the same codes has come before, it returns that one's.

@@ -57,7 +57,7 @@ func (b *Book) RecordEnvelopeAgain(number int, typed []string) (stored int, isNe
 	if err := b.checkLacking([]int{number}); err != nil {
 		return 0, false, err
 	}
-	codes, err := paper.CheckGenuine(b.id, b.view().salt, typed)
+	codes, err := paper.CheckGenuine(b.id, b.salt, typed)
 	if err != nil {
 		return 0, false, err
 	}

@@ -73,7 +73,7 @@ func (b *Book) paperRoll(envelopes []paper.Envelope) (roll paper.Roll, unexplain
 	v := b.view()
 	oldest := map[int]int{}
 	roll = func(slot int) paper.Slot {
-		return paper.Slot{OnRoll: slot < v.Size && !v.isStruck(slot), Claimed: v.claimed(slot), Oldest: oldest[slot], Salts: v.salt}
+		return paper.Slot{OnRoll: slot < v.Size && !v.isStruck(slot), Claimed: v.claimed(slot), Oldest: oldest[slot], Salts: b.salt}
 	}
 	unexplained = map[int]bool{}
 	for _, envelope := range envelopes {

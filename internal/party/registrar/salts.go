@@ -1,15 +1,25 @@
 package registrar
 
 import (
+	"context"
+	"crypto/rand"
 	"crypto/sha256"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
 	"maps"
+	"path/filepath"
 	"slices"
 
 	"hustings/internal/protocol/election"
+	"hustings/internal/server/node"
+	"hustings/internal/util/durable"
 )
 
 // A club that goes on from a copy publishes some slots and versions for a second time, perhaps for other members than
 // those who hold the first codes. So each code is derived with the salt of the last restore entry before its publication.
+// A record before version 6 has no such entry, so the key folder holds what it would.
 
 // A restore is such an entry, with all that this registrar had published before it.
 type restore struct {
@@ -23,8 +33,12 @@ func (v *boardView) noteRestore(x *election.Restore) {
 }
 
 // salt returns that of a code which is published, or is about to be. It is zero for a code from before any restore.
-func (v *boardView) salt(slot, version int) election.Salt {
-	for _, r := range slices.Backward(v.Restores) {
+func (b *Book) salt(slot, version int) election.Salt {
+	restores := b.unlogged
+	if b.id.Election.Has(election.KindRestore) {
+		restores = b.view().Restores
+	}
+	for _, r := range slices.Backward(restores) {
 		if slot >= r.Slots || version > r.Versions[slot] {
 			return r.Salt
 		}
@@ -38,4 +52,58 @@ func (c Codes) salted(salt election.Salt) Codes {
 		c.secret = sha256.Sum256(slices.Concat([]byte("hustings/v6/salted-codes"), c.secret[:], salt[:]))
 	}
 	return c
+}
+
+const saltsVersion = 1
+
+type saltsFile struct {
+	Version  int       `json:"version"`
+	Restores []restore `json:"restores"`
+}
+
+func saltsPath(keyDir string, e *election.Election) string {
+	return filepath.Join(keyDir, e.ID.String()+".salts.json")
+}
+
+func readUnlogged(keyDir string, e *election.Election) ([]restore, error) {
+	path := saltsPath(keyDir, e)
+	data, err := durable.ReadFile(path, maxBoardViewSize)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	if err != nil {
+		return nil, err
+	}
+	var file saltsFile
+	if err := errors.Join(election.RefuseLater(data, saltsVersion), json.Unmarshal(data, &file)); err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return file.Restores, nil
+}
+
+// SaltLaterCodes takes the place of a restore entry, in a record that has none. No book may be open meanwhile.
+func SaltLaterCodes(ctx context.Context, keyDir string, id *node.Identity) error {
+	earlier, err := readUnlogged(keyDir, id.Election)
+	if err != nil {
+		return err
+	}
+	published, err := id.Board.AllEntries(ctx, election.KindRoll, election.KindReissue)
+	if err != nil {
+		return err
+	}
+	next := restore{Versions: map[int]int{}}
+	_, _ = rand.Read(next.Salt[:]) // It never fails.
+	for _, entry := range published {
+		switch x := entry.(type) {
+		case *election.Roll:
+			next.Slots = x.First + x.Keys.Rows
+		case *election.Reissue:
+			next.Versions[x.Slot] = x.Version
+		}
+	}
+	data, err := json.Marshal(saltsFile{saltsVersion, append(earlier, next)})
+	if err != nil {
+		return err
+	}
+	return durable.WriteFile(saltsPath(keyDir, id.Election), data, 0o600)
 }

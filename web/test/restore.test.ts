@@ -1,0 +1,75 @@
+/** A club goes on from a copy, while members' pages hold what the lost machine gave them. */
+import assert from "node:assert/strict";
+import { cpSync, renameSync, rmSync } from "node:fs";
+import { after, test } from "node:test";
+import type { Page } from "playwright-core";
+import { en as board } from "../locale/board/texts.ts";
+import { en } from "../locale/en.ts";
+import { cast, comeBack, device, downloaded, heading, launch, press, reserve, shows } from "./browser.ts";
+import { day, startClub } from "./club.ts";
+import { hustings } from "./cluster.ts";
+
+const ELECTION = `version = 5
+title = "Harbour Club"
+opens = "${day(0)}"
+closes = "${day(3)}"
+closes_by_hand = true
+grace = "2s"
+
+[[contest]]
+id = "board"
+rule = "approval"
+title = "Board"
+seats = 2
+candidate = [{ name = "Alder" }, { name = "Birch" }, { name = "Cedar" }]
+`;
+
+const browser = await launch();
+const club = await startClub({ "election.toml": ELECTION, "members.csv": "id,name\na,Ann\nb,Bo\nc,Cy\n" }, ["--yes"]);
+after(() => Promise.all([browser.close(), club.stop()]));
+
+async function mark(page: Page): Promise<Page> {
+  await press(page, "start");
+  await page.getByRole("checkbox", { name: "Birch" }).check();
+  await press(page, "toReview");
+  return page;
+}
+
+test("after a restore, each member's page ends with exactly one counted ballot", async () => {
+  const links = [await club.link("a"), await club.link("b"), await club.link("c")] as const;
+  const open = async (link: string) => mark(await (await device(browser)).open(link));
+  const [kept, lost, orphaned] = await Promise.all([open(links[0]), open(links[1]), open(links[2])]);
+  await cast(kept);
+  await reserve(lost);
+  await shows(lost, "claimed");
+  await club.restart(() => Promise.resolve(cpSync(club.path(""), club.path("../copy"), { recursive: true })));
+  await cast(lost);
+  const receipt = await downloaded(lost, "downloadReceipt");
+  await reserve(orphaned);
+  await shows(orphaned, "claimed");
+
+  await club.restore(() => {
+    rmSync(club.path(""), { recursive: true });
+    renameSync(club.path("../copy"), club.path(""));
+  });
+  await cast(orphaned);
+  await heading(
+    await kept
+      .context()
+      .newPage()
+      .then((page) => page.goto(links[0]).then(() => page)),
+    en.earlierTitle,
+  );
+  const overview = await (await device(browser)).open(`${club.url}/board`);
+  await overview.getByText(board.riskTitle).waitFor();
+  await overview.locator("input[type=file]").first().setInputFiles(receipt.path);
+  await shows(overview, "receiptMissing");
+  await comeBack(lost);
+  await shows(lost, "lostTitle");
+  await cast(await mark(lost));
+
+  await club.officer("stop");
+  await club.says("Publish ");
+  const report = JSON.parse(await hustings("verify", club.path("record"), "--json")) as Record<string, unknown>;
+  assert.deepEqual([report.claims, report.ballots], [3, 3]);
+});
