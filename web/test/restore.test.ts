@@ -1,6 +1,7 @@
 /** A club goes on from a copy, while members' pages hold what the lost machine gave them. */
 import assert from "node:assert/strict";
-import { cpSync, renameSync, rmSync } from "node:fs";
+import { renameSync, rmSync } from "node:fs";
+import { cp } from "node:fs/promises";
 import { after, test } from "node:test";
 import type { Page } from "playwright-core";
 import { en as board } from "../locale/board/texts.ts";
@@ -42,7 +43,7 @@ test("after a restore, each member's page ends with exactly one counted ballot",
   await cast(kept);
   await reserve(lost);
   await shows(lost, "claimed");
-  await club.restart(() => Promise.resolve(cpSync(club.path(""), club.path("../copy"), { recursive: true })));
+  await club.restart(() => cp(club.path(""), club.path("../copy"), { recursive: true }));
   await cast(lost);
   const receipt = await downloaded(lost, "downloadReceipt");
   await reserve(orphaned);
