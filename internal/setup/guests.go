@@ -2,6 +2,7 @@ package setup
 
 import (
 	"crypto/rand"
+	"crypto/subtle"
 	"errors"
 	"fmt"
 	"path/filepath"
@@ -10,6 +11,7 @@ import (
 	"hustings/internal/party/officer"
 	"hustings/internal/protocol/election"
 	"hustings/internal/server/node"
+	"hustings/internal/server/partykey"
 	"hustings/internal/util/durable"
 )
 
@@ -33,10 +35,29 @@ type guest struct {
 	Restored bool `json:"restored,omitempty"`
 }
 
-func newGuest(party election.Party, name string) guest {
-	g := guest{Party: party, Name: name}
-	rand.Read(g.Secret[:])
-	return g
+// seal completes a secret whose first half is random. The second half lets an officer who has only their key know it for this guest's.
+func (g guest) seal(key *partykey.Key, secret Secret) Secret {
+	const half = secretSize / 2
+	tag := key.Secret(election.Hash{}, fmt.Sprintf("invitation/%x/%s/%s", secret[:half], g.Party.Role, g.Name))
+	copy(secret[half:], tag[:])
+	return secret
+}
+
+func (g guest) wasGiven(key *partykey.Key, secret Secret) bool {
+	sealed := g.seal(key, secret)
+	return subtle.ConstantTimeCompare(sealed[:], secret[:]) == 1
+}
+
+// withSecrets returns the guests, with a new secret for each that has none.
+func withSecrets(key *partykey.Key, guests []guest) []guest {
+	guests = slices.Clone(guests)
+	for i, g := range guests {
+		if g.Secret == (Secret{}) {
+			rand.Read(g.Secret[:])
+			guests[i].Secret = g.seal(key, g.Secret)
+		}
+	}
+	return guests
 }
 
 func (g guest) inDoubt() bool { return g.Reused && !g.Kept }
@@ -58,7 +79,7 @@ func invite(earlier []guest, groups []officer.Group) (guests []guest) {
 			if !slices.Contains(group.Roles, role) {
 				continue
 			}
-			g := newGuest(party, group.Name)
+			g := guest{Party: party, Name: group.Name}
 			if i := slices.IndexFunc(earlier, func(old guest) bool { return old.Party.Role == role && old.Name == group.Name }); i >= 0 {
 				g, g.Party = earlier[i], party
 			}
@@ -108,7 +129,7 @@ func Reinvite(dir string, party election.Party, keep bool) error {
 	case keep:
 		guests[i].Kept = true
 	default:
-		guests[i] = newGuest(party, guests[i].Name)
+		guests[i] = guest{Party: party, Name: guests[i].Name}
 	}
 	return writeGuests(dir, guests)
 }
@@ -121,7 +142,7 @@ func RestoreOfficer(id *node.Identity) error {
 	}
 	for p, card := range id.Election.Parties() {
 		if p.Role != election.Officer {
-			g := newGuest(p, card.Name)
+			g := guest{Party: p, Name: card.Name}
 			g.Card = string(officer.Card{Card: card, Role: p.Role, Address: id.Network.Nodes[p]}.Bytes())
 			g.Key = card.SigningKey
 			g.Restored = true

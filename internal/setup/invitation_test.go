@@ -71,7 +71,7 @@ func TestAStoredFileOfAnotherVersionIsRefused(t *testing.T) {
 
 func FuzzStoredGuests(f *testing.F) {
 	dir := f.TempDir()
-	check(f, writeGuests(dir, []guest{newGuest(election.Party{Role: election.Mixer}, "North")}))
+	check(f, writeGuests(dir, []guest{{Party: election.Party{Role: election.Mixer}, Name: "North"}}))
 	f.Add(must(os.ReadFile(filepath.Join(dir, guestsFile))))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		check(t, os.WriteFile(filepath.Join(dir, guestsFile), data, 0o600))

@@ -71,10 +71,14 @@ func OpenServer(dir string, key *partykey.Key, fixed *node.Identity) (*Server, e
 	if err != nil {
 		return nil, errors.Join(err, lock.Close())
 	}
-	return &Server{
+	s := &Server{
 		Warn: func(error) {}, dir: dir, key: key, lock: lock, guests: guests, fixed: fixed,
 		clocks: map[election.Party]time.Duration{}, limits: map[sender]*rate.Limiter{},
-	}, nil
+	}
+	if err := s.store(withSecrets(key, guests)); err != nil {
+		return nil, errors.Join(err, lock.Close())
+	}
+	return s, nil
 }
 
 // Close frees the folder.
@@ -86,7 +90,7 @@ func (s *Server) Invite(groups []officer.Group, address string) (map[string]Invi
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.fixed == nil {
-		if err := s.store(invite(s.guests, groups)); err != nil {
+		if err := s.store(withSecrets(s.key, invite(s.guests, groups))); err != nil {
 			return nil, err
 		}
 	}
@@ -215,11 +219,11 @@ func (s *Server) invited(handle func(http.ResponseWriter, *http.Request, guest) 
 	}
 }
 
-// secretOf knows a party by its key once the manifest names that, since a restored officer has lost the invitations.
+// secretOf is for a restored officer, who has lost the invitations. It knows a party by its key, and anyone else by their invitation's seal.
 func (s *Server) secretOf(key election.PublicKey, given Secret) Secret {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if i := slices.IndexFunc(s.guests, func(g guest) bool { return g.Restored && g.Key == key }); i >= 0 {
+	if i := slices.IndexFunc(s.guests, func(g guest) bool { return g.Restored && (g.Key == key || g.wasGiven(s.key, given)) }); i >= 0 {
 		return s.guests[i].Secret
 	}
 	return given

@@ -161,6 +161,26 @@ func TestASecondKeyIsRefusedAndShows(t *testing.T) {
 	}
 }
 
+func TestARestoredOfficerStillSeesASecondKey(t *testing.T) {
+	d := newDesk(t)
+	d.fix()
+	t.Chdir(t.TempDir())
+	check(t, RestoreOfficer(d.fixed))
+	restored, listener := must(OpenServer(Folder, d.key, d.fixed)), must(net.Listen("tcp", "127.0.0.1:0"))
+	served := make(chan error)
+	go func() { served <- restored.Serve(t.Context(), listener) }()
+	t.Cleanup(func() { check(t, errors.Join(<-served, restored.Close())) })
+	invitation := d.parties[mixer].invitation
+	invitation.Address = listener.Addr().String()
+	madeUp := invitation
+	madeUp.Secret[0]++
+	wantError(t, newParty(madeUp, "North").ask(t.Context(), "/manifest", nil), "never made it")
+	check(t, CheckReuse(Folder))
+	second := newParty(invitation, "North")
+	wantError(t, second.HandIn(t.Context(), second.card), "HAS BEEN USED")
+	wantError(t, CheckReuse(Folder), "mixer:1 (North) was used by two keys")
+}
+
 func TestAnInvitationAdmitsOnlyItsOwnParty(t *testing.T) {
 	d := newDesk(t)
 	p, ctx := d.parties[mixer], t.Context()

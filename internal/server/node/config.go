@@ -110,10 +110,11 @@ func (c Config) Open(role election.Role) (*Node, error) {
 			return nil, err
 		}
 	}
+	stored := id.Network.Nodes[id.Self].Moved
 	if id.Network, err = id.Network.Move(id.Election, id.Self, id.Key.Signing(), c.Address, time.Now()); err != nil {
 		return nil, err
 	}
-	if err := errors.Join(id.checkSuperseded(), durable.Settle(c.KeyDir)); err != nil {
+	if err := errors.Join(id.checkSuperseded(stored), durable.Settle(c.KeyDir)); err != nil {
 		return nil, err
 	}
 	n := New(id, slog.New(slog.NewJSONHandler(os.Stderr, nil)))

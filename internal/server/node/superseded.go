@@ -48,7 +48,7 @@ func (f Files) IsSuperseded() (bool, error) {
 		id, err = f.Load("")
 	}
 	if err == nil {
-		err = id.checkSuperseded()
+		err = id.checkSuperseded(id.Network.Nodes[id.Self].Moved)
 	}
 	switch {
 	case errors.Is(err, ErrSuperseded):
@@ -72,8 +72,9 @@ func (id *Identity) markSuperseded(moved int64) error {
 	return durable.WriteFile(id.supersededPath(), mark, 0o600)
 }
 
-// checkSuperseded refuses to start a node at addresses that its party is known to have left.
-func (id *Identity) checkSuperseded() error {
+// checkSuperseded refuses to start a node at addresses that its party is known to have left. stored is the number of its last move
+// before this start. If that is the successor's, another node has written the address book, and this one's old flags are no new move.
+func (id *Identity) checkSuperseded(stored int64) error {
 	data, err := durable.ReadFile(id.supersededPath(), maxSupersededSize)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
@@ -84,7 +85,7 @@ func (id *Identity) checkSuperseded() error {
 	if err := errors.Join(election.RefuseLater(data, supersededVersion), json.Unmarshal(data, &mark)); err != nil {
 		return fmt.Errorf("%s: %w", id.supersededPath(), err)
 	}
-	if id.Network.Nodes[id.Self].Moved < mark.Moved {
+	if id.Network.Nodes[id.Self].Moved < mark.Moved || stored == mark.Moved {
 		return fmt.Errorf("%w\nto bring it back here, stop the other machine, and run hustings restore in this folder with the fingerprint and this machine's addresses", id.errSuperseded())
 	}
 	return nil

@@ -165,7 +165,8 @@ func (j *joining) takeOver(ctx context.Context, id *node.Identity, stages *stage
 	case j.Role == election.Custodian:
 		return j.once(ctx, id, custodian.Confirm)
 	}
-	j.say("The officer's commands work here again. If parties have yet to join or to publish the roll, run 'hustings officer setup' too.")
+	j.say("The officer's commands work here again. If parties have yet to join or to publish the roll, run 'hustings officer setup' too.\n" +
+		"This machine does not know whether an invitation was used twice. Before you approve the opening, have every party confirm the fingerprint by phone.")
 	return setup.RestoreOfficer(id)
 }
 
