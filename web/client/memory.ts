@@ -52,6 +52,12 @@ export const acrossReload = new Note(() => sessionStorage, "hustings/v1/reload",
 /** Carries some of a member's codes, never all, to the tab that the next letter's link opens. */
 export const acrossLetters = new Note(() => localStorage, "hustings/v1/letters", NEXT_LETTER_MS);
 
+/** Carries the key of a `Presence` across a reload of one tab. It is written only as the page is left. */
+export const presenceAcrossReload = new Note(() => sessionStorage, "hustings/v1/presence", AWAY_MS);
+
+/** It has a line once every code of the wallet with a tag has come in a link, and so is in this browser's history. */
+export const cameInLinks = (tag: string) => new Note(() => localStorage, `hustings/v1/linked/${tag}`, MONTH_MS);
+
 /** The tag of the member who last said that this device is their own, until any tab is locked by hand. */
 export const ownDevice = new Note(() => localStorage, "hustings/v1/own", MONTH_MS);
 

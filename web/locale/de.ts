@@ -134,7 +134,9 @@ export const de: Messages = {
     "Ihr Stimmzettel ist gespeichert, und Sie müssen nichts mehr tun. Um Ihren Beleg zu sehen, verwenden Sie Ihr Schreiben erneut in diesem Browser.",
   leftUncastTitle: "Sie haben die Seite ohne Stimmabgabe verlassen",
   leftUncastText:
-    "Es wurde kein Stimmzettel gesendet. Ihre Auswahl ist in diesem Browser gesperrt, und nur Ihr Code öffnet sie. Um abzustimmen, verwenden Sie Ihr Schreiben vor dem Ende der Abstimmung erneut.",
+    "Es wurde kein Stimmzettel gesendet. Um abzustimmen, verwenden Sie Ihr Schreiben vor dem Ende der Abstimmung erneut.",
+  leftLinked:
+    "Ihr Link enthält Ihren Code, und der Verlauf dieses Browsers speichert ihn. Löschen Sie auf einem geteilten Gerät jetzt den Verlauf, sonst könnte die nächste Person an Ihrer Stelle abstimmen.",
   leftClaimedText:
     "Um abzustimmen, verwenden Sie Ihr Schreiben vor dem Ende der Abstimmung erneut in diesem Browser. Überall sonst brauchen Sie zusätzlich Ihren Notfallcode.",
   leftClosedText:
@@ -164,7 +166,7 @@ export const de: Messages = {
   start: "Auf einem geteilten Gerät beginnen",
   startOwn: "Auf meinem eigenen Gerät beginnen",
   sharedHelp:
-    "Auf einem geteilten Gerät sperrt sich die Seite, wenn Sie sie für 10 Sekunden verlassen, und manchmal auch beim Neuladen. Dann brauchen Sie wieder Ihr Schreiben.",
+    "Auf einem geteilten Gerät sperrt sich die Seite, wenn Sie sie für 10 Sekunden verlassen, und manchmal auch beim Neuladen. Dann brauchen Sie wieder Ihr Schreiben. Wenn Sie über einen Link gekommen sind, vergisst sie auch Ihre Auswahl.",
   ownDevice: "Das ist mein eigenes Gerät: Die Seite nicht sperren, wenn ich sie verlasse",
 
   contestOf: "Teil {n} von {total}",

@@ -130,8 +130,9 @@ export const en = {
   leftVotedText:
     "Your ballot is saved, and there is nothing more to do. To see your receipt, use your letter again in this browser.",
   leftUncastTitle: "You left without casting a ballot",
-  leftUncastText:
-    "No ballot was sent. Your choices are locked in this browser, and only your code opens them. To vote, use your letter again before voting closes.",
+  leftUncastText: "No ballot was sent. To vote, use your letter again before voting closes.",
+  leftLinked:
+    "Your link holds your code, and this browser’s history keeps it. On a shared device, clear the history now, or the next person could vote in your place.",
   leftClaimedText:
     "To vote, use your letter again in this browser before voting closes. Anywhere else, you also need your recovery code.",
   leftClosedText:
@@ -160,7 +161,7 @@ export const en = {
   start: "Start on a shared device",
   startOwn: "Start on my own device",
   sharedHelp:
-    "On a shared device, the page locks if you leave it for 10 seconds, and may lock if you reload it. You then need your letter again.",
+    "On a shared device, the page locks if you leave it for 10 seconds, and may lock if you reload it. You then need your letter again. If you came by a link, it also forgets your choices.",
   ownDevice: "This is my own device, so do not lock the page when I leave it",
 
   // Marking

@@ -128,8 +128,9 @@ export const es: Messages = {
   leftVotedText:
     "Su papeleta está guardada y no tiene que hacer nada más. Para ver su recibo, use de nuevo su carta en este navegador.",
   leftUncastTitle: "Ha salido sin depositar su papeleta",
-  leftUncastText:
-    "No se ha enviado ninguna papeleta. Sus opciones quedan bloqueadas en este navegador y solo su código las abre. Para votar, use de nuevo su carta antes del cierre.",
+  leftUncastText: "No se ha enviado ninguna papeleta. Para votar, use de nuevo su carta antes del cierre.",
+  leftLinked:
+    "Su enlace contiene su código, y el historial de este navegador lo conserva. En un dispositivo compartido, borre el historial ahora, o la siguiente persona podría votar en su lugar.",
   leftClaimedText:
     "Para votar, use de nuevo su carta en este navegador antes del cierre. En cualquier otro necesita además su código de recuperación.",
   leftClosedText:
@@ -158,7 +159,7 @@ export const es: Messages = {
   start: "Empezar en un dispositivo compartido",
   startOwn: "Empezar en mi propio dispositivo",
   sharedHelp:
-    "En un dispositivo compartido, la página se bloquea si pasa 10 segundos fuera de ella, y puede bloquearse si la recarga. Entonces vuelve a pedir su carta.",
+    "En un dispositivo compartido, la página se bloquea si pasa 10 segundos fuera de ella, y puede bloquearse si la recarga. Entonces vuelve a pedir su carta. Si llegó por un enlace, también olvida sus opciones.",
   ownDevice: "Este dispositivo es mío: no bloquear la página cuando salga de ella",
 
   contestOf: "Parte {n} de {total}",

@@ -131,8 +131,9 @@ export const fr: Messages = {
   leftVotedText:
     "Votre bulletin est enregistré, et vous n’avez plus rien à faire. Pour voir votre reçu, réutilisez votre courrier dans ce navigateur.",
   leftUncastTitle: "Vous avez quitté la page sans déposer de bulletin",
-  leftUncastText:
-    "Aucun bulletin n’a été envoyé. Vos choix sont verrouillés dans ce navigateur, et seul votre code y donne accès. Pour voter, réutilisez votre courrier avant la clôture.",
+  leftUncastText: "Aucun bulletin n’a été envoyé. Pour voter, réutilisez votre courrier avant la clôture.",
+  leftLinked:
+    "Votre lien contient votre code, et l’historique de ce navigateur le conserve. Sur un appareil partagé, effacez l’historique maintenant, sinon la personne suivante pourrait voter à votre place.",
   leftClaimedText:
     "Pour voter, réutilisez votre courrier dans ce navigateur avant la clôture. Partout ailleurs, il vous faut aussi votre code de secours.",
   leftClosedText:
@@ -162,7 +163,7 @@ export const fr: Messages = {
   start: "Commencer sur un appareil partagé",
   startOwn: "Commencer sur mon propre appareil",
   sharedHelp:
-    "Sur un appareil partagé, la page se verrouille si vous la quittez pendant 10 secondes, et peut se verrouiller si vous la rechargez. Elle redemande alors votre courrier.",
+    "Sur un appareil partagé, la page se verrouille si vous la quittez pendant 10 secondes, et peut se verrouiller si vous la rechargez. Elle redemande alors votre courrier. Si vous avez ouvert un lien, elle oublie aussi vos choix.",
   ownDevice: "Cet appareil est à moi : ne pas verrouiller la page quand je la quitte",
 
   contestOf: "Partie {n} sur {total}",

@@ -129,8 +129,9 @@ export const pt: Messages = {
   leftVotedText:
     "A sua cédula está guardada e não há mais nada a fazer. Para ver o seu comprovante, use a sua carta de novo neste navegador.",
   leftUncastTitle: "Você saiu sem depositar a cédula",
-  leftUncastText:
-    "Nenhuma cédula foi enviada. As suas escolhas estão bloqueadas neste navegador, e só o seu código as abre. Para votar, use a sua carta de novo antes do encerramento.",
+  leftUncastText: "Nenhuma cédula foi enviada. Para votar, use a sua carta de novo antes do encerramento.",
+  leftLinked:
+    "O seu link contém o seu código, e o histórico deste navegador o guarda. Em um aparelho compartilhado, apague o histórico agora, ou a próxima pessoa poderá votar no seu lugar.",
   leftClaimedText:
     "Para votar, use a sua carta de novo neste navegador antes do encerramento. Em qualquer outro, você também precisa do seu código de recuperação.",
   leftClosedText:
@@ -160,7 +161,7 @@ export const pt: Messages = {
   start: "Começar em um aparelho compartilhado",
   startOwn: "Começar no meu próprio aparelho",
   sharedHelp:
-    "Em um aparelho compartilhado, a página se bloqueia se você sair dela por 10 segundos, e pode se bloquear se for recarregada. Ela então pede a sua carta de novo.",
+    "Em um aparelho compartilhado, a página se bloqueia se você sair dela por 10 segundos, e pode se bloquear se for recarregada. Ela então pede a sua carta de novo. Se você veio por um link, ela também esquece as suas escolhas.",
   ownDevice: "Este aparelho é meu: não bloquear a página quando eu sair dela",
 
   contestOf: "Parte {n} de {total}",

@@ -173,7 +173,7 @@ test("tabs share one ballot, and locking or erasing in one clears the others", a
   const frozen = await context.newPage();
   await frozen.addInitScript(() => addEventListener("storage", (event) => event.stopImmediatePropagation()));
   await frozen.goto(link);
-  await press(frozen, "continue");
+  await mark(frozen);
   const watching = await context.open(link);
   await shows(watching, "resumed");
   other = await context.open(link);

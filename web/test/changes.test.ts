@@ -5,7 +5,7 @@ import { en } from "../locale/en.ts";
 import { startCluster } from "./cluster.ts";
 import { until } from "./engines.ts";
 import { startLines, type Fate, type Line } from "./line.ts";
-import { startReaders, STEPS, type Reader } from "./reader.ts";
+import { OWN_STEPS, startReaders, STEPS, type Reader } from "./reader.ts";
 
 const [cluster, readers] = await Promise.all([startCluster(), startReaders()]);
 await cluster.next();
@@ -82,7 +82,7 @@ test("a member is told before Cast that few have voted, also after an early clai
   await each(async ({ shows, visit, press, line }) => {
     await shows("fewTitle");
     await visit();
-    await press(en.continue, en.toReview);
+    await press(...STEPS);
     await shows("fewTitle");
     assert.ok(!line().log.some(({ url }) => url.includes("slot")));
   });
@@ -165,7 +165,7 @@ test("a ballot that has left is final, needs no replica, and its member is told 
 });
 
 test("a ballot that was saved unknown to its member, before a change, gives its receipt at the next visit", async () => {
-  const each = await arrive();
+  const each = await arrive(OWN_STEPS);
   const fingerprints = new Map<unknown, string>();
   await each(async ({ fact, setLine, press, awaitRequests, reopen }) => {
     fingerprints.set(fact, await fact("ballotFingerprint"));

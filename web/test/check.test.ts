@@ -261,7 +261,7 @@ test("a receipt keeps its date and its download in a new tab", async () => {
   assert.equal(await fact(later, "receiptDate"), date);
   await press(later, "forget");
   await shows(later, "forgottenText");
-  assert.doesNotMatch(JSON.stringify(await context.storageState()), /v1\/(receipt|used|own)/);
+  assert.doesNotMatch(JSON.stringify(await context.storageState()), /v1\/(receipt|used|own|linked)/);
 
   await press(later, "startAgain");
   await press(later, "receiptTitle");

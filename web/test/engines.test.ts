@@ -126,7 +126,7 @@ for (const [name, startEngine] of Object.entries(ENGINES)) {
       await engine.reopen(link);
       await shows("startClaimed");
       await setWait("longest");
-      await press(en.continue, en.toReview, en.cast);
+      await press(...STEPS, en.cast);
       await waiting();
     });
   });

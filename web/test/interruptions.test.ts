@@ -37,7 +37,7 @@ test("no slot is spent while no ballot can be saved", async () => {
 
 test("a Cast that stalled before its credential is not sent for a candidate who has since withdrawn", async () => {
   const member = perEngine(() => cluster.member());
-  const steps = [en.start, "Old Harbour Pilots", ...STEPS.slice(1)];
+  const steps = [en.startOwn, "Old Harbour Pilots", ...STEPS.slice(1)];
   await each(async (reader) => {
     await reader.reopen(member(reader).link);
     await reader.press(...steps);

@@ -189,7 +189,7 @@ test("Cast shows the recovery code at once, and another device does not call a b
     await shows("leftClaimedText");
     await lacks(code);
     await reopen(elsewhere(link));
-    await press(en.continue, en.toReview);
+    await press(...STEPS);
   });
   for (const party of INTAKES) await cluster.restart(party);
   await each(async ({ press, shows }) => {
@@ -246,7 +246,7 @@ test("nothing of a check outlives its member's turn", () =>
 
 test("a member who comes back is told why the page is locked, and only they return to their step", () =>
   each(async (reader) => {
-    const { reopen, follow, press, shows, fill } = reader;
+    const { reopen, follow, press, shows } = reader;
     const [first, second] = [cluster.member(), cluster.member()];
     async function lookAtTheBoardAndReturnAs({ codes }: typeof first) {
       await reader.putClockBack();
@@ -254,10 +254,10 @@ test("a member who comes back is told why the page is locked, and only they retu
       await shows("publicBoard", "h1");
       await reader.back();
       await shows("welcomeAway");
-      for (const [i, code] of codes.entries()) await fill(`Voting code ${i + 1}`, code);
-      await press(en.continue);
+      await reader.typeCodes(codes);
     }
-    await reopen(first.link);
+    await reopen(cluster.page);
+    await reader.typeCodes(first.codes);
     await press(...STEPS);
     await shows("reviewTitle", "h1");
     await lookAtTheBoardAndReturnAs(first);
@@ -478,7 +478,7 @@ test("a page that stops a Cast while it is hidden, and then locks, says that the
     await shows("notCastHere", "h1");
     await shows("leftStoppedText");
     await reader.reopen(links.get(reader) ?? "");
-    await press(en.changedRead, en.continue, en.toReview, en.cast);
+    await press(en.changedRead, ...STEPS, en.cast);
     await shows("savedText");
     await press(en.leave);
     await shows("leftVotedText");

@@ -7,6 +7,9 @@ import { ENGINES, until, type Engine } from "./engines.ts";
 /** The steps from the first screen of the test cluster's ballot to the review. */
 export const STEPS = [en.start, "Saltmarsh Pilots", en.next, "Ice Plant", en.next, "For", en.toReview];
 
+/** The same on the member's own device, where their marks outlast the tab. */
+export const OWN_STEPS = [en.startOwn, ...STEPS.slice(1)];
+
 const CONTROLS = "a, button, label, summary";
 
 type Point = [x: number, y: number];
@@ -158,6 +161,28 @@ export function readerOf(engine: Engine) {
     },
     fill,
     fact,
+    typeCodes: async (codes: readonly string[]) => {
+      for (const [i, code] of codes.entries()) await fill(`Voting code ${i + 1}`, code);
+      await pressOne(en.continue);
+    },
+    /** Tells the page that it has been hidden for some time. One that was `frozen` is in view again, and any other once it is `seen`. */
+    beAway: (frozen: boolean, milliseconds = 11_000) =>
+      run(
+        (frozen, milliseconds) => {
+          const see = (value: string) => {
+            Object.defineProperty(document, "visibilityState", { value, configurable: true });
+            document.dispatchEvent(new Event("visibilitychange"));
+          };
+          const { Date } = window;
+          const now = Date.now.bind(Date);
+          see("hidden");
+          Date.now = () => now() + milliseconds;
+          if (frozen) see("visible");
+          else addEventListener("seen", () => see("visible"));
+        },
+        frozen,
+        milliseconds,
+      ),
     /** Claims from the review of a poll that closes by hand, and returns the recovery code. */
     reserve: async () => {
       await pressOne(en.reserveTitle);

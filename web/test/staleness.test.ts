@@ -3,7 +3,7 @@ import { after, test } from "node:test";
 import { en } from "../locale/en.ts";
 import { startCluster } from "./cluster.ts";
 import { until } from "./engines.ts";
-import { startReaders, STEPS, type Reader } from "./reader.ts";
+import { OWN_STEPS, startReaders, STEPS, type Reader } from "./reader.ts";
 
 const [cluster, { each, quit }] = await Promise.all([startCluster(), startReaders()]);
 after(() => Promise.all([quit(), cluster.stop()]));
@@ -76,7 +76,7 @@ test("Lock and leave also locks a tab that has just gone to another page", () =>
   each(async ({ reopen, open, tab, press, follow, back, shows, run }) => {
     const { link } = cluster.member();
     await reopen(link);
-    await press(...STEPS);
+    await press(...OWN_STEPS);
     await run(() => {
       // However busy the machine, the member is back within the time that a reload may take.
       const set = Reflect.get(Storage.prototype, "setItem");

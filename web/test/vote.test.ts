@@ -305,7 +305,7 @@ test("a closed tab or a lost reply at any step loses nothing, and only a checked
   };
 
   let page = await context.open(link);
-  await start(page);
+  await press(page, "startOwn");
   await page.getByRole("button", { name: "Saltmarsh Pilots", exact: true }).click();
   await press(page, "next");
   page = await reopen(page);
@@ -531,7 +531,12 @@ test("on a shared computer the next person learns nothing, and can vote", async 
   const context = await device(browser);
   const stored = async () => JSON.stringify(await context.storageState({ indexedDB: true }));
   const first = cluster.member();
-  const page = await context.open(first.link);
+  const page = await context.open(cluster.page);
+  async function typeFirst() {
+    await page.getByLabel("Voting code 1").fill(first.codes.join(" "));
+    await press(page, "continue");
+  }
+  await typeFirst();
   await mark(page);
   const recoveryCode = await reserve(page);
   await shows(page, "claimed");
@@ -562,7 +567,8 @@ test("on a shared computer the next person learns nothing, and can vote", async 
   await shows(page, "forgottenText");
   assert.equal(await items(), before, "all of the second member's is erased, and none of the first's");
 
-  await page.goto(first.link);
+  await press(page, "startAgain");
+  await typeFirst();
   await shows(page, "resumed");
   await press(page, "continue");
   await press(page, "toReview");
@@ -599,7 +605,7 @@ test("a member goes on while the replica that served the page, another, two issu
   const context = await device(browser);
   const { link } = cluster.member();
   const page = await context.open(link);
-  await start(page);
+  await press(page, "startOwn");
   await page.getByRole("button", { name: "Saltmarsh Pilots", exact: true }).click();
   await press(page, "next");
   await page.getByRole("checkbox", { name: "Ice Plant" }).check();

@@ -1,7 +1,7 @@
 /** A member's visit. It chooses the screen from how their vote stands, the poll's phase and their place. */
 import { useLayoutEffect, useMemo, useState } from "preact/hooks";
 import type { Board } from "../client/board.ts";
-import { castOutcome, receiptNote } from "../client/memory.ts";
+import { cameInLinks, castOutcome, receiptNote } from "../client/memory.ts";
 import { Voter } from "../client/voter.ts";
 import type { Code } from "../protocol/code.ts";
 import { Action, Busy, Dialog, Icon, Notice } from "../ui/parts.tsx";
@@ -37,18 +37,26 @@ interface VisitProps {
   codes: readonly Code[];
   live: LivePoll;
   device: Device;
+  /** Whether every code came in a link, which the browser's history keeps. */
+  linked: boolean;
   /** Whether someone other than the member may now be looking. */
   unattended: boolean;
   onStage: (stage: Stage) => void;
   onLeave: (farewell: Farewell) => void;
 }
 
-export function Visit({ board, codes, live, device, unattended, onStage, onLeave }: VisitProps) {
+export function Visit({ board, codes, live, device, linked, unattended, onStage, onLeave }: VisitProps) {
   const { t } = useText();
   const { poll } = live;
   const life = useMemo(() => new AbortController(), []);
   useLayoutEffect(() => () => life.abort(), []);
   const voter = useMemo(() => new Voter(board, codes, life.signal), []);
+  useLayoutEffect(() => {
+    if (linked) cameInLinks(voter.tag).write(["linked"]);
+  }, [linked]);
+  const inHistory = linked || cameInLinks(voter.tag).read().length > 0;
+  const exposed = inHistory && !device.own;
+  useLayoutEffect(() => voter.setExposed(exposed), [exposed]);
   const { place, go, restart } = useNavigation(voter.tag);
   const vote = useVote(voter, live);
   usePreload(voter, poll?.phase);
@@ -74,6 +82,7 @@ export function Visit({ board, codes, live, device, unattended, onStage, onLeave
   const [leaving, setLeaving] = useState(false);
   const holding = voter.claimed && !saved && !over;
   function leave() {
+    voter.setExposed(inHistory);
     const uncast = standing.is === "marking" || standing.is === "casting";
     // This tab may not have heard of another's Cast yet.
     const unconfirmed = voter.unconfirmed || castOutcome(voter.tag).read()[0] === "unconfirmed";
@@ -86,6 +95,7 @@ export function Visit({ board, codes, live, device, unattended, onStage, onLeave
         forgetCopy(); // A browser allows this only in the tap itself.
         voter.forget().then(() => {
           receiptNote(voter.tag).write([]);
+          cameInLinks(voter.tag).write([]);
           eraseNoteOfUse(board.election, codes);
           onLeave("erased");
         }, leave);

@@ -1,0 +1,69 @@
+/** The marks that a member has made so far. */
+import type { Election } from "../protocol/manifest.ts";
+import { Layout, type Marks } from "../protocol/marks.ts";
+import { Presence } from "./presence.ts";
+import type { Wallet } from "./wallet.ts";
+
+export class Draft {
+  /** Whether any press of Cast in the wallet may come from an earlier visit, and this visit may be someone else's. */
+  inherited = false;
+  /** It packs the marks of every contest as one number, so that their size tells nothing. */
+  readonly layout: Layout;
+  /** Whether the next person at this browser could open the wallet. The marks then last only while the member stays. */
+  private exposed = false;
+  private loaded = false;
+  private readonly blank: Marks;
+  private readonly plainSize: number;
+  private readonly presence: Presence;
+
+  constructor(
+    { shapes }: Election,
+    private readonly wallet: Wallet,
+    signal: AbortSignal,
+  ) {
+    this.layout = new Layout(shapes);
+    this.blank = shapes.map(() => []);
+    this.plainSize = this.layout.pack(this.blank).length;
+    this.presence = new Presence(wallet.tag(), signal);
+  }
+
+  /** Follows a load of the wallet. */
+  async load(): Promise<void> {
+    if (this.wallet.get("receipt")) return;
+    const sealed = this.sealed();
+    this.inherited = sealed ? !(await this.presence.find(sealed)) : this.exposed;
+    if (this.loaded) return;
+    this.loaded = true;
+    await this.storeAsDue();
+  }
+
+  marks(): Marks {
+    const packed = this.packed();
+    return (packed && this.layout.unpack(packed)) ?? this.blank;
+  }
+
+  keep(marks: Marks): Promise<void> {
+    const packed = this.layout.pack(marks);
+    return this.wallet.put(["draft", this.exposed ? this.presence.seal(packed) : packed]);
+  }
+
+  setExposed(exposed: boolean): Promise<void> {
+    this.exposed = exposed;
+    return this.storeAsDue();
+  }
+
+  /** Seals the stored marks if the wallet is exposed, and unseals them if it is not. */
+  private async storeAsDue(): Promise<void> {
+    if (this.packed() && this.exposed !== !!this.sealed()) await this.keep(this.marks());
+  }
+
+  private packed(): Uint8Array | undefined {
+    const sealed = this.sealed();
+    return sealed ? this.presence.open(sealed) : this.wallet.get("draft");
+  }
+
+  private sealed(): Uint8Array | undefined {
+    const stored = this.wallet.get("draft");
+    return stored?.length === this.plainSize ? undefined : stored;
+  }
+}

@@ -1,0 +1,92 @@
+/**
+ * A key that lasts only while a member is at the page. The history of a shared browser keeps their links, and so opens
+ * their wallet. What the next person must not see is therefore stored under this key too.
+ *
+ * Tabs pass it on in the name of a Web Lock, which the browser keeps in memory, and drops when the tab ends in any way.
+ */
+import { xchacha20poly1305 } from "@noble/ciphers/chacha.js";
+import { managedNonce } from "@noble/ciphers/utils.js";
+import { randomBytes } from "@noble/hashes/utils.js";
+import { fromHex, hex } from "../protocol/bytes.ts";
+import { AWAY_MS, lastLock, presenceAcrossReload } from "./memory.ts";
+
+/** A page without HTTPS has none. Its other tabs then start with no marks. */
+const webLocks = () => navigator.locks as LockManager | undefined;
+
+const cipher = (key: string) => managedNonce(xchacha20poly1305)(fromHex(key));
+
+function decrypt(key: string, sealed: Uint8Array): Uint8Array | undefined {
+  try {
+    return cipher(key).decrypt(sealed);
+  } catch {
+    return undefined; // It was sealed under another key.
+  }
+}
+
+export class Presence {
+  /** The one whose key this tab last used. */
+  private static latest?: Presence;
+  private key = hex(randomBytes(32));
+  private readonly prefix: string;
+  private withdraw?: () => void;
+
+  /** The key is for the visit with a tag, and goes when `signal` ends. */
+  constructor(
+    tag: string,
+    private readonly signal: AbortSignal,
+  ) {
+    this.prefix = `hustings/v1/presence/${tag}/${lastLock.read().join()}`;
+  }
+
+  /** Must be called as the page is left, before the visit ends. */
+  static keepForReload(): void {
+    const { latest } = Presence;
+    if (latest && !latest.signal.aborted) presenceAcrossReload.write([latest.offerUntil(Date.now() + AWAY_MS)]);
+  }
+
+  seal(bytes: Uint8Array): Uint8Array {
+    if (!this.withdraw) this.share();
+    return cipher(this.key).encrypt(bytes);
+  }
+
+  open(sealed: Uint8Array): Uint8Array | undefined {
+    return decrypt(this.key, sealed);
+  }
+
+  /** Takes over the key that opens some bytes, from another tab or from before a reload. It tells whether there is one. */
+  async find(sealed: Uint8Array): Promise<boolean> {
+    if (this.open(sealed)) return true;
+    const locks = await webLocks()?.query().catch(console.warn);
+    const offers = [...presenceAcrossReload.read(), ...(locks?.held ?? []).map(({ name = "" }) => name)];
+    for (const [prefix, key = "", until] of offers.map((offer) => offer.split(" "))) {
+      if (prefix !== this.prefix || Date.now() >= Number(until) || !decrypt(key, sealed)) continue;
+      this.key = key;
+      presenceAcrossReload.write([]);
+      this.share();
+    }
+    return !!this.open(sealed);
+  }
+
+  private share(): void {
+    const { signal } = this;
+    if (signal.aborted) return;
+    Presence.latest = this;
+    if (!this.withdraw) {
+      document.addEventListener("visibilitychange", () => this.share(), { signal });
+      signal.addEventListener("abort", () => this.withdraw?.());
+    }
+    const withdrawLast = this.withdraw;
+    const withdrawn = new Promise<void>((resolve) => (this.withdraw = resolve));
+    const hold = () => {
+      withdrawLast?.();
+      return withdrawn;
+    };
+    // A hidden tab may be frozen before it can lock itself.
+    const until = document.visibilityState === "hidden" ? Date.now() + AWAY_MS : Infinity;
+    webLocks()?.request(this.offerUntil(until), { mode: "shared" }, hold).catch(console.warn);
+  }
+
+  private offerUntil(time: number): string {
+    return `${this.prefix} ${this.key} ${time}`;
+  }
+}
