@@ -38,13 +38,16 @@ export function announceChange(): void {
   lastChange.write(fresh());
 }
 
-/** Makes every other tab forget the codes that it holds. */
-export function lockOtherTabs(): void {
-  lastLock.write(fresh());
+/** Makes every other tab forget the codes that it holds. If the member leaves a cast, `casting` is the tag of their visit. */
+export function lockOtherTabs(casting = ""): void {
+  lastLock.write([...fresh(), casting]);
 }
 
 /** Calls `listener` when a tab locks from now on. Storage that has merely been cleared is no lock. */
-export function onLock(listener: () => void, signal: AbortSignal): void {
+export function onLock(listener: (casting?: string) => void, signal: AbortSignal): void {
   const [before] = lastLock.read();
-  onChange(() => (lastLock.read()[0] ?? before) !== before && listener(), signal);
+  onChange(() => {
+    const [latest = before, casting] = lastLock.read();
+    if (latest !== before) listener(casting);
+  }, signal);
 }

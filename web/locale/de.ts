@@ -149,6 +149,11 @@ export const de: Messages = {
   forgottenText:
     "Diese Seite hat Ihre Daten gelöscht. Löschen Sie auf einem gemeinsam genutzten Computer auch den Verlauf und die Downloads des Browsers.",
   startAgain: "Zum Anfang",
+  whoseTitle: "Ist das Ihr Code?",
+  whoseText:
+    "Dieser Tab wurde schon benutzt. Fahren Sie nur fort, wenn der Code in Ihrem Schreiben so endet wie hier gezeigt.",
+  whoseMine: "Ja, das ist meiner",
+  whoseOther: "Nein, ich habe einen anderen",
   startTitle: "Sie können jetzt abstimmen",
   startText:
     "Ihre Auswahl wird erst gesendet, wenn Sie „Stimmzettel abgeben“ drücken. Bis dahin können Sie aufhören und auf jedem Gerät neu beginnen.",

@@ -145,6 +145,10 @@ export const en = {
   forgottenText:
     "This page has erased your details. On a shared computer, also clear the browser’s history and downloads.",
   startAgain: "Go to the start",
+  whoseTitle: "Is this your voting code?",
+  whoseText: "This tab was in use earlier. Go on only if the code in your letter ends as shown here.",
+  whoseMine: "Yes, it is mine",
+  whoseOther: "No, I have another code",
   startTitle: "You can vote now",
   startText: "Your choices are not sent until you press Cast. Until then you can stop, and start again on any device.",
   startClaimed:

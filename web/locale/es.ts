@@ -142,6 +142,10 @@ export const es: Messages = {
     "Pulsó «Depositar mi papeleta», pero la página tuvo que detenerse y ahora está bloqueada. Use de nuevo su carta en este navegador para ver el motivo y votar si aún hay tiempo.",
   forgottenText: "La página ha borrado sus datos. En un equipo compartido, borre también el historial y las descargas.",
   startAgain: "Ir al inicio",
+  whoseTitle: "¿Es este su código de votación?",
+  whoseText: "Esta pestaña ya se ha usado. Continúe solo si el código de su carta termina como se muestra aquí.",
+  whoseMine: "Sí, es el mío",
+  whoseOther: "No, tengo otro código",
   startTitle: "Ya puede votar",
   startText:
     "Sus opciones no se envían hasta que pulse Depositar. Hasta entonces puede parar y empezar de nuevo en cualquier dispositivo.",

@@ -146,6 +146,10 @@ export const fr: Messages = {
   forgottenText:
     "Cette page a effacé vos données. Sur un ordinateur partagé, effacez aussi l’historique et les téléchargements du navigateur.",
   startAgain: "Revenir au début",
+  whoseTitle: "Est-ce votre code de vote ?",
+  whoseText: "Cet onglet a déjà servi. Continuez seulement si le code de votre courrier se termine comme indiqué ici.",
+  whoseMine: "Oui, c’est le mien",
+  whoseOther: "Non, j’ai un autre code",
   startTitle: "Vous pouvez voter",
   startText:
     "Vos choix ne sont envoyés que lorsque vous déposez votre bulletin. D’ici là, vous pouvez vous arrêter, et recommencer sur n’importe quel appareil.",

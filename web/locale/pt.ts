@@ -144,6 +144,10 @@ export const pt: Messages = {
   forgottenText:
     "Esta página apagou os seus dados. Em um computador compartilhado, apague também o histórico e os downloads do navegador.",
   startAgain: "Ir para o início",
+  whoseTitle: "Este é o seu código de votação?",
+  whoseText: "Esta aba já foi usada. Continue somente se o código da sua carta terminar como aparece aqui.",
+  whoseMine: "Sim, é o meu",
+  whoseOther: "Não, tenho outro código",
   startTitle: "Você já pode votar",
   startText:
     "As suas escolhas só são enviadas quando você deposita a cédula. Até lá, você pode parar e recomeçar em qualquer aparelho.",

@@ -143,6 +143,26 @@ test("after a claim whose answer was lost, and then a change, the latest marks a
   });
 });
 
+test("a first claim whose answer comes late does not vouch for what has changed meanwhile", async () => {
+  const each = await arrive();
+  await each(async ({ setLine, press, awaitRequests }) => {
+    setLine({ claims: "unheard" });
+    await press(en.cast);
+    await awaitRequests("claims", "unheard");
+  });
+  await correct();
+  await each(async ({ run, setLine, says, count }) => {
+    await run(() => {
+      const { Date } = window;
+      const now = Date.now.bind(Date);
+      Date.now = () => now() + 40_000;
+    });
+    setLine({});
+    await says(`sell ferry ${entries - 1}`, DIALOG);
+    assert.equal(count("ballots", "passed"), 0);
+  });
+});
+
 test("a ballot that has left is final, needs no replica, and its member is told of a later withdrawal", async () => {
   const each = await arrive([en.start, "Old Harbour Pilots", ...STEPS.slice(1)]);
   await each(async ({ setLine, press, awaitRequests }) => {

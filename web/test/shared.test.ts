@@ -1,6 +1,7 @@
 /** What the next person at a shared browser gets from the links in its history. */
 import { after, test } from "node:test";
 import { en } from "../locale/en.ts";
+import { at } from "../protocol/lists.ts";
 import { startReaders, STEPS, type Reader } from "./reader.ts";
 import { startVenue } from "./venue.ts";
 
@@ -75,4 +76,28 @@ test("a page without Web Locks, as over plain HTTP, still votes", () =>
     await reader.setWait("none");
     await reader.press(...STEPS, en.cast);
     await reader.fact("checkCode");
+  }));
+
+test("the next member of a household does not land in the last one's visit", () =>
+  each(async (reader) => {
+    const [ann, bob] = [cluster.member(), cluster.member()];
+    async function annStarts() {
+      await reader.typeCodes(ann.codes);
+      await reader.shows("startTitle");
+    }
+    await reader.reopen(cluster.page);
+    await annStarts();
+    await reader.press(en.startOwn);
+    await reader.reload(); // This is what Chromium makes of an address that Bob types again.
+    await reader.says(`…${at(ann.codes, 0).slice(-4)}`);
+    await reader.press(en.whoseOther);
+    await reader.shows("welcomeTitle");
+
+    await reader.reopen(cluster.page);
+    await annStarts();
+    await reader.follow(`${cluster.page}&c=${at(bob.codes, 0)}`);
+    await reader.shows("welcomeMoreTitle");
+    await reader.putClockBack();
+    await reader.reload();
+    await reader.shows("welcomeTitle");
   }));

@@ -234,9 +234,16 @@ test("a page that locks with a Cast unsent says that the ballot may not be saved
       await press(en.leave);
       await shows("leftUncastTitle");
       await tab(0);
-      await shows("leftUnconfirmedTitle");
+      await reader.waitFor(
+        "the recovery code to go",
+        (words) => !document.body.innerText.includes(words),
+        en.recoveryText,
+      );
+      await shows("castingTitle");
     }),
   );
+  // Another member's lock has not stopped the cast.
+  await each(({ shows }) => shows("leftVotedText"));
 });
 
 test("a Cast whose storage is evicted during an outage still ends in its receipt", async () => {

@@ -3,7 +3,7 @@ import type { ComponentChildren } from "preact";
 import { useLayoutEffect, useMemo, useState } from "preact/hooks";
 import type { Arrival, Board } from "../client/board.ts";
 import { publicFragment, readLink, type Link } from "../client/link.ts";
-import { acrossReload, chosenLanguage, lastLock } from "../client/memory.ts";
+import { acrossReload, chosenLanguage, lastLock, ownCodes } from "../client/memory.ts";
 import { HOME, rank } from "../client/route.ts";
 import { hex } from "../protocol/bytes.ts";
 import { spell } from "../protocol/code.ts";
@@ -21,6 +21,7 @@ import { Wording } from "./wording.tsx";
 export function takeLink(): Link {
   const link = readLink(location.hash);
   if (link.codes.length > 0 || link.check) history.replaceState(null, "", publicFragment(link));
+  if (link.codes.length > 0) ownCodes.write([]); // The link may be another member's.
   const [election, lock, ...held] = acrossReload.read();
   acrossReload.write([]);
   const lockedSince = (lastLock.read()[0] ?? lock) !== lock;

@@ -28,6 +28,7 @@ interface CastingProps {
   waitMs?: number;
   /** After the close, the issuers and intake nodes may have gone for good, and only the board can say what was saved. */
   closed: boolean;
+  locked: boolean;
   onLeave: () => void;
 }
 
@@ -46,7 +47,7 @@ function NoReceipt({ vote, onLeave }: Pick<CastingProps, "vote" | "onLeave">) {
   );
 }
 
-export function Casting({ vote, queued, claiming, waitMs, closed, onLeave }: CastingProps) {
+export function Casting({ vote, queued, claiming, waitMs, closed, locked, onLeave }: CastingProps) {
   const { t } = useText();
   useTicks(100);
   const began = useMemo(() => performance.now(), [waitMs]);
@@ -77,7 +78,7 @@ export function Casting({ vote, queued, claiming, waitMs, closed, onLeave }: Cas
           )}
         </div>
       </div>
-      {!closed && (
+      {!closed && !locked && (
         <div class="card">
           <RecoveryCode voter={vote.voter} />
         </div>

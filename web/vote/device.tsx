@@ -8,12 +8,15 @@ import { onChange } from "../client/tabs.ts";
 import { Wallet } from "../client/wallet.ts";
 import type { Election } from "../protocol/manifest.ts";
 import type { TypedCode } from "../ui/code.ts";
-import { Action } from "../ui/parts.tsx";
+import { Action, Code } from "../ui/parts.tsx";
 import { useText } from "../ui/text.tsx";
 import { useListeners } from "../ui/watch.ts";
+import { Message } from "./screen.tsx";
 import { completeSet } from "./welcome.tsx";
 
 export interface Device {
+  /** The tag of the visit that is open, if one is. */
+  readonly tag?: string;
   readonly own: boolean;
   readonly setOwn: (own: boolean) => void;
 }
@@ -26,6 +29,23 @@ export function keptCodes(election: Election): TypedCode[] | undefined {
   if (codes && ownDevice.read()[0] === tagOf(election, codes)) return codes;
   ownCodes.write([]);
   return undefined;
+}
+
+/** A household shares its own device, and a browser may call a retyped address a reload. So the reader says whose codes these are. */
+export function WhoseCodes({ codes, onAnswer }: { codes: readonly TypedCode[]; onAnswer: (mine: boolean) => void }) {
+  return (
+    <Message tone="info" icon="lock" title="whoseTitle" text="whoseText">
+      <div class="card">
+        {codes.map(({ text }) => (
+          <Code key={text}>{`…${text.slice(-4)}`}</Code>
+        ))}
+      </div>
+      <div class="actions">
+        <Action label="whoseMine" onClick={() => onAnswer(true)} />
+        <Action label="whoseOther" onClick={() => onAnswer(false)} />
+      </div>
+    </Message>
+  );
 }
 
 /** `codes` are those of the visit that is open, if one is. */
@@ -52,6 +72,7 @@ export function useDevice(election: Election, codes?: readonly TypedCode[]): Dev
     [codes, own],
   );
   return {
+    tag,
     own,
     setOwn(own) {
       ownDevice.write(own && tag ? [tag] : []);

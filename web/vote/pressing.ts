@@ -7,7 +7,7 @@ import { isFinal, type Saved, type Voter } from "../client/voter.ts";
 import type { LivePoll } from "../ui/poll.ts";
 import { unseenChanges } from "./changes.ts";
 
-/** A majority's answer about changes that is older than this, once the credential has come, is asked for again. */
+/** Word of changes that is older than this, once the credential has come, is asked for again. A logged claim's ages too. */
 const FRESH_MS = 30_000;
 
 /** Tells whether it is too late for a member to cast. */
@@ -77,7 +77,7 @@ async function decide(voter: Voter, live: LivePoll, press: Press, steps: Steps):
   if (!(await voter.stands(press))) return asked;
   await steps.claim(termsFor(voter, live, press));
   demandSeen(voter, live.known(), press);
-  if (!sure || Date.now() - began < FRESH_MS) await voter.release(press);
+  if (Date.now() - began < FRESH_MS) await voter.release(press);
   return asked;
 }
 

@@ -41,11 +41,13 @@ interface VisitProps {
   linked: boolean;
   /** Whether someone other than the member may now be looking. */
   unattended: boolean;
+  /** Whether the visit is only finishing its cast, and shows nothing of its member. */
+  locked: boolean;
   onStage: (stage: Stage) => void;
   onLeave: (farewell: Farewell) => void;
 }
 
-export function Visit({ board, codes, live, device, linked, unattended, onStage, onLeave }: VisitProps) {
+export function Visit({ board, codes, live, device, linked, unattended, locked, onStage, onLeave }: VisitProps) {
   const { t } = useText();
   const { poll } = live;
   const life = useMemo(() => new AbortController(), []);
@@ -106,7 +108,7 @@ export function Visit({ board, codes, live, device, linked, unattended, onStage,
     }
     if (live.replaced) return <Replaced />;
     if (standing.is === "casting") {
-      return <Casting vote={vote} {...standing} closed={poll?.phase === "closed"} onLeave={leave} />;
+      return <Casting vote={vote} {...standing} closed={poll?.phase === "closed"} locked={locked} onLeave={leave} />;
     }
     if (isLate(standing)) return <Closed vote={vote} late />;
     if (standing.is === "stopped") return <Stopped vote={vote} poll={poll} error={standing.error} />;
