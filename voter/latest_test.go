@@ -13,17 +13,10 @@ import (
 	"hustings/internal/protocol/election"
 	"hustings/internal/testkit/votertest"
 	"hustings/internal/transport/boardapi"
+	"hustings/internal/transport/hedge"
+	"hustings/internal/transport/remote"
 	"hustings/voter"
 )
-
-// twoServe leaves only the first two groups to serve members.
-func twoServe(m *election.Manifest) {
-	for i, intake := range m.Intakes {
-		m.Issuers[2+i].Name = intake.Name
-		m.BallotsOnly = append(m.BallotsOnly, intake.Name)
-	}
-	m.Replicas[2].Name = m.Intakes[0].Name
-}
 
 // deviceWith returns the session of a device whose requests pass a line.
 func deviceWith(b session, line roundTripper) session {
@@ -33,7 +26,7 @@ func deviceWith(b session, line roundTripper) session {
 
 func TestAMemberWhoReservedCastsThroughTheOneGroupThatIsLeft(t *testing.T) {
 	t.Parallel()
-	p := votertest.Start(t, election.TestSmall, twoServe).Open()
+	p := votertest.Start(t, election.TestSmall, serving(2)).Open()
 	b := deviceWith(newSession(t, p), func(r *http.Request) (*http.Response, error) {
 		if "http://"+r.URL.Host == p.URL(election.Board, 1) {
 			return nil, errors.New("no route")
@@ -67,8 +60,10 @@ func TestNoHostCanHideAChangeFromAMemberWhoReserved(t *testing.T) {
 		},
 	}
 	var old boardapi.Latest
-	answer := must(http.DefaultClient.Do(must(http.NewRequestWithContext(b.ctx, http.MethodGet, b.URL(election.Board, 0)+"/latest?nonce="+b.ID.String()[:32], nil))))
-	must(0, errors.Join(json.NewDecoder(answer.Body).Decode(&old), answer.Body.Close()))
+	replica := remote.Peer{Client: http.DefaultClient, URL: b.URL(election.Board, 0)}
+	must(hedge.Retry(b.ctx, func() (int, error) {
+		return 0, remote.CallJSON(b.ctx, replica, "/latest?nonce="+b.ID.String()[:32], boardapi.MaxLatestSize, hedge.SilenceTime, &old)
+	}))
 	shown := must(b.Wording(b.ctx, ""))
 	b.Reword()
 	for name, tell := range lies {

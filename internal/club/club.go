@@ -114,7 +114,7 @@ func (c *club) runBoard(ctx context.Context, n *node.Node) error {
 		return err
 	}
 	return board.Run(ctx, n, board.Options{
-		AskHealth: c.askHealth, Known: c.known(), Anchor: c.anchor.advance,
+		AskCondition: c.askCondition, Known: c.known(), Anchor: c.anchor.advance,
 		// A paused club has no issuer or mixer to wait for, and Known holds the issuer's head.
 		Paused: c.paused, AcceptRisk: c.paused,
 		DeclineExcess: len(risks) > 0 && !c.e.Has(election.KindRestore),

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"hustings/internal/protocol/election"
+	"hustings/internal/server/node"
 	"hustings/internal/util/durable"
 	"hustings/internal/util/wait"
 )
@@ -28,15 +29,12 @@ func (c *club) reach(ctx context.Context) error {
 	return c.ids[election.Officer].AskHealth(ctx, election.Party{Role: election.Board})
 }
 
-// askHealth says why members cannot use a node. Every node runs in this process, behind one public URL.
-func (c *club) askHealth(ctx context.Context, of election.Party) error {
+// askCondition returns a node's condition. Every node runs in this process, behind the replica's public listener.
+func (c *club) askCondition(ctx context.Context, of election.Party) (node.Condition, error) {
 	if c.paused && of.Role != election.Board {
-		return errPaused
+		return node.Condition{}, errPaused
 	}
-	if err := c.nodes[of.Role].Working(); err != nil {
-		return err
-	}
-	return c.reach(ctx)
+	return c.nodes[of.Role].ConditionBehind(c.front), c.reach(ctx)
 }
 
 // awaitReach returns nil once the public URL is known to lead here.

@@ -28,8 +28,8 @@ function Service({ status }: { status: Status }) {
     <>
       {can_vote && phase === "voting" && <Notice tone="good" title={t("canVote")} />}
       {outage.length > 0 && (
-        <Notice tone="bad" title={t(status.still_casting ? "someCannotVote" : "cannotVote")}>
-          {t("cannotVoteText", { names: list(missing.map(([, name]) => t(name))) })}
+        <Notice tone="bad" title={t(status.still_casting || missing.length === 0 ? "someCannotVote" : "cannotVote")}>
+          {missing.length > 0 && t("cannotVoteText", { names: list(missing.map(([, name]) => t(name))) })}
         </Notice>
       )}
       {held_for && !ended && <Notice tone="warn">{t(held_for === "outage" ? "heldOpenText" : "heldGraceText")}</Notice>}

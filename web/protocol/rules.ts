@@ -53,6 +53,8 @@ export interface Rules {
 
   /** The manifest may give the most slots that its roll can have. */
   readonly memberLimit: boolean;
+  /** The manifest may limit how long an outage of sign-in or of the hosts puts off the close. */
+  readonly maxDelay: boolean;
   /** The board has at most seven replicas, and the manifest may choose its quorum. */
   readonly boardQuorum: boolean;
   /** A claim gives the number of withdrawals and corrections that its device has seen, which must be all of them. */
@@ -113,6 +115,7 @@ export function rulesOf(version: number): Rules {
 
     boardQuorum: version >= 5,
     memberLimit: version >= 5,
+    maxDelay: version >= 6,
     claimsNameChanges: version >= 5,
     fronts: version >= 5,
     contestRules: version >= 5,

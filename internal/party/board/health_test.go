@@ -19,6 +19,7 @@ import (
 	"hustings/internal/protocol/count"
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
+	"hustings/internal/server/node"
 	"hustings/internal/testkit/disktest"
 	"hustings/internal/testkit/electiontest"
 	"hustings/internal/transport/addressbook"
@@ -142,7 +143,7 @@ func TestOneSignalSaysWhetherAMemberCanVote(t *testing.T) {
 	}
 }
 
-// listPublicURLs restarts the replicas with a public URL for each node of a role, for which Options.AskHealth answers.
+// listPublicURLs restarts the replicas with a public URL for each node of a role, for which Options.AskCondition answers.
 func (c *cluster) listPublicURLs(role election.Role) {
 	c.stop(c.all()...)
 	empty := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
@@ -161,14 +162,14 @@ func (c *cluster) listPublicURLs(role election.Role) {
 
 func TestOneDeadHostPutsOffTheLastCallButNotForLong(t *testing.T) {
 	t.Parallel()
-	c := openPoll(t, electiontest.Config{Replicas: 3}, Options{AskHealth: unreachable(health.Replica(2))})
+	c := openPoll(t, electiontest.Config{Replicas: 3}, Options{AskCondition: unreachable(health.Replica(2))})
 	c.listPublicURLs(election.Board)
 	c.expectSpareTime()
 }
 
 func TestOneDeadIssuerPutsOffTheLastCallButNotForLong(t *testing.T) {
 	t.Parallel()
-	c := openPoll(t, electiontest.Config{Replicas: 3, Issuers: 3}, Options{AskHealth: unreachable(election.Party{Role: election.Issuer})})
+	c := openPoll(t, electiontest.Config{Replicas: 3, Issuers: 3}, Options{AskCondition: unreachable(election.Party{Role: election.Issuer})})
 	c.listPublicURLs(election.Issuer)
 	c.expectSpareTime()
 }
@@ -184,13 +185,13 @@ func TestADeadWebServerPutsOffTheLastCallButNotForLong(t *testing.T) {
 	c.expectSpareTime()
 }
 
-// unreachable returns an Options.AskHealth for which one node is down.
-func unreachable(down election.Party) func(context.Context, election.Party) error {
-	return func(_ context.Context, p election.Party) error {
+// unreachable returns an Options.AskCondition for which one node is down.
+func unreachable(down election.Party) func(context.Context, election.Party) (node.Condition, error) {
+	return func(_ context.Context, p election.Party) (node.Condition, error) {
 		if p == down {
-			return errors.New("no route")
+			return node.Condition{}, errors.New("no route")
 		}
-		return nil
+		return node.Condition{}, nil
 	}
 }
 
@@ -206,14 +207,15 @@ func (c *cluster) expectSpareTime() {
 	c.awaitPhase(election.Mixing, 0)
 }
 
-func TestAPollStaysOpenWhileNoReplicasPublicURLAnswers(t *testing.T) {
+// From version 5 on, members need no replica.
+func TestAnOlderPollStaysOpenWhileNoReplicasPublicURLAnswers(t *testing.T) {
 	t.Parallel()
 	var reachable atomic.Int64
-	c := openPoll(t, electiontest.Config{Replicas: 3}, Options{AskHealth: func(_ context.Context, p election.Party) error {
+	c := openPoll(t, electiontest.Config{Version: 4, Replicas: 3}, Options{AskCondition: func(_ context.Context, p election.Party) (node.Condition, error) {
 		if int64(p.Index) >= reachable.Load() {
-			return errors.New("no route")
+			return node.Condition{}, errors.New("no route")
 		}
-		return nil
+		return node.Condition{}, nil
 	}})
 	c.listPublicURLs(election.Board)
 	c.setClocks(2*time.Hour, c.all()...)
@@ -231,7 +233,7 @@ func TestAPollStaysOpenWhileNoReplicasPublicURLAnswers(t *testing.T) {
 func TestDevicesMayClaimWhileBallotsAreSaved(t *testing.T) {
 	t.Parallel()
 	const members = 50
-	c := openPoll(t, electiontest.Config{Replicas: 1, Intakes: 1, Members: members}, Options{AskHealth: unreachable(election.Party{Role: election.Intake})})
+	c := openPoll(t, electiontest.Config{Replicas: 1, Intakes: 1, Members: members}, Options{AskCondition: unreachable(election.Party{Role: election.Intake})})
 	canCast := func() bool { return c.at(0).health.ServeCanCast(httptest.NewRecorder(), nil) == nil }
 	c.eventually("devices may claim", canCast)
 	c.listPublicURLs(election.Intake)
@@ -249,7 +251,7 @@ func TestDevicesMayClaimWhileBallotsAreSaved(t *testing.T) {
 func TestNobodyIsToldThatNoMemberCanVoteWhileBallotsAreSaved(t *testing.T) {
 	t.Parallel()
 	const members = 50
-	c := openPoll(t, electiontest.Config{Replicas: 1, Intakes: 1, Members: members}, Options{AskHealth: unreachable(election.Party{Role: election.Intake})})
+	c := openPoll(t, electiontest.Config{Replicas: 1, Intakes: 1, Members: members}, Options{AskCondition: unreachable(election.Party{Role: election.Intake})})
 	c.listPublicURLs(election.Intake)
 	// The status has the words in two lines, and /can-vote in one.
 	say := func(words string) bool {

@@ -71,8 +71,8 @@ func (r *replica) addReports() {
 	r.node.HandleFunc("GET /can-vote", r.handle(r.health.ServeCanVote))
 	r.node.HandleFunc("GET /can-cast", r.handle(r.health.ServeCanCast))
 	r.outlook = &outlook.Server{State: r.state, Joined: r.health.Joined, CanCast: func() bool { return r.health.CannotCast() == nil }}
-	r.outlook.BallotsWait = func() bool { return r.services.Intakes.Lacking() != nil }
-	r.outlook.ClaimsWait = func() bool { return r.services.Issuers.Lacking() != nil }
+	r.outlook.BallotsWait = r.services.Intakes.Slow
+	r.outlook.ClaimsWait = r.services.Issuers.Slow
 	r.node.SpareHandshakes(r.outlook.Wanted)
 	r.node.Private.HandleFunc("GET /outlook", r.handle(r.outlook.Serve))
 }

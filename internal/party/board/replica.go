@@ -98,9 +98,8 @@ type Options struct {
 	Anchor func(record.Checkpoint) error
 	// Clock gives the time by which the poll opens and closes.
 	Clock func() time.Time
-	// AskHealth says why voters cannot use an issuer, intake node or replica. By default the
-	// replica asks at the node's public URL.
-	AskHealth func(context.Context, election.Party) error
+	// AskCondition, if set, takes the place of asking a node at its public URL.
+	AskCondition services.Asker
 	// Page is the file with the election's voting page, for a program whose own is another.
 	Page string
 	// WrapStream lets another program stand between this replica and its streams to the others.
@@ -192,10 +191,10 @@ func open(n *node.Node, options Options) (*replica, error) {
 	if r.now == nil {
 		r.now = time.Now
 	}
-	if options.AskHealth == nil {
-		options.AskHealth = n.AskHealth
+	if options.AskCondition == nil {
+		options.AskCondition = n.AskCondition
 	}
-	r.services, r.chart = services.New(n, r.state, options.AskHealth), timetable.LoadChart(n.DataDir, r.now)
+	r.services, r.chart = services.New(n, r.state, options.AskCondition), timetable.LoadChart(n.DataDir, r.now)
 	// A killed process may have renamed files, and not synced the folder. A power cut would take back what this start relies on.
 	if err := durable.SyncDir(n.DataDir); err != nil {
 		return nil, err

@@ -11,6 +11,7 @@ import (
 
 	"hustings/internal/party/board/timetable"
 	"hustings/internal/protocol/election"
+	"hustings/internal/server/node"
 	"hustings/internal/testkit/electiontest"
 )
 
@@ -56,11 +57,11 @@ func TestARestartDoesNotForgetTheOutageBeforeIt(t *testing.T) {
 	const outage = 20 * time.Second
 	var out atomic.Bool
 	c := openPoll(t, electiontest.Config{Replicas: 1, Intakes: 1, Edit: func(m *election.Manifest) { m.GraceSeconds = 1 }},
-		Options{AskHealth: func(context.Context, election.Party) error {
+		Options{AskCondition: func(context.Context, election.Party) (node.Condition, error) {
 			if out.Load() {
-				return errors.New("no route")
+				return node.Condition{}, errors.New("no route")
 			}
-			return nil
+			return node.Condition{}, nil
 		}})
 	c.listPublicURLs(election.Intake)
 	c.eventually("members can vote", func() bool { return c.at(0).reporter.Status().CanVote })

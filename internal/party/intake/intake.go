@@ -8,7 +8,6 @@
 package intake
 
 import (
-	"cmp"
 	"context"
 	"time"
 
@@ -45,7 +44,8 @@ func Run(ctx context.Context, n *node.Node) error {
 	n.Public.HandleFunc("GET /changes", n.Answer(in.serveChanges))
 	n.Public.HandleFunc("GET /ballot/{credential}", n.Answer(in.serveBallot))
 	n.Public.HandleFunc("GET /entry/{index}", n.Answer(in.serveEntry))
-	n.Health = func() error { return cmp.Or(in.checking.Ready(), handler.Health()) }
+	n.Health = in.checking.Ready
+	n.Crowd = handler.Crowd
 	return n.Serve(ctx, in.fetchKeys, in.changes.Run)
 }
 

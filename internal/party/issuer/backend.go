@@ -133,7 +133,7 @@ func (b *backend) takeSnapshot(news boardapi.News, serial uint64) *front.Snapsho
 	s := &front.Snapshot{
 		Serial: serial, Network: b.is.Addresses().Public().Bytes(),
 		Poll: news.Receipts, PollCount: news.Count, CanCast: news.CanCast, FewBallots: news.FewBallots, Cutback: news.Cutback,
-		Polling: news.Polling, Unready: b.is.health() != nil,
+		Polling: news.Polling, Unready: b.is.health() != nil || len(b.is.channels)-len(b.is.unreached()) < b.is.Election.IssuerThreshold,
 	}
 	if news.Heard < election.Majority(len(b.is.Election.Replicas)) {
 		s.Behind = errFewReplicas.Message

@@ -20,6 +20,10 @@ func TestFrontsHearWhenReady(t *testing.T) {
 	c := clustertest.New(t, electiontest.Config{})
 	n := node.New(c.Identity(election.Party{Role: election.Issuer}), c.Log())
 	is := &issuer{Node: n, halted: t.Context(), follower: new(follower), shares: admission.NewAwaited[[]dkg.Scalar]("reading")}
+	is.channels = make([]node.Channel, len(c.Issuers))
+	for other := range is.channels {
+		is.reached[other].Store(true)
+	}
 	b := newBackend(is)
 	b.watch.News.Set(boardapi.News{CanCast: true, Count: 1})
 	go func() { _ = b.publish(t.Context()) }() // It never fails.
@@ -41,4 +45,8 @@ func TestFrontsHearWhenReady(t *testing.T) {
 	expect(true, "it falls behind")
 	is.follower.readStarted.Set(time.Time{})
 	expect(false, "it has caught up")
+	for other := range is.channels {
+		is.reached[other].Store(false)
+	}
+	expect(true, "it reaches no other issuer")
 }

@@ -124,7 +124,7 @@ func (f *follower) closed() bool { return f.size.Load() == math.MaxInt64 }
 // health fails while the follower is far behind, as when it loads the roll.
 func (f *follower) health() error {
 	if began := f.readStarted.Load(); !began.IsZero() && time.Since(began) > slowRead {
-		return errors.New("this issuer is catching up with the log")
+		return errors.New("this issuer is catching up with the log, or is waiting for its disk")
 	}
 	return nil
 }
@@ -188,7 +188,9 @@ func (f *follower) run(ctx context.Context, known []record.Checkpoint, caughtUp 
 		if closed {
 			return nil
 		}
+		f.readStarted.Set(time.Now()) // If this disk hangs, nothing more is read.
 		f.saved.Seal(target)
+		f.readStarted.Set(time.Time{})
 	}
 	return err
 }

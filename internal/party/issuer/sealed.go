@@ -9,7 +9,6 @@ import (
 	"hustings/internal/protocol/election"
 	"hustings/internal/server/node"
 	"hustings/internal/transport/remote"
-	"hustings/internal/util/wait"
 )
 
 // Issuers meet on their public listeners, where nothing proves who speaks. So they seal each request
@@ -30,23 +29,6 @@ func (is *issuer) ask(ctx context.Context, other int, path string, message []byt
 		return nil, err
 	}
 	return channel.Open(data, sealed[1:])
-}
-
-// touchEvery is well within the time after which either end closes an idle connection.
-const touchEvery = 20 * time.Second
-
-// keepInTouch keeps the connections to the other issuers open while no claims come. After an outage,
-// a new one would have to get through the crowd before any of that crowd could be served.
-func (is *issuer) keepInTouch(ctx context.Context) error {
-	for wait.Sleep(ctx, touchEvery) && !is.follower.closed() {
-		for other := range is.channels {
-			_, err := is.issuerHead(ctx, other)
-			if err != nil {
-				is.Log.Debug("cannot reach another issuer", "peer", issuerParty(other).String(), "error", err)
-			}
-		}
-	}
-	return nil
 }
 
 // serveSealed returns the handler for other issuers' messages of at most limit bytes.

@@ -52,8 +52,8 @@ func TestErrorsNameTheLineAndTheFix(t *testing.T) {
 		{`# hold_result_until = "2030-05`, `hold_result_until = "2030-04`, "must be after the closing time"},
 		{`# hold_result_until = "2030`, `hold_result_until = "2031`, "by at most 92 days"},
 		{"# [paper]", "[paper]\nreturn_address = ' '", "needs a return_address"},
-		{"version = 5", "version = 6", "reads version 5"},
-		{"version = 5", "novelty = true\nversion = 6", "has version 6"},
+		{"version = 6", "version = 7", "reads version 6"},
+		{"version = 6", "novelty = true\nversion = 7", "has version 7"},
 	} {
 		text, line := edited(t, c.from, c.to)
 		_, err := parseDraft("e.toml", []byte(text))
@@ -68,7 +68,7 @@ func TestAFileOfAnyReleasedVersionMakesTheNewestManifest(t *testing.T) {
 	if err != nil || want.Manifest.Version != election.Version {
 		t.Fatal(want, err)
 	}
-	for version := 1; version <= 5; version++ {
+	for version := 1; version <= draftVersion; version++ {
 		text := regexp.MustCompile(`(?m)^version = .*`).ReplaceAll(Template(today), fmt.Append(nil, "version = ", version))
 		if got, err := parseDraft("", text); err != nil || !reflect.DeepEqual(got.Manifest, want.Manifest) {
 			t.Errorf("version %d: %v", version, err)

@@ -28,6 +28,9 @@ func checkSides(m *election.Manifest) []error {
 	if m.IsClub() {
 		return errs
 	}
+	if m.OneGroupTakesClaims() {
+		errs = append(errs, errors.New("ballots_only leaves one group to take all the claims, which could then stop the vote by itself: leave at least two groups with issuers out of it"))
+	}
 	if len(m.PageAddresses) > 0 && len(m.ClaimCarriers) == 0 {
 		errs = append(errs, errors.New("name those who run the hosts of page_addresses in claim_carriers, since none of them may take ballots"))
 	}

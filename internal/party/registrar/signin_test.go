@@ -12,6 +12,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"net/url"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -24,9 +25,8 @@ import (
 	"hustings/internal/party/registrar/attend"
 	"hustings/internal/party/registrar/codepage"
 	"hustings/internal/protocol/election"
-	"hustings/internal/protocol/record"
 	"hustings/internal/server/site"
-	"hustings/internal/testkit/bugtest"
+	"hustings/internal/transport/boardapi"
 	"hustings/internal/transport/hedge"
 	"hustings/internal/util/wait"
 )
@@ -150,7 +150,6 @@ func TestPortalCannotMoveTheMailedCode(t *testing.T) {
 // The code page and the portal fail every request from the start, so no member can ever vote.
 // The closing time has passed, and the poll should now wait until members have been served for a grace period.
 func TestAnOutageOfSignInPutsOffTheClose(t *testing.T) {
-	bugtest.Expect(t, "journal/sign-in-outage.md", "while nobody could sign in")
 	down := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusServiceUnavailable) }))
 	defer down.Close()
 	p := editedPoll(t, numbered(0, 2), func(m *election.Manifest) {
@@ -161,8 +160,15 @@ func TestAnOutageOfSignInPutsOffTheClose(t *testing.T) {
 	})
 	c := p.Cluster()
 	p.Open()
-	if _, err := hedge.Retry(c.Ctx, func() ([]*record.Receipt, error) { return c.Officer.Board.Entries(c.Ctx, 0, 1, election.KindLastCall) }); err == nil {
-		t.Error("the last call came while nobody could sign in")
+	status := must(hedge.Retry(c.Ctx, func() (*boardapi.Status, error) {
+		s, err := boardapi.AskStatus(c.Ctx, c.Officer.Peer(election.Party{Role: election.Board}), time.Minute)
+		if err == nil && s.Phase <= election.Voting && (s.HeldFor != boardapi.HeldForOutage || !slices.Equal(s.Outage, []string{"sign-in"})) {
+			err = errors.New(s.Waiting)
+		}
+		return s, err
+	}))
+	if status.Phase != election.Voting || status.CanVote {
+		t.Errorf("while nobody can sign in, the status is %+v", status)
 	}
 }
 

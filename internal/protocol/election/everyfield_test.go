@@ -55,6 +55,9 @@ func pinEveryField(t *testing.T, version int) string {
 			if m.Rules().BoardQuorum {
 				m.BoardQuorum = election.PlainQuorum
 			}
+			if m.Rules().MaxDelay {
+				m.MaxDelaySeconds = 1800
+			}
 			if m.Rules().MemberLimit {
 				m.MemberLimit = 5000
 			}

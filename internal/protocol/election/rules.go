@@ -61,6 +61,8 @@ type Rules struct {
 
 	// MemberLimit: the manifest may give the most slots that its roll can have.
 	MemberLimit bool
+	// MaxDelay: the manifest may limit how long an outage of sign-in or of the hosts puts off the close.
+	MaxDelay bool
 	// ClaimsNameChanges: a claim gives the number of withdrawals and corrections that its device has seen, which must be all of them.
 	ClaimsNameChanges bool
 	// Fronts: devices get the page and ask about the poll at the issuers' public URLs, and look ballots up at the intake nodes'. Otherwise they ask the replicas.
@@ -124,6 +126,7 @@ func newRules(version int) Rules {
 
 		BoardQuorum: version >= 5,
 
+		MaxDelay:          version >= 6,
 		MemberLimit:       version >= 5,
 		ClaimsNameChanges: version >= 5,
 		Fronts:            version >= 5,

@@ -32,6 +32,17 @@ func (m *Manifest) ServesMembers(p Party) bool {
 	return !slices.Contains(m.BallotsOnly, card.Name)
 }
 
+// OneGroupTakesClaims reports whether a single group runs all the issuers that serve members, though others run issuers too.
+func (m *Manifest) OneGroupTakesClaims() bool {
+	var serving []string
+	for _, card := range m.Issuers {
+		if !slices.Contains(m.BallotsOnly, card.Name) {
+			serving = append(serving, card.Name)
+		}
+	}
+	return len(serving) < len(m.Issuers) && len(sortedSet(serving)) == 1
+}
+
 // ClaimSide returns the names of all who can see a member get the page, come for a code or claim.
 func (m *Manifest) ClaimSide() []string {
 	names := slices.Concat(m.ClaimCarriers, m.codePageSide())

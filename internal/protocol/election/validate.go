@@ -135,6 +135,10 @@ func (m *Manifest) validateTimes() error {
 	switch {
 	case m.Opens < 0 || m.Closes <= m.Opens || m.Closes > maxTime:
 		return errors.New("the poll must close after it opens, between the years 1970 and 9999")
+	case m.MaxDelaySeconds != 0 && !m.Rules().MaxDelay:
+		return errors.New("max_delay_seconds is new in version 6")
+	case m.MaxDelaySeconds < 0 || m.MaxDelaySeconds > year:
+		return errors.New("max_delay_seconds must be from 1 to a year")
 	case m.GraceSeconds < 0 || m.GraceSeconds > year:
 		return errors.New("grace_seconds must be from 0 to a year")
 	case m.MixerDeadlineSeconds < 1 || m.MixerDeadlineSeconds > year:

@@ -10,7 +10,7 @@
 //     repeated from memory, so a retry costs only a hash.
 //  4. Work that has begun goes on if its voter leaves, since a page that is being
 //     closed sends its ballot and does not wait.
-//  5. Health fails while voters are turned away or kept waiting.
+//  5. Crowd tells apart voters who are kept waiting, some being turned away, and none being served.
 //
 // Nothing here logs a request or sees an address. What it remembers is only a
 // cache: the board alone decides which entry came first.
@@ -45,8 +45,10 @@ const (
 	// That is a little before the node would refuse their requests, and so waste the handshake.
 	fullTime = hedge.AnswerTime * 3 / 4
 	// recoveryTime is how long a node counts as overloaded after it has turned a voter away.
-	// Every replica asks for its health within that time.
+	// Every replica asks for its condition within that time.
 	recoveryTime = 2 * time.Second
+	// unservedTime lasts until the retry of a voter who got no answer has failed too.
+	unservedTime = hedge.WorkTime + recoveryTime
 	// cachedAnswers is the number of recent final answers that are always kept.
 	cachedAnswers = 8192
 )
@@ -71,7 +73,14 @@ type Handler[E election.Entry] struct {
 	final   recent.Map[election.Hash, *job]
 	// failed is when the node last turned a voter away, or answered one too slowly.
 	failed time.Time
-	pace   pace
+	// refused is when it last turned one away, and returning holds those voters.
+	refused   time.Time
+	returning hedge.Returning
+	// answered is when work last ended with an answer, and served when that was a success.
+	answered, served time.Time
+	// unserved is when work last ended without an answer, if there has been no success since it began.
+	unserved time.Time
+	pace     pace
 	// usual is a moving average of the time that an answer takes.
 	usual time.Duration
 }
@@ -174,6 +183,8 @@ func (h *Handler[E]) join(id election.Hash) (j *job, mine bool) {
 	}
 	if len(h.running) >= Limit || h.behind() && len(h.running) >= h.pace.within(hedge.AnswerTime) {
 		h.failed = time.Now()
+		h.refused = h.failed
+		h.returning.NoteStranger()
 		return nil, false
 	}
 	j = &job{id: id, began: time.Now(), done: make(chan struct{}), err: errPanicked}
@@ -198,19 +209,36 @@ func (h *Handler[E]) finish(j *job) {
 	defer h.mu.Unlock()
 	delete(h.running, j.id)
 	h.byAge.Remove(j.place)
-	answered := outcome(j.err) != "busy"
-	if answered {
-		h.pace.count()
-		h.usual += (took - h.usual) / 16
-	}
-	if took > hedge.AnswerTime || !answered {
-		h.failed = time.Now()
-	}
+	h.noteOutcome(j, took)
 	// Other refusals are not cached, because some, such as "too early", stop being true.
 	if j.err == nil || errors.As(j.err, new(*boardapi.TakenError)) {
 		h.final.Put(j.id, j)
 	}
 	close(j.done)
+}
+
+// noteOutcome needs the lock.
+func (h *Handler[E]) noteOutcome(j *job, took time.Duration) {
+	now := time.Now()
+	if outcome(j.err) == "busy" {
+		h.failed = now
+		h.returning.NoteStranger()
+		h.returning.Note(took, hedge.ReturnTime(took))
+		if !h.served.After(j.began) {
+			h.unserved = now
+		}
+		return
+	}
+	h.answered = now
+	h.pace.count()
+	h.usual += (took - h.usual) / 16
+	if took > hedge.AnswerTime {
+		h.failed = now
+	}
+	if j.err == nil {
+		h.served = now
+		h.unserved = time.Time{}
+	}
 }
 
 // Full reports whether the node has as much work as it should take.
@@ -225,14 +253,14 @@ func (h *Handler[E]) behind() bool {
 	return time.Since(h.failed) < recoveryTime || h.longestWait() > hedge.AnswerTime
 }
 
-// Health says why a voter who came now could not count on an answer in good time.
-func (h *Handler[E]) Health() error {
+// Crowd says how the voters who come here are faring.
+func (h *Handler[E]) Crowd() node.Crowd {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if h.behind() {
-		return errors.New("this node is turning voters away or keeping them waiting: it is overloaded, or a node that it needs is out")
+	return node.Crowd{
+		Unserved: time.Since(h.unserved) < unservedTime, Overloaded: time.Since(h.refused) < recoveryTime, Slow: h.behind(),
+		WaitedMS: max(h.longestWait(), h.returning.Waited()).Milliseconds(), Answered: h.answered,
 	}
-	return nil
 }
 
 // outcome is the label of an answer in the metrics, from a fixed set.

@@ -158,7 +158,7 @@ func TestOverloadIsShedAndStuckWorkEnds(t *testing.T) {
 		if w := d.sendClaim(admission.Limit); w.Code != http.StatusServiceUnavailable || w.Header().Get("Retry-After") == "" || d.calls.Load() != admission.Limit {
 			t.Errorf("past the limit: %d %s", w.Code, w.Body)
 		}
-		if d.Health() == nil {
+		if !d.Crowd().Overloaded {
 			t.Error("a node that turns voters away is healthy")
 		}
 		wg.Wait()
@@ -203,27 +203,36 @@ func TestANodeUnderACrowdTakesOnlyWhatItCanFinish(t *testing.T) {
 	})
 }
 
-func TestHealthFailsWhileVotersWaitButNotForRefusals(t *testing.T) {
+func TestSlowAnswersAreToldApartFromNone(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		outcomes := make(chan error)
 		d := newHandler(t, func(context.Context) error { return <-outcomes })
-		go d.sendClaim(1)
-		outcomes <- &election.Refusal{Reason: election.Forged}
-		go d.sendClaim(2)
-		for _, step := range []struct {
-			do      func()
-			healthy bool
+		for slot, step := range []struct {
+			takes          time.Duration
+			outcome        error
+			slow, unserved bool
 		}{
-			{func() { time.Sleep(time.Second) }, true},
-			{func() { time.Sleep(2 * time.Second) }, false},
-			{func() { outcomes <- nil }, false},
-			{func() { time.Sleep(3 * time.Second) }, true},
+			{time.Second, &election.Refusal{Reason: election.Forged}, false, false},
+			{5 * time.Second, &election.Refusal{Reason: election.TooLate}, true, false},
+			{5 * time.Second, nil, true, false},
+			{5 * time.Second, context.DeadlineExceeded, true, true},
+			{5 * time.Second, &election.Refusal{Reason: election.Forged}, true, true},
+			{2 * time.Second, nil, false, false},
 		} {
-			step.do()
-			synctest.Wait()
-			if (d.Health() == nil) != step.healthy {
-				t.Fatalf("health is %v, want healthy = %v", d.Health(), step.healthy)
+			go d.sendClaim(slot)
+			time.Sleep(step.takes)
+			if waited := d.Crowd().WaitedMS; waited < step.takes.Milliseconds() {
+				t.Errorf("step %d: the longest wait is %d ms", slot, waited)
 			}
+			outcomes <- step.outcome
+			synctest.Wait()
+			if c := d.Crowd(); c.Slow != step.slow || c.Unserved != step.unserved || c.Overloaded {
+				t.Errorf("step %d: %+v", slot, c)
+			}
+		}
+		time.Sleep(time.Minute)
+		if waited := d.Crowd().WaitedMS; waited != 0 {
+			t.Errorf("a voter who never came back has waited for %d ms", waited)
 		}
 	})
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"hustings/internal/server/node"
 	"hustings/internal/transport/hedge"
 	"hustings/internal/util/wait"
 )
@@ -43,6 +44,8 @@ type Room struct {
 	mu sync.Mutex
 	// line has the one who began to wait first at its head.
 	line []*waiter
+	// returning holds those who have left the line, to claim or to rest.
+	returning hedge.Returning
 	// formed is when the line was last empty, and stood when it had last stood for an AnswerTime.
 	formed, stood time.Time
 	// ample is when it last held a quarter of a window, and ampleSize is that window's size.
@@ -116,6 +119,9 @@ func (r *Room) Wait(ctx context.Context, waited time.Duration) bool {
 		return true
 	}
 	r.line = slices.Delete(r.line, place, place+1)
+	if errors.Is(ctx.Err(), context.DeadlineExceeded) { // A device that hangs up has been called elsewhere.
+		r.returning.Note(time.Since(w.since), hedge.ReturnTime(time.Since(w.since)))
+	}
 	return false
 }
 
@@ -168,17 +174,20 @@ func (r *Room) call(w Window, elapsed time.Duration) {
 	r.credit -= float64(due)
 	due = min(due, len(r.line))
 	for _, next := range r.line[:due] {
+		r.returning.Note(time.Since(next.since), hedge.RoundTime)
 		close(next.called)
 	}
 	r.line = slices.Delete(r.line, 0, due)
 }
 
-// Health fails while a line stands, so that the poll does not close on it if most groups have one.
-func (r *Room) Health() error {
+// With adds those who wait here to the crowd behind the room.
+func (r *Room) With(c node.Crowd) node.Crowd {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if time.Since(r.stood) < recoveryTime {
-		return errors.New("members are waiting here for their turn")
+	c.Slow = c.Slow || time.Since(r.stood) < recoveryTime
+	c.WaitedMS = max(c.WaitedMS, r.returning.Waited().Milliseconds())
+	if len(r.line) > 0 {
+		c.WaitedMS = max(c.WaitedMS, time.Since(r.line[0].since).Milliseconds())
 	}
-	return nil
+	return c
 }

@@ -15,6 +15,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"hustings/internal/server/admission"
+	"hustings/internal/server/node"
 	"hustings/internal/transport/hedge"
 	"hustings/internal/util/wait"
 )
@@ -58,7 +59,7 @@ func (m crowdModel) run(t *testing.T, spans int) []atomic.Int64 {
 			}
 		})
 	}
-	if room.Health() == nil {
+	if crowd := room.With(node.Crowd{}); !crowd.Slow || crowd.WaitedMS == 0 {
 		t.Error("a room with a standing line calls itself well")
 	}
 	running.Wait()

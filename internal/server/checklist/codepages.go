@@ -39,21 +39,22 @@ func AskCodePages(ctx context.Context, pages []election.CodePage) []CodePage {
 
 // askCodePage asks for what a member would, since a proxy may pass nothing else on.
 func askCodePage(ctx context.Context, page election.CodePage) error {
-	err := checkAnswers(ctx, page.Address+"/")
+	err := CheckAnswers(ctx, page.Address+"/")
 	if err != nil {
 		return fmt.Errorf("check that 'hustings code-page' and 'hustings roll serve' both work: %w", err)
 	}
 	if page.Portal == "" {
 		return nil
 	}
-	err = checkAnswers(ctx, strings.TrimSuffix(page.Portal, "/")+"/.well-known/openid-configuration")
+	err = CheckAnswers(ctx, strings.TrimSuffix(page.Portal, "/")+"/.well-known/openid-configuration")
 	if err != nil {
 		return fmt.Errorf("check the portal: %w", err)
 	}
 	return nil
 }
 
-func checkAnswers(ctx context.Context, url string) error {
+// CheckAnswers says why a browser would get no page at a URL.
+func CheckAnswers(ctx context.Context, url string) error {
 	ctx, cancel := context.WithTimeout(ctx, codePagePatience)
 	defer cancel()
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)

@@ -47,7 +47,7 @@ type Snapshot struct {
 	CanCast bool `json:"can_cast"`
 	// Polling says that the poll has opened, and has not closed.
 	Polling bool `json:"polling"`
-	// Unready says that the issuer has halted, or is still catching up with the log.
+	// Unready says that the issuer has halted, is still catching up with the log, or reaches too few others to make a credential.
 	Unready bool `json:"unready"`
 	// FewBallots has, for each class with a thin box, the number of ballots in its emptiest one.
 	FewBallots map[int]int `json:"few_ballots"`

@@ -2,7 +2,6 @@ package front
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"net/http"
 	"time"
@@ -60,6 +59,7 @@ func New(n *node.Node, backend Backend) *Front {
 		return backend.Claim(ctx, raw)
 	})
 	f.room = admission.NewRoom(n.Metrics, f.window)
+	n.Crowd = func() node.Crowd { return f.room.With(f.claims.Crowd()) }
 	n.HoldHandshakes(f.room.Full)
 	n.SpareHandshakes(func() float64 { return f.wanted(n.Connections()) })
 
@@ -87,12 +87,12 @@ func (f *Front) handle(pattern string, serve node.Handler) {
 	}))
 }
 
-// Health says why a member who came now could not count on being served in good time.
+// Health says why the front cannot serve members.
 func (f *Front) Health() error {
 	if f.view.Load() == nil {
 		return errNoIssuer
 	}
-	return cmp.Or(f.claims.Health(), f.room.Health())
+	return nil
 }
 
 // Run does the front's own work until ctx ends.

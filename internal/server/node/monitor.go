@@ -2,7 +2,6 @@ package node
 
 import (
 	"cmp"
-	"context"
 	"errors"
 	"fmt"
 	"math"
@@ -40,11 +39,18 @@ func (n *Node) operatorRoutes() http.Handler {
 	return routes
 }
 
-// alive is for a balancer, and fails only at a front that no node has admitted yet. If it followed the health, an overload would
+// alive is for a balancer, and fails only at a front that is cut off from the nodes behind it. If it followed the health, an overload would
 // take every front away, and issuers that restart together could never ask one another for the heads that they need to become healthy.
 func (n *Node) alive() error {
-	if n.FrontName != "" && !n.admitted.Load() {
+	switch {
+	case n.FrontName == "":
+		return nil
+	case !n.admitted.Load():
 		return errors.New("no node has admitted this front yet")
+	case n.needsBoard() && !n.boardUp.Load():
+		return errNoBoard
+	case n.Unlinked.Load():
+		return errors.New("this front does not reach its issuer")
 	}
 	return nil
 }
@@ -153,34 +159,4 @@ func (n *Node) serveHealth(health func() error) http.HandlerFunc {
 		}
 		fmt.Fprintln(w, "ok")
 	}
-}
-
-func (n *Node) health() error { return cmp.Or(n.working(), n.Lacks(), n.limiter.gate.health()) }
-
-// Working is for another node of the same process. It says why this one cannot do its work.
-func (n *Node) Working() error {
-	if !n.serving.Load() {
-		return errors.New("it has not started yet")
-	}
-	return n.working()
-}
-
-// working returns the role's own Health. Every role but the board also cannot work
-// while it cannot reach the board. A claim front hears that from its issuer.
-func (n *Node) working() error {
-	if n.Self.Role != election.Board && n.Key != nil && !n.isClaimFront() && !n.reachesBoard() {
-		return errors.New("no healthy replica answers this node")
-	}
-	return n.Health()
-}
-
-// reachesBoard asks the board at most once a second, however many ask the node.
-func (n *Node) reachesBoard() bool {
-	n.boardAsked.Do(func() {
-		ctx, cancel := context.WithTimeout(context.Background(), 3*time.Second)
-		defer cancel()
-		_, err := boardapi.Get(ctx, n.Board, workingPath, maxHealthSize, func(answer []byte) ([]byte, error) { return answer, nil })
-		n.boardUp.Store(err == nil)
-	})
-	return n.boardUp.Load()
 }

@@ -3,6 +3,7 @@ package site
 import (
 	"net/url"
 	"slices"
+	"strconv"
 	"strings"
 
 	"hustings/internal/protocol/election"
@@ -84,6 +85,26 @@ func (h Hosts) Links(slot int, language string, codes ...string) Links {
 		links.Check = h.link(others[len(others)-1], slot, language, nil)
 	}
 	return links
+}
+
+// Strands reports whether some letter has only dead links, given for each of the hosts whether it is down.
+func Strands(down []bool) bool {
+	var h Hosts
+	dead := map[string]bool{}
+	for i := range down {
+		h.Addresses = append(h.Addresses, strconv.Itoa(i))
+		dead[h.Addresses[i]] = down[i]
+	}
+	works := func(link Link) bool { return !dead[link.Address] }
+	for slot := range len(down) * len(down) { // Later slots repeat these letters.
+		if !down[slot%len(down)] {
+			continue
+		}
+		if !slices.ContainsFunc(h.Links(slot, "").Spare, works) {
+			return true
+		}
+	}
+	return false
 }
 
 func (h Hosts) link(address string, slot int, language string, codes []string) Link {

@@ -168,13 +168,14 @@ func (c *Cluster) StartBoard() {
 	acceptRisk := c.AcceptRisk
 	for i := range c.Replicas {
 		c.StartNode(election.Party{Role: election.Board, Index: i}, func(ctx context.Context, n *node.Node) error {
-			return board.Run(ctx, n, board.Options{AcceptRisk: acceptRisk, AskHealth: func(ctx context.Context, p election.Party) error {
+			return board.Run(ctx, n, board.Options{AcceptRisk: acceptRisk, AskCondition: func(ctx context.Context, p election.Party) (condition node.Condition, err error) {
 				if _, ok := c.started.Load(p.Role); !ok {
-					return nil // The test does without this role, so the poll must not wait for it.
+					return condition, nil // The test does without this role, so the poll must not wait for it.
 				}
 				// It asks the node itself, since a test may put a liar at the public URL.
-				_, err := remote.Call(ctx, http.DefaultClient, "http://"+c.public[p].Addr().String()+"/healthz", nil, 4<<10, patience)
-				return err
+				itself := remote.Peer{Client: http.DefaultClient, URL: "http://" + c.public[p].Addr().String()}
+				err = remote.CallJSON(ctx, itself, node.ConditionPath, 4<<10, patience, &condition)
+				return condition, err
 			}})
 		})
 	}

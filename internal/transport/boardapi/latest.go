@@ -24,8 +24,10 @@ import (
 // node, which brings back a majority of the replicas' signed words on how many entries about the poll there are.
 
 const (
-	// LatestPath gives a Latest: for one nonce by GET, and on a peer listener for a challenge by POST. WordPath gives one replica's Word.
-	LatestPath, WordPath = "/latest", "/word"
+	// LatestPath gives a Latest: for one nonce by GET, and on a peer listener for a challenge by POST.
+	LatestPath = "/latest"
+	// WordPath gives one replica's Word.
+	WordPath = "/word"
 	// NonceSize is the size of a device's nonce.
 	NonceSize = 16
 	// MaxChallengeSize bounds a challenge, which is the nonces of the devices that ask at one time.

@@ -43,6 +43,8 @@ func (k *timekeeper) look() (election.Entry, *gossip.Account) {
 	words := k.words() // They are read first, so that the account is younger than each nonce in it.
 	lacking := k.Health.Lacking()
 	now := timetable.Moment{At: time.Now(), Clock: k.Now(), Summary: k.State.Summary(), Served: lacking == nil, Probed: k.Services.Probed()}
+	now.Waiting = k.Health.WaitingSince()
+	now.Barred = k.Health.Barred()
 	k.noteLook(now.At, lacking)
 	if !k.keepsUp() {
 		return nil, nil

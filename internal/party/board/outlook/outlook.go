@@ -31,9 +31,9 @@ type Server struct {
 	State   *election.State
 	Joined  func() bool
 	CanCast func() bool
-	// BallotsWait reports whether no intake node is well.
+	// BallotsWait reports whether no intake node answers promptly.
 	BallotsWait func() bool
-	// ClaimsWait reports whether too few issuers are.
+	// ClaimsWait reports whether no issuer does.
 	ClaimsWait func() bool
 
 	// wanted is 0 for no limit.

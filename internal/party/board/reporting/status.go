@@ -4,6 +4,7 @@ package reporting
 
 import (
 	"fmt"
+	"strings"
 	"time"
 
 	"hustings/internal/party/board/counting"
@@ -76,8 +77,10 @@ func (r *Reporter) Status() boardapi.Status {
 	}
 	if s.Phase.Polling() {
 		s.ThinBoxes = r.State.ThinBoxes()
-		s.Outage, _ = r.Outage()
-		s.CanVote, s.StillCasting, s.HeldFor = s.Outage == nil, s.Outage != nil && casting, r.heldFor(s.Summary, s.Outage)
+		s.Outage = r.Trouble().Parts
+		s.CanVote = s.Outage == nil
+		s.StillCasting = s.Outage != nil && casting
+		s.HeldFor = r.heldFor(s.Summary, r.Outage().Parts)
 	}
 	s.HeldOpen, s.Closing = s.HeldFor != "", r.Chart.Closing.Load()
 	return s
@@ -118,11 +121,18 @@ func (r *Reporter) electionWaits(s election.Summary, mix verifier.Status, castin
 	if roll := r.State.Proposal(); roll.Added+roll.Struck > 0 {
 		amendment = officer(fmt.Sprintf("amend the roll, to add %d and strike %d as every registrar asks", roll.Added, roll.Struck))
 	}
-	if outage, lacking := r.Outage(); outage != nil && !s.Ended && s.Phase.Polling() {
+	if outage := r.Outage(); outage.Parts != nil && !s.Ended && s.Phase.Polling() {
 		if casting {
-			return "Ballots are still being saved, but some members cannot vote now. The poll will not close until they have had a grace period.", lacking
+			return "Ballots are still being saved, but some members cannot vote now. The poll will not close until they have had a grace period.", outage.Owed
 		}
-		return "No member can vote now. The poll will not close until they have had a grace period.", lacking
+		return "No member can vote now. The poll will not close until they have had a grace period.", outage.Owed
+	}
+	if trouble := r.Trouble(); trouble.Parts != nil && !s.Ended && s.Phase.Polling() {
+		return fmt.Sprintf("Some members cannot vote now, because of these: %s. The poll waits for them only for a limited time, so the officer may have to extend it.",
+			strings.Join(trouble.Parts, ", ")), trouble.Owed
+	}
+	if r.heldFor(s, nil) == boardapi.HeldForBacklog {
+		return "The closing time has passed, and members who were waiting are still being served.", nil
 	}
 	if r.heldFor(s, nil) == boardapi.HeldForGrace {
 		return fmt.Sprintf("Voting was interrupted, so members get time to try again before the poll closes: about %v more.", r.GraceLeft()), nil

@@ -38,7 +38,7 @@ type Waits struct {
 
 // Waits returns the waits that are left at the last moment at which voters were served.
 func (t *Timetable) Waits() Waits {
-	grace := max(t.since.Add(t.grace).Sub(t.last), t.returned.Sub(t.last), 0)
+	grace := max(t.since.Add(t.grace).Sub(t.last), t.returned.Sub(t.last), t.entrance, 0)
 	if t.awaitsLoading() {
 		grace = max(grace, t.pageless.Add(hedge.LateVisitTime).Sub(t.last))
 	}
@@ -100,6 +100,7 @@ func (t *Timetable) noteService(m Moment) {
 	}
 	t.last = m.At
 	t.clock = m.Clock.Round(0)
+	t.entrance = t.entranceWait(m)
 	t.ended = m.Ended
 	t.stopped = m.Deadline == 0
 	t.still = 0
@@ -130,6 +131,7 @@ func (t *Timetable) noteStretch(m Moment) {
 		t.stage = StageOf(m.Summary)
 		t.since = m.At
 		t.interrupted = broken
+		t.cutoff = time.Time{}
 	case broken && t.ended:
 		t.since = t.since.Add(m.At.Sub(t.last)) // Breaks cannot then hold the poll open by beginning the period again.
 	case broken:

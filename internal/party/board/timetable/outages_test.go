@@ -73,7 +73,7 @@ func TestWaitsCoverTheWait(t *testing.T) {
 			table := New(&election.Election{Manifest: election.Manifest{GraceSeconds: grace}}, time.Unix(1000-outage, 0))
 			table.NoPageAt(time.Unix(1000, 0))
 			dueAt := func(now time.Time) bool {
-				return table.Due(Moment{now, now, election.Summary{Phase: election.Voting, Deadline: 1}, true, now}) != nil
+				return table.Due(Moment{At: now, Clock: now, Summary: election.Summary{Phase: election.Voting, Deadline: 1}, Served: true, Probed: now}) != nil
 			}
 			now := time.Unix(1000, 0)
 			dueAt(now)

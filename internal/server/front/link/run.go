@@ -3,6 +3,7 @@ package link
 import (
 	"cmp"
 	"context"
+	"errors"
 	"io"
 	"net/http"
 	"time"
@@ -18,8 +19,8 @@ import (
 )
 
 const (
-	// healthLife is how long a front repeats what its issuer has said of its health, however many ask.
-	healthLife = 200 * time.Millisecond
+	// conditionLife is how long a front repeats what its issuer has said of its condition, however many ask.
+	conditionLife = 200 * time.Millisecond
 	// maxPassedOn is above the size of any request of one issuer to another.
 	maxPassedOn = 256 << 10
 )
@@ -32,14 +33,22 @@ func RunFront(ctx context.Context, n *node.Node, readRate int) error {
 	for _, pattern := range passedOn {
 		n.Public.HandleFunc(pattern, n.Answer(c.passOn))
 	}
-	var issuerHealth wait.Value[error]
-	asking := rate.Sometimes{Interval: healthLife}
+	var latest wait.Value[node.Condition]
+	asking := rate.Sometimes{Interval: conditionLife}
+	issuer := func() node.Condition {
+		asking.Do(func() { latest.Set(c.askCondition()) })
+		return latest.Load()
+	}
+	n.Unreached = func() []int { return issuer().Unreached }
 	n.Health = func() error {
-		asking.Do(func() { issuerHealth.Set(c.askHealth()) })
-		return cmp.Or(issuerHealth.Load(), f.Health())
+		if fault := issuer().Fault; fault != "" {
+			return errors.New(fault)
+		}
+		return f.Health()
 	}
 	return n.Serve(ctx, f.Run, func(ctx context.Context) error {
 		c.takePulse(ctx, func(err error) {
+			n.Unlinked.Store(err != nil)
 			if err != nil {
 				n.Log.Warn("cannot reach its issuer", "error", err)
 			} else {
@@ -50,11 +59,13 @@ func RunFront(ctx context.Context, n *node.Node, readRate int) error {
 	})
 }
 
-func (c *client) askHealth() error {
+func (c *client) askCondition() (condition node.Condition) {
 	ctx, cancel := context.WithTimeout(context.Background(), hedge.AnswerTime)
 	defer cancel()
-	_, err := c.call(ctx, "/working", nil)
-	return err
+	if err := c.callJSON(ctx, node.ConditionPath, nil, &condition); err != nil {
+		return node.Condition{Fault: err.Error()}
+	}
+	return condition
 }
 
 // passOn hands another party's request to the issuer, so that it is answered whichever of the group's machines it reaches.

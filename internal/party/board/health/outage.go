@@ -1,0 +1,146 @@
+package health
+
+import (
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"hustings/internal/protocol/election"
+	"hustings/internal/server/node"
+	"hustings/internal/transport/remote"
+)
+
+// A Shortage names the parts that keep members from voting, and the parties who should mend them. The zero value is none.
+type Shortage struct {
+	Parts []string
+	Owed  []election.Owed
+}
+
+func (s *Shortage) add(part string, owed []election.Owed) {
+	if !slices.Contains(s.Parts, part) {
+		s.Parts = append(s.Parts, part)
+		s.Owed = append(s.Owed, owed...)
+	}
+}
+
+// addIfOwed adds a part if any party owes something for it.
+func (s *Shortage) addIfOwed(part string, owed []election.Owed) {
+	if owed != nil {
+		s.add(part, owed)
+	}
+}
+
+// Lacking returns the parts for want of which no member could finish a vote, here or through the replicas that
+// vouch for the board. That is an outage, which puts off the close for as long as it lasts. It needs no voter to have tried.
+func (m *Monitor) Lacking() []string { return m.outage(m.Works() || m.Vouched()).Parts }
+
+// Outage is the same, by what this replica sees for itself.
+func (m *Monitor) Outage() Shortage { return m.outage(m.Works()) }
+
+func (m *Monitor) outage(boardWorks bool) (s Shortage) {
+	if !boardWorks {
+		s.add("board", OwedByReplicas("start, or be reachable", m.Mesh.Unheard()))
+	}
+	s.addIfOwed("board", m.Services.Replicas.Lacking())
+	if m.needsMixers() {
+		s.addIfOwed("mixers", m.lackingMixers())
+	}
+	if !m.Services.Issuers.Works() || !m.Election.OneGroupTakesClaims() {
+		s.addIfOwed("issuers", m.Services.Issuers.Lacking())
+	}
+	s.addIfOwed("intakes", m.Services.Intakes.Lacking())
+	return s
+}
+
+// Barred reports whether members are kept out by something that one party could bring about.
+func (m *Monitor) Barred() bool { return m.withEntrance(Shortage{}).Parts != nil }
+
+func (m *Monitor) withEntrance(s Shortage) Shortage {
+	issuersWork := m.Services.Issuers.Works()
+	if issuersWork && m.Election.OneGroupTakesClaims() {
+		s.addIfOwed("issuers", m.Services.Issuers.Lacking())
+	}
+	// If the issuers are the hosts, their outage has its own account.
+	if m.Services.NoHost() && (len(m.Election.PageAddresses) > 0 || m.Services.Issuers.Lacking() == nil) {
+		s.add("hosts", nil)
+	}
+	if m.State.Summary().Phase == election.Voting {
+		s.addIfOwed("sign-in", m.Services.NoSignIn())
+	}
+	return s
+}
+
+// Trouble is what people are told of: an outage, a barred entrance, or an overload in which members are turned away.
+func (m *Monitor) Trouble() Shortage {
+	s := m.withEntrance(m.Outage())
+	s.addIfOwed("issuers", m.Services.Issuers.Overloaded())
+	s.addIfOwed("intakes", m.Services.Intakes.Overloaded())
+	return s
+}
+
+// HostsOut reports whether so many nodes may be down that a member finds the page at none of their links.
+func (m *Monitor) HostsOut() bool {
+	if m.Election.Rules().Fronts && m.Services.Issuers.Lacking() != nil {
+		return true
+	}
+	return m.Check() != nil && !m.Vouched() || m.Services.Replicas.Lacking() != nil
+}
+
+// WaitingSince returns the time since which members who could still be served have been waiting, or zero.
+func (m *Monitor) WaitingSince() time.Time {
+	if m.State.Summary().Phase == election.Voting {
+		return m.Services.Issuers.WaitingSince()
+	}
+	return m.Services.Intakes.WaitingSince()
+}
+
+// Casting reports whether a ballot was saved just now.
+func (m *Monitor) Casting() bool { return time.Since(m.cast.Load()) <= castingTime }
+
+// CannotVote says why a member could not count on finishing a vote now, or is nil.
+func (m *Monitor) CannotVote() error {
+	phase := m.State.Summary().Phase
+	parts := strings.Join(m.Trouble().Parts, ", ")
+	switch {
+	case !phase.Polling():
+		return fmt.Errorf("the poll is not open: the phase is %s", phase)
+	case parts == "":
+		return nil
+	case m.Casting():
+		return fmt.Errorf("ballots are still being saved, but some members cannot vote now, because too few of these keep up: %s", parts)
+	case m.Outage().Parts == nil:
+		return fmt.Errorf("some members cannot vote now, because too few of these work: %s", parts)
+	}
+	return fmt.Errorf("no member can vote now, because too few of these work: %s", parts)
+}
+
+// ServeCanVote answers a monitor's question whether a member could finish voting now.
+func (m *Monitor) ServeCanVote(w http.ResponseWriter, _ *http.Request) error {
+	if err := m.CannotVote(); err != nil {
+		return remote.Problemf(remote.Busy, "%v", err)
+	}
+	return node.Reply(w, node.TextType, []byte("ok\n"))
+}
+
+// ServeCanCast answers a device's question whether a ballot could follow its claim.
+func (m *Monitor) ServeCanCast(w http.ResponseWriter, _ *http.Request) error {
+	if err := m.CannotCast(); err != nil {
+		return err
+	}
+	return node.Reply(w, node.TextType, []byte("ok\n"))
+}
+
+// CannotCast says why no ballot could follow a claim now, or is nil. Nodes that are merely
+// overloaded count as working here. Otherwise a crowd would wait until they were idle, and then swamp them again.
+// A replica keeps devices waiting only in what it counts as an outage, so the poll does not close on them.
+func (m *Monitor) CannotCast() error {
+	switch phase := m.State.Summary().Phase; {
+	case !phase.Polling():
+		return remote.Problemf(remote.Busy, "the poll is not open: the phase is %s", phase)
+	case !m.Serving() && !m.Vouched() || !m.Services.Intakes.Works() && !m.Casting():
+		return remote.Problemf(remote.Busy, "no ballot can be saved now")
+	}
+	return nil
+}

@@ -1,0 +1,65 @@
+package services
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"hustings/internal/protocol/election"
+	"hustings/internal/server/checklist"
+	"hustings/internal/server/site"
+	"hustings/internal/util/parallel"
+	"hustings/internal/util/wait"
+)
+
+// The entrance is what a member needs before they reach the nodes: a host of the page, and perhaps sign-in.
+// One party can shut it, so its outages put off the close only for a limited time.
+
+// entrancePoll is the pause between two looks at the entrance.
+const entrancePoll = 3 * time.Second
+
+// An entrance is what the last look found.
+type entrance struct {
+	// hostsDown has an element for each of the manifest's page addresses.
+	hostsDown []bool
+	// noSignIn holds the registrars whose members cannot sign in.
+	noSignIn []election.Owed
+}
+
+func (w *Watch) watchEntrance(ctx context.Context) {
+	portals := slices.DeleteFunc(slices.Clone(w.e.CodePages), func(page election.CodePage) bool { return page.Portal == "" })
+	for again := true; again && w.state.Summary().Phase < election.Mixing; again = wait.Sleep(ctx, entrancePoll) {
+		found := new(entrance)
+		found.hostsDown, _ = parallel.Map(w.e.PageAddresses, func(address string) (bool, error) { return checklist.CheckAnswers(ctx, address) != nil, nil })
+		for i, page := range checklist.AskCodePages(ctx, portals) {
+			if page.Err != nil {
+				registrar := election.Party{Role: election.Registrar, Index: portals[i].Registrar}
+				found.noSignIn = append(found.noSignIn, election.Owed{Party: registrar, What: "let members sign in"})
+			}
+		}
+		w.entrance.Set(found)
+	}
+}
+
+// NoSignIn returns the registrars whose members cannot sign in.
+func (w *Watch) NoSignIn() []election.Owed {
+	if found := w.entrance.Load(); found != nil {
+		return found.noSignIn
+	}
+	return nil
+}
+
+// NoHost reports whether every link in some member's letter is dead.
+func (w *Watch) NoHost() bool {
+	if len(w.e.PageAddresses) > 0 || !w.e.Rules().Fronts {
+		found := w.entrance.Load()
+		return found != nil && site.Strands(found.hostsDown)
+	}
+	var down []bool
+	for _, n := range w.Issuers.nodes {
+		if n.listed && n.servesMembers {
+			down = append(down, n.silence() != "")
+		}
+	}
+	return site.Strands(down)
+}

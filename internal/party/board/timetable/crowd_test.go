@@ -1,0 +1,68 @@
+package timetable
+
+import (
+	"testing"
+	"time"
+
+	"hustings/internal/protocol/election"
+)
+
+// closingTimes returns the seconds of the last call and the close, in a poll that is served throughout. tell adds to each second's moment.
+func closingTimes(tell func(now int64, m *Moment)) (times [2]int64) {
+	table := New(&election.Election{Manifest: election.Manifest{GraceSeconds: 100, MaxDelaySeconds: 600}}, time.Unix(0, 0))
+	s := election.Summary{Phase: election.Voting, Deadline: 1000}
+	for now := int64(1); now < 20_000 && s.Phase.Polling(); now++ {
+		at := time.Unix(now, 0)
+		m := Moment{At: at, Clock: at, Probed: at, Summary: s, Served: true}
+		tell(now, &m)
+		if table.Due(m) != nil {
+			times[s.Phase-election.Voting] = now
+			s.Phase++
+		}
+	}
+	return times
+}
+
+// Without a crowd the last call is due in second 1030.
+func TestTheLastCallWaitsForThoseWhoAreWaitingAndNotForNewcomers(t *testing.T) {
+	for name, c := range map[string]struct {
+		since    func(now int64) int64
+		stop     bool
+		lastCall int64
+	}{
+		"every answer takes 7 s":        {since: func(now int64) int64 { return now - 7 }, lastCall: 1037},
+		"the same at a stop":            {since: func(now int64) int64 { return now - 7 }, stop: true, lastCall: 1007},
+		"a line that grows for ever":    {since: func(now int64) int64 { return 900 + (now-900)/4 }, lastCall: 900 + 4*130},
+		"a short overload never ends":   {since: func(int64) int64 { return 1020 }, lastCall: 1030 + 100},
+		"a wait that is far overstated": {since: func(int64) int64 { return -1e9 }, lastCall: 1030 + 3600},
+	} {
+		times := closingTimes(func(now int64, m *Moment) {
+			if m.Phase == election.Voting {
+				m.Waiting = time.Unix(c.since(now), 0)
+			}
+			if c.stop && now >= 1000 {
+				m.Deadline = 0
+			}
+		})
+		if times != [2]int64{c.lastCall, c.lastCall + 101} {
+			t.Errorf("%s: got %v, and the last call is due at %d", name, times, c.lastCall)
+		}
+	}
+}
+
+func TestABarredEntrancePutsOffTheCloseByALimitedTime(t *testing.T) {
+	for name, c := range map[string]struct {
+		barred func(now int64) bool
+		want   [2]int64
+	}{
+		"long before":         {func(now int64) bool { return now < 500 }, [2]int64{1030, 1131}},
+		"across the deadline": {func(now int64) bool { return now > 990 && now <= 1200 }, [2]int64{1300, 1401}},
+		"in the grace period": {func(now int64) bool { return now > 1050 && now <= 1200 }, [2]int64{1030, 1300}},
+		"for ever":            {func(int64) bool { return true }, [2]int64{1030 + 600, 1131 + 600}},
+		"again and again":     {func(now int64) bool { return now%90 < 2 }, [2]int64{1030 + 600, 1131 + 600}},
+	} {
+		if got := closingTimes(func(now int64, m *Moment) { m.Barred = c.barred(now) }); got != c.want {
+			t.Errorf("%s: got %v, want %v", name, got, c.want)
+		}
+	}
+}
