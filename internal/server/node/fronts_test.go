@@ -96,4 +96,12 @@ func TestAliveIgnoresHealth(t *testing.T) {
 	if n.alive() == nil {
 		t.Error("a front that nobody has admitted is alive")
 	}
+	n.admitted.Store(true)
+	n.Self.Role = election.Intake
+	for _, up := range []bool{true, false} {
+		n.boardUp.Store(up)
+		if err := n.alive(); (err == nil) != up {
+			t.Errorf("a ballot front reaches the board: %v, and its balancer hears %v", up, err)
+		}
+	}
 }

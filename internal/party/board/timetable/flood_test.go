@@ -8,7 +8,7 @@ import (
 	"hustings/internal/testkit/bugtest"
 )
 
-// A flood shows to a replica as nodes that say that they are overloaded. This one lasts for 2 s in every 4 minutes.
+// A flood that lets no member through is an outage. This one lasts for 2 s in every 4 minutes.
 func TestAFloodDoesNotHoldThePollOpen(t *testing.T) {
 	bugtest.Expect(t, "journal/flood-holds-the-poll-open.md", "a day after the closing time")
 	const deadline, day = 1000, 24 * 60 * 60
