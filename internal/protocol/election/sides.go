@@ -1,6 +1,7 @@
 package election
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -32,7 +33,7 @@ func (m *Manifest) ServesMembers(p Party) bool {
 	return !slices.Contains(m.BallotsOnly, card.Name)
 }
 
-// OneGroupTakesClaims reports whether a single group runs all the issuers that serve members, though others run issuers too.
+// OneGroupTakesClaims reports whether a single group runs all the issuers that serve members, though the other groups could make a credential without it.
 func (m *Manifest) OneGroupTakesClaims() bool {
 	var serving []string
 	for _, card := range m.Issuers {
@@ -40,7 +41,7 @@ func (m *Manifest) OneGroupTakesClaims() bool {
 			serving = append(serving, card.Name)
 		}
 	}
-	return len(serving) < len(m.Issuers) && len(sortedSet(serving)) == 1
+	return len(m.Issuers)-len(serving) >= cmp.Or(m.IssuerThreshold, Majority(len(m.Issuers))) && len(sortedSet(serving)) == 1
 }
 
 // ClaimSide returns the names of all who can see a member get the page, come for a code or claim.
