@@ -2,6 +2,7 @@ package audit_test
 
 import (
 	"encoding/json"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -44,7 +45,7 @@ func TestPaperIsCountedAndKeptApart(t *testing.T) {
 	}
 	for _, want := range []string{
 		"the online ballots alone would have elected Candidate 1; Candidate 2.\nElected: Candidate 4; Candidate 1",
-		"3 valid, 1 blank", "the online ballots alone give the same outcome.\nElected: Candidate 1; Candidate 2",
+		"3 valid, 1 blank, 1 spoiled", "the online ballots alone give the same outcome.\nElected: Candidate 1; Candidate 2",
 		"Majority met: 4 of 5 votes were for", "Quorum met: 5 of 8 members", "the motion would not be carried.\nThe motion is carried.",
 		"Members left 2 votes to the chair, who chose For", "Members' own votes: 2 for, 1 against and 0 abstaining.",
 		"proved: 2. Paper ballots, which are only attested: 3.", "NOT verified. The record shows that they were signed for",
@@ -168,4 +169,29 @@ func TestSealedVectors(t *testing.T) {
 		base.Post(&election.Unseal{})
 		return makeVectors(t, base, honest, sealedRecords)
 	})
+}
+
+func TestASealedRecordBlamesNobody(t *testing.T) {
+	t.Parallel()
+	p := paperPoll(t, election.TestSmall)
+	p.Mix()
+	if r := verify(t, p.Files()); r.Verdict != "unfinished" || r.Failure != nil || !strings.Contains(r.Error, "the paper ballots are not on the record") {
+		t.Errorf("%s: %s", r.Verdict, r.Error)
+	}
+}
+
+func TestAFolderThatLacksAFileIsUnfinished(t *testing.T) {
+	t.Parallel()
+	p := paperPoll(t, election.TestSmall)
+	p.PostPapers(threePapers()...)
+	p.Post(&election.Unseal{})
+	p.Finish()
+	whole := p.Files()
+	for path := range whole {
+		rest := maps.Clone(whole)
+		delete(rest, path)
+		if r := verify(t, rest); r.Verdict != "unfinished" {
+			t.Errorf("without %s, it is %s: %s", path, r.Verdict, r.Error)
+		}
+	}
 }

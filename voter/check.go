@@ -41,7 +41,7 @@ func (s checkSeed) randomness(e *election.Election, slot int, class *Class) []gr
 
 // EncryptFor is Encrypt for the member in a slot, who can then check the ballot once it is saved.
 func (c *Client) EncryptFor(slot int, marks Marks) (*Encryption, error) {
-	payloads, err := c.Class().Pack(marks)
+	payloads, err := c.pack(marks)
 	if err != nil {
 		return nil, err
 	}

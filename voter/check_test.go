@@ -169,3 +169,15 @@ func FuzzParseCheckCode(f *testing.F) {
 		}
 	})
 }
+
+func TestTooFewMarksAreNotEncrypted(t *testing.T) {
+	t.Parallel()
+	b := newSession(t, votertest.Start(t, election.TestSmall, func(m *election.Manifest) { m.Contests[0].LeastMarks = 2 }).Open())
+	for _, marks := range [][]int{nil, {1}, {1, 2}} {
+		_, err := b.Encrypt(voter.Marks{marks, nil, nil})
+		_, errForSlot := b.EncryptFor(0, voter.Marks{marks, nil, nil})
+		if isShort := len(marks) == 1; (err != nil) != isShort || (errForSlot != nil) != isShort {
+			t.Errorf("%v gives %v and %v", marks, err, errForSlot)
+		}
+	}
+}

@@ -11,6 +11,7 @@ import (
 	"hustings/cmd/cli"
 	"hustings/internal/party/custodian"
 	"hustings/internal/protocol/election"
+	"hustings/internal/protocol/verifier"
 )
 
 func newCustodianCommand() *cobra.Command {
@@ -38,7 +39,7 @@ func newStandInCommand() *cobra.Command {
 			"waits until a majority of custodians has voted. It shuffles if the chain needs it, and decrypts the last list\n" +
 			"under this custodian's shares. The vote cannot be taken back, so first ask the mixer's owner yourself.",
 	}
-	number := cmd.Flags().Int("mixer", 0, "the `number` of the lost mixer, from 1")
+	numbers := cmd.Flags().IntSlice("mixer", nil, "the `number` of the lost mixer, from 1; can be repeated")
 	data := cmd.Flags().String("data", "data", "a `folder` for the lists, which can be deleted afterwards")
 	confirm := yesFlag(cmd)
 	// --poll-confirmed keeps a dishonest mixer from blocking the count, and is off since an honest one gives the same answer on a forked board.
@@ -47,18 +48,23 @@ func newStandInCommand() *cobra.Command {
 	cli.Require(cmd, "mixer")
 	return asParty(cmd, election.Custodian, func(p party) error {
 		log := slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))
-		standIn := custodian.StandIn{Identity: p.Identity, KeyDir: p.files.KeyDir, DataDir: *data, Mixer: *number - 1, PollConfirmed: *confirmed, Log: log}
+		standIn := custodian.StandIn{Identity: p.Identity, KeyDir: p.files.KeyDir, DataDir: *data, PollConfirmed: *confirmed, Log: log}
+		var lost []election.Party
+		for _, number := range *numbers {
+			standIn.Mixers = append(standIn.Mixers, number-1)
+			lost = append(lost, election.Party{Role: election.Mixer, Index: number - 1})
+		}
 		standIn.Approve = func(poll custodian.Poll) error {
 			fmt.Fprintf(cmd.ErrOrStderr(), "The replicas show this closed poll:\n  ballots     %d\n  digest      %s\n  checkpoint  %d entries, %s\n"+
-				"Ask the mixers' operators, and above all that of mixer:%d, for the line \"poll closed and verified\" in their logs.\n"+
+				"Ask the mixers' operators, and above all that of %s, for the line \"poll closed and verified\" in their logs.\n"+
 				"If its ballots or its digest differ, this poll is a fork, and to decrypt it could expose a member's vote.\n",
-				poll.Ballots, poll.Digest, poll.Checkpoint.N, poll.Checkpoint.Hash, *number)
+				poll.Ballots, poll.Digest, poll.Checkpoint.N, poll.Checkpoint.Hash, verifier.JoinParties(lost))
 			return confirm("Is this the real poll?")
 		}
 		if err := standIn.Run(cmd.Context()); err != nil {
-			return cli.WithHint(err, "this command can be repeated")
+			return cli.WithHint(err, "this command can be stopped and repeated; for two lost mixers, run one command with --mixer twice")
 		}
-		fmt.Fprintf(cmd.ErrOrStderr(), "%s has done its part for mixer:%d.\n", p.Self, *number)
+		fmt.Fprintf(cmd.ErrOrStderr(), "%s has done its part for %s.\n", p.Self, verifier.JoinParties(lost))
 		return nil
 	})
 }

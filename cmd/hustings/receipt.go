@@ -48,7 +48,7 @@ If you have lost the receipt, --recovery-code fetches it into FILE.`,
 				return err
 			}
 			if !asJSON {
-				defer fmt.Fprintln(cmd.ErrOrStderr(), "The signatures prove only these details, and none of the file's other words. No receipt shows a vote.")
+				defer fmt.Fprintln(cmd.ErrOrStderr(), "The signatures prove only these details, and not the file's date or any of its other words. No receipt shows a vote.")
 			}
 			return savedBallot{receipt: receipt, path: args[0]}.print(cmd, e, asJSON)
 		},

@@ -3,6 +3,7 @@ import { at } from "../protocol/lists.ts";
 import type { Contest } from "../protocol/manifest.ts";
 import { isStv } from "../protocol/marks.ts";
 import { orderOfElection, type ContestResult } from "../protocol/result.ts";
+import { readShare } from "../protocol/share.ts";
 import { explainSeats } from "../ui/rules.ts";
 import type { Text } from "../ui/text.tsx";
 import { naming, quotaAt, votesOf, type ContestProps } from "./figures.ts";
@@ -16,7 +17,8 @@ export function votesNeeded({ motion, stages }: ContestResult): number {
 function explainMotion({ t, locale }: Text, result: ContestResult): string[] {
   const [votesFor, against] = [votesOf(at(result.stages, 0), 1), votesOf(at(result.stages, 0), 2)];
   const { motion } = result;
-  const share = shareReached(locale, votesFor / Math.max(1, votesFor + against));
+  const met = motion?.majority_met ? readShare(motion.majority ?? "") : undefined;
+  const share = shareReached(locale, votesFor / Math.max(1, votesFor + against), met);
   const sentences = [
     motion?.majority ? t("motionMajority", { share: motion.majority }) : t("motionSimple"),
     t("motionVotes", { needed: votesNeeded(result), n: votesFor, share }),
@@ -27,21 +29,37 @@ function explainMotion({ t, locale }: Text, result: ContestResult): string[] {
 }
 
 function explainQuota({ t }: Text, result: ContestResult): string[] {
-  const { rule, question, stages, valid_votes = result.valid } = result;
+  const { rule, question, limits, stages, valid_votes = result.valid } = result;
   const fixed = rule === "scottish-stv" ? "quotaScottish" : "quotaFalling";
   return [
     t("ruleStv", { n: valid_votes }),
-    t(question ? "quotaOfAnswers" : fixed, { quota: quotaAt(result, at(stages, 0)) }),
+    t(limits ? "quotaLimited" : question ? "quotaOfAnswers" : fixed, { quota: quotaAt(result, at(stages, 0)) }),
+    ...(rule === "ers97" ? [t("quotaTied")] : []),
     ...(rule === "meek" ? [t("figuresCut")] : []),
   ];
 }
 
-function explainLimits(text: Text, { contest, result: { limits, without_limits } }: ContestProps): string[] {
+function explainLimits(text: Text, { contest, result }: ContestProps): string[] {
   const { t, own } = text;
+  const { limits, winners, without_limits: free = winners } = result;
   if (!limits) return [];
+  const names = naming(text, contest);
+  const holders = (tag: string) =>
+    (contest.candidates ?? []).flatMap(({ tags }, i) => (tags?.includes(tag) ? i + 1 : []));
+  const listing = (key: "limitGained" | "limitLost" | "limitHolders", options: number[], tag = "") =>
+    options.length > 0 ? [t(key, { tag, names: names(options) })] : [];
   return [
-    without_limits ? t("limitsDecided", { names: naming(text, contest)(without_limits) }) : t("limitsIdle"),
+    result.without_limits ? t("limitsDecided", { names: names(free) }) : t("limitsIdle"),
+    ...listing(
+      "limitGained",
+      winners.filter((option) => !free.includes(option)),
+    ),
+    ...listing(
+      "limitLost",
+      free.filter((option) => !winners.includes(option)),
+    ),
     ...limits.flatMap(({ tag, elected, waived }) => [
+      ...listing("limitHolders", holders(tag), own(tag).text),
       t("limitElected", { tag: own(tag).text, n: elected }),
       ...(waived ? [t("limitWaived", { tag: own(tag).text, n: waived })] : []),
     ]),
@@ -58,6 +76,7 @@ function explainWinners(text: Text, props: ContestProps): string[] {
   const ranked = isStv(contest.rule);
   const sentences: string[] = [];
   if (tied) sentences.push(t("resultTied", { names: names(tied), n: undecided }));
+  if (result.too_many_ties) sentences.push(t("tooManyTies"));
   if (reopened) sentences.push(t("resultReopened", { n: reopened }));
   if (unfilled > reopened) sentences.push(t("resultUnfilled", { n: unfilled - reopened }));
   sentences.push(...explainLimits(text, props));

@@ -16,7 +16,7 @@ import { Panel } from "./panel.tsx";
 import { PaperNote } from "./paper.tsx";
 import { turnoutShare } from "./percent.ts";
 import { explainContest } from "./reasons.ts";
-import { readResult } from "./signed.ts";
+import { largestResult, MAX_RESULT_SIZE, readResult } from "./signed.ts";
 import { Stages } from "./stages.tsx";
 import { Totals } from "./totals.tsx";
 import { Finding, type Checking } from "./verify.tsx";
@@ -214,7 +214,10 @@ export function ResultPanels({ board, checking }: { board: Board; checking: Chec
             <ClassTurnout election={election} result={result} />
           </>
         ) : (
-          <Busy label="replicasAsking" />
+          <>
+            <Busy label="replicasAsking" />
+            {largestResult(election.shapes) > MAX_RESULT_SIZE && <p class="muted">{t("resultHuge")}</p>}
+          </>
         )}
       </Panel>
       {result &&

@@ -1,6 +1,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { sha256 } from "@noble/hashes/sha2.js";
+import { RULES } from "../checker/count.ts";
 import { countVersion1 } from "../checker/testing.ts";
 import { uint } from "../protocol/bytes.ts";
 import { at, generate } from "../protocol/lists.ts";
@@ -12,7 +13,7 @@ import { Text, TEXTS } from "../ui/text.tsx";
 import { shareReached } from "./percent.ts";
 import { explainContest } from "./reasons.ts";
 import { explainStage } from "./story.ts";
-import { fromSignedNumbers } from "./signed.ts";
+import { largestResult, fromSignedNumbers } from "./signed.ts";
 
 TEXTS.en = en;
 
@@ -94,4 +95,16 @@ test("no figure is rounded up to a tie, a quota or a majority", () => {
     [0.749999, 0.75, 0.57].map((share) => shareReached("en", share)),
     ["74.99%", "75%", "57%"],
   );
+});
+
+test("a share that meets its majority is not shown below it", () => {
+  assert.equal(shareReached("en", 8 / 12, { numerator: 2n, denominator: 3n }), "66.67%");
+});
+
+test("the page reads the result of the largest contest", () => {
+  const shape = { id: "", rule: "meek", options: 1000, seats: 1 } as const;
+  const papers = generate(1000, (i) => ({ marks: [i + 1], weight: BigInt(1e6 + i) }));
+  const outcome = RULES.meek({ ...shape, papers, absent: [], electorate: 0, seed: new Uint8Array(32) });
+  const { length } = JSON.stringify(outcome);
+  assert.ok(length > largestResult([]) && length < largestResult([shape]), String(length));
 });

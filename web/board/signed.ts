@@ -5,7 +5,7 @@ import { parseJson } from "../client/nodes.ts";
 import { equalBytes } from "../protocol/bytes.ts";
 import { parseEntry, type Entry } from "../protocol/entry.ts";
 import { at, generate } from "../protocol/lists.ts";
-import type { Shape } from "../protocol/marks.ts";
+import { isStv, type Shape } from "../protocol/marks.ts";
 import { resultDigest, type ContestResult, type Result, type Stage } from "../protocol/result.ts";
 import { MAX_REPORT_SIZE } from "./status.ts";
 
@@ -95,6 +95,19 @@ export function fromSignedNumbers(shapes: readonly Shape[], result: Result): Res
   return { ballots: count(result.ballots), blank: count(result.blank), spoiled: count(result.spoiled), contests };
 }
 
+/** A browser cannot hold a text that is much longer. */
+export const MAX_RESULT_SIZE = 500 * 2 ** 20;
+
+/** Returns a number of bytes that the result of some contests cannot pass. Each stage has a total for every option. */
+export function largestResult(shapes: readonly Shape[]): number {
+  return shapes.reduce((size, { rule, options, seats, reopen }) => {
+    const totals = options + (reopen ? seats : 0);
+    // An exclusion in ERS97 takes a stage for each value that a paper can have.
+    const stages = isStv(rule) ? totals * (rule === "ers97" ? Math.min(100, seats) : 1) + 1 : 1;
+    return size + stages * (300 + 60 * totals);
+  }, MAX_REPORT_SIZE);
+}
+
 /** Returns the result whose digest is in the log's result entry. */
 export async function readResult(board: Board, signal: AbortSignal): Promise<Result> {
   const { election } = board;
@@ -107,5 +120,5 @@ export async function readResult(board: Board, signal: AbortSignal): Promise<Res
     if (!equalBytes(resultDigest(result), signed.count)) throw new RangeError("not the result that was signed");
     return result;
   }
-  return board.get("/result", MAX_REPORT_SIZE, read, signal);
+  return board.get("/result", Math.min(largestResult(election.shapes), MAX_RESULT_SIZE), read, signal);
 }

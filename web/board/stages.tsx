@@ -30,7 +30,8 @@ function StagesChart({ contest, result, shown }: ContestProps & { shown: number 
   });
   const quotas = stages.map((stage, i) => [i / last, quotaAt(result, stage)] as const);
   const top = Math.max(at(quotas, 0)[1], ...stages.map((stage) => Math.max(...Object.values(stage.votes).map(Number))));
-  const quotaLine: Line = { name: quota ? t("quota", { n: quota }) : t("quotaLine"), style: "quota", points: quotas };
+  const quotaName = result.limits ? t("quotaPlain") : quota ? t("quota", { n: quota }) : t("quotaLine");
+  const quotaLine: Line = { name: quotaName, style: "quota", points: quotas };
   const cursor: Line = { style: "cursor", points: generate(2, (y) => [shown / last, y * top]) };
   const named = [...winners, ...leaving].map((option) => at(lines, option - 1));
   const others = [

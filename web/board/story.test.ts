@@ -14,14 +14,18 @@ import { explainStage } from "./story.ts";
 TEXTS.en = en;
 
 test("under every rule, the page names each candidate whose fate a count or a stage decided", () => {
-  for (const vector of readVectors("v5/count-rules") as { name: string; manifest: string; result: Result }[]) {
+  for (const vector of ["v5/count-rules", "v6/count-rules"].flatMap(readVectors) as {
+    name: string;
+    manifest: string;
+    result: Result;
+  }[]) {
     const { manifest } = loadElection(utf8(vector.manifest));
     const text = new Text("en", manifest);
     for (const [i, contest] of manifest.contests.entries()) {
       const result = at(vector.result.contests, i);
       const check = (sentences: string[], ...lists: (readonly number[] | undefined)[]) => {
         const told = sentences.join(" ");
-        assert.doesNotMatch(told, /NaN|undefined|: \.|“”/, vector.name);
+        assert.doesNotMatch(told, /NaN|undefined|stage 0|: \.|“”/, vector.name);
         for (const option of lists.flatMap((list) => list ?? [])) {
           assert.ok(told.includes(text.option(contest, option).text), `${vector.name}: ${option} in ${told}`);
         }
@@ -32,10 +36,15 @@ test("under every rule, the page names each candidate whose fate a count or a st
         result.tied,
         result.elected_elsewhere,
         result.without_limits,
+        result.without_limits && result.winners,
+        contest.candidates?.flatMap(({ tags }, c) => (tags ? c + 1 : [])),
       );
+      if (contest.limits)
+        assert.doesNotMatch(explainContest(text, props, []).join(), /sure of a seat|enough for a seat/);
       for (const [index, stage] of isStv(contest.rule) ? result.stages.entries() : []) {
         const { elected, lot, seat_lot, guarded, doomed } = stage;
         check(explainStage(text, props, index), excludedAt(stage), elected, lot, seat_lot, guarded, doomed);
+        if (!lot && !seat_lot) assert.doesNotMatch(explainStage(text, props, index).join(), /a lot decided/);
       }
     }
   }

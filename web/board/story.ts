@@ -22,7 +22,8 @@ function explainExclusion(text: Text, { contest, result }: ContestProps, index: 
   const inBatches = excluded.some((option) => votesOf(stage, option) > 0);
   const moving = t(unmoved ? "stageUnmoved" : inBatches ? "stageBatch" : "stageMoved");
   if (earlier.some(({ doomed }) => doomed?.includes(first))) return [t("stageDoomedOut", { names }), moving];
-  if (rule === "scottish-stv") return [t("stageExclusion", { name: names, n: votesOf(before, first) }), ...sparing];
+  if (rule === "scottish-stv" && excluded.length === 1)
+    return [t("stageExclusion", { name: names, n: votesOf(before, first) }), ...sparing];
   return [t("stageLowest", { names }), ...sparing, moving];
 }
 
@@ -45,6 +46,7 @@ function explainTie(text: Text, { contest }: ContestProps, { tied, tie_broken_at
   const { t } = text;
   const names = naming(text, contest);
   if (!tied) return [];
+  if (!lot && !tie_broken_at) return [t("stageTied", { names: names(tied) }), t("stageInOrder")];
   if (contest.rule === "meek") return [t("stageCloseLot", { names: names(tied) })];
   const settled = lot ? t("stageLot", { names: names(lot) }) : t("stageTieBroken", { n: tie_broken_at ?? 0 });
   return [t("stageTied", { names: names(tied) }), settled];
@@ -53,7 +55,12 @@ function explainTie(text: Text, { contest }: ContestProps, { tied, tie_broken_at
 /** Says who won at a stage, and whose fate the limits then fixed. */
 function explainEnd(text: Text, { contest, result }: ContestProps, stage: Stage): string[] {
   const { elected = [], seat_lot = [], guarded = [], doomed = [] } = stage;
-  const winners = orderOfElection({ ...result, stages: [stage] }).flat();
+  const winners =
+    elected.length > 0
+      ? orderOfElection(result)
+          .flat()
+          .filter((option) => elected.includes(option))
+      : [];
   const reached = winners.filter((option) => hasQuota(result, stage, option));
   const below = winners.filter((option) => !reached.includes(option));
   const unopposed = result.rule !== "ers97" && !result.undecided;

@@ -76,6 +76,14 @@ test("both checkers count a record of version 5 by the rules that it had", async
 
 const { good, cases } = recordVectors("checker");
 
+test("both checkers call a folder that lacks a file unfinished", async (t) => {
+  for (const kind of ["manifest", "checkpoint", "tile/0", "tile/entries", "chunk/"]) {
+    const files = new Map(good);
+    files.delete([...good.keys()].find((path) => path.startsWith(kind)) ?? assert.fail(kind));
+    assert.equal((await agreeOn(writeFolder(t, files))).verdict, "unfinished", kind);
+  }
+});
+
 test("fuzz: both checkers blame the publisher, by the same check, for a changed file", async (t) => {
   const below = seeded("files");
   const paths = [...good.keys()];

@@ -15,7 +15,7 @@ import { checkEveryLink, checkShuffles, open } from "./audit.ts";
 import { Batch } from "./batch.ts";
 import { MixedBox, type Opened } from "./box.ts";
 import { count, inForm } from "./count.ts";
-import { Fault, within } from "./fault.ts";
+import { Absence, Fault, within } from "./fault.ts";
 import { checkSeen, readSeen, reportFork } from "./fork.ts";
 import { Judge } from "./judge.ts";
 import type { Log } from "./log.ts";
@@ -153,6 +153,7 @@ async function run(record: RecordCopy, options: Options, report: Report): Promis
     ...{ party: partyName(role, party), box: box + 1 },
     list: report.rejected.some(({ entry }) => entry === index) ? "false" : "missing",
   }));
+  if (log.seal.sealed) throw new Unfinished("there is no result yet, since the ballots are still sealed");
   const opened = (await forEachBox("decryptions", (box) => open(box))).map((each) => {
     if (each instanceof Fault) throw each;
     return each;
@@ -189,6 +190,7 @@ export async function checkRecord(sources: readonly Source[], options: Options =
     if (error instanceof Unfinished) return { ...report, error: error.message };
     if (!(error instanceof Fault)) throw error;
     report.failure = { check: error.check, party: error.party, message: error.message };
+    if (error instanceof Absence) return report;
     if (report.log?.phase === "final" || !EARLY.includes(error.check)) report.verdict = "wrong";
   }
   return report;

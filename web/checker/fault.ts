@@ -11,6 +11,9 @@ export class Fault extends Failure {
   }
 }
 
+/** A folder lacks a file, which shows nothing to be wrong. */
+export class Absence extends Fault {}
+
 /** Runs checks of another chapter as part of `check`. If one fails, so does `check`, and its message cites the other. */
 export function within<T>(check: string, run: () => T, party?: string): T {
   try {

@@ -66,3 +66,23 @@ test("limits that every set meets change nothing", () => {
     assert.deepEqual(idle.winners, RULES[contest.rule]({ ...contest, limits: undefined }).winners, `run ${run}`);
   }
 });
+
+// A search that neither prunes nor remembers does not end here for many minutes.
+test("nine seats cover sixteen skills, of which each candidate has two", () => {
+  const below = seeded("skills");
+  const skills = generate(16, String);
+  const pair = (first: number) => [first, (first + 1 + below(15)) % 16].map(String);
+  const candidates = generate(60, (i) => ({ name: "", tags: pair(i % 16) }));
+  const papers = generate(60, () => ({ marks: [...new Set(generate(8, () => 1 + below(60)))], weight: 1n }));
+  const shape = { id: "", rule: "scottish-stv", options: 60, seats: 9, candidates } as const;
+  const limits = skills.map((tag) => ({ tag, least: 1 }));
+  const { winners } = RULES[shape.rule]({
+    ...shape,
+    limits,
+    papers,
+    absent: [],
+    electorate: 0,
+    seed: new Uint8Array(32),
+  });
+  assert.equal(new Set(winners.flatMap((each) => at(candidates, each - 1).tags)).size, 16);
+});

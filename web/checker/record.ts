@@ -6,7 +6,7 @@ import { chunkCount, type BlobName } from "../protocol/entry.ts";
 import { generate } from "../protocol/lists.ts";
 import type { Election } from "../protocol/manifest.ts";
 import { leafHash, treeRoot, type Tree } from "../protocol/merkle.ts";
-import { Fault, within } from "./fault.ts";
+import { Absence, Fault, within } from "./fault.ts";
 import { chunkLength, chunksOf } from "./layout.ts";
 import { List } from "./list.ts";
 import { fromAny, Unavailable, Unfinished, type Source } from "./sources.ts";
@@ -172,7 +172,9 @@ export class RecordCopy {
       return await source.read(path, this.election);
     } catch (error) {
       const message = `${path} cannot be read: ${error instanceof Error ? error.message : String(error)}`;
-      throw error instanceof Unavailable ? new Unavailable(message, error.pause) : damaged(check, message);
+      if (error instanceof Unavailable) throw new Unavailable(message, error.pause);
+      const absent = this.exhaustive && !(await this.list()).has(path);
+      throw absent ? new Absence(check, "publisher", message) : damaged(check, message);
     }
   }
 

@@ -49,7 +49,7 @@ export class Seal {
   readonly piles: Pile[] = [];
   /** The chair's option, by contest. */
   readonly directions: Record<number, number> = {};
-  private sealed: boolean;
+  sealed: boolean;
   /** What the last papers entry names, if there is one. */
   private next?: string;
   /** The number of papers, by box and contest. */

@@ -35,7 +35,12 @@ function essence({ verdict, failure, rejected = [], ...rest }: FirstReport, link
   return {
     ...{ verdict, check: failure?.check, party },
     ...(mixed && { links, rejected: rejected.map(({ entry }) => entry) }),
-    ...(!failure && { seed: rest.seed, result: rest.result, margins: rest.margins ?? {}, alone: rest.links_checked }),
+    ...(verdict === "verified" && {
+      seed: rest.seed,
+      result: rest.result,
+      margins: rest.margins ?? {},
+      alone: rest.links_checked,
+    }),
   };
 }
 

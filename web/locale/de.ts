@@ -53,6 +53,7 @@ export const de: Messages = {
   receiptGood: "Ihr Stimmzettel ist gespeichert",
   receiptGoodText:
     "Die Unterschriften des Belegs sind echt. Sie beweisen nur die Angaben unten, nicht den übrigen Text. Kein Beleg zeigt, wie jemand abgestimmt hat, was auch immer darauf steht.",
+  receiptUndated: "Ein Datum auf dem Beleg wird nicht geprüft.",
   receiptCopy: "Verlassen Sie sich nur auf die Angaben unten, nicht auf diesen Text",
   receiptCopyText:
     "Die Unterschriften beweisen diese Angaben. Der Text ist nicht genau so, wie ein Beleg gespeichert wird. Bei einem Ausdruck oder einer E-Mail ist das üblich, aber jeder könnte die übrigen Wörter geändert oder ergänzt haben. Kein Beleg zeigt, wie jemand abgestimmt hat.",

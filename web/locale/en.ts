@@ -54,6 +54,7 @@ export const en = {
   receiptGood: "Your ballot is saved",
   receiptGoodText:
     "The receipt’s signatures are genuine. They prove only the details below. No receipt shows a vote, whatever its text may say.",
+  receiptUndated: "A date on the receipt is not checked.",
   receiptCopy: "Rely only on the details below, and not on this text",
   receiptCopyText:
     "The signatures prove only the details below. This is not exactly the saved file. That is usual for a printout or an email, but anyone could have changed its other words. No receipt shows a vote, whatever its text may say.",

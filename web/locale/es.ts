@@ -52,6 +52,7 @@ export const es: Messages = {
   receiptGood: "Su papeleta está guardada",
   receiptGoodText:
     "Las firmas del recibo son auténticas. Solo prueban los datos siguientes, y ninguna de las palabras que las rodean. Ningún recibo muestra un voto, diga lo que diga su texto.",
+  receiptUndated: "La fecha del recibo no se comprueba.",
   receiptCopy: "Fíese solo de los datos siguientes, y no de este texto",
   receiptCopyText:
     "Las firmas prueban esos datos. El texto no es un recibo tal como se guardó. Es lo normal en una impresión o un correo, pero cualquiera pudo cambiar sus demás palabras o añadir otras. Ningún recibo muestra un voto.",

@@ -53,6 +53,7 @@ export const fr: Messages = {
   receiptGood: "Votre bulletin est enregistré",
   receiptGoodText:
     "Les signatures du reçu sont authentiques. Elles ne prouvent que les informations ci-dessous, et aucun des mots qui les entourent. Aucun reçu ne montre un vote, quoi qu’en dise son texte.",
+  receiptUndated: "La date du reçu n’est pas vérifiée.",
   receiptCopy: "Fiez-vous seulement aux informations ci-dessous, et non à ce texte",
   receiptCopyText:
     "Les signatures prouvent ces informations. Le texte n’est pas un reçu tel qu’il a été enregistré. C’est habituel pour une impression ou un e-mail, mais n’importe qui a pu en changer les autres mots ou en ajouter. Aucun reçu ne montre un vote.",

@@ -52,6 +52,7 @@ export const pt: Messages = {
   receiptGood: "Sua cédula está guardada",
   receiptGoodText:
     "As assinaturas do comprovante são autênticas. Elas provam apenas os dados abaixo, e nenhuma das palavras ao redor. Nenhum comprovante mostra um voto, diga o que disser o seu texto.",
+  receiptUndated: "A data do comprovante não é verificada.",
   receiptCopy: "Confie apenas nos dados abaixo, e não neste texto",
   receiptCopyText:
     "As assinaturas provam esses dados. O texto não é um comprovante exatamente como foi salvo. Isso é normal em uma impressão ou um e-mail, mas qualquer pessoa pode ter mudado as outras palavras ou acrescentado algumas. Nenhum comprovante mostra um voto.",

@@ -120,8 +120,8 @@ export function excludedAt({ excluded, excluded_together = [] }: Stage): readonl
 export function orderOfElection({ rule, stages, winners }: ContestResult): number[][] {
   const units = ({ votes }: Stage, option: number) => BigInt((votes[option] ?? "0").replace(".", ""));
   return stages.flatMap((stage, i) => {
-    const deciding = rule === "ers97" ? [stage, ...stages.slice(0, i)] : [stage];
     function precedence(a: number, b: number): number {
+      const deciding = rule === "ers97" ? [stage, ...stages.slice(0, i)] : [stage];
       const first = deciding.find(({ votes }) => votes[a] !== votes[b]);
       return first ? Number(units(first, b) - units(first, a)) : 0;
     }

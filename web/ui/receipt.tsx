@@ -67,7 +67,9 @@ function Signed({ board, poll, ballot, text }: { board: Board; poll?: Poll; ball
   return (
     <div class="stack">
       <Notice tone={missing ? "warn" : TONES[verdict]} title={t(missing ? "receiptMissing" : verdict)}>
-        <p>{t(`${verdict}Text`)}</p>
+        <p>
+          {t(`${verdict}Text`)} {verdict === "receiptGood" && t("receiptUndated")}
+        </p>
         {answer ? t(answer) : <Busy label="receiptAsking" />}
         {missing && isClub(manifest) && <p>{t("receiptVoteAgain")}</p>}
       </Notice>

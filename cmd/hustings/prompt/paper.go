@@ -93,9 +93,8 @@ func (p Paper) parseMarks(index int, text string) ([]int, error) {
 			return nil, fmt.Errorf("%s (number %d) has withdrawn: leave them out", p.Contests[index].Candidates[option-1].Name, option)
 		}
 	}
-	contest, withdrawn := p.Contests[index].Counting(), len(p.Withdrawn[index])
-	if contest.IsShort(marks, withdrawn, p.Older) {
-		return nil, fmt.Errorf("that is too few: mark %s, or leave the contest blank", contest.MarksRule(withdrawn))
+	if err := p.CheckEnough(index, marks); err != nil {
+		return nil, err
 	}
 	return marks, err
 }

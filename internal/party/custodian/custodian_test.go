@@ -22,7 +22,7 @@ import (
 func newStandIn(c *mixtest.Cluster, index, lost int) custodian.StandIn {
 	p := election.Party{Role: election.Custodian, Index: index}
 	c.Restore(p)
-	s := custodian.StandIn{Identity: c.Identity(p), Mixer: lost, Log: c.Log(), Approve: func(custodian.Poll) error { return nil }}
+	s := custodian.StandIn{Identity: c.Identity(p), Mixers: []int{lost}, Log: c.Log(), Approve: func(custodian.Poll) error { return nil }}
 	s.KeyDir, s.DataDir = c.Folders(p)
 	return s
 }
@@ -60,24 +60,20 @@ func TestCountSurvivesAsManyLostKeysAsPromised(t *testing.T) {
 	c.Stop(4)
 	c.StopPoll()
 	var g errgroup.Group
-	for _, index := range []int{0, 2} {
-		// The vote for the second comes first, since a stand-in waits for the whole chain.
-		_, err := c.Officer.Board.Post(c.Ctx, c.Sign(&election.StandIn{Custodian: index, Target: 4}))
-		c.Check(err)
-		first, second := standIn(c.Ctx, c, index, 1), standIn(c.Ctx, c, index, 4)
-		g.Go(func() error {
-			if err := first(); err != nil {
-				return err
-			}
-			return second()
-		})
-	}
+	// One custodian names both at once. The other voted for one of them, stopped, and now names only the other.
+	both := newStandIn(c, 0, 1)
+	both.Mixers = []int{1, 4}
+	g.Go(func() error { return both.Run(c.Ctx) })
+	c.Await(1, election.KindClose)
+	c.Submit(c.Sign(&election.StandIn{Custodian: 2, Target: 4}))
+	g.Go(standIn(c.Ctx, c, 2, 1))
 	c.Check(g.Wait())
 	order := mixtest.Order(c.Verify())
 	slices.Sort(order[5:])
 	if want := []string{"mixer:1", "mixer:3", "mixer:4", "mixer:6", "mixer:7", "custodian:1", "custodian:3"}; !slices.Equal(order, want) {
 		t.Errorf("the chain is %v", order)
 	}
+	c.Check(standIn(c.Ctx, c, 1, 1)()) // The third comes after the result.
 }
 
 // withholder shuffles, and never decrypts.

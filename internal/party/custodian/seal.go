@@ -2,39 +2,45 @@ package custodian
 
 import (
 	"context"
+	"slices"
 
 	"hustings/internal/protocol/election"
+	"hustings/internal/protocol/verifier"
+	"hustings/internal/server/keyholder"
 	"hustings/internal/transport/remote"
 )
 
 var errStillSealed = remote.Problemf(election.TooEarly, "the shuffles are done, but the ballots are still sealed: run this again to decrypt, once they are unsealed")
 
-// checkSeal reports whether the ballots are still sealed. If so, it refuses to stand in for a mixer that has
-// shuffled every box, since a mixer that waits is doing its duty.
-func (s StandIn) checkSeal(ctx context.Context) (sealed bool, err error) {
-	if !s.Election.HasSeal() {
-		return false, nil
+// checkSeal refuses to stand in, while the ballots are sealed, for a mixer whose shuffle is in the
+// verified chain of every box. Such a mixer does its duty by waiting.
+func (s StandIn) checkSeal(ctx context.Context, v *keyholder.View) error {
+	if !s.start.sealed {
+		return nil
 	}
-	entries, err := s.Board.AllEntries(ctx, election.KindCompletion, election.KindUnseal, election.KindStandIn)
+	status, err := v.Verifier.Wait(ctx, func(status verifier.Status) bool { return status.Settled && completions(status) >= s.start.completions })
 	if err != nil {
-		return false, err
+		return err
 	}
-	shuffled := map[int]bool{}
-	voted := false
-	for _, entry := range entries {
-		switch entry := entry.(type) {
-		case *election.Unseal:
-			return false, nil
-		case *election.StandIn:
-			voted = voted || *entry == election.StandIn{Custodian: s.Self.Index, Target: s.Mixer}
-		case *election.Completion:
-			if entry.Mixer == s.Mixer {
-				shuffled[entry.Box] = true
+	for _, index := range s.Mixers {
+		isAwaited := slices.ContainsFunc(status.Boxes, func(box *verifier.BoxStatus) bool {
+			return !slices.ContainsFunc(box.Chain, func(link verifier.Link) bool { return link.Party == mixerAt(index) })
+		})
+		if !isAwaited && !slices.Contains(s.start.votedFor, index) {
+			return remote.Problemf(election.TooEarly, "%s has shuffled, and may not decrypt while the ballots are sealed: stand in only if it stays silent after that", mixerAt(index))
+		}
+	}
+	return nil
+}
+
+// completions counts the mixers' shuffles that the verifier has read, whether they are valid or not.
+func completions(status verifier.Status) (n int) {
+	for _, box := range status.Boxes {
+		for _, notice := range box.Entries {
+			if notice.Entry.Kind() == election.KindCompletion {
+				n++
 			}
 		}
 	}
-	if len(shuffled) == len(s.Election.Boxes) && !voted {
-		return true, remote.Problemf(election.TooEarly, "mixer:%d has shuffled, and may not decrypt while the ballots are sealed: stand in only if it stays silent after that", s.Mixer+1)
-	}
-	return true, nil
+	return n
 }

@@ -8,6 +8,7 @@ import (
 	"hustings/internal/party/mixer"
 	"hustings/internal/party/officer"
 	"hustings/internal/protocol/election"
+	"hustings/internal/rehearsal/cheat"
 	"hustings/internal/testkit/electiontest"
 	"hustings/internal/testkit/mixtest"
 	"hustings/internal/transport/boardapi"
@@ -56,6 +57,24 @@ func TestStandInUnderTheSeal(t *testing.T) {
 	c.Check(newStandIn(c, 0, 3).Run(c.Ctx))
 	if report := c.Verify(); report.OnPaper != 1 {
 		t.Errorf("%d voted on paper", report.OnPaper)
+	}
+}
+
+func TestACheatCannotKeepTheCustodiansOutUnderTheSeal(t *testing.T) {
+	t.Parallel()
+	liar := new(cheat.Cheat)
+	for range 1000 { // as many attempts as the log takes
+		liar.Arm(mixer.Shuffle)
+	}
+	c := mixtest.New(t, mixtest.Config{
+		Config: electiontest.Config{Mixers: 4, Custodians: 1, Edit: electiontest.TakePaper}, Ballots: 2,
+		Options: map[int]mixer.Options{3: {Wrap: liar.Wrap}},
+	})
+	c.StopPoll()
+	c.Await(4, election.KindCompletion)
+	c.Stop(3)
+	if err := newStandIn(c, 0, 3).Run(c.Ctx); err == nil || !strings.Contains(err.Error(), "the shuffles are done") {
+		t.Errorf("it gave %v", err)
 	}
 }
 

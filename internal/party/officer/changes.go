@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
@@ -116,8 +117,7 @@ func Correction(ctx context.Context, id *node.Identity, at election.Place, langu
 	if refusal := e.CheckCorrection(x, earlier); refusal != nil {
 		return Change{}, refusal
 	}
-	corrections := e.Wording(append(earlier, x), language).Corrections
-	was := corrections[len(corrections)-1].Was
+	was := replaced(e, earlier, x)
 	if was == text {
 		return Change{Effect: fmt.Sprintf("%s reads %q.", e.DescribePlace(at), text)}, nil
 	}
@@ -135,6 +135,22 @@ func Correction(ctx context.Context, id *node.Identity, at election.Place, langu
 	}
 	c.Effect += warnings
 	return c.asked(), nil
+}
+
+// replaced returns a text that a correction changes, in its own language or else in a translation that it replaces too.
+// If it changes none, that is its own text.
+func replaced(e *election.Election, earlier []election.Entry, x *election.Correct) string {
+	languages := []string{x.Language}
+	if x.Language == "" {
+		languages = append(languages, slices.Sorted(maps.Keys(e.Translations))...)
+	}
+	for _, language := range languages {
+		corrections := e.Wording(append(slices.Clip(earlier), x), language).Corrections
+		if was := corrections[len(corrections)-1].Was; was != x.Text {
+			return was
+		}
+	}
+	return x.Text
 }
 
 // Amendment prepares to make the changes to the roll that every registrar has asked for.

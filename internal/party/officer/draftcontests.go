@@ -1,6 +1,7 @@
 package officer
 
 import (
+	"cmp"
 	"fmt"
 	"regexp"
 	"slices"
@@ -247,6 +248,20 @@ func (d *Draft) checkSamePeople(at string, contest, other election.Contest) {
 		name, found := names[plainName(c.Name)]
 		if found && name != c.Name {
 			d.doc.failf(at, "%.60q is written %.60q in contest %s: write one person's name exactly alike in both", c.Name, name, other.ID)
+		}
+	}
+}
+
+// checkTranslatedNames refuses a translation under which two of a contest's candidates have one name.
+func (d *Draft) checkTranslatedNames(at string, texts map[string]string) {
+	for _, contest := range d.Manifest.Contests {
+		originals := map[string]string{}
+		for _, c := range contest.Candidates {
+			shown := foldName(cmp.Or(texts[c.Name], c.Name))
+			if other, found := originals[shown]; found && foldName(other) != foldName(c.Name) {
+				d.doc.failf(at, "in this translation, %.60q and %.60q have the same name: add something that tells them apart", other, c.Name)
+			}
+			originals[shown] = c.Name
 		}
 	}
 }

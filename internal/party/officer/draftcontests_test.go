@@ -59,6 +59,7 @@ func TestBadContestRulesAreRefusedByLine(t *testing.T) {
 		{shop, "declare_ties = true", `recommended = ["£1", "£30"]`, "recommended", "at most 1"},
 		{union, "least_marks = 2", "least_marks = 2\nrecommended = [\"Maple\"]", "recommended", "too few marks"},
 		{union, `["north", "south"]`, `["auditors"]`, "without_winners_of", "no earlier contest"},
+		{union, "[[contest]]", "[translations.fr]\nAlder = \"Birch\"\n[[contest]]", "[translations.fr]", "have the same name"},
 		{union, `name = "Alder"`, `name = "ALDER"`, "without_winners_of", "exactly alike"},
 		{union, `name = "Birch"`, `name = "Reopen Nominations"`, "reopen", "remove the candidate"},
 	} {

@@ -37,7 +37,7 @@ func OpenFolder(dir string, scratch *chunk.Store) (Copy, error) {
 		return nil, fmt.Errorf("%s is neither a folder nor an http or https URL", dir)
 	}
 	if _, err := os.Stat(filepath.Join(dir, record.ManifestFile)); err != nil {
-		return nil, verifier.Failf(verifier.CheckManifest, verifier.ThePublisher, "%s is not a record: %v", dir, err)
+		return nil, verifier.Unreadable(verifier.CheckManifest, fmt.Errorf("%s is not a record: %w", dir, err))
 	}
 	f := &folder{dir: dir, files: map[string]bool{}, scratch: scratch}
 	root := os.DirFS(dir)
@@ -146,9 +146,9 @@ func (e *chunkError) finding(ctx context.Context, state *election.State, src chu
 		for _, b := range append(election.Blobs(n.Entry), election.MiddleLists([]election.Notice{n})...) {
 			if r, err := chunk.Open(ctx, src, b); b.Index == e.hash || err == nil && slices.Contains(r.Hashes, e.hash) {
 				author, _ := state.Election().Author(n.Entry)
-				return verifier.Failf(verifier.CheckChunk, verifier.ThePublisher, "in the %s data of %s, %v", n.Entry.Kind(), author, e.err).At(n.Index)
+				return verifier.Unreadable(verifier.CheckChunk, fmt.Errorf("in the %s data of %s, %w", n.Entry.Kind(), author, e.err)).At(n.Index)
 			}
 		}
 	}
-	return verifier.Failf(verifier.CheckChunk, verifier.ThePublisher, "%v", e.err)
+	return verifier.Unreadable(verifier.CheckChunk, e.err)
 }

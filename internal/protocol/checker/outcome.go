@@ -3,6 +3,7 @@ package checker
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/verifier"
@@ -33,7 +34,7 @@ func checkOutcome(state *election.State, boxes []*verifier.Box, s verifier.Statu
 	}
 	for i, box := range s.Boxes {
 		if !box.Opened && summary.Sealed {
-			return verifier.Failf(verifier.CheckDecrypted, verifier.JoinParties(box.Undecrypted), "they may not decrypt yet, since the ballots are still sealed")
+			return stillSealed(state)
 		}
 		if !box.Opened {
 			return verifier.Failf(verifier.CheckDecrypted, verifier.JoinParties(box.Undecrypted), "there is no valid decryption of the last list%s%s",
@@ -51,6 +52,18 @@ func checkOutcome(state *election.State, boxes []*verifier.Box, s verifier.Statu
 		return verifier.Failf(verifier.CheckResult, verifier.TheBoard, "the result is not the count of the decrypted ballots").At(last.Index)
 	}
 	return nil
+}
+
+// stillSealed says what a record with all its shuffles waits for. No check has failed, and nobody is at fault.
+func stillSealed(state *election.State) error {
+	why := ""
+	if until := state.Election().HeldUntil; until != 0 {
+		why += "; the result is held until " + time.Unix(until, 0).UTC().Format("2006-01-02 15:04 UTC")
+	}
+	if state.PapersOwed() != nil {
+		why += "; the paper ballots are not on the record"
+	}
+	return fmt.Errorf("there is no result yet, since the ballots are still sealed%s", why)
 }
 
 func nameOfLast(s *verifier.BoxStatus) string {

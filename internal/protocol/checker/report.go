@@ -45,7 +45,7 @@ const (
 	// Wrong: a check failed, so this copy of the record must not be believed.
 	Wrong Verdict = "wrong"
 	// Unfinished: nothing was found wrong, but the checks did not come to an end. A
-	// download failed, the run was stopped, or the election has no result yet.
+	// file is missing, the run was stopped, or the election has no result yet.
 	Unfinished Verdict = "unfinished"
 )
 
@@ -160,7 +160,7 @@ func (r *Report) conclude(err error) {
 	switch {
 	case r.OK:
 		r.Verdict = Verified
-	case r.Failure == nil || r.Phase != election.Final && slices.Contains(early, r.Failure.Check):
+	case r.Failure == nil || r.Failure.Absent || r.Phase != election.Final && slices.Contains(early, r.Failure.Check):
 		r.Verdict = Unfinished
 	default:
 		r.Verdict = Wrong

@@ -281,7 +281,7 @@ func (c *checker) readLog(ctx context.Context, r *verifier.Reader, state *electi
 	} else if errors.Is(err, record.ErrBehind) {
 		return verifier.Failf(verifier.CheckFork, verifier.ThePublisher, "%v", err)
 	} else if err != nil {
-		return verifier.Failf(verifier.CheckCheckpoint, verifier.ThePublisher, "%v", err)
+		return verifier.Unreadable(verifier.CheckCheckpoint, err)
 	}
 	if err := r.Read(ctx, checkpoint); err != nil {
 		return err

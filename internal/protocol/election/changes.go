@@ -261,3 +261,12 @@ func (e *Election) Wording(entries []Entry, language string) *Wording {
 	w.Withdrawn = withdrawn(withdrawals)
 	return w
 }
+
+// CheckEnough refuses a valid marking that has too few marks for the contest at an index.
+func (w *Wording) CheckEnough(index int, marks []int) error {
+	contest, withdrawn := w.Contests[index].Counting(), len(w.Withdrawn[index])
+	if contest.IsShort(marks, withdrawn, w.Older) {
+		return fmt.Errorf("that is too few: mark %s, or leave the contest blank", contest.MarksRule(withdrawn))
+	}
+	return nil
+}

@@ -3,6 +3,7 @@ package verifier
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"strings"
 
 	"hustings/internal/crypto/shuffle/lists"
@@ -48,6 +49,8 @@ type Finding struct {
 	// Entry is the index of the entry in the log, if the fault lies in one.
 	Entry   *int64 `json:"entry,omitempty"`
 	Message string `json:"message"`
+	// Absent says that the copy only lacks a file, which shows nothing to be wrong.
+	Absent bool `json:"-"`
 }
 
 // The values of Finding.Party for a fault that is not one party's.
@@ -93,4 +96,11 @@ func JoinParties(parties []election.Party) string {
 		names[i] = p.String()
 	}
 	return strings.Join(names, ", ")
+}
+
+// Unreadable returns the finding for a file that a copy lacks, or has wrong.
+func Unreadable(check string, err error) *Finding {
+	f := Failf(check, ThePublisher, "%v", err)
+	f.Absent = errors.Is(err, fs.ErrNotExist) || errors.Is(err, chunk.ErrMissing)
+	return f
 }

@@ -73,7 +73,7 @@ func (r *Reader) Read(ctx context.Context, c record.Checkpoint) error {
 	err := applier.Run(ctx, func(ctx context.Context, add func([][]byte) error) error {
 		err := r.Log.Read(ctx, c, from, func(_ int64, entries [][]byte) error { return add(entries) })
 		if err != nil && ctx.Err() == nil && !errors.Is(err, record.ErrUnavailable) {
-			return Failf(CheckTiles, ThePublisher, "%v", err)
+			return Unreadable(CheckTiles, err)
 		}
 		return err
 	})

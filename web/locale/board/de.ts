@@ -196,6 +196,18 @@ export const de: BoardMessages = {
   resultReopened: "Sitze, die frei bleiben und für die neue Kandidaturen zugelassen werden: {n}.",
   resultTied: "Gleichauf: {names}. Die Auszählung entscheidet nicht zwischen ihnen. Noch zu vergebende Plätze: {n}.",
   resultElsewhere: "Dort schon gewählt und in dieser Auszählung übergangen: {names}.",
+  quotaPlain: "Quote",
+  quotaLimited:
+    "Die Quote liegt anfangs bei {quota} Stimmen. Sie reicht nur dann zum Sieg, wenn die Vorgaben einen Sitz übrig lassen.",
+  quotaTied: "Wer sie zugleich mit anderen erreicht, kann um den letzten Sitz trotzdem gleichauf liegen.",
+  limitHolders: "Zu „{tag}“ gehören: {names}.",
+  limitGained: "Wegen der Vorgaben gewonnen: {names}.",
+  limitLost: "Wegen der Vorgaben verloren: {names}.",
+  stageInOrder: "Es wurde nicht gelost. Die Auszählung folgt der Reihenfolge in der Liste dieser Wahl.",
+  tooManyTies:
+    "So viele lagen gleichauf, dass nicht jede Auflösung der Gleichstände geprüft werden konnte. Alle, die noch im Rennen waren, gelten als gleichauf.",
+  resultHuge:
+    "Dieses Ergebnis kann für einen Browser zu groß sein. Falls es nicht erscheint, zeigt es der Befehl „hustings verify“.",
   limitElected: "Gewählte aus „{tag}“: {n}.",
   limitWaived: "Aus „{tag}“ konnten zu wenige gewählt werden. Reservierte Sitze, die für andere geöffnet wurden: {n}.",
   limitsDecided: "Die Vorgaben für die Sitze haben das Ergebnis geändert. Ohne sie hätten gewonnen: {names}.",

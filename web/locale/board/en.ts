@@ -183,6 +183,17 @@ export const en = {
   resultReopened: "Seats that stay empty, and for which nominations are re-opened: {n}.",
   resultTied: "Tied: {names}. The count does not decide between them. Places left to decide: {n}.",
   resultElsewhere: "Already elected there, and passed over in this count: {names}.",
+  quotaPlain: "Quota",
+  quotaLimited: "The quota starts at {quota} votes. Reaching it is enough to win only if the limits leave a seat.",
+  quotaTied: "Candidates who reach it together can still be tied for the last seat.",
+  limitHolders: "In “{tag}”: {names}.",
+  limitGained: "Won because of the limits: {names}.",
+  limitLost: "Lost because of the limits: {names}.",
+  stageInOrder: "No lot was drawn, and the count takes them in the order of the election’s own list.",
+  tooManyTies:
+    "So many candidates were level that not every way of settling their ties could be tried. All who were still in the count are named as tied.",
+  resultHuge:
+    "This result may be too large for a browser. If it does not appear, the command “hustings verify” shows it.",
   limitElected: "Winners from “{tag}”: {n}.",
   limitWaived: "Too few candidates from “{tag}” could be elected. Reserved seats that were opened to others: {n}.",
   limitsDecided: "The limits changed the result. Without them, the winners would have been {names}.",

@@ -190,6 +190,17 @@ export const es: BoardMessages = {
   resultReopened: "Puestos que quedan vacantes, y para los que se reabren las candidaturas: {n}.",
   resultTied: "Empate: {names}. El recuento no lo resuelve. Plazas por decidir: {n}.",
   resultElsewhere: "Ya obtuvieron puesto allí, y se omiten en este recuento: {names}.",
+  quotaPlain: "Cuota",
+  quotaLimited: "La cuota empieza en {quota} votos. Alcanzarla basta para ganar solo si los límites dejan un puesto.",
+  quotaTied: "Quienes la alcanzan a la vez aún pueden empatar por el último puesto.",
+  limitHolders: "En «{tag}»: {names}.",
+  limitGained: "Ganaron por los límites: {names}.",
+  limitLost: "Perdieron por los límites: {names}.",
+  stageInOrder: "No hubo sorteo, y el recuento sigue el orden de la lista de la elección.",
+  tooManyTies:
+    "Había tantos empates que no se pudieron probar todas las formas de resolverlos. Todas las candidaturas que seguían en el recuento figuran como empatadas.",
+  resultHuge:
+    "Este resultado puede ser demasiado grande para un navegador. Si no aparece, lo muestra el comando «hustings verify».",
   limitElected: "Con puesto de «{tag}»: {n}.",
   limitWaived: "No había bastantes candidaturas elegibles de «{tag}». Puestos reservados que se abrieron a otras: {n}.",
   limitsDecided: "Los límites cambiaron el resultado. Sin ellos habrían ganado: {names}.",

@@ -195,6 +195,18 @@ export const fr: BoardMessages = {
   resultReopened: "Sièges qui restent vacants, et pour lesquels les candidatures sont rouvertes : {n}.",
   resultTied: "À égalité : {names}. Le dépouillement ne les départage pas. Places restant à attribuer : {n}.",
   resultElsewhere: "Déjà élus là-bas, et ignorés dans ce dépouillement : {names}.",
+  quotaPlain: "Quotient",
+  quotaLimited:
+    "Le quotient est d’abord de {quota} voix. L’atteindre ne suffit pour gagner que si les limites laissent un siège.",
+  quotaTied: "Des candidats qui l’atteignent ensemble peuvent encore être à égalité pour le dernier siège.",
+  limitHolders: "Dans « {tag} » : {names}.",
+  limitGained: "Ont gagné grâce aux limites : {names}.",
+  limitLost: "Ont perdu à cause des limites : {names}.",
+  stageInOrder: "Il n’y a pas eu de tirage au sort, et le dépouillement suit l’ordre de la liste de l’élection.",
+  tooManyTies:
+    "Les égalités étaient trop nombreuses pour essayer toutes les façons de les départager. Tous les candidats encore en lice sont déclarés à égalité.",
+  resultHuge:
+    "Ce résultat peut être trop volumineux pour un navigateur. S’il ne s’affiche pas, la commande « hustings verify » le montre.",
   limitElected: "Élus de « {tag} » : {n}.",
   limitWaived:
     "Trop peu de candidats de « {tag} » pouvaient être élus. Sièges réservés qui ont été ouverts à d’autres : {n}.",

@@ -189,6 +189,17 @@ export const pt: BoardMessages = {
   resultReopened: "Vagas que ficam abertas, e para as quais as candidaturas são reabertas: {n}.",
   resultTied: "Empate: {names}. A apuração não o resolve. Lugares ainda por decidir: {n}.",
   resultElsewhere: "Já eleitos lá, e ignorados nesta apuração: {names}.",
+  quotaPlain: "Quociente",
+  quotaLimited: "O quociente começa em {quota} votos. Alcançá-lo só basta para vencer se os limites deixarem uma vaga.",
+  quotaTied: "Candidatos que o alcançam juntos ainda podem empatar pela última vaga.",
+  limitHolders: "Em “{tag}”: {names}.",
+  limitGained: "Venceram por causa dos limites: {names}.",
+  limitLost: "Perderam por causa dos limites: {names}.",
+  stageInOrder: "Não houve sorteio, e a apuração segue a ordem da lista da eleição.",
+  tooManyTies:
+    "Havia tantos empates que não foi possível testar todas as formas de resolvê-los. Todos os que continuavam na apuração constam como empatados.",
+  resultHuge:
+    "Este resultado pode ser grande demais para um navegador. Se não aparecer, o comando “hustings verify” o mostra.",
   limitElected: "Eleitos de “{tag}”: {n}.",
   limitWaived:
     "Não havia candidatos elegíveis suficientes de “{tag}”. Vagas reservadas que foram abertas a outros: {n}.",

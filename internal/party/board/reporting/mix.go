@@ -51,13 +51,31 @@ func (r *Reporter) mixWaits(mix verifier.Status) (string, []election.Owed) {
 	for i, box := range mix.Boxes {
 		var owed []election.Owed
 		for _, party := range r.holdingUp(box) {
-			owed = append(owed, election.Owed{Party: party, What: "publish a valid decryption"})
+			owed = append(owed, election.Owed{Party: party, What: "publish a valid decryption" + r.lostMixersOwed(box, party)})
 		}
 		if owed != nil && !box.Opened {
 			return fmt.Sprintf("The shuffles are verified, and the last list%s is being decrypted.", r.Counter.Verifier.Boxes[i].Suffix()), owed
 		}
 	}
 	return "The votes are being counted.", r.unendorsed("sign the result")
+}
+
+// lostMixersOwed names the lost mixers for which a custodian has logged no decryption of a box.
+func (r *Reporter) lostMixersOwed(box *verifier.BoxStatus, party election.Party) string {
+	var lost []election.Party
+	for mixer := range r.Election.Mixers {
+		isLogged := slices.ContainsFunc(box.Entries, func(n election.Notice) bool {
+			held, ok := n.Entry.(*election.HolderDecryption)
+			return ok && held.Holder == party && held.Mixer == mixer
+		})
+		if party.Role == election.Custodian && r.State.Lost(mixer) && !isLogged {
+			lost = append(lost, election.Party{Role: election.Mixer, Index: mixer})
+		}
+	}
+	if lost == nil {
+		return ""
+	}
+	return " for " + verifier.JoinParties(lost)
 }
 
 // sealWaits says what keeps shuffled ballots from being decrypted.

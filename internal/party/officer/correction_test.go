@@ -37,3 +37,14 @@ func TestACorrectedNameCannotMakeOrBreakALinkUnnoticed(t *testing.T) {
 		}
 	}
 }
+
+func TestACorrectionIsNeededWhileATranslationDiffers(t *testing.T) {
+	e := &election.Election{Manifest: election.Manifest{
+		Version: election.Version, Contests: []election.Contest{{Candidates: []election.Candidate{{Name: "Ada"}}}},
+		Translations: map[string]map[string]string{"es": {"Ada": "Adán"}},
+	}}
+	x := &election.Correct{Place: election.Place{Candidate: 1}, Text: "Ada"}
+	if first, again := replaced(e, nil, x), replaced(e, []election.Entry{x}, x); first != "Adán" || again != "Ada" {
+		t.Errorf("it replaces %q, and then %q", first, again)
+	}
+}
