@@ -123,6 +123,11 @@ func writeResults(cmd *cobra.Command, dir string, report *audit.Report) error {
 	if err := report.WriteText(cmd.OutOrStdout(), false); err != nil {
 		return err
 	}
+	for _, risk := range report.Risks {
+		if risk.Cause != election.RiskStated {
+			warner(cmd)(fmt.Errorf("%s %s, so ballots that have receipts may be missing", risk.Party, risk.Cause.Words()))
+		}
+	}
 	fmt.Fprintf(cmd.ErrOrStderr(), "\nWrote %s\n", strings.Join(paths, ", "))
 	return nil
 }

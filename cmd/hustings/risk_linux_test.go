@@ -50,7 +50,7 @@ func TestAcceptRiskWorksOnce(t *testing.T) {
 	}
 	g.await("the board to go on", func() bool { return g.get(g.boardURL()+"/checkpoint") != "" })
 	g.run("officer", "hustings officer stop --yes")
-	g.contains(g.officer("Declare the result"), "may be missing", "board:2 went on without waiting")
+	g.contains(g.officer("Declare the result"), "warning: board:2 went on without waiting")
 	if n := strings.Count(g.read("officer/results/report.html"), "went on without waiting"); n != len(groups) {
 		t.Errorf("the declaration lists %d uses", n)
 	}
