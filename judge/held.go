@@ -120,3 +120,14 @@ func heldByOneClock(c *cluster) {
 	c.lastMomentOfTheHold()
 	checkShares()
 }
+
+// earlyShares puts m4's clock ahead with all the others, so that it does offer its shares early. The judge must see them.
+func earlyShares(c *cluster) {
+	checkShares := c.watchShares("m4")
+	c.enters("mixing")
+	c.load.quiet.Store(true)
+	c.chainIsWhole()
+	say("step", "every clock jumps an hour ahead")
+	c.skew(3600, all...)
+	checkShares()
+}

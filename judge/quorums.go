@@ -72,3 +72,23 @@ func slowDisks(c *cluster) {
 	c.recovers(all...)
 	c.stopPoll()
 }
+
+// thirdIssuer restarts an issuer while two others and two replicas are down: first as it was, and then without its checkpoint.
+func thirdIssuer(c *cluster) {
+	down := names("b1 b2 s1 s2")
+	say("promised", "%v are killed", down)
+	c.kill(down...)
+	sleep(5)
+	for _, harm := range []func(...string){c.kill, c.restoreKeys} {
+		say("case", "s3 restarts")
+		harm("s3")
+		c.up("s3")
+		c.recovers("s3")
+		say("promised", "%v are still down", down)
+		sleep(12)
+	}
+	say("case", "they return")
+	c.up(down...)
+	c.recovers(all...)
+	c.stopPoll()
+}
