@@ -113,9 +113,9 @@ export function Fact({ label, wide, children }: { label: Key; wide?: boolean; ch
   );
 }
 
-export function Disclosure({ title, children }: { title: Key; children: ComponentChildren }) {
+export function Disclosure({ title, open, children }: { title: Key; open?: boolean; children: ComponentChildren }) {
   return (
-    <details>
+    <details open={open}>
       <summary>{useText().t(title)}</summary>
       <div class="stack">{children}</div>
     </details>

@@ -2,7 +2,7 @@
 import { useLayoutEffect, useRef, useState } from "preact/hooks";
 import { Action, Disclosure, Notice } from "../ui/parts.tsx";
 import { useText } from "../ui/text.tsx";
-import { RecoveryCode } from "./recovery.tsx";
+import { ReservedCode } from "./recovery.tsx";
 import type { Vote } from "./standing.ts";
 import { ClaimAfterTypingBack } from "./typeback.tsx";
 
@@ -52,9 +52,7 @@ export function Claimed({ vote }: { vote: Vote }) {
   return (
     <div class="card extras" ref={box} tabIndex={-1}>
       <Notice tone="info">{t("claimed")}</Notice>
-      <Disclosure title="recoveryTitle">
-        <RecoveryCode voter={vote.voter} />
-      </Disclosure>
+      <ReservedCode voter={vote.voter} />
       <FinishedElsewhere vote={vote} />
     </div>
   );

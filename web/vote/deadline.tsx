@@ -6,7 +6,7 @@ import { secondsUntil } from "../ui/poll.ts";
 import { guardTaps } from "../ui/taps.ts";
 import { useText } from "../ui/text.tsx";
 import { useTicks } from "../ui/watch.ts";
-import { RecoveryCode } from "./recovery.tsx";
+import { hurried, ReservedCode } from "./recovery.tsx";
 import type { Vote } from "./standing.ts";
 import { ClaimAfterTypingBack } from "./typeback.tsx";
 
@@ -34,6 +34,7 @@ function ClaimNow({ vote }: { vote: Vote }) {
   const [asked, setAsked] = useState(false);
   function claim() {
     setAsked(true);
+    hurried.add(vote.voter);
     void vote.claim().finally(() => setAsked(false));
   }
   return (
@@ -66,11 +67,7 @@ export function Deadline({ vote, poll, folded }: { vote: Vote; poll: Poll; folde
           <ClaimNow vote={vote} />
         </Disclosure>
       )}
-      {vote.voter.claimed && folded && (
-        <Disclosure title="recoveryTitle">
-          <RecoveryCode voter={vote.voter} />
-        </Disclosure>
-      )}
+      {vote.voter.claimed && folded && <ReservedCode voter={vote.voter} />}
     </Notice>
   );
 }

@@ -1,9 +1,21 @@
 import { useState } from "preact/hooks";
 import type { Voter } from "../client/voter.ts";
-import { Action, Code, Fact, Notice } from "../ui/parts.tsx";
+import { Action, Code, Disclosure, Fact, Notice } from "../ui/parts.tsx";
 import { useText } from "../ui/text.tsx";
 import { useTask } from "../ui/watch.ts";
 import { saveRecoveryCode } from "./keepsakes.ts";
+
+/** Those who have reserved in a hurry, and so without typing their recovery code back. Only that code works at another host. */
+export const hurried = new WeakSet<Voter>();
+
+/** The recovery code of a member who has reserved. It is folded away unless they may never have seen it. */
+export function ReservedCode({ voter }: { voter: Voter }) {
+  return (
+    <Disclosure title="recoveryTitle" open={hurried.has(voter)}>
+      <RecoveryCode voter={voter} />
+    </Disclosure>
+  );
+}
 
 /** Shows the recovery code, and offers it as a file. */
 export function RecoveryCode({ voter }: { voter: Voter }) {

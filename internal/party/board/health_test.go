@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -284,4 +285,37 @@ func TestStatusNamesEachLeader(t *testing.T) {
 	await(3)
 	c.stop(1, 2)
 	await(0)
+}
+
+func TestAReplicaWhoseDiskHangsIsShownAsDown(t *testing.T) {
+	t.Parallel()
+	disk := disktest.New(t)
+	c := openPoll(t, electiontest.Config{}, Options{})
+	c.replace(4, filepath.Join(disk.Dir, "data"))
+	c.start(4)
+	shown := func(up bool) func() bool {
+		return func() bool {
+			_, err := c.get(4, "/healthz")
+			return (err == nil) == up && c.at(0).reporter.Status().Replicas[4].Up == up
+		}
+	}
+	c.eventually("it is well", shown(true))
+	resume := disk.Stall(".")
+	defer resume()
+	c.eventually("it is down, by its own word and another's", shown(false))
+	c.vote(c.newVoters(1), 0)()
+	resume()
+	c.eventually("it is well again", shown(true))
+}
+
+// A replica says that entries are lost once it has come no further for some seconds, and a roll can take longer than that.
+func TestFetchingARollCountsAsComingFurther(t *testing.T) {
+	t.Parallel()
+	c := openPoll(t, electiontest.Config{Members: 200}, Options{})
+	c.replace(4, "")
+	c.start(4)
+	c.awaitPhase(election.Voting, 4)
+	if got := c.at(4).health.Fetched(); got < int64(200*c.RollRowSize()) {
+		t.Errorf("the replica has fetched the roll, and counts only %d steps", got)
+	}
 }

@@ -265,7 +265,7 @@ func (r *replica) openRest(options Options) error {
 	}
 	r.health = &health.Monitor{
 		Election: r.e, Quorum: hotstuff.QuorumOf(r.e), Log: r.log, State: r.state, Member: r.member, Mesh: r.mesh, Services: r.services,
-		Joined: r.joined.Load, Applied: r.appliedSize, Signed: r.signedSize, Fetched: r.fetched.Load,
+		Joined: r.joined.Load, Applied: r.appliedSize, Signed: r.signedSize, Fetched: func() int64 { return r.fetched.Load() + r.blobs.Progress() },
 	}
 	r.endorser = &endorsing.Endorser{
 		Election: r.e, Self: r.self, Key: r.key, Log: r.log, Now: r.now, State: r.state, Mesh: r.mesh, Pending: r.pending, Counter: r.counter,

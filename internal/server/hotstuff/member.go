@@ -281,13 +281,16 @@ func (m *Member) persist(ctx context.Context) error {
 // State returns the member's state, and a channel that is closed when that changes.
 func (m *Member) State() (core.State, <-chan struct{}) { return m.state.Watch() }
 
-// Syncing returns for how long the member has been waiting for its disk. It gives no vote meanwhile.
-func (m *Member) Syncing() time.Duration {
+// HungAfter is longer than a sync takes on a disk that a mix keeps busy.
+const HungAfter = 5 * time.Second
+
+// ErrHung is the problem of a member that is [Member.Hung].
+var ErrHung = fmt.Errorf("its disk has not finished a write in %v", HungAfter)
+
+// Hung reports whether the member has been waiting for its disk for too long. It gives no vote meanwhile.
+func (m *Member) Hung() bool {
 	began := m.syncing.Load()
-	if began == nil {
-		return 0
-	}
-	return time.Since(*began)
+	return began != nil && time.Since(*began) > HungAfter
 }
 
 // Awaited is [core.Node.Awaited].

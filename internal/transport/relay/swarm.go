@@ -165,6 +165,9 @@ func (s *Swarm) failure() error {
 // Moved is the number of bytes that the node has fetched and served.
 func (s *Swarm) Moved() int64 { return s.gained.Load() + s.served.Load() }
 
+// Gained is the part of Moved that has come here.
+func (s *Swarm) Gained() int64 { return s.gained.Load() }
+
 // need registers a caller's interest in the chunks that the store lacks.
 func (s *Swarm) need(by Source, hashes ...election.Hash) []*want {
 	s.mu.Lock()

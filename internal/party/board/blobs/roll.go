@@ -32,6 +32,7 @@ func (k *Keeper) checkKeys(ctx context.Context, roll *election.Roll, cores int) 
 			return err
 		}
 		k.validKeys.Store(reader.Hashes[i], true)
+		k.checked.Add(1)
 		return nil
 	})
 }

@@ -32,6 +32,8 @@ type Endorsement struct {
 	Signature [ed25519.SignatureSize]byte `json:",omitzero"`
 	// Serving says that the board gives receipts, by what the replica sees for itself.
 	Serving bool
+	// Hung says that the replica's disk takes no writes, so that it is as good as down.
+	Hung bool `json:",omitzero"`
 	// Nonce is drawn afresh at each start, and at the end of each outage that the replica counts.
 	Nonce uint64
 	// Account is nil unless the replica sees voters served.
@@ -93,8 +95,11 @@ func (m *Mesh) Endorse(own Endorsement) {
 // Endorsement returns a replica's endorsement, which may be old unless the mesh hears that replica.
 func (m *Mesh) Endorsement(replica int) Endorsement { return m.peers[replica].Load().Endorsement }
 
-// Hears reports whether a replica has joined and can be heard from here.
+// Hears reports whether a replica has joined, can vote, and can be heard from here.
 func (m *Mesh) Hears(replica int) bool {
+	if m.Endorsement(replica).Hung {
+		return false
+	}
 	if replica == m.self {
 		return m.Joined.Load()
 	}

@@ -46,7 +46,7 @@ type sighting struct {
 	core.State
 	at            time.Time
 	size, fetched int64
-	// heard says that it hears as many replicas as hold each entry. With fewer, the holders may merely be out of reach.
+	// heard says that it hears as many replicas as hold each entry, and could store what they supply. With fewer, the holders may merely be out of reach.
 	heard bool
 }
 
@@ -87,7 +87,7 @@ func (p progress) lossAt(now time.Time) Loss {
 func (m *Monitor) follow() {
 	s := sighting{at: time.Now(), size: m.State.Summary().Size, fetched: m.Fetched()}
 	s.State, _ = m.Member.State()
-	s.heard = s.Lost && m.Heard(m.Member.Awaited()).Replicas >= m.Quorum.Signers
+	s.heard = s.Lost && !m.Member.Hung() && m.Heard(m.Member.Awaited()).Replicas >= m.Quorum.Signers
 	before := m.progress.Load()
 	now := before.after(s)
 	m.progress.Set(now)

@@ -24,6 +24,8 @@ func (r *Reporter) boardWaits() (string, []election.Owed) {
 	awaited := r.Member.Awaited()
 	absent := r.owedBy(awaited.Members, comeBack)
 	switch loss, words := r.Loss(); {
+	case r.Member.Hung():
+		return "This replica's disk takes no writes.", r.owedBy(self, "mend its disk")
 	case loss == health.Forked:
 		return words, nil
 	case loss != health.NoLoss:

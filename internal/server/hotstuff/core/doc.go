@@ -23,7 +23,7 @@
 // What is ordered:
 //  7. Each replica sends its own batches to the others. A block names a base, which is a log that has been
 //     applied, and all the batches after it. So any committed block is a snapshot too.
-//  8. A replica votes only if it has itself reached exactly that base, and has synced each batch.
+//  8. A replica votes only if it has itself reached exactly that base, has synced each batch, and has committed no other in its place.
 //  9. An epoch's first block adopts a log that was there before, which must extend the logs of enough members.
 //     That log is empty in a new election, an earlier release's after an upgrade, or what is left after a loss.
 //  10. A replica signs as a checkpoint only a log that is committed and synced, and that extends every standing

@@ -391,3 +391,19 @@ func TestReadyWhileAMomentBehind(t *testing.T) {
 		t.Fatal("it is ready")
 	}
 }
+
+// Only more stale replicas than the board outlasts can certify another order. Voting for it would give the others another log.
+func TestNoVoteForAnotherOrderOfWhatIsApplied(t *testing.T) {
+	a, b := batch(1, 1, 10), batch(2, 1, 20)
+	for _, order := range [][]*Batch{{a, b}, {b, a}} {
+		s := newSubject(t, 0)
+		s.queue = s.name([]Ref{a.Ref, b.Ref})
+		s.queue[0].batch = a
+		s.queue[1].batch = b
+		s.handed = 2
+		s.rows = append(s.rows, Point{1, 1, tree(1)}, Point{1, 2, tree(2)})
+		if same := order[0] == a; s.votesFor(child(root, 7, order...), root) != same {
+			t.Errorf("the order is the same: %v, and the replica's vote does not say so", same)
+		}
+	}
+}

@@ -136,7 +136,8 @@ func (n *Node) statusFor(to int) Status {
 }
 
 // show returns what a peer lacks and has not been shown, and notes that it now has been.
-// A mixer that is not needed is shown no block, and a replica that fetches a log no proposal.
+// A replica that fetches a log is shown no proposal. A mixer that is not needed is shown only a highest block that is empty. No new
+// checkpoint stands while the board is idle, so nothing else would keep replicas on old disks from using its views again.
 func (n *Node) show(to int, eager bool) (s Shown) {
 	m, p := &n.mem, &n.peers[to]
 	has := p.Has
@@ -156,11 +157,12 @@ func (n *Node) show(to int, eager bool) (s Shown) {
 	if lacks(m.Epoch, has.Epoch, &p.shown.Epoch) {
 		s.Began = m.Began
 	}
-	if to >= n.Replicas && !eager {
-		return s
-	}
-	if lacks(m.High.Number, has.High, &p.shown.High) {
+	spared := to >= n.Replicas && !eager
+	if (!spared || len(m.High.Block.Batches) == 0) && lacks(m.High.Number, has.High, &p.shown.High) {
 		s.High = m.High
+	}
+	if spared {
+		return s
 	}
 	if lacks(m.Commit.Number, has.Commit, &p.shown.Commit) {
 		s.Commit = m.Commit

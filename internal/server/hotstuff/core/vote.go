@@ -99,8 +99,22 @@ func (n *Node) valid(p *Proposal) bool {
 		return false
 	case b.Base != parent.Base && !slices.Contains(n.rows, b.Base):
 		return false // The log does not show how many batches made it, so a true root could come with a false count.
+	case n.contradicts(b):
+		return false
 	case b.End() > parent.End() && !n.pinned().within(maxPinned*n.Replicas):
 		return false
 	}
 	return !lacksAny(n.proposed)
+}
+
+// contradicts reports whether a block has another batch in a place for which the replica still holds the committed one.
+// Locks rule that out, unless more replicas were stale at once than the board outlasts.
+func (n *Node) contradicts(b *Block) bool {
+	for i, s := range n.queue {
+		count := n.first + uint64(i)
+		if count >= b.Base.Count && count < b.End() && b.Batches[count-b.Base.Count] != s.Ref {
+			return true
+		}
+	}
+	return false
 }

@@ -376,3 +376,27 @@ func TestLongWait(t *testing.T) {
 	w.resumes(5 * time.Second)
 	w.mustHold(t)
 }
+
+// Three replicas go back to copies that lack only empty blocks, and go on. The other two then bring the highest certificate of the earlier run.
+func TestQuietRollback(t *testing.T) {
+	for seed := range uint64(5) {
+		w := running(seed, strict, quiet(lan))
+		w.runFor(time.Second)
+		w.closed = true
+		w.runFor(3 * time.Second)
+		copies := []disk{w.machines[0].disk, w.machines[1].disk, w.machines[2].disk}
+		w.runFor(30 * time.Second)
+		w.stop(0, 1, 2, 3, 4)
+		w.runFor(100 * ms)
+		for i, copied := range copies {
+			w.machines[i].disk = copied
+		}
+		w.blocks = nil // The last second's empty blocks may be replaced.
+		w.closed = false
+		w.start(0, 1, 2)
+		w.runFor(2 * time.Second)
+		w.start(3, 4)
+		w.resumes(5 * time.Second)
+		w.mustHold(t)
+	}
+}
