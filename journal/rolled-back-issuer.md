@@ -27,3 +27,8 @@ So the wait is a known issue, and `TestAThirdIssuerRestartsByItselfWhileTwoAndTw
 
 Two cases cannot be told from an ordinary restart that must go on, and both need a forked board first. In one, the issuers that remember are out of reach and every replica that held the first branch lies, has lost it, or was never shown the liars' signatures on it.
 In the other, two of a credential's three issuers are rolled back at once, and the third is out of reach, as is each replica that holds the first branch.
+
+## Under the strict quorum
+
+A reader of the known bugs, a model, saw that the history above needs two liars and two absent replicas to commit a branch by themselves. The strict quorum does not let them, so a sound board has one log, and even an issuer on an old disk signs nothing new.
+A starting issuer now makes do with a quorum of replicas and the witnesses there. The plain quorum keeps the wait. `TestAThirdIssuerRestartsByItselfWhileTwoAndTwoReplicasAreDown` passes, and `TestOnlyTheStrictQuorumLetsAThirdIssuerRestartBesideThreeReplicas` runs both quorums on the real agreement.

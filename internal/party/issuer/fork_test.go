@@ -1,18 +1,22 @@
 package issuer_test
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
 
+	"hustings/internal/party/issuer"
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
 	"hustings/internal/server/node"
 	"hustings/internal/server/witness"
 	"hustings/internal/testkit/bugtest"
+	"hustings/internal/testkit/clustertest"
 	"hustings/internal/testkit/electiontest"
 	"hustings/internal/transport/hedge"
 )
@@ -43,11 +47,7 @@ func (b *lyingBoard) witness(logs ...[][]byte) {
 			if err := errors.Join(os.MkdirAll(n.DataDir, 0o700), os.WriteFile(filepath.Join(n.DataDir, witness.HeadFile), head, 0o600)); err != nil {
 				return err
 			}
-			vote, err := witness.Mount(n, nil)
-			if err != nil {
-				return err
-			}
-			return n.Serve(ctx, vote)
+			return runWitness(ctx, n)
 		})
 	}
 }
@@ -80,9 +80,8 @@ func TestAThirdIssuerRestartsByItselfWhileTwoAndAReplicaAreDown(t *testing.T) {
 }
 
 func TestAThirdIssuerRestartsByItselfWhileTwoAndTwoReplicasAreDown(t *testing.T) {
-	bugtest.Expect(t, "journal/rolled-back-issuer.md", "nobody gets a credential")
 	b, vote := restartThird(t, 2)
-	b.stalls = true
+	b.awaitIssuers(2)
 	vote()
 }
 
@@ -109,4 +108,49 @@ func TestARolledBackIssuerWaitsWhileWitnessesHoldAnotherBranch(t *testing.T) {
 		}
 		b.Check(hedge.Pause(b.Ctx, try))
 	}
+}
+
+// The replicas and witnesses are real here, so the witnesses' heads are whatever the agreement leaves them.
+func TestOnlyTheStrictQuorumLetsAThirdIssuerRestartBesideThreeReplicas(t *testing.T) {
+	for _, quorum := range []string{"", election.PlainQuorum} {
+		t.Run(cmp.Or(quorum, "strict"), func(t *testing.T) {
+			t.Parallel()
+			c := clustertest.New(t, electiontest.Config{Issuers: 5, Mixers: 4, Edit: func(m *election.Manifest) { m.BoardQuorum = quorum }})
+			await := func(index int, wanted func(health error) bool) {
+				for try := 0; !wanted(c.Officer.AskHealth(c.Ctx, party(index))); try++ {
+					c.Check(hedge.Pause(c.Ctx, try))
+				}
+			}
+			c.StartBoard()
+			for i := range c.Mixers {
+				c.StartNode(election.Party{Role: election.Mixer, Index: i}, runWitness)
+			}
+			for i := range c.Issuers {
+				c.StartNode(party(i), issuer.Run)
+			}
+			c.Submit(c.Sign(&election.Start{}))
+			c.Await(len(c.Issuers), election.KindConfirm)
+			for i := range 2 {
+				c.StopNode(election.Party{Role: election.Board, Index: i})
+				c.StopNode(party(i))
+			}
+			c.StopNode(party(2))
+			c.StartNode(party(2), issuer.Run)
+			if c.StrictQuorum() {
+				await(2, func(health error) bool { return health == nil })
+			} else {
+				await(2, func(health error) bool {
+					return strings.Contains(fmt.Sprint(health), "or else every replica: start those")
+				})
+			}
+		})
+	}
+}
+
+func runWitness(ctx context.Context, n *node.Node) error {
+	vote, err := witness.Mount(n, nil)
+	if err != nil {
+		return err
+	}
+	return n.Serve(ctx, vote)
 }
