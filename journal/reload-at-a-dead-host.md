@@ -8,3 +8,5 @@
 
 **Fix.** The page now shows the code after such a reservation. The shipped proxies give no answer at all while their node is down, so the browser keeps its copy.
 Having the proxy store the page was not taken, since it would have to write to disk.
+
+**Tests.** `TestProxiesKeepNoMembersAddress` and `web/test/closing.test.ts`.

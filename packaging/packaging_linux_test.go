@@ -170,7 +170,9 @@ func (p proxy) kept(t *testing.T, config string) string {
 		t.Errorf("a code page is told that its form comes from %q, and cannot keep its limits", asker)
 	}
 	post("https://"+address+"/slot/7?half", "")
-	post("https://"+address+"/slot/7?none", "")
+	if response, err := client.Post("https://"+address+"/slot/7?none", "", nil); err == nil {
+		t.Errorf("the node gives no answer, and the proxy's %s would replace a browser's stored page (%v)", response.Status, response.Body.Close())
+	}
 	post("https://"+address+"/ballot", strings.Repeat("large", 1<<20))
 	post("http://"+address+"/slot/7", "no TLS")
 	if conn, err := tls.DialWithDialer(dialer, "tcp", address, &tls.Config{ServerName: "another.example"}); err == nil {

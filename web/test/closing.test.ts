@@ -36,6 +36,7 @@ test("a member is warned of the close, can claim to finish in the grace period, 
   await unfold(slow, "reserveTitle");
   await press(slow, "reserveDo");
   await shows(slow, "reserved");
+  await shows(slow, "recoveryText"); // Only that code lets them finish at another host.
   await markFromFirst(slow);
 
   // This member's ballot is saved, but the receipt is lost and they close the page.
