@@ -32,3 +32,4 @@ In the other, two of a credential's three issuers are rolled back at once, and t
 
 A reader of the known bugs, a model, saw that the history above needs two liars and two absent replicas to commit a branch by themselves. The strict quorum does not let them, so a sound board has one log, and even an issuer on an old disk signs nothing new.
 A starting issuer now makes do with a quorum of replicas and the witnesses there. The plain quorum keeps the wait. `TestAThirdIssuerRestartsByItselfWhileTwoAndTwoReplicasAreDown` passes, and `TestOnlyTheStrictQuorumLetsAThirdIssuerRestartBesideThreeReplicas` runs both quorums on the real agreement.
+[A second reader](checking-the-issuers-wait.md) checked the argument first. The cost is that this guard now rests on a sound board, on which a replica named in `--without` counts as bad.
