@@ -89,7 +89,7 @@ var proxies = []proxy{{
 		"board.north.example", "HOST", "127.0.0.1:8080", "NODE", `[":443"],`, `["HOST:18443"], "automatic_https": {"disable_redirects": true},`,
 		`"tls": {`, `"tls": {"certificates": {"load_files": [{"certificate": "DIR/cert.pem", "key": "DIR/key.pem"}]},`,
 	},
-	careless: `"include": \[.*\]`,
+	careless: `"errors": [^\n]*|"include": \[.*\]`,
 }}
 
 func TestProxiesKeepNoMembersAddress(t *testing.T) {
@@ -97,7 +97,7 @@ func TestProxiesKeepNoMembersAddress(t *testing.T) {
 		t.Run(p.program, func(t *testing.T) {
 			t.Parallel()
 			config := string(must(os.ReadFile("proxy/" + p.file)))
-			if kept := p.kept(t, config); strings.Contains(kept, memberAddress) || strings.Contains(kept, "/slot/7") {
+			if kept := p.kept(t, config); strings.Contains(kept, memberAddress) || strings.Contains(kept, "/slot/7") || strings.Contains(kept, ownAnswer) {
 				t.Errorf("the proxy kept or passed on:\n%s", kept)
 			}
 			if kept := p.kept(t, regexp.MustCompile(p.careless).ReplaceAllString(config, "")); !strings.Contains(kept, memberAddress) {
@@ -106,6 +106,9 @@ func TestProxiesKeepNoMembersAddress(t *testing.T) {
 		})
 	}
 }
+
+// ownAnswer marks an error page, which would replace the voting page that a browser has stored.
+const ownAnswer = "an answer of the proxy's own:"
 
 // kept runs the proxy through every kind of failure, and returns all that it wrote, and the headers that it passed on.
 func (p proxy) kept(t *testing.T, config string) string {
@@ -171,7 +174,7 @@ func (p proxy) kept(t *testing.T, config string) string {
 	}
 	post("https://"+address+"/slot/7?half", "")
 	if response, err := client.Post("https://"+address+"/slot/7?none", "", nil); err == nil {
-		t.Errorf("the node gives no answer, and the proxy's %s would replace a browser's stored page (%v)", response.Status, response.Body.Close())
+		fmt.Fprintln(output, ownAnswer, response.Status, response.Body.Close())
 	}
 	post("https://"+address+"/ballot", strings.Repeat("large", 1<<20))
 	post("http://"+address+"/slot/7", "no TLS")
