@@ -13,3 +13,5 @@
 **Tests.** `TestAMemberWhoReservedCastsThroughTheOneGroupThatIsLeft`, `TestNoHostCanHideAChangeFromAMemberWhoReserved`, and their fellows in `web/client/liars.test.ts` and `web/test/changes.test.ts`.
 
 **Cost.** Such a member makes one request where they made up to three, and checks three more signatures. A running poll of version 5 keeps its own page, and so keeps this bug in the browser.
+
+The first form of the fix kept the new `hustings vote` from casting at nodes of an earlier release. It now goes back to the old question in older elections (`TestAMemberWhoReservedCastsAtNodesOfAnEarlierRelease`).

@@ -63,6 +63,8 @@ type Rules struct {
 	MemberLimit bool
 	// MaxDelay: the manifest may limit how long an outage of sign-in or of the hosts puts off the close.
 	MaxDelay bool
+	// SignedWords: every node can bring a device the replicas' signed words on the latest changes.
+	SignedWords bool
 	// ClaimsNameChanges: a claim gives the number of withdrawals and corrections that its device has seen, which must be all of them.
 	ClaimsNameChanges bool
 	// Fronts: devices get the page and ask about the poll at the issuers' public URLs, and look ballots up at the intake nodes'. Otherwise they ask the replicas.
@@ -126,6 +128,7 @@ func newRules(version int) Rules {
 
 		BoardQuorum: version >= 5,
 
+		SignedWords:       version >= 6,
 		MaxDelay:          version >= 6,
 		MemberLimit:       version >= 5,
 		ClaimsNameChanges: version >= 5,
