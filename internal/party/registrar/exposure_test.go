@@ -205,6 +205,7 @@ func TestARebuiltBookUndoesNoCorrection(t *testing.T) {
 	wantError(t, err, "hustings roll confirm")
 	_, err = o.Send(t.Context(), o.server(), only("m1"), letter.Options{})
 	wantError(t, err, "hustings roll correct")
+	wantText(t, must(o.History(t.Context(), "m0")).Do, "this folder was restored")
 	o.vouch()
 	wantTally(t, o.send(everyone), 1, 0)
 	o.correct("id,email\nm1,one@example.org\nm2,two@example.org\n")

@@ -99,7 +99,11 @@ func (b *Book) History(ctx context.Context, id string) (*History, error) {
 		h.Untold = State(events[before].Kind) == untold
 	}
 	h.Tell, h.Do = b.advise(m, events)
-	return h, nil
+	g, err := b.gaps()
+	if g.needsConfirming && h.CanVote {
+		h.Do = "Take care: this folder was restored, and may lack a correction, so check the addresses with the member first. " + h.Do
+	}
+	return h, err
 }
 
 func hasEvent(events []store.Event, kind State, number int) bool {

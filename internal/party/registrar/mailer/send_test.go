@@ -341,13 +341,14 @@ func TestPipeliningAfterARefusal(t *testing.T) {
 
 // The first relay takes connections, and never greets them.
 func TestASilentRelayHoldsUpNoMail(t *testing.T) {
+	t.Parallel()
 	silent, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
 	}
 	defer silent.Close()
 	working := &script{answer: func(*script, int, string) string { return "" }}
-	server, err := New(Config{URLs: []string{"smtp://" + silent.Addr().String(), working.start(t)}, From: "vote@example.org", Rate: 1e4, Pause: time.Millisecond, Patience: 3 * time.Second})
+	server, err := New(Config{URLs: []string{"smtp://" + silent.Addr().String(), working.start(t)}, From: "vote@example.org", Rate: 1e4, Pause: time.Millisecond, Patience: 10 * time.Second})
 	if err != nil {
 		t.Fatal(err)
 	}
