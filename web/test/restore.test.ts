@@ -26,7 +26,9 @@ candidate = [{ name = "Alder" }, { name = "Birch" }, { name = "Cedar" }]
 `;
 
 const browser = await launch();
-const club = await startClub({ "election.toml": ELECTION, "members.csv": "id,name\na,Ann\nb,Bo\nc,Cy\n" }, ["--yes"]);
+const club = await startClub({ "election.toml": ELECTION, "members.csv": "id,name\na,Ann\nb,Bo\nc,Cy\nd,Di\n" }, [
+  "--yes",
+]);
 after(() => Promise.all([browser.close(), club.stop()]));
 
 async function mark(page: Page): Promise<Page> {
@@ -36,6 +38,22 @@ async function mark(page: Page): Promise<Page> {
   return page;
 }
 
+const keepCopy = () => club.restart(() => cp(club.path(""), club.path("../copy"), { recursive: true }));
+
+function putBack(): void {
+  rmSync(club.path(""), { recursive: true });
+  renameSync(club.path("../copy"), club.path(""));
+}
+
+test("a page that has seen a withdrawal which the copy lacks can still vote", async () => {
+  const link = await club.link("d");
+  await keepCopy();
+  await club.officer("withdraw", "board", "3");
+  const page = await mark(await (await device(browser)).open(link));
+  await club.restore(putBack);
+  await cast(page);
+});
+
 test("after a restore, each member's page ends with exactly one counted ballot", async () => {
   const links = [await club.link("a"), await club.link("b"), await club.link("c")] as const;
   const open = async (link: string) => mark(await (await device(browser)).open(link));
@@ -43,16 +61,13 @@ test("after a restore, each member's page ends with exactly one counted ballot",
   await cast(kept);
   await reserve(lost);
   await shows(lost, "claimed");
-  await club.restart(() => cp(club.path(""), club.path("../copy"), { recursive: true }));
+  await keepCopy();
   await cast(lost);
   const receipt = await downloaded(lost, "downloadReceipt");
   await reserve(orphaned);
   await shows(orphaned, "claimed");
 
-  await club.restore(() => {
-    rmSync(club.path(""), { recursive: true });
-    renameSync(club.path("../copy"), club.path(""));
-  });
+  await club.restore(putBack);
   await cast(orphaned);
   await heading(
     await kept
@@ -72,5 +87,5 @@ test("after a restore, each member's page ends with exactly one counted ballot",
   await club.officer("stop");
   await club.says("Publish ");
   const report = JSON.parse(await hustings("verify", club.path("record"), "--json")) as Record<string, unknown>;
-  assert.deepEqual([report.claims, report.ballots], [3, 3]);
+  assert.deepEqual([report.claims, report.ballots], [4, 4]);
 });
