@@ -1,5 +1,12 @@
 /** The election file while it is being edited. */
-import { ask, explain, type Content, type Draft, type Edit } from "./api.ts";
+import { ask, explain, type Content, type Draft, type Edit, type Value } from "./api.ts";
+
+/** Text that was typed in the form, and that the draft has not taken. It has a `path` until its field may have moved. */
+export interface Refused {
+  readonly label: string;
+  readonly text: string;
+  readonly path?: string;
+}
 
 export class Editor {
   /** Why a step has failed, until the officer has read that. */
@@ -8,7 +15,8 @@ export class Editor {
   typed?: string;
   /** Whether a field holds something that is not in `draft` yet. */
   typing = false;
-  private readonly earlier: Draft[] = [];
+  refused: readonly Refused[] = [];
+  private earlier: Draft[] = [];
   private waiting = 0;
   private queue = Promise.resolve();
 
@@ -24,7 +32,8 @@ export class Editor {
   }
 
   get unsaved(): boolean {
-    return this.typing || this.waiting > 0 || (this.typed ?? this.draft.text) !== this.stored.text;
+    const pending = this.typing || this.waiting > 0 || this.refused.length > 0;
+    return pending || (this.typed ?? this.draft.text) !== this.stored.text;
   }
 
   get canUndo(): boolean {
@@ -32,13 +41,40 @@ export class Editor {
   }
 
   /** Notes what the officer is in the middle of. */
-  note(state: Partial<Pick<Editor, "failure" | "typed" | "typing">>): void {
+  note(state: Partial<Pick<Editor, "failure" | "typed" | "typing" | "refused">>): void {
     Object.assign(this, state);
     this.onChange();
   }
 
   edit(edits: readonly Edit[] | Promise<readonly Edit[]>): Promise<void> {
-    return this.inTurn(async () => this.take(await ask("edit", { text: this.draft.text, edits: await edits })));
+    return this.inTurn(async () => this.apply(await edits));
+  }
+
+  /** Sets a value from what was typed in its field. If that fails, the text is kept. */
+  enter(entered: Required<Refused>, value?: Value): Promise<void> {
+    return this.inTurn(async () => {
+      this.refused = this.refused.filter(({ path }) => path !== entered.path);
+      try {
+        await this.apply([{ do: "set", path: entered.path, value }]);
+      } catch (error) {
+        this.refused = [...this.refused, entered];
+        throw error;
+      }
+    });
+  }
+
+  /** Takes up what something else has written to the file, unless this page has work of its own. Saving that then fails. */
+  async follow(): Promise<void> {
+    const before = this.stored;
+    const isIdle = () => !this.unsaved && this.stored === before;
+    const stored = await ask("open", null);
+    if (stored.version === before.version || !isIdle()) return;
+    const draft = await ask("edit", stored);
+    if (!isIdle()) return;
+    this.stored = stored;
+    this.draft = draft;
+    this.earlier = [];
+    this.onChange();
   }
 
   /** Makes `typed` the draft. */
@@ -47,6 +83,7 @@ export class Editor {
       const { typed } = this;
       if (typed === undefined) return;
       this.take(await ask("edit", { text: typed }));
+      this.detach();
       if (this.typed === typed) this.typed = undefined;
     });
   }
@@ -54,6 +91,7 @@ export class Editor {
   undo(): Promise<void> {
     return this.inTurn(() => {
       this.draft = this.earlier.pop() ?? this.draft;
+      this.detach();
     });
   }
 
@@ -61,6 +99,15 @@ export class Editor {
     return this.inTurn(async () => {
       this.stored = await ask("save", { text: this.typed ?? this.draft.text, version: this.stored.version });
     });
+  }
+
+  private async apply(edits: readonly Edit[]): Promise<void> {
+    this.take(await ask("edit", { text: this.draft.text, edits }));
+    if (edits.some((edit) => edit.do !== "set")) this.detach();
+  }
+
+  private detach(): void {
+    this.refused = this.refused.map(({ label, text }) => ({ label, text }));
   }
 
   private take(next: Draft): void {

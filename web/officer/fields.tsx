@@ -16,29 +16,23 @@ interface ControlProps extends FieldProps {
   ties: { id: string; "aria-describedby": string; "aria-invalid": boolean };
 }
 
-/** Sets a value. A group's name also stands in `ballots_only`, which follows it. */
-function set({ editor, path, value: old }: FieldProps, value?: Value): Promise<void> {
-  const edits: Edit[] = [{ do: "set", path, value }];
-  const named = textsOf(editor.draft.values?.ballots_only);
-  if (/^group\/\d+\/name$/.test(path) && named.includes(textOf(old))) {
-    edits.push({ do: "set", path: "ballots_only", value: named.map((name) => (name === old ? textOf(value) : name)) });
-  }
-  return editor.edit(edits);
-}
+const set = ({ editor, path }: FieldProps, value?: Value) => editor.edit([{ do: "set", path, value }]);
 
 /** Shows what the officer has entered, until the draft has taken or refused it. */
-function useEntered<T>(props: FieldProps, held: T) {
+function useEntered<T>(props: FieldProps, held: T, take = (_: T, value?: Value) => set(props, value)) {
   const [entered, enter] = useState<T>();
   function commit(shown: T, value?: Value) {
     enter(shown);
-    void set(props, value).then(() => enter((now) => (now === shown ? undefined : now)));
+    void take(shown, value).then(() => enter((now) => (now === shown ? undefined : now)));
   }
   return { shown: entered ?? held, enter, commit };
 }
 
 function Typed(props: ControlProps) {
-  const { editor, setting, ties } = props;
-  const { shown, enter, commit } = useEntered(props, textOf(props.value));
+  const { editor, setting, path, ties } = props;
+  const refused = editor.refused.find((each) => each.path === path);
+  const take = (text: string, value?: Value) => editor.enter({ label: setting.label, text, path }, value);
+  const { shown, enter, commit } = useEntered(props, refused?.text ?? textOf(props.value), take);
   const shared = {
     ...ties,
     value: shown,
@@ -47,7 +41,7 @@ function Typed(props: ControlProps) {
       if (!editor.typing) editor.note({ typing: true });
     },
     onBlur({ currentTarget: { value: text } }: { currentTarget: { value: string } }) {
-      if (!editor.typing) return;
+      if (!editor.typing && !refused) return;
       const isNumber = setting.kind === "number" && /^\s*\d+(,\d{3})*\s*$/.test(text);
       commit(text, isNumber ? Number(text.replaceAll(",", "")) : text || undefined);
       editor.note({ typing: false });

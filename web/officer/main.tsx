@@ -69,6 +69,19 @@ function SaveBar({ editor }: { editor: Editor }) {
   );
 }
 
+function RefusedTexts({ editor }: { editor: Editor }) {
+  return editor.refused.map((refused, i) => (
+    <Notice key={i} tone="warn" title={`The file lacks what you typed under “${refused.label}”`}>
+      <p class="prose" dir="auto">
+        {refused.text}
+      </p>
+      <button class="link" onClick={() => editor.note({ refused: editor.refused.filter((each) => each !== refused) })}>
+        Discard this text
+      </button>
+    </Notice>
+  ));
+}
+
 function Page() {
   const [editor, setEditor] = useState<Editor>();
   const [unopened, setUnopened] = useState<unknown>();
@@ -78,6 +91,11 @@ function Page() {
   const progress = useWatch(
     () => ask("progress", null),
     () => PAUSE_MS,
+  );
+  useWatch(
+    async () => editor?.follow(),
+    () => PAUSE_MS,
+    [editor],
   );
   const editing = view === "Write" || view === "The file";
   return (
@@ -104,6 +122,7 @@ function Page() {
             An edit to this file no longer changes it, and the ballot here shows no later withdrawal or correction.
           </Notice>
         )}
+        {editor && <RefusedTexts editor={editor} />}
         {editor && view === "Write" && <FormView editor={editor} />}
         {editor && view === "The file" && <TextView editor={editor} />}
         {editor && (view === "Ballot" || view === "Summary") && <DraftView editor={editor} view={view} />}

@@ -7,7 +7,7 @@ import { join } from "node:path";
 import { after, test, type TestContext } from "node:test";
 import { device, heading, launch, press } from "./browser.ts";
 import { hustings } from "./cluster.ts";
-import { freePort } from "./engines.ts";
+import { freePort, until } from "./engines.ts";
 import { inspect } from "./inspect.ts";
 import { click, save, serveOfficerPage } from "./officerpage.ts";
 
@@ -96,6 +96,59 @@ test("a save keeps what another editor has written meanwhile", async (t) => {
   await page.getByText("Nothing was saved").waitFor();
   assert.equal(stored(), `${original}# theirs\n`);
   assert.equal(await page.getByLabel("Title of the election").inputValue(), "Mine");
+});
+
+test("text that the command has not taken stays, and is not called saved", async (t) => {
+  const own = await serveOfficerPage(dir);
+  const page = await open(t, own.url);
+  const title = page.getByLabel("Title of the election");
+  await title.waitFor();
+  own.stop();
+  await until("the command to stop", () =>
+    fetch(own.url).then(
+      () => false,
+      () => true,
+    ),
+  );
+  await title.fill("Mine");
+  await click(page, "The file");
+  await page.getByText("The command has stopped").waitFor();
+  await click(page, "Write");
+  assert.equal(await title.inputValue(), "Mine");
+  await page.getByText("Not saved yet.").waitFor();
+  await click(page, "Discard this text");
+  await page.getByText("Saved.", { exact: true }).waitFor();
+  assert.equal(await title.inputValue(), "Annual election");
+});
+
+test("the page follows another editor, and keeps text that it cannot put in that file", async (t) => {
+  const page = await open(t);
+  await page.getByText("Contest 1:").click();
+  writeFileSync(file, 'contest = [{ id = "shed", rule = "motion", title = "A shed" }]\n');
+  await page.getByText("Contest 1: A shed").waitFor();
+  await page.locator("details.item").evaluate((fold: HTMLDetailsElement) => (fold.open = true));
+  await page.getByLabel("Wording").fill("Build it.");
+  await click(page, "Save");
+  await page.getByText("The file lacks what you typed").waitFor();
+  await page.getByText("Not saved yet.").waitFor();
+  assert.equal(await page.getByLabel("Wording").inputValue(), "Build it.");
+});
+
+test("a removed candidate takes their comments and references along", async (t) => {
+  const page = await open(t);
+  await click(page, "The file");
+  const text = page.getByLabel("Text of the election file");
+  const rules = 'recommended = ["First Candidate"]\n[[contest.limit]]\ntag = "Young"\nleast = 1\n';
+  await text.fill(
+    original.replace("shuffle = true\n", rules).replace('name = "First Candidate"', '$&\ntags = ["Young"]'),
+  );
+  await click(page, "Write");
+  await page.getByText("Contest 1:").click();
+  await page.getByText("Candidate 1:").click();
+  await click(page, "Remove candidate 1");
+  await save(page);
+  assert.doesNotMatch(stored(), /^recommended|first\.jpg/m);
+  await page.getByText('add tags = ["Young"]').waitFor();
 });
 
 test("another site can neither call the server nor frame the page, even with its address", async (t) => {

@@ -198,7 +198,7 @@ func (d *Draft) addLimits(at string, c draftContest, contest *election.Contest) 
 	}
 	for i, tag := range tags {
 		if !slices.Contains(held, tag) {
-			d.doc.failf(fmt.Sprintf("%slimit/%d/tag", at, i), "no candidate has the tag %.40q: add tags = [%[1].40q] to each who does", tag)
+			d.doc.failf(fmt.Sprintf("%slimit/%d/tag", at, i), "no candidate has the tag %.40q: add tags = [%.40[1]q] to each who does", tag)
 		}
 	}
 }

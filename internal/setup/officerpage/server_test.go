@@ -119,3 +119,23 @@ name = "North"
 		t.Error(got)
 	}
 }
+
+func TestCommentsAndReferencesFollow(t *testing.T) {
+	const first, ann = "[[contest]]\nid = \"chair\"\n", "# Ann's note\n[[contest.candidate]]\nname = \"Ann\"\ntags = [\"young\"]\n# Ann's photo\n\n"
+	const link = "without_winners_of = [\"chair\"]\n"
+	const text = "[[class]]\nid = \"north\"\n" + first + "[[contest]]\nclasses = [\"north\"]\n" + link +
+		"recommended = [\"Ann\",\"Bo\"]\n[[contest.limit]]\ntag = \"young\"\n\n" + ann + "# Bo's note\n[[contest.candidate]]\nname = \"Bo\"\n"
+	for edit, changes := range map[tomledit.Edit][]string{
+		{Do: "set", Path: "class/0/id", Value: "east"}:               {"north", "east"},
+		{Do: "set", Path: "contest/0/id", Value: "head"}:             {"chair", "head"},
+		{Do: "set", Path: "contest/1/limit/0/tag", Value: "old"}:     {"young", "old"},
+		{Do: "set", Path: "contest/1/candidate/1/name", Value: "Cy"}: {`"Bo"`, `"Cy"`},
+		{Do: "set", Path: "contest/1/candidate/0/name", Value: "Bo"}: {`name = "Ann"`, `name = "Bo"`},
+		{Do: "remove", Path: "contest/0"}:                            {first, "", link, ""},
+		{Do: "remove", Path: "contest/1/candidate/0"}:                {ann, "", `"Ann",`, ""},
+	} {
+		if got := must(apply(edit, text)); got != strings.NewReplacer(changes...).Replace(text) {
+			t.Errorf("%v gives:\n%s", edit, got)
+		}
+	}
+}

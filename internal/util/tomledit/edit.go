@@ -128,7 +128,7 @@ func (e Edit) add(text string, tables []table) (string, error) {
 	return text[:end] + "\n[[" + itemNumber.ReplaceAllString(e.Path, ".") + "]]\n" + text[end:], nil
 }
 
-// remove takes out a table and those inside it. It leaves the comments above and below each.
+// remove takes out a table and those inside it. Each takes its comments along, which would otherwise pass for the next one's.
 func (e Edit) remove(text string, tables []table) (string, error) {
 	parts := within(tables, e.Path)
 	if parts == nil {
@@ -137,8 +137,9 @@ func (e Edit) remove(text string, tables []table) (string, error) {
 	var kept strings.Builder
 	from := 0
 	for _, i := range parts {
-		kept.WriteString(text[from:tables[i].lines.from])
-		from = tables[i].lines.to
+		lines := withComments(text, tables, i)
+		kept.WriteString(text[from:lines.from])
+		from = lines.to
 		if strings.HasPrefix(text[from:], "\n") {
 			from++
 		}
