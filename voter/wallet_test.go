@@ -320,3 +320,29 @@ func TestARunThatWaitedWhileAnotherVotedLeavesOnlyTheReceipt(t *testing.T) {
 		t.Errorf("the folder holds %v", files)
 	}
 }
+
+func TestOnlyASavedBallotHasArrived(t *testing.T) {
+	t.Parallel()
+	b := newSession(t, votertest.Start(t, election.TestSmall).Open())
+	wallet, x := must(b.Wallet(t.TempDir(), b.NextMember())), must(b.Encrypt(someMarks))
+	for _, isSaved := range []bool{false, true} {
+		t.Run("cast", func(t *testing.T) {
+			ctx, cancel := context.WithCancel(b.ctx)
+			defer cancel()
+			for i := range b.Cards(election.Intake) {
+				b.Replace(t, election.Intake, i, func(_ http.ResponseWriter, r *http.Request, honest http.Handler) {
+					if isSaved {
+						honest.ServeHTTP(httptest.NewRecorder(), r)
+					}
+					cancel()
+				})
+			}
+			if _, err := wallet.Vote(ctx, x, 0); err == nil {
+				t.Fatal("the vote succeeded without a reply")
+			}
+		})
+		if marks := must(wallet.Arrived(b.ctx)); (marks != nil) != isSaved {
+			t.Errorf("saved: %v, but the marks are %v", isSaved, marks)
+		}
+	}
+}

@@ -236,11 +236,17 @@ func TestAFederationsElection(t *testing.T) {
 
 	f.vote("north1", "board=4,1 merger=for council=1")
 	f.vote("north2", "board=4,1 merger=for council=1,2")
+	// A folder in the receipt's place leaves this vote unfinished, as a lost reply would.
+	reserve, _, _ := strings.Cut(f.ballot("north3", ""), "--mark")
+	f.run("voters", reserve+"--claim-only")
+	f.run("voters", `mkdir "$(dirname */*/signature)/receipt"`)
 	f.vote("north3", "board=4,1 merger=for")
 	f.vote("south3", "board=4 merger=abstain levy=for")
 	f.refused("voters", f.ballot("south1", "council=1"), "one of the contests: board, merger, levy")
 
 	f.changePaper()
+	f.run("voters", "rmdir */*/receipt/")
+	f.contains(f.vote("north3", "board=4,1 merger=for"), "Check code")
 	f.changeRoll()
 
 	f.contains(f.vote("north4", "board=2 merger=for"), "Di has withdrawn", `corrected "Bo Lnid" to "Bo Lind"`)

@@ -15,6 +15,8 @@ import (
 type Paper struct {
 	Class *voter.Class
 	*voter.Wording
+	// Saved has the marks of a ballot that the log already holds, if there is one. Its marks may name a candidate who has withdrawn since.
+	Saved voter.Marks
 }
 
 // printNotes says what a voter must know before marking anything.
@@ -89,7 +91,7 @@ func (p Paper) printContest(w io.Writer, index int) {
 func (p Paper) parseMarks(index int, text string) ([]int, error) {
 	marks, err := parseMarks(p.Contests[index], text)
 	for _, option := range marks {
-		if slices.Contains(p.Withdrawn[index], option) {
+		if p.Saved == nil && slices.Contains(p.Withdrawn[index], option) {
 			return nil, fmt.Errorf("%s (number %d) has withdrawn: leave them out", p.Contests[index].Candidates[option-1].Name, option)
 		}
 	}
