@@ -89,7 +89,7 @@ func newRollServeCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "serve",
 		Short: "Answer the requests from this registrar's code page, and send the scheduled reminders",
-		Long:  "Runs until the election has its result, and listens on no port. The election file says what there is to do.",
+		Long:  "Runs until the election has its result, or with sign-in until it is stopped, and listens on no port. The election file says what there is to do.",
 		Example: `  hustings roll serve --smtp smtps://desk@mail.example.org --from vote@example.org
   hustings roll serve --client-id hustings --client-secret-file secret.txt`,
 	}
@@ -112,7 +112,11 @@ func newRollServeCommand() *cobra.Command {
 			_, err := fmt.Fprint(cmd.ErrOrStderr(), text)
 			return err
 		}
-		config.Say("Leave this running. It ends by itself once the election has its result.")
+		if config.Portal != nil {
+			config.Say("Leave this running, also after the result, since members sign in to see their receipts. Stop it before 'hustings roll erase'.")
+		} else {
+			config.Say("Leave this running. It ends by itself once the election has its result.")
+		}
 		return attend.Run(cmd.Context(), config)
 	})
 }

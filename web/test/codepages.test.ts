@@ -38,8 +38,9 @@ function serve(party: string, args: string[], env = {}) {
   process.once("exit", () => child.kill());
   child.stderr.on("data", (text) => (logs += String(text)));
   const exited = once(child, "exit").then(([status]) => status as number);
-  stops.push(() => (child.kill("SIGINT"), exited));
-  return exited;
+  const stop = () => (child.kill("SIGINT"), exited);
+  stops.push(stop);
+  return Object.assign(exited, { stop });
 }
 
 const freeUrl = async () => `http://127.0.0.1:${await freePort()}`;
@@ -141,8 +142,9 @@ async function askAgain(page: Page, typed: string) {
   await page.keyboard.press("Enter");
 }
 
+const computer = await device(browser);
+
 test("two members at one computer each open their link, sign in and vote", async () => {
-  const computer = await device(browser);
   for (const name of ["ann", "ben"]) {
     const page = await computer.open(linkOf(name));
     await shows(page, "welcomeSignIn");
@@ -216,10 +218,15 @@ test("the form is accessible in each language", async () => {
   }
 });
 
-test("the result is that of those votes, the registrars end by themselves, and no log names a member", async () => {
+test("the result is that of those votes, a member still gets their receipt, the registrars end, and no log names a member", async () => {
   await run("officer", "officer", "stop");
   const { stdout } = await run("officer", "verify", urls.board, "--follow");
   assert.match(stdout, /3 +For\s+1 +Against\s+0 +Abstain/);
+  const page = await computer.open(linkOf("ben"));
+  await goToPortal(page);
+  await enterPortal(page, "M-ben");
+  await shows(page, "yourReceipt");
+  await registrars[0]?.stop();
   assert.deepEqual(await Promise.all(registrars), [0, 0]);
   for (const address of [signInPage, formPage]) await heading(await open(`${address}/`), "Voting has closed");
   assert.doesNotMatch(logs, /M-(ann|ben|cai|dee)|@example|&c=/i);

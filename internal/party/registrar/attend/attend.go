@@ -47,7 +47,7 @@ type attendant struct {
 	unmailed sync.Map
 }
 
-// Run attends until ctx ends or the election has its result. It fails only at its start: any later failure is reported, and tried again.
+// Run attends until ctx ends or, without a portal, until the election has its result. It fails only at its start: any later failure is reported, and tried again.
 func Run(ctx context.Context, config Config) error {
 	a := &attendant{Config: config}
 	err := a.prepare(ctx)
@@ -110,11 +110,12 @@ func (a *attendant) warn(job string, err error) {
 	pace.(*rate.Sometimes).Do(func() { a.Say("warning: %s: %s", job, record.Printable(err.Error())) })
 }
 
-// collect gives each of the page's requests to take, until the page has been offered nothing more after the result.
-func (a *attendant) collect(ctx context.Context, offer func(registrar.Stage) codepage.Offer, take func(codepage.Request)) {
-	for stage := (registrar.Stage{}); !stage.Over; {
-		stage = a.Book.Stage()
-		requests, err := a.Page.Collect(ctx, offer(stage))
+// collect gives each of the page's requests to take, until the page has had the last offer.
+func (a *attendant) collect(ctx context.Context, next func() (offer codepage.Offer, isLast bool), take func(codepage.Request)) {
+	for isLast := false; !isLast; {
+		var offer codepage.Offer
+		offer, isLast = next()
+		requests, err := a.Page.Collect(ctx, offer)
 		if ctx.Err() != nil {
 			return
 		}

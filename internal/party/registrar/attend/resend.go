@@ -17,7 +17,10 @@ const maxBacklog = 100_000
 
 // serveForm never waits for a look-up or a mail. If it did, the room that the page has left would show who is a member.
 func (a *attendant) serveForm(ctx context.Context, backlog chan<- string) {
-	offer := func(stage registrar.Stage) codepage.Offer { return codepage.Offer{Closed: stage.Closed} }
+	offer := func() (codepage.Offer, bool) {
+		stage := a.Book.Stage()
+		return codepage.Offer{Closed: stage.Closed}, stage.Over
+	}
 	a.collect(ctx, offer, func(request codepage.Request) {
 		select {
 		case backlog <- fmt.Sprintf("%.*s", codepage.MaxMember, request.Member):

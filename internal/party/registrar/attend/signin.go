@@ -33,11 +33,11 @@ type signIns struct {
 	troubles troubles
 }
 
-// serveSignIns goes on after the close, so that members can finish their vote, and see how it stands.
+// serveSignIns goes on after the result, since a member's browser shows their receipt only to all of their codes.
 func (a *attendant) serveSignIns(ctx context.Context) {
 	s := &signIns{attendant: a, turns: semaphore.NewWeighted(maxSignIns)}
-	offer := func(stage registrar.Stage) codepage.Offer {
-		return codepage.Offer{Closed: stage.Over, AuthURL: a.Portal.config.Endpoint.AuthURL, ClientID: a.Portal.config.ClientID, Trouble: s.troubles.String()}
+	offer := func() (codepage.Offer, bool) {
+		return codepage.Offer{AuthURL: a.Portal.config.Endpoint.AuthURL, ClientID: a.Portal.config.ClientID, Trouble: s.troubles.String()}, false
 	}
 	var checks errgroup.Group
 	checks.SetLimit(maxQueued)
@@ -59,6 +59,18 @@ func (a *attendant) serveSignIns(ctx context.Context) {
 	})
 	stop()
 	_ = checks.Wait() // Each has reported its own failure.
+	if a.Book.Stage().Over {
+		a.closePage(ctx)
+	}
+}
+
+// closePage has the page say that voting has closed, and not that its registrar is away.
+func (a *attendant) closePage(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), codepage.AnswerTime)
+	defer cancel()
+	if _, err := a.Page.Collect(ctx, codepage.Offer{Closed: true}); err != nil {
+		a.warn("the code page was not told that sign-in has ended", err)
+	}
 }
 
 // check returns the link of the member who has signed in. It takes nothing on the page's word.
