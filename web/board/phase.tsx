@@ -1,7 +1,9 @@
 /** Says what phase the election is in, and what that means for a member. */
 import { useRef } from "preact/hooks";
+import { isClub } from "../protocol/hosts.ts";
 import { partyName, type Election, type Role } from "../protocol/manifest.ts";
 import { Fact, Notice, Progress } from "../ui/parts.tsx";
+import { secondsUntil } from "../ui/poll.ts";
 import { useText } from "../ui/text.tsx";
 import { isBoardOut, PHASES, ranOver, type Status } from "./status.ts";
 
@@ -22,11 +24,16 @@ function cardName({ cards }: Election, party: string): string {
 function Service({ status }: { status: Status }) {
   const { phase, can_vote, outage = [], held_for, ended } = status;
   const { t, list } = useText();
+  const overdue = !held_for && status.deadline > 0 && secondsUntil(status.deadline) < 0;
   const known = Object.entries(OUTAGES).slice(0, isBoardOut(status) ? 2 : undefined);
   const missing = known.filter(([role]) => outage.includes(role));
   return (
     <>
-      {can_vote && phase === "voting" && <Notice tone="good" title={t("canVote")} />}
+      {can_vote && phase === "voting" && (
+        <Notice tone="good" title={t("canVote")}>
+          {overdue && t("overdueText")}
+        </Notice>
+      )}
       {outage.length > 0 && (
         <Notice tone="bad" title={t(status.still_casting || missing.length === 0 ? "someCannotVote" : "cannotVote")}>
           {missing.length > 0 && t("cannotVoteText", { names: list(missing.map(([, name]) => t(name))) })}
@@ -69,7 +76,9 @@ export function PhasePanel({ election, status, stale }: { election: Election; st
       </div>
       {step === "phaseClosing" && <p>{t("lastCallText", { time: duration(grace_seconds) })}</p>}
       {step === "phaseMixing" && <p>{t("mixingText")}</p>}
-      {status.sealed && held_until && <p>{t("resultHeld", { time: time(held_until) })}</p>}
+      {status.sealed && held_until && held_until > deadline && (
+        <p>{t(isClub(election.manifest) ? "resultHeldClub" : "resultHeld", { time: time(held_until) })}</p>
+      )}
       {status.sealed && return_address && <p>{t("papersAwaited")}</p>}
       {deadline > closes && <p>{t("extendedText", { time: time(closes) })}</p>}
       {stopped && <p>{t("stoppedText", { time: time(closes) })}</p>}

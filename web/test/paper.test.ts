@@ -176,11 +176,29 @@ test("a held result appears on the board page by itself, though the club restart
   await held.vote("m1", "--mark", "board=3");
   await held.officer("stop");
   const board = await visit(`${held.url}/board`);
-  await board.getByText("The result is held until").waitFor();
+  await board.getByText(/The result is held until .* Only whoever runs/).waitFor();
   await held.says("The result is held");
   await held.restart(undefined, "The result is held");
   await setTimeout(meeting - 1000 - Date.now());
   assert.doesNotMatch(await text(board), /Elected/);
   await shows(board, "resultSigned");
   assert.match(await text(board), /Elected Cedar/);
+});
+
+test("the board page explains voting past the closing time, and shows no hold that an extension has overtaken", async (t) => {
+  const file = ELECTION.replace(/^closes = .*/m, `$&\nhold_result_until = "${day(4)}"`);
+  const held = await startClub({ "election.toml": file, "members.csv": members });
+  t.after(() => held.stop());
+  await held.vote("m1", "--mark", "board=3");
+  const board = await visit(`${held.url}/board`);
+  const report = (changes: object) =>
+    board.route("**/status*", async (route) => {
+      await route.fulfill({ json: { ...((await (await route.fetch()).json()) as object), ...changes } });
+    });
+  await report({ deadline: Math.floor(Date.now() / 1000) - 20 });
+  await shows(board, "overdueText");
+  await report({ deadline: Math.floor(Date.now() / 1000) + 6 * 86_400, phase: "mixing", sealed: true });
+  await shows(board, "mixingText");
+  assert.doesNotMatch(await text(board), /held until/);
+  await board.unrouteAll({ behavior: "ignoreErrors" });
 });

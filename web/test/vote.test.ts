@@ -140,6 +140,8 @@ test("a member claims early, after typing part of the recovery code back, and la
   await checker.getByLabel(en.orPaste).fill(readFileSync(receipt, "utf8"));
   await checker.getByRole("button", { name: en.check, exact: true }).first().click();
   await shows(checker, "receiptOffline");
+  await checker.unrouteAll();
+  await shows(checker, "receiptOnBoard");
 
   await checker.route("**/slot/*", (route) => route.abort());
   await checker.getByLabel(en.code).fill(at(member.codes, 1));

@@ -13,7 +13,7 @@ import { findReceipt } from "../protocol/receipt.ts";
 import { FileForm } from "./forms.tsx";
 import { Busy, Code, Fact, Notice } from "./parts.tsx";
 import { useText } from "./text.tsx";
-import { useTask } from "./watch.ts";
+import { useWatch } from "./watch.ts";
 import { Wording } from "./wording.tsx";
 
 export function ReceiptFacts({ board, ballot: { entry, receipt } }: { board: Board; ballot: Proved<"ballot"> }) {
@@ -52,17 +52,13 @@ function Signed({ board, poll, ballot, text }: { board: Board; poll?: Poll; ball
   const facts = { titles, election: spell(id), ballot: fingerprint(ballot.entry.ciphertext) };
   const inexact = misprints(text, facts) ? "receiptAltered" : "receiptCopy";
   const verdict = isAsSaved(text, ballot, facts) ? "receiptGood" : inexact;
-  const [answer, setAnswer] = useState<"receiptOnBoard" | "receiptNotOnBoard" | "receiptOffline">();
-  useTask(
-    async (signal) => {
-      setAnswer(undefined);
-      const now = (await board.ballot(ballot.entry.credential, signal))?.receipt;
-      const same = now?.index === ballot.receipt.index && equalBytes(now.entry, ballot.receipt.entry);
-      setAnswer(same ? "receiptOnBoard" : "receiptNotOnBoard");
-    },
-    () => setAnswer("receiptOffline"),
-    [ballot],
-  );
+  async function lookUp(signal: AbortSignal) {
+    const now = (await board.ballot(ballot.entry.credential, signal))?.receipt;
+    const same = now?.index === ballot.receipt.index && equalBytes(now.entry, ballot.receipt.entry);
+    return same ? "receiptOnBoard" : "receiptNotOnBoard";
+  }
+  const { value, error } = useWatch(lookUp, () => undefined, [ballot]);
+  const answer = error ? "receiptOffline" : value;
   const missing = answer === "receiptNotOnBoard" && verdict !== "receiptAltered";
   return (
     <div class="stack">

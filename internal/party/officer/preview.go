@@ -222,12 +222,12 @@ func Trust(m *election.Manifest) string {
 	b.WriteString(describeQuorum(m))
 	fmt.Fprintf(&b, "It takes %s to vote for members who do not, and %s to forge credentials.\n",
 		all(len(m.Registrars), "registrar"), plural(m.IssuerThreshold, "issuer"))
-	fmt.Fprintf(&b, "It takes %s to open ballots that have not been shuffled:\n  %s\n", all(len(m.Mixers), "mixer"), names(m.Mixers))
+	fmt.Fprintf(&b, "It takes %s to open ballots that have not been shuffled:\n  %s.\n", all(len(m.Mixers), "mixer"), names(m.Mixers))
 	if len(m.Custodians) == 0 {
 		b.WriteString("There are no custodians: a mixer can see the result and refuse to count. If it does, or loses its key and its backup, there is no result.\n")
 	} else {
 		fmt.Fprintf(&b, "There are custodians, so the count can go on without a mixer. In return, any %d of those mixers\n"+
-			"together with any %d of these custodians could also open the ballots:\n  %s\n",
+			"together with any %d of these custodians could also open the ballots:\n  %s.\n",
 			m.HolderThreshold(election.Mixer), m.HolderThreshold(election.Custodian), names(m.Custodians))
 	}
 	b.WriteString(trustInSides(m))

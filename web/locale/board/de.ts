@@ -9,6 +9,8 @@ export const de: BoardMessages = {
   phaseMixing: "Auszählung",
   phaseFinal: "Ergebnis",
   canVote: "Die Mitglieder können jetzt abstimmen",
+  overdueText:
+    "Die Schlusszeit ist vorbei. Der letzte Aufruf kommt gleich, sobald die Server alle bedient haben, die rechtzeitig begonnen haben.",
   cannotVote: "Zurzeit kann kein Mitglied abstimmen",
   someCannotVote: "Zurzeit können manche Mitglieder nicht abstimmen",
   cannotVoteText:
@@ -145,6 +147,8 @@ export const de: BoardMessages = {
   classWeight: "Stimmen je Mitglied: {n}",
   classVoted: "{n} von {total}",
   resultHeld: "Das Ergebnis wird zurückgehalten bis {time}. Vorher kann niemand die Stimmzettel öffnen.",
+  resultHeldClub:
+    "Das Ergebnis wird zurückgehalten bis {time}. Vorher könnte nur die Stimmzettel öffnen, wer den Rechner dieser Wahl betreibt.",
   papersAwaited:
     "Bei dieser Wahl gibt es auch Papierstimmzettel. Kein Online-Stimmzettel wird geöffnet, bevor diese nach dem Ende der Abstimmung bestätigt sind.",
   onPaper: "Davon auf Papier",

@@ -7,6 +7,8 @@ export const en = {
   phaseMixing: "Counting",
   phaseFinal: "Result",
   canVote: "Members can vote now",
+  overdueText:
+    "The closing time has passed. The last call comes in a moment, once the servers have dealt with those who began in time.",
   cannotVote: "No member can vote just now",
   someCannotVote: "Some members cannot vote just now",
   cannotVoteText:
@@ -136,6 +138,8 @@ export const en = {
   classWeight: "Votes each: {n}",
   classVoted: "{n} of {total}",
   resultHeld: "The result is held until {time}. Nobody can open the ballots before then.",
+  resultHeldClub:
+    "The result is held until {time}. Only whoever runs this election’s machine could open the ballots before then.",
   papersAwaited:
     "This election also takes paper ballots. No online ballot is opened until those have been signed for, after the close.",
   onPaper: "Of those, on paper",

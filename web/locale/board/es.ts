@@ -9,6 +9,8 @@ export const es: BoardMessages = {
   phaseMixing: "Recuento",
   phaseFinal: "Resultado",
   canVote: "Ahora se puede votar",
+  overdueText:
+    "Ya ha pasado la hora de cierre. La última llamada llegará en un momento, cuando los servidores hayan atendido a quienes empezaron a tiempo.",
   cannotVote: "Ahora nadie puede votar",
   someCannotVote: "Ahora algunas personas no pueden votar",
   cannotVoteText:
@@ -142,6 +144,8 @@ export const es: BoardMessages = {
   classWeight: "Votos por miembro: {n}",
   classVoted: "{n} de {total}",
   resultHeld: "El resultado se reserva hasta el {time}. Nadie puede abrir las papeletas antes.",
+  resultHeldClub:
+    "El resultado se reserva hasta el {time}. Solo quien maneja la máquina de esta elección podría abrir las papeletas antes.",
   papersAwaited:
     "Esta elección también admite votos por correo. No se abre ningún voto en línea hasta que aquellos se hayan certificado, tras el cierre.",
   onPaper: "De ellas, por correo",

@@ -9,6 +9,8 @@ export const fr: BoardMessages = {
   phaseMixing: "Dépouillement",
   phaseFinal: "Résultat",
   canVote: "Les membres peuvent voter maintenant",
+  overdueText:
+    "L’heure de clôture est passée. Le dernier appel viendra dans un instant, quand les serveurs auront servi ceux qui ont commencé à temps.",
   cannotVote: "Aucun membre ne peut voter pour le moment",
   someCannotVote: "Certains membres ne peuvent pas voter pour le moment",
   cannotVoteText:
@@ -145,6 +147,8 @@ export const fr: BoardMessages = {
   classWeight: "Voix par membre : {n}",
   classVoted: "{n} sur {total}",
   resultHeld: "Le résultat est retenu jusqu’au {time}. Personne ne peut ouvrir les bulletins avant.",
+  resultHeldClub:
+    "Le résultat est retenu jusqu’au {time}. Seule la personne qui gère la machine de cette élection pourrait ouvrir les bulletins avant.",
   papersAwaited:
     "Cette élection accepte aussi des bulletins papier. Aucun bulletin en ligne n’est ouvert avant qu’ils aient été attestés, après la clôture.",
   onPaper: "Dont sur papier",

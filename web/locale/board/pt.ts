@@ -9,6 +9,8 @@ export const pt: BoardMessages = {
   phaseMixing: "Apuração",
   phaseFinal: "Resultado",
   canVote: "Os membros podem votar agora",
+  overdueText:
+    "A hora de encerramento já passou. A última chamada virá em instantes, quando os servidores tiverem atendido quem começou a tempo.",
   cannotVote: "Nenhum membro pode votar no momento",
   someCannotVote: "Alguns membros não podem votar no momento",
   cannotVoteText:
@@ -140,6 +142,8 @@ export const pt: BoardMessages = {
   classWeight: "Votos por membro: {n}",
   classVoted: "{n} de {total}",
   resultHeld: "O resultado fica retido até {time}. Ninguém pode abrir as cédulas antes disso.",
+  resultHeldClub:
+    "O resultado fica retido até {time}. Só quem opera a máquina desta eleição poderia abrir as cédulas antes disso.",
   papersAwaited:
     "Esta eleição também aceita cédulas de papel. Nenhuma cédula on-line é aberta antes que elas sejam atestadas, após o encerramento.",
   onPaper: "Dessas, em papel",
