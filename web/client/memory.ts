@@ -3,6 +3,8 @@ import { hex } from "../protocol/bytes.ts";
 
 /** A reload or a glance elsewhere takes less than this. Someone else's coming to the computer takes more. */
 export const AWAY_MS = 10_000;
+/** On a shared device, a member has this long to copy their check code, and then to ask for it again. */
+export const CHECK_CODE_MS = 5 * 60_000;
 /** The time that a member has between one letter's link and the next. */
 const NEXT_LETTER_MS = 15 * 60_000;
 /** The time for which a tab on a member's own device can be reloaded without their letters. */
@@ -63,6 +65,10 @@ export const ownDevice = new Note(() => localStorage, "hustings/v1/own", MONTH_M
 
 /** The codes of this tab's visit, typed or not, while the device is its member's own. */
 export const ownCodes = new Note(() => sessionStorage, "hustings/v1/own-codes", OWN_AWAY_MS);
+
+/** The last lock, and then the check code that this tab has had, encrypted under its member's codes. */
+export const keptCheckCode = (own = false) =>
+  new Note(() => sessionStorage, "hustings/v1/check-code", own ? OWN_AWAY_MS : CHECK_CODE_MS);
 
 /** The tag of a visit that this tab has begun and not ended, and how far it has scrolled each screen. */
 export const openVisit = new Note(() => sessionStorage, "hustings/v1/visit", MONTH_MS);

@@ -190,6 +190,11 @@ export class Wallet {
     return hex(this.root.copy().digest("tag").subarray(0, 8));
   }
 
+  /** Returns a key, for what a tab stores outside the wallet about one ballot. */
+  keyFor(ciphertext: Uint8Array): Uint8Array {
+    return this.root.copy().append("ballot", ciphertext).digest("key").slice(32);
+  }
+
   /** Reads what other tabs and earlier visits have stored. */
   async load(): Promise<void> {
     const before = this.changes;

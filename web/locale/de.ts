@@ -221,6 +221,7 @@ export const de: Messages = {
   withdrawnList: "Kandidatur zurückgezogen: {names}.",
   changedTitle: "Ihr Stimmzettel hat sich geändert",
   changedText: "Diese Seite hat ihn nicht abgegeben. Prüfen Sie Ihre Auswahl noch einmal.",
+  changedEarly: "Prüfen Sie Ihre Auswahl, bevor Sie ihn abgeben.",
   changedWithdrawal: "Wer nicht mehr kandidiert, wird aus Ihrer Auswahl entfernt.",
   changedRead: "Ich habe das gelesen",
   changedLateTitle: "Der Stimmzettel hat sich nach Ihrer Abgabe geändert",
@@ -281,6 +282,7 @@ export const de: Messages = {
     "Falls sich diese Seite schließt, bevor Sie einen Beleg haben, verwenden Sie Ihr Schreiben erneut in diesem Browser. Überall sonst brauchen Sie zum Abschließen zusätzlich diesen Code. Halten Sie ihn geheim.",
   recoveryCode: "Notfallcode",
   recoveryNoReceipt: "Das ist kein Beleg. Es beweist nicht, dass Sie abgestimmt haben.",
+  recoveryFile: "KEIN BELEG - Notfallcode",
   recoveryDownload: "Als Datei speichern",
   elsewhereTitle: "Habe ich auf einem anderen Gerät abgestimmt?",
   elsewhereText:
@@ -336,11 +338,15 @@ export const de: Messages = {
     "Wenn Sie möchten, können Sie nachsehen, ob der gespeicherte Stimmzettel Ihre Auswahl enthält. Öffnen Sie die Wahlseite auf einem zweiten Gerät, wählen Sie „Stimme prüfen“, und geben Sie dort diesen Code ein.",
   checkCode: "Prüfcode",
   checkCodeCare:
-    "Wer diesen Code hat, kann sehen, wie Sie abgestimmt haben. Behalten Sie ihn also für sich. Er steht nicht auf Ihrem Beleg und verschwindet, sobald diese Seite geschlossen, neu geladen oder gesperrt wird.",
+    "Dieser Code zeigt allen, die ihn haben, Ihre Stimme. Behalten Sie ihn also für sich. Er steht nicht auf Ihrem Beleg und ist weg, sobald Sie diese Seite schließen oder sperren.",
+  checkCodeFirst:
+    "Notieren oder kopieren Sie zuerst diesen Code. Wenn Sie die Seite 10 Sekunden verlassen, ist er endgültig weg.",
+  checkCodeAgain:
+    "Um Ihren Prüfcode wieder zu sehen, gehen Sie jetzt zum Anfang und geben Sie den Code aus jedem Ihrer Schreiben ein.",
   checkCodeGoneTitle: "Wo ist mein Prüfcode?",
   checkMissingTitle: "Ich habe keinen Prüfcode",
   checkMissingText:
-    "Die Seite, die einen Stimmzettel abgibt, zeigt mit dem Beleg ein einziges Mal einen Prüfcode, es sei denn, Sie verlassen sie währenddessen auf einem geteilten Gerät. Ohne ihn lässt sich Ihre Stimme nicht prüfen. Wenn Sie gesehen haben, wie Ihr Stimmzettel gespeichert wurde, und keinen Code erhalten haben, melden Sie das der Wahlleitung.",
+    "Nur der Tab, in dem Sie abgestimmt haben, hat den Prüfcode, und nur kurz. Auf einem geteilten Gerät kann er weg sein, wenn Sie die Seite verlassen haben. Ohne ihn lässt sich Ihre Stimme nicht prüfen. Wenn Sie gesehen haben, wie Ihr Stimmzettel gespeichert wurde, und keinen Code erhalten haben, melden Sie das der Wahlleitung.",
   checkHelp:
     "Geben Sie den Prüfcode ein, der Ihnen mit dem Beleg gezeigt wurde, um die Auswahl auf Ihrem gespeicherten Stimmzettel zu sehen.",
   checkHelpUnlinked:
@@ -368,7 +374,7 @@ export const de: Messages = {
   forget: "Löschen und beenden",
   forgetAskTitle: "Ihren Beleg löschen?",
   forgetAskText:
-    "Sie haben ihn nicht heruntergeladen und bekommen ihn nur mit Ihrem Notfallcode wieder. Ihr Stimmzettel bleibt gespeichert.",
+    "Sie haben ihn nicht heruntergeladen, und Ihr Schreiben bringt ihn nicht zurück. Ihr Stimmzettel bleibt gespeichert.",
   forgetAnyway: "Ohne Herunterladen löschen",
 
   earlyTitle: "Die Abstimmung hat noch nicht begonnen",

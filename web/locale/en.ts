@@ -213,6 +213,7 @@ export const en = {
   withdrawnList: "No longer standing: {names}.",
   changedTitle: "Your ballot has changed",
   changedText: "This page has not cast it. Check your choices again.",
+  changedEarly: "Check your choices before you cast it.",
   changedWithdrawal: "Anyone who has withdrawn is taken out of your choices.",
   changedRead: "I have read this",
   changedLateTitle: "The ballot changed after you pressed Cast",
@@ -273,6 +274,7 @@ export const en = {
     "If this page closes before you have a receipt, use your letter again in this browser. Anywhere else, you can finish only with this code as well. Keep it secret.",
   recoveryCode: "Recovery code",
   recoveryNoReceipt: "This is not a receipt. It does not show that you have voted.",
+  recoveryFile: "NOT A RECEIPT - recovery code",
   recoveryDownload: "Save it as a file",
   elsewhereTitle: "Did I finish on another device?",
   elsewhereText: "The server that looks for your ballot may learn which sealed ballot is yours, but never your vote.",
@@ -325,11 +327,13 @@ export const en = {
     "If you wish, you can see that the saved ballot holds your choices. On a second device, open the voting address, choose “Check your vote”, and type this code there.",
   checkCode: "Check code",
   checkCodeCare:
-    "This code shows your vote to anyone who has it, so keep it to yourself. It is not on your receipt, and it is gone once this page is closed, reloaded or locked.",
+    "This code shows your vote to anyone who has it, so keep it to yourself. It is not on your receipt, and it is gone once you close or lock this page.",
+  checkCodeFirst: "First write this code down or copy it. If you leave this page for 10 seconds, it is gone for good.",
+  checkCodeAgain: "To see your check code again, go to the start now, and type the code from each of your letters.",
   checkCodeGoneTitle: "Where is my check code?",
   checkMissingTitle: "I have no check code",
   checkMissingText:
-    "The check code is shown only once, with your receipt, and not at all if you leave the page meanwhile on a shared device. Without it, your vote cannot be checked. If you saw your ballot being saved and got no code, report this to the election officer.",
+    "Only the tab in which you voted has the check code, and not for long. On a shared device, it may be gone if you left the page. Without it, your vote cannot be checked. If you saw your ballot being saved and got no code, report this to the election officer.",
   checkHelp: "Type the check code that you were shown with your receipt, to see the choices in your saved ballot.",
   checkHelpUnlinked:
     "After you have voted, open the check link in your letter. Or type a voting code from your letter here, with the check code that you were shown with your receipt. Use another address than the one where you voted, if your letter gives one.",
@@ -353,8 +357,7 @@ export const en = {
   forgetText: "If anyone else uses this device, download or print your receipt, and then erase your details.",
   forget: "Erase and finish",
   forgetAskTitle: "Erase your receipt?",
-  forgetAskText:
-    "You have not downloaded it, and can get it again only with your recovery code. Your ballot stays saved.",
+  forgetAskText: "You have not downloaded it, and your letter will not bring it back. Your ballot stays saved.",
   forgetAnyway: "Erase without downloading",
 
   // When a member cannot go on

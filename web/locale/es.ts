@@ -211,6 +211,7 @@ export const es: Messages = {
   withdrawnList: "Candidaturas retiradas: {names}.",
   changedTitle: "Su papeleta ha cambiado",
   changedText: "Esta página no la ha depositado. Revise de nuevo sus opciones.",
+  changedEarly: "Revise sus opciones antes de depositarla.",
   changedWithdrawal: "Las candidaturas retiradas se quitan de sus opciones.",
   changedRead: "Lo he leído",
   changedLateTitle: "La papeleta cambió después de que usted la depositara",
@@ -270,6 +271,7 @@ export const es: Messages = {
     "Si esta página se cierra antes de que tenga un recibo, use de nuevo su carta en este navegador. En cualquier otro solo podrá terminar si tiene además este código. Guárdelo en secreto.",
   recoveryCode: "Código de recuperación",
   recoveryNoReceipt: "Esto no es un recibo. No demuestra que haya votado.",
+  recoveryFile: "NO ES UN RECIBO - código de recuperación",
   recoveryDownload: "Guardarlo en un archivo",
   elsewhereTitle: "¿Terminé en otro dispositivo?",
   elsewhereText: "El servidor que busque su papeleta podría saber qué papeleta sellada es la suya, pero nunca su voto.",
@@ -323,11 +325,14 @@ export const es: Messages = {
     "Si lo desea, puede ver que la papeleta guardada contiene sus opciones. En un segundo dispositivo, abra la dirección de votación, elija «Compruebe su voto» y escriba allí este código.",
   checkCode: "Código de comprobación",
   checkCodeCare:
-    "Este código muestra su voto a quien lo tenga, así que no lo comparta. No figura en su recibo y desaparece al cerrar, recargar o bloquear esta página.",
+    "Este código muestra su voto a quien lo tenga, así que no lo comparta. No figura en su recibo, y desaparece cuando usted cierra o bloquea esta página.",
+  checkCodeFirst: "Primero anote o copie este código. Si sale de esta página 10 segundos, desaparece para siempre.",
+  checkCodeAgain:
+    "Para ver de nuevo su código de comprobación, vaya ahora al inicio y escriba el código de cada una de sus cartas.",
   checkCodeGoneTitle: "¿Dónde está mi código de comprobación?",
   checkMissingTitle: "No tengo código de comprobación",
   checkMissingText:
-    "La página que deposita una papeleta muestra un código de comprobación con el recibo, y solo esa vez, salvo que usted salga de ella entretanto en un dispositivo compartido. Sin él no se puede comprobar su voto. Si vio guardarse su papeleta y no recibió ningún código, avise a la junta electoral.",
+    "Solo la pestaña en la que votó tiene el código de comprobación, y por poco tiempo. En un dispositivo compartido puede haber desaparecido si salió de la página. Sin él no se puede comprobar su voto. Si vio guardarse su papeleta y no recibió ningún código, avise a la junta electoral.",
   checkHelp:
     "Escriba el código de comprobación que apareció con su recibo para ver las opciones de su papeleta guardada.",
   checkHelpUnlinked:
@@ -352,8 +357,7 @@ export const es: Messages = {
   forgetText: "Si alguien más usa este dispositivo, descargue o imprima su recibo y luego borre sus datos.",
   forget: "Borrar y terminar",
   forgetAskTitle: "¿Borrar su recibo?",
-  forgetAskText:
-    "No lo ha descargado, y solo podrá volver a obtenerlo con su código de recuperación. Su papeleta sigue guardada.",
+  forgetAskText: "No lo ha descargado, y no podrá recuperarlo con su carta. Su papeleta sigue guardada.",
   forgetAnyway: "Borrar sin descargar",
 
   earlyTitle: "La votación aún no está abierta",

@@ -217,6 +217,7 @@ export const fr: Messages = {
   withdrawnList: "Candidatures retirées : {names}.",
   changedTitle: "Votre bulletin a changé",
   changedText: "Cette page ne l’a pas déposé. Revoyez vos choix.",
+  changedEarly: "Vérifiez vos choix avant de le déposer.",
   changedWithdrawal: "Toute candidature retirée est ôtée de vos choix.",
   changedRead: "J’ai lu ce message",
   changedLateTitle: "Le bulletin a changé après votre dépôt",
@@ -276,6 +277,7 @@ export const fr: Messages = {
     "Si cette page se ferme avant que vous ayez un reçu, réutilisez votre courrier dans ce navigateur. Partout ailleurs, il vous faudra aussi ce code pour terminer. Gardez-le secret.",
   recoveryCode: "Code de secours",
   recoveryNoReceipt: "Ceci n’est pas un reçu, et ne prouve pas que vous avez voté.",
+  recoveryFile: "PAS UN REÇU - code de secours",
   recoveryDownload: "L’enregistrer dans un fichier",
   elsewhereTitle: "Ai-je terminé sur un autre appareil ?",
   elsewhereText:
@@ -330,11 +332,14 @@ export const fr: Messages = {
     "Si vous le souhaitez, vous pouvez constater que le bulletin enregistré contient vos choix. Sur un second appareil, ouvrez l’adresse du vote, choisissez « Vérifier votre vote » et saisissez-y ce code.",
   checkCode: "Code de vérification",
   checkCodeCare:
-    "Ce code révèle votre vote à quiconque le détient : gardez-le pour vous. Il ne figure pas sur votre reçu, et disparaît dès que cette page est fermée, rechargée ou verrouillée.",
+    "Ce code révèle votre vote à quiconque le détient, gardez-le donc pour vous. Il ne figure pas sur votre reçu, et disparaît dès que vous fermez ou verrouillez cette page.",
+  checkCodeFirst: "Notez ou copiez d’abord ce code. Si vous quittez cette page 10 secondes, il disparaît pour de bon.",
+  checkCodeAgain:
+    "Pour revoir votre code de vérification, revenez maintenant au début et saisissez le code de chacun de vos courriers.",
   checkCodeGoneTitle: "Où est mon code de vérification ?",
   checkMissingTitle: "Je n’ai pas de code de vérification",
   checkMissingText:
-    "La page qui dépose un bulletin affiche un code de vérification avec le reçu, cette seule fois, sauf si vous la quittez entre-temps sur un appareil partagé. Sans lui, votre vote ne peut pas être vérifié. Si vous avez vu votre bulletin s’enregistrer sans obtenir de code, signalez-le au responsable de l’élection.",
+    "Seul l’onglet où vous avez voté détient le code de vérification, et pour peu de temps. Sur un appareil partagé, il peut avoir disparu si vous avez quitté la page. Sans lui, votre vote ne peut pas être vérifié. Si vous avez vu votre bulletin s’enregistrer sans obtenir de code, signalez-le au responsable de l’élection.",
   checkHelp:
     "Saisissez le code de vérification affiché avec votre reçu, pour voir les choix de votre bulletin enregistré.",
   checkHelpUnlinked:
@@ -364,7 +369,7 @@ export const fr: Messages = {
   forget: "Effacer et terminer",
   forgetAskTitle: "Effacer votre reçu ?",
   forgetAskText:
-    "Vous ne l’avez pas téléchargé, et ne pourrez le retrouver qu’avec votre code de secours. Votre bulletin reste enregistré.",
+    "Vous ne l’avez pas téléchargé, et votre courrier ne permettra pas de le retrouver. Votre bulletin reste enregistré.",
   forgetAnyway: "Effacer sans télécharger",
 
   earlyTitle: "Le vote n’est pas encore ouvert",

@@ -214,6 +214,7 @@ export const pt: Messages = {
   withdrawnList: "Candidaturas retiradas: {names}.",
   changedTitle: "A sua cédula mudou",
   changedText: "Esta página não a depositou. Confira as suas escolhas de novo.",
+  changedEarly: "Confira as suas escolhas antes de depositá-la.",
   changedWithdrawal: "As candidaturas retiradas saem das suas escolhas.",
   changedRead: "Já li",
   changedLateTitle: "A cédula mudou depois que você a depositou",
@@ -274,6 +275,7 @@ export const pt: Messages = {
     "Se esta página fechar antes de você ter um comprovante, use a sua carta de novo neste navegador. Em qualquer outro, você só poderá concluir se também tiver este código. Guarde-o em segredo.",
   recoveryCode: "Código de recuperação",
   recoveryNoReceipt: "Isto não é um comprovante. Não prova que você votou.",
+  recoveryFile: "NÃO É COMPROVANTE - código de recuperação",
   recoveryDownload: "Salvar em um arquivo",
   elsewhereTitle: "Eu concluí em outro aparelho?",
   elsewhereText:
@@ -329,11 +331,14 @@ export const pt: Messages = {
     "Se quiser, você pode conferir se a cédula guardada contém as suas escolhas. Em um segundo aparelho, abra o endereço da votação, escolha “Verifique seu voto” e digite lá este código.",
   checkCode: "Código de verificação",
   checkCodeCare:
-    "Este código revela o seu voto a quem o tiver, por isso não o compartilhe. Ele não consta do comprovante e desaparece quando esta página é fechada, recarregada ou bloqueada.",
+    "Este código mostra o seu voto a quem o tiver, por isso não o compartilhe. Ele não está no seu comprovante e some quando você fecha ou bloqueia esta página.",
+  checkCodeFirst: "Primeiro anote ou copie este código. Se você sair desta página por 10 segundos, ele some de vez.",
+  checkCodeAgain:
+    "Para ver de novo o seu código de verificação, vá agora ao início e digite o código de cada uma das suas cartas.",
   checkCodeGoneTitle: "Onde está o meu código de verificação?",
   checkMissingTitle: "Não tenho código de verificação",
   checkMissingText:
-    "A página que deposita uma cédula mostra um código de verificação com o comprovante, e só dessa vez, a menos que você saia dela nesse meio-tempo em um aparelho compartilhado. Sem ele, o seu voto não pode ser verificado. Se você viu a sua cédula ser guardada e não recebeu nenhum código, avise a comissão eleitoral.",
+    "Só a aba em que você votou tem o código de verificação, e por pouco tempo. Em um aparelho compartilhado, ele pode ter sumido se você saiu da página. Sem ele, o seu voto não pode ser verificado. Se você viu a sua cédula ser guardada e não recebeu nenhum código, avise a comissão eleitoral.",
   checkHelp:
     "Digite o código de verificação que apareceu com o seu comprovante para ver as escolhas da sua cédula guardada.",
   checkHelpUnlinked:
@@ -358,8 +363,7 @@ export const pt: Messages = {
   forgetText: "Se mais alguém usa este aparelho, baixe ou imprima o seu comprovante e depois apague os seus dados.",
   forget: "Apagar e encerrar",
   forgetAskTitle: "Apagar o seu comprovante?",
-  forgetAskText:
-    "Você não o baixou, e só poderá obtê-lo de novo com o seu código de recuperação. A sua cédula continua guardada.",
+  forgetAskText: "Você não o baixou, e a sua carta não o trará de volta. A sua cédula continua guardada.",
   forgetAnyway: "Apagar sem baixar",
 
   earlyTitle: "A votação ainda não abriu",

@@ -27,6 +27,8 @@ const SLOW = [
   "test/frozen.test.ts",
   "test/accidents.test.ts",
   "test/check.test.ts",
+  "test/shared.test.ts",
+  "test/aftercast.test.ts",
   "test/statements.test.ts",
   "test/desk.test.ts",
   "test/closing.test.ts",
@@ -62,6 +64,6 @@ const quick = others.filter((file) => !inBrowsers.includes(file));
 const files = values.quick ? quick : [...SLOW, ...inBrowsers, ...quick];
 
 run({ files, concurrency: Number(values["at-once"]) })
-  .on("test:fail", () => (process.exitCode = 1))
+  .on("test:fail", ({ todo }) => todo ?? (process.exitCode = 1))
   .pipe(new spec())
   .pipe(process.stdout);

@@ -1,4 +1,5 @@
 /** What the next person at a shared browser gets from the links in its history. */
+import assert from "node:assert/strict";
 import { after, test } from "node:test";
 import { en } from "../locale/en.ts";
 import { at } from "../protocol/lists.ts";
@@ -67,7 +68,7 @@ test("a link from the history finishes a Cast, and shows no check code", () =>
     await reader.castAndLeave();
     await reader.reopen(link);
     await reader.shows("yourReceipt");
-    await reader.lacks(en.checkCodeCare);
+    assert.deepEqual(await reader.texts(".check-code"), []);
   }));
 
 test("a page without Web Locks, as over plain HTTP, still votes", () =>

@@ -1,7 +1,7 @@
 /** Gives a member their check code. It offers no link, since one from this page could lead anywhere. */
 import { useRef, useState } from "preact/hooks";
 import type { Board } from "../client/board.ts";
-import { Action, Code, Disclosure, Fact } from "../ui/parts.tsx";
+import { Action, Code, Disclosure, Fact, Notice } from "../ui/parts.tsx";
 import { useText } from "../ui/text.tsx";
 import { useListeners } from "../ui/watch.ts";
 import { noteCopy } from "./clipboard.tsx";
@@ -12,7 +12,7 @@ function hasCheckLinks(board: Board): boolean {
   return new Set([...(board.election.manifest.page_addresses ?? []), ...nodes]).size > 1;
 }
 
-export function CheckCodeCard({ board, code }: { board: Board; code: string }) {
+export function CheckCodeCard({ board, code, fleeting }: { board: Board; code: string; fleeting: boolean }) {
   const { t } = useText();
   const shown = useRef<HTMLDListElement>(null);
   const [copying, setCopying] = useState<"copied" | "copyYourself">();
@@ -27,6 +27,7 @@ export function CheckCodeCard({ board, code }: { board: Board; code: string }) {
   return (
     <section class="card screen-only">
       <h2>{t("checkTitle")}</h2>
+      {fleeting && <Notice tone="warn">{t("checkCodeFirst")}</Notice>}
       <p>{t(hasCheckLinks(board) ? "checkByLetter" : "checkByAddress")}</p>
       <dl class="facts check-code" ref={shown}>
         <Fact label="checkCode" wide>

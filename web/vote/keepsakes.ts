@@ -1,4 +1,4 @@
-/** The two files that a member can keep. The page saves neither unless they ask. */
+/** The two files that a member can keep. */
 import type { Proved } from "../client/board.ts";
 import { fingerprint } from "../client/encryption.ts";
 import { labelled, receiptFile } from "../client/receipt.ts";
@@ -15,7 +15,7 @@ export function saveRecoveryCode({ t, dir, wording }: Text, code: string): void 
     t("recoveryText"),
     "",
   ];
-  download("recovery-code.txt", lines.join("\n"));
+  download(`${t("recoveryFile")}.txt`, lines.join("\n"));
 }
 
 export function saveReceipt({ t, dir, wording }: Text, { id }: Election, ballot: Proved<"ballot">, date: string): void {

@@ -1,5 +1,6 @@
 /** Tells a member what has changed on their ballot since they first saw it, and keeps that in view until they cast. */
 import { useState } from "preact/hooks";
+import { castOutcome } from "../client/memory.ts";
 import type { Poll } from "../client/poll.ts";
 import type { Told } from "../client/press.ts";
 import type { Voter } from "../client/voter.ts";
@@ -67,7 +68,7 @@ export function News(props: NewsProps) {
           onClose={close}
           actions={<Action label="changedRead" primary onClick={close} />}
         >
-          <strong>{t("changedText")}</strong>
+          <strong>{t(castOutcome(props.vote.voter.tag).read().length > 0 ? "changedText" : "changedEarly")}</strong>
           <NewsList {...props} />
         </Dialog>
       )}

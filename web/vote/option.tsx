@@ -1,5 +1,7 @@
 /** What a ranking and a list of ticks have in common. */
+import { useLayoutEffect, useRef } from "preact/hooks";
 import type { Contest } from "../protocol/manifest.ts";
+import { guardTaps } from "../ui/taps.ts";
 import { OptionName, Own, useText } from "../ui/text.tsx";
 import { Correction, Wording } from "../ui/wording.tsx";
 
@@ -63,8 +65,17 @@ export function Statement({ contest, option }: { contest: Contest; option: numbe
 
 /** Says, under the option that the member chose last, that it was one too many. */
 export function TooMany() {
+  const message = useRef<HTMLParagraphElement>(null);
+  // The bar at the bottom has no fixed height, since its words wrap in some languages.
+  useLayoutEffect(() => {
+    const limit = Math.min(innerHeight, document.querySelector(".pager")?.getBoundingClientRect().top ?? Infinity);
+    const hidden = (message.current?.getBoundingClientRect().bottom ?? 0) - limit;
+    if (hidden <= 0) return;
+    scrollBy(0, Math.ceil(hidden));
+    guardTaps();
+  }, []);
   return (
-    <p class="error" role="alert">
+    <p class="error" role="alert" ref={message}>
       {useText().t("tooMany")}
     </p>
   );

@@ -32,7 +32,8 @@ export function WayOn({ part, go, mayLeave }: { part: Part; go: Navigation["go"]
   const { previous, next, changing } = part;
   function goOn() {
     if (mayLeave?.() === false) return;
-    go(changing || next === undefined ? { is: "review" } : { is: "contest", index: next });
+    if (changing) go({ is: "review" }, "back");
+    else go(next === undefined ? { is: "review" } : { is: "contest", index: next });
   }
   const goBack = () => go(previous === undefined ? { is: "start" } : { is: "contest", index: previous }, "back");
   return (

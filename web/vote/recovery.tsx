@@ -1,4 +1,4 @@
-import { useState } from "preact/hooks";
+import { useRef, useState } from "preact/hooks";
 import type { Voter } from "../client/voter.ts";
 import { Action, Code, Disclosure, Fact, Notice } from "../ui/parts.tsx";
 import { useText } from "../ui/text.tsx";
@@ -15,6 +15,20 @@ export function ReservedCode({ voter }: { voter: Voter }) {
       <RecoveryCode voter={voter} />
     </Disclosure>
   );
+}
+
+/**
+ * Returns what to do before a claim. On a member's `own` device it saves the recovery code as a file, which outlasts the
+ * browser's storage. A shared device is left without the secret.
+ */
+export function useRecoveryFile(voter: Voter, own: boolean): () => Promise<void> {
+  const text = useText();
+  const saved = useRef(false);
+  return async () => {
+    if (!own || voter.claimed || voter.saved() || saved.current) return;
+    saveRecoveryCode(text, await voter.recoveryCode());
+    saved.current = true;
+  };
 }
 
 /** Shows the recovery code, and offers it as a file. */

@@ -38,10 +38,12 @@ interface SavedProps {
   tag: string;
   saved: Saved;
   checkCode?: string;
+  /** Whether the check code is gone for good once the page locks. */
+  exposed: boolean;
   onForget: () => void;
 }
 
-export function SavedScreen({ board, tag, saved, checkCode, onForget }: SavedProps) {
+export function SavedScreen({ board, tag, saved, checkCode, exposed, onForget }: SavedProps) {
   const text = useText();
   const { t } = text;
   const { ballot, which } = saved;
@@ -85,7 +87,7 @@ export function SavedScreen({ board, tag, saved, checkCode, onForget }: SavedPro
         <h2>{t("receiptText")}</h2>
         <pre dir="ltr">{ballot.text}</pre>
       </section>
-      {checkCode ? <CheckCodeCard board={board} code={checkCode} /> : <NoCheckCode />}
+      {checkCode ? <CheckCodeCard board={board} code={checkCode} fleeting={exposed} /> : <NoCheckCode />}
       <section class="card screen-only">
         <h2>{t("forgetTitle")}</h2>
         <p>{t("forgetText")}</p>

@@ -74,12 +74,26 @@ function Restore({ vote, claim }: { vote: Vote; claim: Proved<"claim"> }) {
   );
 }
 
+interface StoppedProps {
+  vote: Vote;
+  poll?: Poll;
+  onCheck: () => void;
+}
+
 /** Nearly everyone who sees this has simply voted already, so the other two cases are folded away. */
-function UsedCode({ vote, claim, closed }: { vote: Vote; claim: Proved<"claim">; closed: boolean }) {
+function UsedCode({ vote, poll, claim, onCheck }: StoppedProps & { claim: Proved<"claim"> }) {
   const { t } = useText();
   return (
-    <Message tone="info" icon="ballot" title="usedTitle" text={closed ? "usedClosedText" : "usedText"}>
+    <Message
+      tone="info"
+      icon="ballot"
+      title="usedTitle"
+      text={poll?.phase === "closed" ? "usedClosedText" : "usedText"}
+    >
       {vote.voter.hasChosen && <Notice tone="warn" title={t("usedChoices")} />}
+      <div class="actions">
+        <Action label="checkTitle" onClick={onCheck} />
+      </div>
       <div class="card extras">
         <Restore vote={vote} claim={claim} />
         <Disclosure title="usedNotYouTitle">
@@ -100,8 +114,8 @@ function cause(error: unknown) {
   return error.reason === "not-on-roll" || error.reason === "forged" ? "notOnRoll" : "fault";
 }
 
-export function Stopped({ vote, poll, error }: { vote: Vote; poll?: Poll; error: unknown }) {
-  if (error instanceof Used) return <UsedCode vote={vote} claim={error.claim} closed={poll?.phase === "closed"} />;
+export function Stopped({ vote, poll, error, onCheck }: StoppedProps & { error: unknown }) {
+  if (error instanceof Used) return <UsedCode vote={vote} claim={error.claim} poll={poll} onCheck={onCheck} />;
   if (error instanceof Refusal && error.reason === "excess") {
     return (
       <Message tone="bad" title="forgedTitle" text="excessText">

@@ -1,6 +1,7 @@
 /** A member's visit. It chooses the screen from how their vote stands, the poll's phase and their place. */
-import { useLayoutEffect, useMemo, useState } from "preact/hooks";
+import { useLayoutEffect, useMemo, useRef, useState } from "preact/hooks";
 import type { Board } from "../client/board.ts";
+import type { Member } from "../client/link.ts";
 import { cameInLinks, castOutcome, receiptNote } from "../client/memory.ts";
 import { Voter } from "../client/voter.ts";
 import type { Code } from "../protocol/code.ts";
@@ -13,11 +14,12 @@ import { forgetCopy } from "./clipboard.tsx";
 import { ContestScreen } from "./contest.tsx";
 import { Deadline } from "./deadline.tsx";
 import type { Device } from "./device.tsx";
+import { useCheckCode } from "./keptcheck.ts";
 import { LateNews, News } from "./news.tsx";
 import { useNavigation, useScroll } from "./place.ts";
 import { isOver } from "./pressing.ts";
 import { usePreload } from "./preload.ts";
-import { RecoveryCode } from "./recovery.tsx";
+import { RecoveryCode, useRecoveryFile } from "./recovery.tsx";
 import { Review } from "./review.tsx";
 import { SavedScreen } from "./saved.tsx";
 import { Replaced } from "./screen.tsx";
@@ -29,8 +31,11 @@ import { eraseNoteOfUse, useNoteOfUse } from "./used.ts";
 /** What is true of the ballot as the member leaves. */
 export type Farewell = "uncast" | "claimed" | "unconfirmed" | "stopped" | "voted" | "locked" | "erased";
 
-/** How the vote stands, and whether the screen shows its check code. */
-export type Stage = Standing["is"] | "checkable";
+/**
+ * How the vote stands. It is `checkable` if the member can have its check code, and `unbegun` while the screen shows only
+ * what their links would show to anyone.
+ */
+export type Stage = Standing["is"] | "checkable" | "unbegun";
 
 interface VisitProps {
   board: Board;
@@ -43,11 +48,24 @@ interface VisitProps {
   unattended: boolean;
   /** Whether the visit is only finishing its cast, and shows nothing of its member. */
   locked: boolean;
+  /** Opens the check of this member's vote. */
+  onCheck: (member: Member) => void;
   onStage: (stage: Stage) => void;
   onLeave: (farewell: Farewell) => void;
 }
 
-export function Visit({ board, codes, live, device, linked, unattended, locked, onStage, onLeave }: VisitProps) {
+export function Visit({
+  board,
+  codes,
+  live,
+  device,
+  linked,
+  unattended,
+  locked,
+  onCheck,
+  onStage,
+  onLeave,
+}: VisitProps) {
   const { t } = useText();
   const { poll } = live;
   const life = useMemo(() => new AbortController(), []);
@@ -60,15 +78,20 @@ export function Visit({ board, codes, live, device, linked, unattended, locked, 
   const exposed = inHistory && !device.own;
   useLayoutEffect(() => voter.setExposed(exposed), [exposed]);
   const { place, go, restart } = useNavigation(voter.tag);
-  const vote = useVote(voter, live);
+  const vote = useVote(voter, live, useRecoveryFile(voter, device.own));
   usePreload(voter, poll?.phase);
   const { standing } = vote;
   const saved = standing.is === "saved";
   useLayoutEffect(() => {
     if (saved) restart();
   }, [saved]);
-  const checkCode = saved && !unattended ? voter.checkCode(standing.saved.ballot) : undefined;
-  const stage = checkCode ? "checkable" : standing.is;
+  const heldCheckCode = useCheckCode(voter, saved ? standing.saved.ballot : undefined, device.own, exposed);
+  const checkCode = unattended ? undefined : heldCheckCode;
+  const started = useRef(false);
+  started.current ||= place.is !== "start" || voter.hasChosen || voter.claimed;
+  const unbegun = inHistory && !started.current && (standing.is === "arriving" || standing.is === "marking");
+  const checkable = !!(exposed ? checkCode : heldCheckCode);
+  const stage = checkable ? "checkable" : unbegun ? "unbegun" : standing.is;
   useLayoutEffect(() => onStage(stage), [stage]);
   const begun = voter.claimed || standing.is === "casting";
   useNoteOfUse(board.election, codes, saved ? "voted" : begun ? "claimed" : undefined);
@@ -103,7 +126,14 @@ export function Visit({ board, codes, live, device, linked, unattended, locked, 
         }, leave);
       };
       return (
-        <SavedScreen board={board} tag={voter.tag} saved={standing.saved} checkCode={checkCode} onForget={forget} />
+        <SavedScreen
+          board={board}
+          tag={voter.tag}
+          saved={standing.saved}
+          checkCode={checkCode}
+          exposed={exposed}
+          onForget={forget}
+        />
       );
     }
     if (live.replaced) return <Replaced />;
@@ -111,7 +141,10 @@ export function Visit({ board, codes, live, device, linked, unattended, locked, 
       return <Casting vote={vote} {...standing} closed={poll?.phase === "closed"} locked={locked} onLeave={leave} />;
     }
     if (isLate(standing)) return <Closed vote={vote} late />;
-    if (standing.is === "stopped") return <Stopped vote={vote} poll={poll} error={standing.error} />;
+    if (standing.is === "stopped") {
+      const check = () => onCheck({ slot: voter.slot, class: voter.class.index });
+      return <Stopped vote={vote} poll={poll} error={standing.error} onCheck={check} />;
+    }
     if (standing.is === "arriving" || !poll || (poll.phase === "closing" && over && !standing.sure)) {
       return (
         <div class="stack narrow">

@@ -1,0 +1,202 @@
+/** What a member can still do after a lock, a reload or a loss of storage, in Chromium on real nodes. */
+import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
+import { test, type TestContext } from "node:test";
+import type { Page } from "playwright-core";
+import { de } from "../locale/de.ts";
+import { en } from "../locale/en.ts";
+import {
+  cast,
+  comeBack,
+  device,
+  fact,
+  giveCheckCode,
+  heading,
+  loseReplies,
+  mark,
+  markFromFirst,
+  press,
+  shows,
+  start,
+  unfold,
+} from "./browser.ts";
+import type { Member } from "./cluster.ts";
+import { startVenue } from "./venue.ts";
+
+const { cluster, browser } = await startVenue();
+await cluster.next();
+
+async function open(t: TestContext, url: string): Promise<Page> {
+  const context = await device(browser);
+  t.after(() => context.close());
+  return context.open(url);
+}
+
+async function typeCodes(page: Page, { codes }: Member) {
+  await page.getByLabel("Voting code 1").fill(codes.join(" "));
+  await press(page, "continue");
+}
+
+/** Tells a page that it was hidden for 12 s, and lets it draw what follows from that. */
+const lookAway = (page: Page) =>
+  page.evaluate(async () => {
+    function see(value: string) {
+      Object.defineProperty(document, "visibilityState", { value, configurable: true });
+      document.dispatchEvent(new Event("visibilitychange"));
+    }
+    const now = Date.now.bind(Date);
+    see("hidden");
+    Date.now = () => now() + 12_000;
+    see("visible");
+    await new Promise(requestAnimationFrame);
+  });
+
+/** Opens a locked page again with a member's codes, and returns how many check codes it then shows. */
+async function unlock(page: Page, member: Member): Promise<number> {
+  await shows(page, "leftVotedText");
+  await press(page, "startAgain");
+  await typeCodes(page, member);
+  await shows(page, "yourReceipt");
+  return page.locator(".check-code").count();
+}
+
+test("typed codes bring the check code back after an absence, and not after a lock by hand", async (t) => {
+  const member = cluster.member();
+  const page = await open(t, cluster.page);
+  await typeCodes(page, member);
+  await mark(page);
+  await page.route("**/ballot", (route) => route.abort());
+  await press(page, "cast");
+  await heading(page, en.castingTitle);
+  await lookAway(page);
+  await page.unrouteAll();
+  assert.equal(await unlock(page, member), 1);
+  const code = await fact(page, "checkCode");
+  await lookAway(page);
+  await shows(page, "checkCodeAgain");
+  assert.ok(!(await page.evaluate(() => document.body.innerText + JSON.stringify(sessionStorage))).includes(code));
+  assert.equal(await unlock(page, member), 1);
+  assert.equal(await fact(page, "checkCode"), code);
+  await press(page, "leave");
+  assert.equal(await unlock(page, member), 0);
+});
+
+/** Has a member vote by link on a shared device and look away. It returns how many check codes their codes then give. */
+async function checkCodesAfterLink(t: TestContext): Promise<number> {
+  const member = cluster.member();
+  const page = await open(t, member.link);
+  await mark(page);
+  await cast(page);
+  await shows(page, "checkCodeFirst");
+  await lookAway(page);
+  return unlock(page, member);
+}
+
+test("codes that are in the history bring no check code back", async (t) => {
+  assert.equal(await checkCodesAfterLink(t), 0);
+});
+
+test(
+  "a member who came by link gets the check code back",
+  { todo: "the page cannot tell them from the next person" },
+  async (t) => {
+    assert.equal(await checkCodesAfterLink(t), 1);
+  },
+);
+
+test("on a member's own device, the check code outlasts a look at the results page", async (t) => {
+  const page = await open(t, cluster.member().link);
+  await press(page, "startOwn");
+  await markFromFirst(page);
+  await cast(page);
+  const code = await fact(page, "checkCode");
+  await page.evaluate(() => {
+    const now = Date.now.bind(Date);
+    Date.now = () => now() - 60_000; // The look then takes a minute.
+  });
+  await page.getByRole("link", { name: en.seeResult }).click();
+  await heading(page, en.publicBoard);
+  await page.goBack();
+  await press(page, "whoseMine");
+  assert.equal(await fact(page, "checkCode"), code);
+});
+
+test("a used code leads to the check", async (t) => {
+  const { link, codes } = cluster.member();
+  const [, code = ""] = /Check code: +(\S+)/.exec(await cluster.vote(codes, "ferry=against")) ?? [];
+  const page = await open(t, link);
+  await heading(page, en.usedTitle);
+  await press(page, "checkTitle");
+  await giveCheckCode(page, code);
+  await page.locator(".marked").getByText("Against").waitFor();
+});
+
+test("a first screen that links opened does not lock, and one after typed codes does", async (t) => {
+  const [linked, typed] = [await open(t, cluster.member().link), await open(t, cluster.page)];
+  await typeCodes(typed, cluster.member());
+  for (const page of [linked, typed]) {
+    await heading(page, en.startTitle);
+    await lookAway(page);
+  }
+  await shows(typed, "welcomeAway");
+  await start(linked);
+  await lookAway(linked);
+  await shows(linked, "welcomeAway");
+});
+
+test("on a member's own device, storage that is lost after the claim costs no vote", async (t) => {
+  const { link } = cluster.member();
+  const lost = await open(t, link);
+  await press(lost, "startOwn");
+  await markFromFirst(lost);
+  const [file] = await Promise.all([lost.waitForEvent("download"), loseReplies(lost, "/claim"), press(lost, "cast")]);
+  assert.match(file.suggestedFilename(), /^NOT A RECEIPT/);
+  const [code = ""] = /\w{4}(-\w{4}){7}/.exec(readFileSync(await file.path(), "utf8")) ?? [];
+  await lost.close();
+  const page = await open(t, link);
+  await unfold(page, "usedUnfinishedTitle");
+  await page.getByLabel(en.recoveryCode).fill(code);
+  await press(page, "continue");
+  await mark(page);
+  await cast(page);
+});
+
+test("the review keeps its place after a change", async (t) => {
+  const page = await open(t, cluster.member().link);
+  await mark(page);
+  await shows(page, "cast");
+  const change = page.getByRole("button", { name: "Change: Buy a second ferry" });
+  await change.evaluate((button) => button.scrollIntoView({ block: "end" }));
+  await page.waitForFunction(() => /review\W+[1-9]/.test(sessionStorage.getItem("hustings/v1/visit") ?? ""));
+  await change.click();
+  await press(page, "backToReview");
+  await shows(page, "cast");
+  assert.ok(await change.evaluate((button) => scrollY > 0 && button.getBoundingClientRect().top < innerHeight));
+});
+
+test("the bar at the bottom does not hide the message about too many choices", async (t) => {
+  const page = await open(t, cluster.member().link);
+  await start(page);
+  await press(page, "next");
+  await page.locator("header select").selectOption("de");
+  await page.getByRole("button", { name: de.undo }).waitFor();
+  const boxes = page.getByRole("checkbox");
+  for (const i of [0, 1]) await boxes.nth(i).check();
+  await page.setViewportSize({ width: 320, height: 500 });
+  await boxes.nth(2).evaluate((box: HTMLElement) => {
+    const [row, bar] = [box.closest("label"), document.querySelector(".pager")];
+    if (row && bar) scrollBy(0, row.getBoundingClientRect().bottom - bar.getBoundingClientRect().top);
+    box.click();
+  });
+  const { y, height } = (await page.getByText(de.tooMany).boundingBox()) ?? assert.fail();
+  assert.ok(y + height <= ((await page.locator(".pager").boundingBox()) ?? assert.fail()).y);
+});
+
+test("a change tells a member who is only marking nothing about a cast", async (t) => {
+  const page = await open(t, cluster.member().link);
+  await start(page);
+  await cluster.change("withdraw", "board", "2");
+  await cluster.spread(2);
+  await comeBack(page);
+  await shows(page, "changedEarly");
+});
