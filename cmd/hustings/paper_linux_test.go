@@ -66,6 +66,7 @@ func TestPapersWaitForTheMeeting(t *testing.T) {
 		c.await(command, func() bool { return regexp.MustCompile("ended|Leave this running").MatchString(c.read("club/signing")) })
 		c.contains(c.read("club/signing"), "nothing is signed before")
 	}
+	c.await("the shuffle", func() bool { return strings.Contains(c.run("club", "hustings status "+c.url()), "stay sealed") })
 	c.refused("club", "hustings verify "+c.url(), "still sealed")
 }
 

@@ -107,6 +107,8 @@ func newRollAcceptCopyCommand() *cobra.Command {
 			if p.Election.TakesPaper() {
 				fmt.Fprintln(cmd.ErrOrStderr(), "The desk's page \"Envelopes\" asks for any that the copy lacks, and nothing can be marked without them. Clerks must also key any later papers again.")
 			}
+		case p.Election.TakesPaper():
+			return acceptSnapshot(cmd, p, confirm)
 		default:
 			fmt.Fprintln(cmd.ErrOrStderr(), "This folder has all its changes, so there is nothing to accept.")
 		}

@@ -113,6 +113,7 @@ func (p *post) mark(ctx context.Context) error {
 		if err := marking.Post(ctx); err != nil {
 			return err
 		}
+		p.envelopes = marking.Envelopes
 	}
 	return nil
 }
@@ -121,8 +122,8 @@ func (p *post) mark(ctx context.Context) error {
 func (p *post) opened() (*paper.Batch, error) {
 	e := p.election
 	var papers []paper.Paper
-	for i, action := range paper.Actions(e, p.envelopes) {
-		if a := p.senders[i]; action == paper.Open {
+	for i, envelope := range p.envelopes {
+		if a := p.senders[i]; envelope.Action() == paper.Open {
 			papers = append(papers, paper.Paper{Number: len(papers) + 1, Class: a.Class, Marks: p.workload.Choose(a, len(e.Issuers), len(e.Intakes)).PaperMarks})
 		}
 	}
@@ -139,14 +140,15 @@ func (p *post) signFor(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	papers, err := paper.NewReturn(ctx, p.officer, batch)
+	papers, err := paper.NewReturn(ctx, p.officer, batch, nil)
 	if err != nil {
 		return err
 	}
 	for _, id := range p.registrars {
-		if err := papers.Attest(ctx, id); err != nil {
+		attester := paper.Attester{Identity: id, Note: func(int) error { return nil }} // It only ever signs for these papers.
+		if err := attester.Attest(ctx, papers); err != nil {
 			return err
 		}
 	}
-	return papers.Publish(ctx, p.officer)
+	return paper.Publish(ctx, p.officer, batch)
 }

@@ -66,9 +66,9 @@ async function returnCodes(): Promise<(member: number) => string> {
   return (member) => at(codes, names.indexOf(`Member ${member}`));
 }
 
-async function clerk(name: string, link: string): Promise<Page> {
-  const page = await visit(desk.url);
-  await page.getByLabel("Your password").fill((await club.roll("desk", "add", name)).stdout.trim());
+async function clerk(name: string, link: string, at = { club, desk }): Promise<Page> {
+  const page = await visit(at.desk.url);
+  await page.getByLabel("Your password").fill((await at.club.roll("desk", "add", name)).stdout.trim());
   await page.getByRole("button", { name: "Sign in" }).click();
   await page.getByRole("link", { name: link }).click();
   return page;
@@ -128,18 +128,17 @@ test("paper ballots beside online ones", async () => {
   assert.match(await key(ann, 1, ["", "1", "2"], "1. For"), /Another clerk must key it too/);
   assert.match(await key(ann, 1, ["", "1", "2"], "1. For"), /Another clerk must key it too/);
   await key(ann, 2, ["2", "1", "2"], "1. For");
-  await key(ann, 33, ["", "1", ""], "1. For");
+  assert.match(await key(ann, 33, ["", "1", ""], "1. For"), /there is no paper 33/);
   await key(ann, 3, ["", "1", ""], "1. For");
   assert.match(await key(bo, 1, ["", "2", "1"], "1. For"), /Board Ann: Birch; Cedar Bo: Cedar; Birch Copy/);
   await inspect(bo, "desk-keying");
   assert.match(await key(bo, 1, ["", "one", "2"], "1. For"), /"2. Birch" is not a number/);
   assert.match(await key(bo, 1, ["", "1"]), /Paper 1 is done/, "the refused form keeps what was typed");
   assert.match(await key(bo, 2, ["2", "1", "2"], "1. For"), /Paper 2 is done/);
-  assert.match(await key(bo, 2, ["", "1", ""], "1. For"), /already agreed on paper 2/);
-  assert.match(await key(bo, 3, []), /Paper 3 is done/);
-  await assert.rejects(club.paper("keyed", "--out", "papers.csv"), /such as number 33/);
+  assert.match(await key(bo, 2, ["1", "", ""], "1. For"), /already agreed on paper 2/);
+  await assert.rejects(club.paper("keyed", "--out", "papers.csv"), /such as number 3/);
+  assert.match(await key(bo, 3, ["", "1"]), /Paper 3 is done/);
   await bo.getByRole("link", { name: "Papers to finish" }).click();
-  await bo.getByRole("button", { name: "There is no paper 33" }).click();
   await bo.getByText("Agreed by two clerks: 3. Keyed once: 0.").waitFor();
   await club.paper("keyed", "--out", "papers.csv");
   assert.match(readFileSync(club.path("papers.csv"), "utf8"), /^1,,2 3,for\s+2,,2,for\s+3,,2,for\s+$/m);
@@ -164,6 +163,87 @@ test("paper ballots beside online ones", async () => {
   assert.match(declaration, /Ballots: 5, of which 3 on paper\. Members: 6\. Turnout: 83\.3%/);
   assert.match(declaration, /Elected: Birch decided by paper ballots .*online ballots alone would have elected Alder/);
   assert.match(declaration, /On paper attested Alder 2 0 Birch 0 3 Cedar 0 0/);
+});
+
+/** Clicks twice in one place, as slowly as a person does. Playwright's own double click is over before a page can load. */
+async function doubleClick(page: Page, name: string, gap: number): Promise<void> {
+  const loaded = page.waitForEvent("load");
+  await page.getByRole("button", { name, exact: true }).hover();
+  for (const clickCount of [1, 2]) {
+    await page.mouse.down({ clickCount });
+    await page.mouse.up({ clickCount });
+    await setTimeout(gap);
+  }
+  await loaded;
+}
+
+test("a double click, a second Enter or a reload at the desk changes nothing more", async (t) => {
+  const own = await startClub({ "election.toml": ELECTION, "members.csv": members });
+  const ownDesk = await startDesk(own.path(""), "--keys", "keys/registrar");
+  t.after(async () => {
+    await ownDesk.stop();
+    await own.stop();
+  });
+  const ann = await clerk("Ann", "Envelopes", { club: own, desk: ownDesk });
+  /** Each step has a tab of its own, so that a late answer to the step before cannot disturb it. */
+  const tab = async (path: string) => {
+    const page = await ann.context().newPage();
+    await page.goto(new URL(path, ownDesk.url).href);
+    return page;
+  };
+  const letters = readFileSync(own.path(`letters/${at(readdirSync(own.path("letters")), 0)}`), "utf8");
+  const codes = [...letters.matchAll(/class="return">([^<]+)/g)].map(([, code]) => code ?? "");
+  const gaps = [100, 175, 250];
+
+  for (const [i, code] of codes.entries()) {
+    const page = await tab("/envelopes");
+    await page.getByLabel("Return code").fill(code);
+    if (i < gaps.length) {
+      // The line is so slow that the first click's answer never comes.
+      const sent = new Promise((resolve, reject) => {
+        page.route("**/envelopes", (route) => route.fetch().then(resolve), { times: 1 }).catch(reject);
+      });
+      await Promise.all([doubleClick(page, "Record the envelope", at(gaps, i)), sent]);
+    } else {
+      await enter(page);
+      await page.reload();
+    }
+    assert.match(await text(page), RegExp(`Write ${i + 1} on the .* has numbered: ${i + 1} `));
+  }
+
+  await own.officer("stop");
+  await own.says("waits for the paper ballots");
+  await own.paper("mark", "--out", "envelopes.csv");
+  const keyed = async () => (await (await tab("/unsettled")).locator("td a").allInnerTexts()).join();
+  const filled = async (paper: number) => {
+    const page = await tab(`/papers?number=${paper}`);
+    // The whole form is in sight, and this refusal puts a note above it, so the next paper's button comes in the same place.
+    await page.setViewportSize({ width: 1200, height: 1200 });
+    await page.locator("input:focus").waitFor();
+    assert.match(await enter(page), /nothing is marked/);
+    await page.getByRole("alert").evaluate((note) => (note.textContent = "One line."));
+    await page.getByLabel("1. For").check();
+    return page;
+  };
+  for (const [i, gap] of gaps.entries()) await doubleClick(await filled(2 * i + 1), "Save the paper", gap);
+  assert.equal(await keyed(), "Paper 1,Paper 3,Paper 5");
+
+  for (const [i, gap] of gaps.entries()) {
+    const page = await tab("/unsettled");
+    await page.getByLabel(`The number ${2 * i + 1} was a slip`).check();
+    await doubleClick(page, `There is no paper ${2 * i + 1}`, gap);
+    assert.equal(await keyed(), at(["Paper 3,Paper 5", "Paper 5", ""], i));
+  }
+
+  const page = await filled(1);
+  await enter(page);
+  await page.locator("input:focus").waitFor();
+  assert.match(await enter(page), /nothing is marked for paper 2/);
+  await page.getByLabel("The whole paper is blank").check();
+  await enter(page);
+  await page.reload();
+  assert.match(await text(page), /Paper 2 is saved/);
+  assert.equal(await keyed(), "Paper 1,Paper 2");
 });
 
 test("a held result appears on the board page by itself, though the club restarts", async (t) => {

@@ -86,6 +86,8 @@ type folder struct {
 	db          *store.DB
 	size, owned atomic.Int64
 	logo        atomic.Pointer[[]byte]
+	// marked is at most the number of envelopes that are marked on the log.
+	marked atomic.Int64
 
 	corrected correctedIDs
 

@@ -13,6 +13,7 @@ import (
 	"slices"
 	"strings"
 
+	"hustings/internal/party/registrar/members"
 	"hustings/internal/protocol/election"
 	"hustings/internal/util/durable"
 )
@@ -130,18 +131,25 @@ func hashCredential(credential string) string {
 func (c *Clerks) AddClerk(name string) (credential string, err error) {
 	credential = rand.Text()
 	return credential, c.edit(func(hashes map[string]string) error {
+		dropClerk(hashes, name)
 		hashes[name] = hashCredential(credential)
 		return nil
 	})
 }
 
+// dropClerk deletes a clerk under every spelling of their name, and reports whether there was one.
+func dropClerk(hashes map[string]string, name string) bool {
+	before := len(hashes)
+	maps.DeleteFunc(hashes, func(other, _ string) bool { return members.SameWords(other, name) })
+	return len(hashes) < before
+}
+
 // RemoveClerk ends a clerk's access. Their name stays in the history.
 func (c *Clerks) RemoveClerk(name string) error {
 	return c.edit(func(hashes map[string]string) error {
-		if hashes[name] == "" {
+		if !dropClerk(hashes, name) {
 			return fmt.Errorf("no clerk has the name %.80q", name)
 		}
-		delete(hashes, name)
 		return nil
 	})
 }

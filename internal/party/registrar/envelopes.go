@@ -3,8 +3,6 @@ package registrar
 import (
 	"context"
 	"errors"
-	"strconv"
-	"strings"
 
 	"hustings/internal/party/registrar/letter"
 	"hustings/internal/party/registrar/paper"
@@ -53,8 +51,9 @@ func (b *Book) returnCode(c election.Code) string {
 	return paper.NewSaltedCode(b.id, c.Slot, c.Version, c.Class, b.salt(c.Slot, c.Version)).Format(b.id.Election)
 }
 
-// RecordEnvelope notes a returned envelope, and returns the number to write on it. If one with the same codes has come before, it returns that one's.
-func (b *Book) RecordEnvelope(ctx context.Context, typed []string) (number int, isNew bool, err error) {
+// RecordEnvelope notes a returned envelope, and returns the number to write on it. If one with the same codes has come before,
+// it returns that one's, and calls it new only if it came in the same form.
+func (b *Book) RecordEnvelope(ctx context.Context, typed []string, form string) (number int, isNew bool, err error) {
 	if err := b.HasAllEnvelopes(); err != nil {
 		return 0, false, err
 	}
@@ -67,63 +66,51 @@ func (b *Book) RecordEnvelope(ctx context.Context, typed []string) (number int, 
 	if err != nil {
 		return 0, false, &RefusedEnvelope{err}
 	}
-	if b.view().isEnding() {
-		err = paper.CheckInTime(ctx, b.id, codes[0].Slot)
-	}
+	ctx, cancel := context.WithTimeout(ctx, clerksWait)
+	defer cancel()
+	turn, err := b.awaitPaperTurn(ctx)
 	if err != nil {
 		return 0, false, err
 	}
-	return b.addEnvelope(0, codes)
+	defer turn.Close()
+	return b.addEnvelope(store.Envelope{Form: form}, typed, func() error { return b.admitEnvelope(ctx, codes[0].Slot) })
 }
 
-func (b *Book) addEnvelope(number int, codes []paper.Code) (stored int, isNew bool, err error) {
-	var spelt []string
-	for _, code := range codes {
-		spelt = append(spelt, code.Format(b.id.Election))
+// addEnvelope stores an envelope with some codes if it is new, and admit agrees.
+func (b *Book) addEnvelope(e store.Envelope, typed []string, admit func() error) (number int, isNew bool, err error) {
+	codes, err := paper.CheckGenuine(b.id, b.salt, typed)
+	if err != nil {
+		return 0, false, &RefusedEnvelope{err}
 	}
-	own := codes[b.id.Self.Index]
-	return b.db.AddEnvelope(store.Envelope{N: number, Codes: strings.Join(spelt, " "), Clerk: b.clerk}, b.event(returned, own.Slot, own.Version, ""))
+	e.Codes = paper.Spell(b.id.Election, codes)
+	e.Clerk = b.clerk
+	stored, err := b.db.FindEnvelope(e.Codes)
+	if err == nil && stored.N == 0 {
+		if err := admit(); err != nil {
+			return 0, false, err
+		}
+		own := codes[b.id.Self.Index]
+		stored, err = b.db.AddEnvelope(e, b.event(returned, own.Slot, own.Version, ""))
+		isNew = stored.Form == e.Form
+	}
+	return stored.N, isNew || e.Form != "" && stored.Form == e.Form, err
+}
+
+// admitEnvelope refuses an envelope that comes too late. For any other, it keeps the papers from being published without it.
+func (b *Book) admitEnvelope(ctx context.Context, slot int) error {
+	isEnding := b.view().isEnding()
+	if isEnding {
+		if err := paper.CheckInTime(ctx, b.id, slot); err != nil {
+			return err
+		}
+	}
+	return b.withdraw(ctx, isEnding)
 }
 
 // RefusedEnvelope is the error of recording an envelope that cannot count.
 type RefusedEnvelope struct{ error }
 
-// Envelopes returns those that clerks have recorded, as no registrar has checked them yet.
-func (b *Book) Envelopes() (envelopes []paper.Envelope, err error) {
-	if b.db == nil {
-		return nil, errEmpty
-	}
-	stored, err := b.db.Envelopes()
-	for _, e := range stored {
-		codes := strings.Fields(e.Codes)
-		envelopes = append(envelopes, paper.Envelope{Number: strconv.Itoa(e.N), Codes: codes, Checks: make([]string, len(codes))})
-	}
-	return envelopes, withRemedy(err)
-}
-
-// CheckEnvelopes checks envelopes against the log of a closed poll.
-func (b *Book) CheckEnvelopes(ctx context.Context, envelopes []paper.Envelope) (*paper.Marking, error) {
-	closes, err := b.id.Board.AllEntries(ctx, election.KindClose)
-	if err != nil {
-		return nil, err
-	}
-	if len(closes) == 0 {
-		return nil, paper.ErrPollOpen
-	}
-	// The receipt keeps a replica that lags from hiding the last claims.
-	receipts, err := b.id.Board.Entries(ctx, 0, 1, election.KindClose)
-	if err != nil {
-		return nil, err
-	}
-	if err := b.sync(ctx, receipts...); err != nil {
-		return nil, err
-	}
-	roll, unexplained, err := b.paperRoll(envelopes)
-	if err != nil {
-		return nil, err
-	}
-	if len(unexplained) > 0 {
-		return nil, b.askToDecide(unexplained)
-	}
-	return paper.NewMarking(ctx, b.id, roll, envelopes)
+// LatestEnvelopes counts the desk's envelopes, and returns the last few.
+func (b *Book) LatestEnvelopes(most int) (total int, latest []store.Envelope, err error) {
+	return b.db.LatestEnvelopes(most)
 }

@@ -31,24 +31,37 @@ func (p *poll) slips(id string) []string {
 }
 
 // mark takes a registrar's turn with the envelope file.
-func (o *office) mark(envelopes []paper.Envelope) []paper.Envelope {
-	check(must(o.CheckEnvelopes(o.t.Context(), envelopes)).Post(o.t.Context()))
+func (o *office) mark(filed []paper.Envelope) []paper.Envelope {
+	return o.viaFile(must(o.MarkEnvelopes(o.t.Context(), filed)).Envelopes)
+}
+
+// viaFile writes envelopes to a file, makes some replacements in its text, and reads it.
+func (o *office) viaFile(envelopes []paper.Envelope, edits ...string) []paper.Envelope {
 	var file bytes.Buffer
 	check(paper.WriteEnvelopes(&file, o.id.Election, envelopes))
-	return must(paper.ReadEnvelopes(o.id.Election, file.Bytes()))
+	return must(paper.ReadEnvelopes(o.id.Election, []byte(strings.NewReplacer(edits...).Replace(file.String()))))
+}
+
+func actionsOf(envelopes []paper.Envelope) (actions []paper.Action) {
+	for _, envelope := range envelopes {
+		actions = append(actions, envelope.Action())
+	}
+	return actions
 }
 
 func (o *office) recordEnvelope(codes ...string) error {
-	_, _, err := o.RecordEnvelope(o.t.Context(), codes)
+	_, _, err := o.RecordEnvelope(o.t.Context(), codes, "")
 	return err
 }
 
-func newPaperPoll(t *testing.T) *poll {
+func newPaperPoll(t *testing.T) *poll { return newPaperPollOf(t, 4) }
+
+func newPaperPollOf(t *testing.T, members int) *poll {
 	t.Parallel()
 	p := &poll{Poll: votertest.StartWithoutRoll(t, election.TestSmall, electiontest.TakePaper), t: t}
 	p.first = newOffice(t, p.Registrar(0))
 	p.second = newOffice(t, p.Registrar(1))
-	p.add(numbered(0, 4))
+	p.add(numbered(0, members))
 	p.Open()
 	p.first.send(registrar.Selection{})
 	return p
@@ -78,19 +91,18 @@ func TestEnvelopes(t *testing.T) {
 
 	p.Close()
 	p.first.reopen()
-	envelopes := p.first.mark(paper.WithRecorded(e, filed, must(p.first.Envelopes()), p.first.id.Self))
-	if slices.Contains(paper.Actions(e, envelopes), paper.Open) {
+	envelopes := p.first.mark(filed)
+	if slices.Contains(actionsOf(envelopes), paper.Open) {
 		t.Error("one registrar's check opens an envelope")
 	}
 	envelopes = p.second.mark(p.second.mark(envelopes))
 	want := []paper.Action{paper.SetAside, paper.SetAside, paper.SetAside, paper.Open, paper.Open, paper.Open, paper.Repeated}
-	if got := paper.Actions(e, envelopes); !slices.Equal(got, want) {
-		t.Errorf("got %q for %q", got, envelopes)
+	if got := actionsOf(envelopes); !slices.Equal(got, want) {
+		t.Errorf("got %q for %v", got, envelopes)
 	}
-	_, err = p.first.CheckEnvelopes(ctx, envelopes[6:])
-	wantError(t, err, "lacks envelopes")
+	p.wantActions(envelopes[6:], want...)
 	p.signForThreePapers()
-	wantError(t, record(genuine...), "has published")
+	wantError(t, p.second.recordEnvelope(genuine...), "has published")
 }
 
 // Member 0's envelope is opened from the desk, and member 1's from a bureau. Each then has a second, with the same codes, at the other place.
@@ -99,8 +111,8 @@ func TestALateEnvelopeIsASecond(t *testing.T) {
 	e := p.first.id.Election
 	zero, one := p.slips("m0"), p.slips("m1")
 	markAll := func(filed []paper.Envelope) (marked []paper.Envelope, actions string) {
-		marked = p.second.mark(p.first.mark(paper.WithRecorded(e, filed, must(p.first.Envelopes()), p.first.id.Self)))
-		for i, action := range paper.Actions(e, marked) {
+		marked = p.second.mark(p.first.mark(filed))
+		for i, action := range actionsOf(marked) {
 			actions += fmt.Sprintf("%.1s %s. ", marked[i].Number, action)
 		}
 		return marked, actions
@@ -153,42 +165,34 @@ func TestAVoidedEnvelopeIsTold(t *testing.T) {
 // signForThreePapers has one registrar attest a wrong file first.
 func (p *poll) signForThreePapers() {
 	ctx, officer := p.t.Context(), p.Cluster().Officer
-	missing := 0
-	returnOf := func(file string) (*paper.Return, error) {
+	batchOf := func(file string, missing int) *paper.Batch {
 		batch := paper.NewBatch(officer.Election)
-		batch.Missing = missing
+		batch.Missing.Unplaced = missing
 		check(batch.AddCSV([]byte(file)))
-		return paper.NewReturn(ctx, officer, batch)
+		return batch
 	}
 	const two = "paper number,board,audit,merger\n1,1,,for\n2,2,,for\n"
 	const three = two + "3,,,against\n"
-	_, err := returnOf(three + "4,,,\n")
-	wantError(p.t, err, "than envelopes were marked, which is 3")
-	_, err = returnOf(two) // An old copy of the roll would write such a file.
-	wantError(p.t, err, "no paper for 1 of the marked envelopes")
-	missing = 2
-	_, err = returnOf("paper number,board\n1,1\n")
-	wantError(p.t, err, "none for audit")
-	twice := paper.NewBatch(officer.Election)
-	check(twice.AddCSV([]byte("paper number,board,audit,merger\n1,1,,for\n")))
-	check(twice.AddBLT(0, "", []byte("4 2\n1 1 0\n0\n\"Candidate 1\"\n\"Candidate 2\"\n\"Candidate 3\"\n\"Candidate 4\"\n\"Board\"\n")))
-	_, err = paper.NewReturn(ctx, officer, twice)
-	wantError(p.t, err, "given twice")
+	wantError(p.t, p.first.Attest(ctx, batchOf(three+"4,,,\n", 0)), "board has 4 papers for 3 marked envelopes")
+	wantError(p.t, p.first.Attest(ctx, batchOf(two, 0)), "no paper for 1 of the marked envelopes")
+	wantError(p.t, p.first.Attest(ctx, batchOf(two, 2)), "--missing counts 1 more")
+	wantError(p.t, p.first.Attest(ctx, batchOf("paper number,board\n1,1\n", 2)), "audit has 0 papers")
+	twice := batchOf("paper number,board,audit,merger\n1,1,,for\n", 2)
+	check(twice.AddBLT(0, "", []byte(oneBLTPaper)))
+	wantError(p.t, p.first.Attest(ctx, twice), "given twice")
 	wantError(p.t, twice.AddCSV([]byte("paper number,board\n001,1\n")), "has come before")
-	check(must(returnOf(three)).Attest(ctx, p.first.id))
-	check(must(returnOf(two)).Attest(ctx, p.second.id))
-	wantError(p.t, must(returnOf(three)).Publish(ctx, officer), "registrar:2 has not attested")
-	var awaited []election.Party
-	check(must(returnOf(three)).AwaitAttestations(ctx, officer, func(registrar election.Party) {
-		awaited = append(awaited, registrar)
-		check(must(returnOf(three)).Attest(ctx, p.second.id))
-	}))
-	if !slices.Equal(awaited, []election.Party{p.second.id.Self}) {
-		p.t.Errorf("the officer waited for %v", awaited)
-	}
+	short := batchOf("paper number,audit,merger\n1,,for\n2,,for\n3,,for\n", 0)
+	check(short.AddBLT(0, "", []byte(oneBLTPaper)))
+	wantError(p.t, p.first.Attest(ctx, short), "board has 1 paper for 3 marked envelopes")
+	check(p.first.Attest(ctx, batchOf(three, 0)))
+	check(p.second.Attest(ctx, batchOf(two, 1)))
+	wantError(p.t, paper.Publish(ctx, officer, batchOf(three, 0)), "registrar:2 has not attested")
 	for range 2 {
-		check(must(returnOf(three)).Attest(ctx, p.second.id))
-		check(must(returnOf(three)).Publish(ctx, officer))
+		check(p.second.Attest(ctx, batchOf(three, 0)))
+		check(paper.Publish(ctx, officer, batchOf(three, 0)))
 	}
 	p.Cluster().Await(1, election.KindUnseal)
+	wantError(p.t, p.second.Attest(ctx, batchOf(two, 1)), "has published")
 }
+
+const oneBLTPaper = "4 2\n1 1 0\n0\n\"Candidate 1\"\n\"Candidate 2\"\n\"Candidate 3\"\n\"Candidate 4\"\n\"Board\"\n"

@@ -1,34 +1,138 @@
 package registrar
 
 import (
+	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"math"
+	"slices"
 
 	"hustings/internal/party/registrar/paper"
 	"hustings/internal/party/registrar/store"
+	"hustings/internal/protocol/count"
 )
 
-// storedMarks is the JSON of a keying in the book.
-type storedMarks struct {
+// storedKeying is the JSON of a keying in the book.
+type storedKeying struct {
 	Class int     `json:"class"`
 	Marks [][]int `json:"marks"`
+	Sure  bool    `json:"sure,omitempty"`
+	Void  bool    `json:"void,omitempty"`
 }
 
-// Key notes the clerk's reading of a paper.
-func (b *Book) Key(p paper.Paper) error {
-	marks, err := json.Marshal(storedMarks{p.Class, p.Marks})
+func (b *Book) addKeying(k paper.Keying) error {
+	text, err := json.Marshal(storedKeying{k.Class, k.Marks, k.Sure, k.Void})
 	if err != nil {
 		return err
 	}
-	return b.db.AddKeying(store.Keying{Paper: p.Number, Marks: string(marks), Clerk: b.clerk})
+	return b.db.AddKeying(store.Keying{Paper: k.Number, Marks: string(text), Clerk: k.Clerk})
+}
+
+// eachKeying visits those of the papers numbered first to last, each with its place among all the book's keyings.
+func (b *Book) eachKeying(first, last int, visit func(place int, k paper.Keying)) error {
+	if b.db == nil {
+		return errEmpty
+	}
+	return b.db.Keyings(first, last, func(k store.Keying) error {
+		var stored storedKeying
+		if err := json.Unmarshal([]byte(k.Marks), &stored); err != nil {
+			return err
+		}
+		visit(k.N, paper.Keying{Paper: paper.Paper{Number: k.Paper, Class: stored.Class, Marks: stored.Marks}, Clerk: k.Clerk, Sure: stored.Sure, Void: stored.Void})
+		return nil
+	})
+}
+
+// CountKeyings returns the number of keyings so far. A form carries it back to Key.
+func (b *Book) CountKeyings() (int, error) { return b.db.CountKeyings() }
+
+// Key notes the clerk's reading of a paper, from a form that was made after seen keyings. A repeated reading changes nothing.
+func (b *Book) Key(ctx context.Context, next paper.Keying, seen int) (keyed paper.Keyed, err error) {
+	ctx, cancel := context.WithTimeout(ctx, clerksWait)
+	defer cancel()
+	turn, err := b.awaitPaperTurn(ctx)
+	if err != nil {
+		return keyed, err
+	}
+	defer turn.Close()
+	next.Clerk = b.clerk
+	isStale := false
+	err = b.eachKeying(next.Number, next.Number, func(place int, k paper.Keying) {
+		keyed.Add(k)
+		// Another clerk's plain reading is to be expected at any time.
+		isStale = isStale || place > seen && (next.Sure || k.Sure || k.SameClerk(next))
+	})
+	switch {
+	case err != nil || keyed.Has(next):
+		return keyed, err
+	case isStale:
+		return keyed, fmt.Errorf("paper %d has already been keyed since this page was opened, so check the paper's number", next.Number)
+	}
+	if err := b.admitKeying(ctx, keyed, next); err != nil {
+		return keyed, err
+	}
+	if err := b.withdraw(ctx, keyed.Agreed); err != nil {
+		return keyed, err
+	}
+	keyed.Add(next)
+	return keyed, b.addKeying(next)
+}
+
+func (b *Book) admitKeying(ctx context.Context, keyed paper.Keyed, next paper.Keying) error {
+	const check = "so check this paper's number. If it is right, and the earlier reading is wrong, tick the box above the button and save again"
+	switch {
+	case b.view().Result:
+		return paper.ErrPublished
+	case len(keyed.Readings) == 0:
+		return b.checkPaperNumber(ctx, next.Number)
+	case next.Sure || keyed.IsDisputed():
+	case keyed.Agreed:
+		return fmt.Errorf("two clerks have already agreed on paper %d, %s", next.Number, check)
+	case slices.ContainsFunc(keyed.Readings, next.SameClerk):
+		return fmt.Errorf("you have already keyed paper %d differently, %s", next.Number, check)
+	}
+	return nil
+}
+
+// checkPaperNumber refuses a paper that no marked envelope can have held. Marks are never taken back, so it seldom needs the board.
+func (b *Book) checkPaperNumber(ctx context.Context, number int) error {
+	if int64(number) <= b.marked.Load() {
+		return nil
+	}
+	marked, err := paper.CountMarks(ctx, b.id)
+	if errors.Is(err, paper.ErrPollOpen) || err == nil && marked == 0 {
+		return errors.New("no paper can be keyed before the poll has closed, and every registrar has marked the envelopes")
+	}
+	if err != nil {
+		return err
+	}
+	b.marked.Store(int64(marked))
+	if number > marked {
+		return fmt.Errorf("there is no paper %d: the registrars have marked %s, and the papers are numbered from 1", number, count.Plural(marked, "envelope"))
+	}
+	return nil
+}
+
+// voidKeyings ends every reading. The fifth release took them before any envelope was marked, as when clerks tried the page.
+func (b *Book) voidKeyings() error {
+	var voids []paper.Keying
+	err := b.EachKeyed(0, math.MaxInt, func(k paper.Keyed) {
+		voids = append(voids, paper.Keying{Paper: paper.Paper{Number: k.Paper().Number}, Void: true})
+	})
+	if err != nil {
+		return err
+	}
+	for _, void := range voids {
+		if err := b.addKeying(void); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // EachKeyed visits, in order, the papers numbered first to last that have a reading.
 func (b *Book) EachKeyed(first, last int, visit func(paper.Keyed)) error {
-	if b.db == nil {
-		return errEmpty
-	}
 	var current paper.Keyed
 	number := 0
 	finish := func() {
@@ -37,17 +141,12 @@ func (b *Book) EachKeyed(first, last int, visit func(paper.Keyed)) error {
 		}
 		current = paper.Keyed{}
 	}
-	err := b.db.Keyings(first, last, func(k store.Keying) error {
-		if k.Paper != number {
+	err := b.eachKeying(first, last, func(_ int, k paper.Keying) {
+		if k.Number != number {
 			finish()
-			number = k.Paper
+			number = k.Number
 		}
-		var stored storedMarks
-		if err := json.Unmarshal([]byte(k.Marks), &stored); err != nil {
-			return err
-		}
-		current.Add(paper.Keying{Paper: paper.Paper{Number: number, Class: stored.Class, Marks: stored.Marks}, Clerk: k.Clerk})
-		return nil
+		current.Add(k)
 	})
 	finish()
 	return err

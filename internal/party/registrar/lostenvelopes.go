@@ -6,7 +6,6 @@ import (
 	"path/filepath"
 	"slices"
 
-	"hustings/internal/party/registrar/paper"
 	"hustings/internal/party/registrar/store"
 	"hustings/internal/protocol/election"
 	"hustings/internal/util/durable"
@@ -53,15 +52,8 @@ func ForgetEnvelopeCount(keyDir string, e *election.Election) error {
 }
 
 // RecordEnvelopeAgain is RecordEnvelope for one whose number the book lacks. It takes it even if it can no longer count.
-func (b *Book) RecordEnvelopeAgain(number int, typed []string) (stored int, isNew bool, err error) {
-	if err := b.checkLacking([]int{number}); err != nil {
-		return 0, false, err
-	}
-	codes, err := paper.CheckGenuine(b.id, b.salt, typed)
-	if err != nil {
-		return 0, false, err
-	}
-	return b.addEnvelope(number, codes)
+func (b *Book) RecordEnvelopeAgain(number int, typed []string, form string) (stored int, isNew bool, err error) {
+	return b.addEnvelope(store.Envelope{N: number, Form: form}, typed, func() error { return b.checkLacking([]int{number}) })
 }
 
 // WriteOff gives up envelopes that the book lacks, and that nobody can find.

@@ -24,8 +24,8 @@ func (p *poll) bureauFile(codes ...[]string) []paper.Envelope {
 func (p *poll) wantActions(envelopes []paper.Envelope, want ...paper.Action) []paper.Envelope {
 	p.t.Helper()
 	envelopes = p.second.mark(p.first.mark(envelopes))
-	if got := paper.Actions(p.first.id.Election, envelopes); !slices.Equal(got, want) {
-		p.t.Errorf("got %q for %q", got, envelopes)
+	if got := actionsOf(envelopes); !slices.Equal(got, want) {
+		p.t.Errorf("got %q for %v", got, envelopes)
 	}
 	return envelopes
 }
@@ -73,9 +73,9 @@ func TestARestoredRegistrarCountsItsEnvelopes(t *testing.T) {
 	wantError(t, err, "hustings paper numbered")
 	check(o.CountEnvelopes(1))
 	wantError(t, o.HasAllEnvelopes(), "lacks 1")
-	_, _, err = o.RecordEnvelopeAgain(1, codes)
+	_, _, err = o.RecordEnvelopeAgain(1, codes, "")
 	check(err)
-	if next, _, err := o.RecordEnvelope(t.Context(), p.slips("m1")); next != 2 {
+	if next, _, err := o.RecordEnvelope(t.Context(), p.slips("m1"), ""); next != 2 {
 		t.Errorf("the next envelope has the number %d: %v", next, err)
 	}
 }
@@ -107,7 +107,7 @@ func TestAPostedPaperOutlivesItsCode(t *testing.T) {
 	wantText(t, ann.act("m3", "reissue"), "first choose whether")
 	wantText(t, ann.act("m3", "reissue", "paper", "cancel"), "The old code no longer works")
 	p.Close()
-	p.wantActions(p.bureauFile(slips...), paper.Open, paper.Open, paper.SetAside, paper.SetAside, paper.Repeated)
+	p.wantActions(p.bureauFile(slips[1:]...), paper.Open, paper.Open, paper.SetAside, paper.SetAside, paper.Repeated)
 }
 
 // Only the lost folder knew that member 0's letter was stolen, and that member 1's was not.
@@ -140,8 +140,8 @@ func TestTwoBadEnvelopesMakeNoMark(t *testing.T) {
 	if err := paper.CheckInTime(t.Context(), p.first.id, slot); err != nil {
 		t.Error(err)
 	}
-	envelopes[1].Codes[0] = good[0]
-	if got := paper.Actions(e, p.first.mark(envelopes)); got[1] != paper.Wait {
+	envelopes = p.first.viaFile(envelopes, bad(0), good[0])
+	if got := actionsOf(p.first.mark(envelopes)); got[1] != paper.Wait {
 		t.Errorf("before the second registrar has listed the slot, clerks are told %q", got)
 	}
 	p.wantActions(envelopes, paper.SetAside, paper.Open)

@@ -244,6 +244,9 @@ func (t PaperTrail) Marked() int { return t.s.marks.total }
 // Attested returns what a registrar's attestation names, if one stands.
 func (t PaperTrail) Attested(registrar int) Hash { return t.s.paper.attested[registrar] }
 
+// ClassMarks is the number of marked slots in the class at an index.
+func (t PaperTrail) ClassMarks(class int) int { return t.s.marks.inClass[class] }
+
 // BoxMarks is the number of marked slots whose members vote in the box at an index.
 func (t PaperTrail) BoxMarks(box int) int { return t.s.boxMarks(box) }
 

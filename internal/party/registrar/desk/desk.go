@@ -67,8 +67,6 @@ type desk struct {
 	sessions sync.Map
 	// acting joins a clerk's clicks that send the same form at once, and replacing all those that replace one member's code.
 	acting, replacing singleflight.Group
-	// keying lets one clerk at a time compare a reading with the earlier ones, and save it.
-	keying sync.Mutex
 }
 
 // page is all that the templates show.
@@ -107,6 +105,7 @@ func New(c Config) http.Handler {
 	limited := http.NewServeMux()
 	limited.Handle("/", http.MaxBytesHandler(routes, maxForm))
 	limited.Handle("/papers", http.MaxBytesHandler(routes, maxKeyingForm))
+	limited.Handle("/sign-in", http.MaxBytesHandler(routes, 2*maxKeyingForm)) // It may carry that form, encoded once more.
 	guarded := http.NewCrossOriginProtection().Handler(limited)
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		for name, value := range map[string]string{

@@ -1,9 +1,11 @@
 package desk
 
 import (
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"net/http"
+	"net/url"
 	"strconv"
 	"strings"
 
@@ -13,36 +15,106 @@ import (
 	"hustings/internal/protocol/election"
 )
 
+const maxLatest = 10
+
 // envelopePage is the form for one returned envelope. It has a field for each registrar's code, and each is required,
 // so the Enter that a scanner sends after one code moves on to the next.
 type envelopePage struct {
-	Registrars []election.Card
-	// Lacking says which envelopes must be recorded again, if any must. The form then asks for the number too.
-	Lacking string
+	Codes []field
+	// Form is stored with the envelope, and tells a form that is sent twice from a second envelope with the same codes.
+	Form string
+	// Lacking says which envelopes must be recorded again, if any must. The form then asks for the Number too.
+	Lacking, Number string
+	// Total counts the desk's envelopes, and Latest holds the last few.
+	Total  int
+	Latest []store.Envelope
 }
 
 func (d *desk) addPaperRoutes(routes *http.ServeMux) {
 	if !d.election().TakesPaper() {
 		return
 	}
-	routes.Handle("GET /envelopes", d.signedIn(d.envelopes))
+	routes.Handle("GET /envelopes", d.signedIn(d.envelopeForm))
 	routes.Handle("POST /envelopes", d.signedIn(d.recordEnvelope))
 	routes.Handle("GET /papers", d.signedIn(d.keyingForm))
 	routes.Handle("POST /papers", d.signedIn(d.key))
 	routes.Handle("GET /unsettled", d.signedIn(d.unsettled))
-	routes.Handle("POST /unsettled", d.signedIn(d.takeBack))
+	routes.Handle("POST /unsettled", d.signedIn(d.removePaper))
 }
 
 func (d *desk) election() *election.Election { return d.Book.Identity().Election }
 
-func (d *desk) envelopes(w http.ResponseWriter, _ *http.Request, p page) {
-	p.Envelope = &envelopePage{Registrars: d.election().Registrars}
-	err := d.Book.HasAllEnvelopes()
+func (d *desk) envelopeForm(w http.ResponseWriter, r *http.Request, p page) {
+	typed, found := d.takeUnsavedForm(r)
+	if found {
+		p.Problem = "This envelope is not recorded yet. Check it, and record it again."
+	}
+	d.showEnvelope(w, p, typed)
+}
+
+// showEnvelope shows the form, with anything that the clerk had typed.
+func (d *desk) showEnvelope(w http.ResponseWriter, p page, typed url.Values) {
+	form := &envelopePage{Form: rand.Text(), Number: typed.Get("number")}
+	p.Envelope = form
+	codes := make([]string, len(d.election().Registrars))
+	copy(codes, typed["code"])
+	for i, card := range d.election().Registrars {
+		form.Codes = append(form.Codes, field{Name: fmt.Sprint("code", i), Label: card.Name, Value: codes[i]})
+	}
+	var err error
+	form.Total, form.Latest, err = d.Book.LatestEnvelopes(maxLatest)
+	if err == nil {
+		err = d.Book.HasAllEnvelopes()
+	}
 	if lacking, lacksSome := errors.AsType[store.LackingError](err); lacksSome {
-		p.Envelope.Lacking = lacking.Error()
+		form.Lacking = lacking.Error()
 	} else if err != nil {
 		p.Problem = explain(err)
 	}
+	d.answer(w, p)
+}
+
+func (d *desk) recordEnvelope(w http.ResponseWriter, r *http.Request, p page) {
+	var kept url.Values
+	switch number, isNew, err := record(r, d.bookOf(p)); {
+	case errors.As(err, new(*registrar.RefusedEnvelope)):
+		p.Problem = fmt.Sprintf("The envelope was not recorded, since %v. If the codes are as printed, set it aside with its inner envelope unopened.", err)
+		if _, mistake := paper.ParseCodes(d.election(), r.PostForm["code"]); mistake != nil {
+			kept = r.PostForm
+		}
+	case errors.Is(err, paper.ErrMarked) || errors.Is(err, paper.ErrPublished):
+		p.Problem = fmt.Sprintf("The envelope was not recorded, since %v. If it has no number yet, set it aside with its inner envelope unopened.", err)
+	case err != nil:
+		p.Problem = explain(err)
+		kept = r.PostForm
+	case !isNew:
+		p.Problem = fmt.Sprintf("These codes are already recorded, as envelope %d. If another envelope bears that number, "+
+			"set this one aside with its inner envelope unopened. If none does, give it to this one.", number)
+	case r.PostForm.Has("number"):
+		p.Done = fmt.Sprintf("Envelope %d is recorded again.", number)
+	default:
+		p.Done = fmt.Sprintf("Recorded. Write %d on the outer envelope, and keep the inner one sealed inside it.", number)
+	}
+	d.showEnvelope(w, p, kept)
+}
+
+func record(r *http.Request, book *registrar.Book) (number int, isNew bool, err error) {
+	if err := r.ParseForm(); err != nil {
+		return 0, false, err
+	}
+	codes, form := r.PostForm["code"], r.PostForm.Get("form")
+	if !r.PostForm.Has("number") {
+		return book.RecordEnvelope(r.Context(), codes, form)
+	}
+	number, err = strconv.Atoi(strings.TrimSpace(r.PostForm.Get("number")))
+	if err != nil {
+		return 0, false, errors.New("type the envelope's number in digits")
+	}
+	return book.RecordEnvelopeAgain(number, codes, form)
+}
+
+// answer shows a page, with the status that its problem calls for.
+func (d *desk) answer(w http.ResponseWriter, p page) {
 	status := http.StatusOK
 	if p.Problem != "" {
 		status = http.StatusConflict
@@ -50,39 +122,7 @@ func (d *desk) envelopes(w http.ResponseWriter, _ *http.Request, p page) {
 	d.show(w, status, p)
 }
 
-func (d *desk) recordEnvelope(w http.ResponseWriter, r *http.Request, p page) {
-	switch number, isNew, err := record(r, d.bookOf(p)); {
-	case errors.As(err, new(*registrar.RefusedEnvelope)):
-		p.Problem = fmt.Sprintf("The envelope was not recorded, since %v. If the codes are as printed, set it aside with its inner envelope unopened.", err)
-	case errors.Is(err, paper.ErrMarked) || errors.Is(err, paper.ErrPublished):
-		p.Problem = fmt.Sprintf("The envelope was not recorded, since %v. If it has no number yet, set it aside with its inner envelope unopened.", err)
-	case err != nil:
-		p.Problem = explain(err)
-	case !isNew:
-		p.Problem = fmt.Sprintf("These codes are already recorded, as envelope %d. If this is another envelope, set it aside with its inner envelope unopened.", number)
-	case r.PostForm.Has("number"):
-		p.Done = fmt.Sprintf("Envelope %d is recorded again.", number)
-	default:
-		p.Done = fmt.Sprintf("Recorded. Write %d on the outer envelope, and keep the inner one sealed inside it.", number)
-	}
-	d.envelopes(w, r, p)
-}
-
-func record(r *http.Request, book *registrar.Book) (number int, isNew bool, err error) {
-	if err := r.ParseForm(); err != nil {
-		return 0, false, err
-	}
-	if !r.PostForm.Has("number") {
-		return book.RecordEnvelope(r.Context(), r.PostForm["code"])
-	}
-	number, err = strconv.Atoi(strings.TrimSpace(r.PostForm.Get("number")))
-	if err != nil {
-		return 0, false, errors.New("type the envelope's number in digits")
-	}
-	return book.RecordEnvelopeAgain(number, r.PostForm["code"])
-}
-
 func (d *desk) fail(w http.ResponseWriter, p page, err error) {
 	p.Problem = explain(err)
-	d.show(w, http.StatusConflict, p)
+	d.answer(w, p)
 }

@@ -1,6 +1,7 @@
 package desk
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"net/http"
@@ -14,11 +15,10 @@ import (
 	"hustings/internal/protocol/election"
 )
 
-// This file holds the page on which clerks key papers. A clerk sees another's reading only after giving their own.
+// This file holds the page on which clerks key papers. A clerk sees another's reading only after giving their own, or once two agree.
 
 const (
 	maxPaperNumber = 999_999_999
-	maxUnsettled   = 200
 	// maxKeyingForm has room for a number beside every candidate of the largest ballot.
 	maxKeyingForm = 1 << 20
 )
@@ -29,8 +29,16 @@ type keyingPage struct {
 	Class    int
 	Number   string
 	Contests []keyingContest
-	// Differences holds the contests in which the readings of the last paper differ.
-	Differences []difference
+	Blank    bool
+	// Seen is the number of keyings that the book had when the form was made.
+	Seen int
+
+	// Agreed and the fields below tell of any earlier readings of the paper with that number.
+	Agreed   bool
+	Readings []comparison
+	// Replaces is the paper's number, if the clerk must tick a box to key it.
+	Replaces int
+	Removal  *removal
 }
 
 type keyingContest struct {
@@ -42,7 +50,7 @@ type keyingContest struct {
 
 type field struct{ Name, Label, Value string }
 
-type difference struct {
+type comparison struct {
 	Title string
 	// Readings has a Label for each clerk.
 	Readings []field
@@ -50,7 +58,7 @@ type difference struct {
 
 // newKeyingPage lays out the paper of the class that a form names, and fills it in from that form.
 func newKeyingPage(e *election.Election, form url.Values) *keyingPage {
-	k := &keyingPage{Classes: e.Classes, Number: form.Get("number")}
+	k := &keyingPage{Classes: e.Classes, Number: form.Get("number"), Blank: form.Get("blank") != ""}
 	k.Class = max(0, slices.IndexFunc(e.Classes, func(c *election.Class) bool { return c.ID == form.Get("class") }))
 	filled := func(name, label string) field { return field{name, label, strings.TrimSpace(form.Get(name))} }
 	for _, i := range e.Classes[k.Class].Contests {
@@ -82,14 +90,21 @@ func (k *keyingPage) read(e *election.Election) (p paper.Paper, err error) {
 		}
 	}
 	p.Number, err = paperNumber(k.Number)
-	return p, err
+	switch hasMarks := len(slices.Concat(p.Marks...)) > 0; {
+	case err != nil:
+		return p, err
+	case !hasMarks && !k.Blank:
+		return p, fmt.Errorf("nothing is marked for paper %d yet. Key it, or if it is blank, tick the box that says so", p.Number)
+	case hasMarks && k.Blank:
+		return p, fmt.Errorf("paper %d has marks, and is also ticked as blank", p.Number)
+	}
+	return p, nil
 }
 
 func (k keyingContest) read(c count.Contest) ([]int, error) {
 	if k.Spoiled.Value != "" {
 		return []int{count.SpoiledMark}, nil
 	}
-	var crossed []int
 	ranks := make([]int, len(k.Options))
 	for i, option := range k.Options {
 		if option.Value == "" {
@@ -100,26 +115,60 @@ func (k keyingContest) read(c count.Contest) ([]int, error) {
 			return nil, fmt.Errorf("the mark beside %q is not a number from 1", option.Label)
 		}
 		ranks[i] = rank
-		crossed = append(crossed, i+1)
 	}
-	if k.Ranked {
-		return paper.ReadRanks(c, ranks), nil
-	}
-	return paper.ReadCrosses(c, crossed), nil
+	return paper.ReadMarks(c, ranks), nil
 }
 
 func (d *desk) keyingForm(w http.ResponseWriter, r *http.Request, p page) {
-	p.Keying = d.emptyPaper(r.FormValue("class"), r.FormValue("number"))
-	d.show(w, http.StatusOK, p)
+	typed, found := d.takeUnsavedForm(r)
+	if found {
+		p.Problem = "This paper is not saved yet. Check it, and save it again."
+	} else {
+		typed = emptyPaper(r.FormValue("class"), r.FormValue("number"))
+	}
+	d.showPaper(w, p, typed)
 }
 
-func (d *desk) emptyPaper(class, number string) *keyingPage {
-	return newKeyingPage(d.election(), url.Values{"class": {class}, "number": {number}})
+func emptyPaper(class, number string) url.Values {
+	return url.Values{"class": {class}, "number": {number}}
 }
 
-func (d *desk) keyed(number int) (found paper.Keyed, err error) {
-	err = d.Book.EachKeyed(number, number, func(k paper.Keyed) { found = k })
-	return found, err
+// showPaper shows the form as it was typed, with whatever the clerk may see of that paper's earlier readings.
+func (d *desk) showPaper(w http.ResponseWriter, p page, typed url.Values) {
+	var keyed paper.Keyed
+	seen, err := d.Book.CountKeyings()
+	if number, mistake := paperNumber(typed.Get("number")); err == nil && mistake == nil {
+		err = d.Book.EachKeyed(number, number, func(k paper.Keyed) { keyed = k })
+	}
+	if err != nil {
+		d.fail(w, p, err)
+		return
+	}
+	e := d.election()
+	if keyed.Agreed && typed.Get("class") == "" {
+		typed.Set("class", e.Classes[keyed.Paper().Class].ID)
+	}
+	p.Keying = newKeyingPage(e, typed)
+	p.Keying.Seen = seen
+	if len(keyed.Readings) > 0 {
+		p.Keying.tellOf(e, keyed, p.Clerk)
+	}
+	d.answer(w, p)
+}
+
+func (k *keyingPage) tellOf(e *election.Election, keyed paper.Keyed, clerk string) {
+	newest := paper.Keying{Paper: keyed.Paper(), Clerk: clerk}
+	k.Agreed = keyed.Agreed
+	k.Removal = &removal{newest.Number, k.Seen}
+	switch hasKeyed := slices.ContainsFunc(keyed.Readings, newest.SameClerk); {
+	case keyed.Agreed:
+		k.Readings = compare(e, slices.DeleteFunc(keyed.Readings, func(r paper.Keying) bool { return !r.Agrees(newest) }))
+		k.Replaces = newest.Number
+	case hasKeyed && keyed.IsDisputed():
+		k.Readings = slices.DeleteFunc(compare(e, keyed.Readings), comparison.isAlike)
+	case hasKeyed:
+		k.Replaces = newest.Number
+	}
 }
 
 func (d *desk) key(w http.ResponseWriter, r *http.Request, p page) {
@@ -127,60 +176,70 @@ func (d *desk) key(w http.ResponseWriter, r *http.Request, p page) {
 		d.fail(w, p, err)
 		return
 	}
-	p.Keying = newKeyingPage(d.election(), r.PostForm)
-	keyed, err := d.saveKeying(p)
-	if err != nil {
-		d.fail(w, p, err)
+	typed := r.PostForm
+	if typed.Has("to-class") {
+		typed.Set("class", typed.Get("to-class"))
+		d.showPaper(w, p, typed)
 		return
 	}
-	number, class := keyed.Paper().Number, r.PostForm.Get("class")
-	p.Keying = d.emptyPaper(class, strconv.Itoa(number+1))
-	switch {
-	case keyed.Agreed:
-		p.Done = fmt.Sprintf("Paper %d is done: two clerks agree.", number)
-	case len(keyed.Readings) == 1:
-		p.Done = fmt.Sprintf("Paper %d is saved. Another clerk must key it too.", number)
-	default:
-		p.Problem = fmt.Sprintf("Paper %d was keyed differently by another clerk. Look at the paper, and key it again if you slipped. If not, pass it to another clerk.", number)
-		p.Keying.Number = strconv.Itoa(number)
-		p.Keying.Differences = differences(d.election(), keyed.Readings)
+	var keyed paper.Keyed
+	read, err := newKeyingPage(d.election(), typed).read(d.election())
+	if err == nil {
+		keyed, err = d.save(r, p, read)
 	}
-	d.show(w, http.StatusOK, p)
+	next := emptyPaper(typed.Get("class"), strconv.Itoa(read.Number+1))
+	switch {
+	case err != nil:
+		p.Problem = explain(err)
+		next = typed
+	case keyed.Agreed:
+		p.Done = fmt.Sprintf("Paper %d is done: two clerks agree.", read.Number)
+	case keyed.IsDisputed():
+		p.Problem = fmt.Sprintf("Paper %d was keyed differently by another clerk. Look at the paper, and key it again if you slipped. If not, pass it to another clerk.", read.Number)
+		next.Set("number", strconv.Itoa(read.Number))
+	default:
+		p.Done = fmt.Sprintf("Paper %d is saved. Another clerk must key it too.", read.Number)
+	}
+	d.showPaper(w, p, next)
 }
 
-func (d *desk) saveKeying(p page) (paper.Keyed, error) {
-	read, err := p.Keying.read(d.election())
+// isSure reports whether a form's tick was given for the paper with a number.
+func isSure(form url.Values, number int) bool { return form.Get("sure") == strconv.Itoa(number) }
+
+func (d *desk) save(r *http.Request, p page, read paper.Paper) (paper.Keyed, error) {
+	seen, err := strconv.Atoi(cmp.Or(r.PostFormValue("seen"), "0"))
 	if err != nil {
 		return paper.Keyed{}, err
 	}
-	d.keying.Lock()
-	defer d.keying.Unlock()
-	keyed, err := d.keyed(read.Number)
-	if err != nil {
-		return keyed, err
-	}
-	if keyed.Agreed {
-		return keyed, fmt.Errorf("two clerks have already agreed on paper %d, so check this paper's number", read.Number)
-	}
-	keyed.Add(paper.Keying{Paper: read, Clerk: p.Clerk})
-	return keyed, d.bookOf(p).Key(read)
+	return d.bookOf(p).Key(r.Context(), paper.Keying{Paper: read, Sure: isSure(r.PostForm, read.Number)}, seen)
 }
 
-func differences(e *election.Election, readings []paper.Keying) (found []difference) {
-	compare := func(title string, describe func(paper.Keying) string) {
-		row := difference{Title: title}
+// compare returns a row for the class, if there are several, and for each contest in which any of some readings has a vote.
+func compare(e *election.Election, readings []paper.Keying) (rows []comparison) {
+	add := func(title string, describe func(paper.Keying) string) {
+		row := comparison{Title: title}
 		for _, reading := range readings {
-			row.Readings = append(row.Readings, field{Label: reading.Clerk, Value: describe(reading)})
+			value := "(no such paper)"
+			if reading.Marks != nil {
+				value = describe(reading)
+			}
+			row.Readings = append(row.Readings, field{Label: reading.Clerk, Value: value})
 		}
-		if slices.ContainsFunc(row.Readings, func(f field) bool { return f.Value != row.Readings[0].Value }) {
-			found = append(found, row)
-		}
+		rows = append(rows, row)
 	}
-	compare("Class", func(k paper.Keying) string { return e.Classes[k.Class].ID })
+	if len(e.Classes) > 1 {
+		add("Class", func(k paper.Keying) string { return e.Classes[k.Class].ID })
+	}
 	for i, c := range e.Contests {
-		compare(c.Title, func(k paper.Keying) string { return describeMarks(c, k.Marks[i]) })
+		if slices.ContainsFunc(readings, func(k paper.Keying) bool { return slices.Contains(e.Classes[k.Class].Contests, i) }) {
+			add(c.Title, func(k paper.Keying) string { return describeMarks(c, k.Marks[i]) })
+		}
 	}
-	return found
+	return rows
+}
+
+func (c comparison) isAlike() bool {
+	return !slices.ContainsFunc(c.Readings, func(f field) bool { return f.Value != c.Readings[0].Value })
 }
 
 func describeMarks(c election.Contest, options []int) string {
@@ -191,48 +250,4 @@ func describeMarks(c election.Contest, options []int) string {
 		return "(spoiled)"
 	}
 	return count.ListNames(options, c.OptionNames())
-}
-
-// unsettledPage lists the first of the papers on which two clerks have yet to agree.
-type unsettledPage struct {
-	Agreed, Once, Differing int
-	Papers                  []paper.Keyed
-	Classes                 []*election.Class
-}
-
-func (d *desk) unsettled(w http.ResponseWriter, _ *http.Request, p page) {
-	u := &unsettledPage{Classes: d.election().Classes}
-	err := d.Book.EachKeyed(1, maxPaperNumber, func(k paper.Keyed) {
-		switch {
-		case k.Agreed:
-			u.Agreed++
-		case len(k.Readings) == 1:
-			u.Once++
-		default:
-			u.Differing++
-		}
-		if !k.Agreed && len(u.Papers) < maxUnsettled {
-			u.Papers = append(u.Papers, k)
-		}
-	})
-	if err != nil {
-		d.fail(w, p, err)
-		return
-	}
-	p.Unsettled = u
-	d.show(w, http.StatusOK, p)
-}
-
-func (d *desk) takeBack(w http.ResponseWriter, r *http.Request, p page) {
-	number, err := paperNumber(r.PostFormValue("number"))
-	if err == nil {
-		d.keying.Lock()
-		err = d.bookOf(p).Key(paper.Paper{Number: number})
-		d.keying.Unlock()
-	}
-	if err != nil {
-		d.fail(w, p, err)
-		return
-	}
-	http.Redirect(w, r, "/unsettled", http.StatusSeeOther)
 }

@@ -4,6 +4,7 @@ import (
 	"crypto/rand"
 	"net/http"
 	"net/url"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -18,7 +19,7 @@ const (
 type session struct {
 	credential string
 	ends       time.Time
-	// unsaved is what the clerk had typed when they were asked to sign in, until the member's page has shown it.
+	// unsaved is what the clerk had typed when they were asked to sign in, until its page has shown it.
 	unsaved atomic.Pointer[place]
 }
 
@@ -26,15 +27,29 @@ type session struct {
 type place struct {
 	ID, Find string
 	Edit     registrar.Edit
+	// Page is the path of a page for paper ballots, and Form is what the clerk had sent to it.
+	Page, Form string
 }
 
 func placeOf(r *http.Request) place {
 	id, find := r.FormValue("id"), r.FormValue("find")
-	return place{ID: id, Find: find, Edit: editIn(r.PostForm)}
+	p := place{ID: id, Find: find, Edit: editIn(r.PostForm), Page: r.PostFormValue("page"), Form: r.PostFormValue("typed")}
+	if isPaperPage(r.URL.Path) {
+		p.Page = r.URL.RequestURI()
+		p.Form = r.PostForm.Encode()
+	}
+	return p
+}
+
+func isPaperPage(uri string) bool {
+	path, _, _ := strings.Cut(uri, "?")
+	return path == "/envelopes" || path == "/papers" || path == "/unsettled"
 }
 
 func (p place) url() string {
 	switch {
+	case isPaperPage(p.Page):
+		return p.Page
 	case p.ID != "":
 		return "/member?" + url.Values{"id": {p.ID}}.Encode()
 	case p.Find != "":
@@ -60,7 +75,7 @@ func (d *desk) signIn(w http.ResponseWriter, r *http.Request) {
 		}
 	}
 	s := &session{credential: credential, ends: time.Now().Add(sessionTime)}
-	if from.Edit.Typed != from.Edit.Shown {
+	if from.Edit.Typed != from.Edit.Shown || from.Form != "" {
 		s.unsaved.Store(&from)
 	}
 	key := rand.Text()
@@ -103,11 +118,26 @@ func (d *desk) takeUnsaved(r *http.Request) (edit registrar.Edit, found bool) {
 		return edit, false
 	}
 	unsaved := s.unsaved.Load()
-	if unsaved == nil || unsaved.ID != r.FormValue("id") {
+	if unsaved == nil || unsaved.Form != "" || unsaved.ID != r.FormValue("id") {
 		return edit, false
 	}
 	s.unsaved.Store(nil)
 	return unsaved.Edit, true
+}
+
+// takeUnsavedForm is takeUnsaved for a page for paper ballots.
+func (d *desk) takeUnsavedForm(r *http.Request) (typed url.Values, found bool) {
+	s := d.session(r)
+	if s == nil {
+		return nil, false
+	}
+	unsaved := s.unsaved.Load()
+	if unsaved == nil || unsaved.Page != r.URL.RequestURI() {
+		return nil, false
+	}
+	s.unsaved.Store(nil)
+	typed, err := url.ParseQuery(unsaved.Form)
+	return typed, err == nil
 }
 
 func (d *desk) signedIn(serve func(http.ResponseWriter, *http.Request, page)) http.Handler {

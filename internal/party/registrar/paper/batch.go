@@ -2,7 +2,6 @@ package paper
 
 import (
 	"encoding/binary"
-	"fmt"
 	"maps"
 	"slices"
 
@@ -12,16 +11,15 @@ import (
 
 // A Batch sorts opened papers into piles. It keeps neither their order, nor which marks in different contests were on one paper.
 type Batch struct {
-	// Missing is the number of marked envelopes that are known to have no paper in it.
-	Missing int
+	Missing Missing
 
 	e     *election.Election
 	piles map[pileKey]election.Pile
-	// numbers holds those of the papers that came from CSV files, and files the digest of each BLT file with its contest and box.
-	numbers map[string]bool
-	files   map[pileKey]bool
-	// hasBLT holds each box and contest that has papers from a BLT file.
-	hasBLT map[[2]int]bool
+	// rows holds the content of each paper from a CSV file, by its number, and files the digest of each BLT file with its contest and box.
+	rows  map[string]string
+	files map[pileKey]bool
+	// ofClass counts, for each class and contest, the papers that are known to be of that class.
+	ofClass map[[2]int]int
 }
 
 type pileKey struct {
@@ -31,7 +29,7 @@ type pileKey struct {
 
 // NewBatch returns an empty batch.
 func NewBatch(e *election.Election) *Batch {
-	return &Batch{e: e, piles: map[pileKey]election.Pile{}, numbers: map[string]bool{}, files: map[pileKey]bool{}, hasBLT: map[[2]int]bool{}}
+	return &Batch{e: e, piles: map[pileKey]election.Pile{}, rows: map[string]string{}, files: map[pileKey]bool{}, ofClass: map[[2]int]int{}}
 }
 
 // boxOf returns the index of the box in which a class votes in a contest, or -1.
@@ -62,26 +60,23 @@ func (b *Batch) add(box, contest int, options []int, copies int) {
 	}
 }
 
-// checkBLT refuses papers that a CSV file has too. A BLT file numbers none, but no contest can have more than the rows for the box's others.
-func (b *Batch) checkBLT() error {
-	papers := map[[2]int]int{}
-	rows := make([]int, len(b.e.Boxes))
+type sum struct{ papers, blank, spoiled int }
+
+// sums counts the papers of each box and contest.
+func (b *Batch) sums() map[[2]int]sum {
+	sums := map[[2]int]sum{}
 	for key, pile := range b.piles {
 		at := [2]int{key.box, key.contest}
-		papers[at] += pile.Copies
-		if !b.hasBLT[at] {
-			rows[key.box] = max(rows[key.box], papers[at])
+		s := sums[at]
+		s.papers += pile.Copies
+		if len(pile.Options) == 0 {
+			s.blank += pile.Copies
+		} else if count.IsSpoiled(pile.Options) {
+			s.spoiled += pile.Copies
 		}
+		sums[at] = s
 	}
-	for _, box := range b.e.Boxes {
-		for _, contest := range box.Contests {
-			if n, most := papers[[2]int{box.Index, contest}], rows[box.Index]; most > 0 && n > most {
-				return fmt.Errorf("box %d has %d numbered papers, but the files have %d for %s: see that none is given twice, as in a BLT file and a CSV column",
-					box.Index+1, most, n, b.e.Contests[contest].ID)
-			}
-		}
-	}
-	return nil
+	return sums
 }
 
 // Piles returns them in the record's order.

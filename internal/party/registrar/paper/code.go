@@ -3,7 +3,8 @@
 //  1. An envelope counts only if it holds every registrar's return code for one slot, none of them cancelled, and that slot has no claim at the close.
 //  2. At most one envelope of a slot is opened, and a slot is marked only if one is.
 //  3. A return code cannot be used to vote online, so clerks may read it while the poll is open.
-//  4. Nobody signs for papers that the log would refuse in any part, or for fewer than were marked without saying so.
+//  4. Nobody signs for papers that the log would refuse in any part, or unless each mark has a paper or an empty envelope.
+//  5. The papers are not published while any registrar knows of an envelope that is neither opened nor set aside.
 package paper
 
 import (

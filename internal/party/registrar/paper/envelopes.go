@@ -1,30 +1,38 @@
 package paper
 
 import (
-	"errors"
 	"fmt"
-	"io"
 	"slices"
 	"strings"
-	"unicode"
 
 	"hustings/internal/protocol/election"
-	"hustings/internal/util/sheet"
 )
 
-// This file holds the envelope file, which passes from one registrar to the next and gathers their checks.
+// This file holds a registrar's register: every envelope that it has heard of, with the checks that it knows.
 
 // An Envelope is one that has come back.
 type Envelope struct {
 	// Number is written on it.
-	Number string
+	Number string `json:"number"`
+	// Desk names the registrar whose clerks gave it that number. It is empty if a bureau did.
+	Desk string `json:"desk,omitempty"`
 	// Codes holds its return codes as they were typed or scanned, one for each registrar.
-	Codes []string
-	// Checks holds what each registrar has found: nothing yet, accepted, or a reason to set it aside.
-	Checks []string
+	Codes []string `json:"codes"`
+	// Checks holds what each registrar has found of those codes: nothing yet, accepted, or a reason to set it aside.
+	Checks []string `json:"checks"`
+	// Announced says that this registrar listed the slot for these codes, so the log tells the others that they must see them.
+	Announced bool `json:"announced,omitempty"`
 }
 
-const accepted = "ok"
+const (
+	accepted = "ok"
+	repeated = "another envelope of its member is opened"
+	// thoughListed follows a refusal by a registrar who has listed the slot. Like accepted, it shows that a file is no older than that listing.
+	thoughListed = " (after an earlier check accepted its member)"
+
+	// unknownDesk is that of an envelope in a file which the fifth release wrote.
+	unknownDesk = "unknown"
+)
 
 // Action is what clerks must do with an envelope.
 type Action string
@@ -33,128 +41,150 @@ type Action string
 const (
 	Open     Action = "open"
 	SetAside Action = "set aside"
-	// Repeated is a good envelope of a member who has an earlier one.
+	// Repeated is a good envelope of a member who has another that is opened.
 	Repeated Action = "set aside: second envelope"
 	// Wait lasts until every registrar has checked the envelope.
 	Wait Action = "wait"
 )
 
-// Actions says what to do with each of some envelopes.
-func Actions(e *election.Election, envelopes []Envelope) []Action {
-	actions := make([]Action, len(envelopes))
-	opened := map[int]bool{}
-	refuses := func(check string) bool { return check != "" && check != accepted }
-	for i, envelope := range envelopes {
-		code, err := ParseCode(e, envelope.Codes[0])
-		switch {
-		case err != nil || slices.ContainsFunc(envelope.Checks, refuses):
-			actions[i] = SetAside
-		case slices.Contains(envelope.Checks, ""):
-			actions[i] = Wait
-		case opened[code.Slot]:
-			actions[i] = Repeated
-		default:
-			actions[i] = Open
-			opened[code.Slot] = true
-		}
+// Action follows from the envelope's checks alone.
+func (v Envelope) Action() Action {
+	refuses := func(check string) bool { return check != "" && check != accepted && check != repeated }
+	switch {
+	case slices.ContainsFunc(v.Checks, refuses):
+		return SetAside
+	case slices.Contains(v.Checks, repeated):
+		return Repeated
+	case slices.Contains(v.Checks, ""):
+		return Wait
 	}
-	return actions
+	return Open
 }
 
-func numbered(name string, e *election.Election) (columns []string) {
-	for i := range e.Registrars {
-		columns = append(columns, fmt.Sprintf("%s_%d", name, i+1))
+const atDesk = " at the desk of "
+
+func (v Envelope) isFromDesk() bool { return v.Desk != "" && v.Desk != unknownDesk }
+
+// name tells people which envelope is meant.
+func (v Envelope) name() string {
+	if v.isFromDesk() {
+		return v.Number + atDesk + v.Desk
 	}
-	return columns
+	return v.Number
 }
 
-// WriteEnvelopes writes an envelope file.
-func WriteEnvelopes(w io.Writer, e *election.Election, envelopes []Envelope) error {
-	out := sheet.NewWriter(w, slices.Concat([]string{"envelope", "action"}, numbered("check", e), numbered("code", e))...)
-	for i, action := range Actions(e, envelopes) {
-		out.InertRow(slices.Concat([]string{envelopes[i].Number, string(action)}, envelopes[i].Checks, envelopes[i].Codes)...)
+// plainNumber leaves out the zeros that a spreadsheet drops from a copy of a file.
+func plainNumber(number string) string { return strings.TrimLeft(number, "0") }
+
+// spelling is the same however the codes were typed. slot is negative if they cannot be read.
+func (v Envelope) spelling(e *election.Election) (codes string, slot int) {
+	parsed, err := ParseCodes(e, v.Codes)
+	if err != nil {
+		return strings.Join(v.Codes, "\n"), -1
 	}
-	return out.Flush()
+	return Spell(e, parsed), parsed[0].Slot
 }
 
-// ReadEnvelopes reads an envelope file, which needs only the columns for the numbers and the codes.
-func ReadEnvelopes(e *election.Election, data []byte) (envelopes []Envelope, err error) {
-	codeColumns, checkColumns := numbered("code", e), numbered("check", e)
-	var names []string
-	header := func(cells []string) error {
-		for _, cell := range cells {
-			names = append(names, strings.ReplaceAll(cell, " ", "_"))
-		}
-		for _, name := range append([]string{"envelope"}, codeColumns...) {
-			if !slices.Contains(names, name) {
-				return fmt.Errorf("the heading lacks the column %q", name)
-			}
-		}
-		return nil
+// Spell writes an envelope's codes with spaces between them.
+func Spell(e *election.Election, codes []Code) string {
+	var spelt []string
+	for _, code := range codes {
+		spelt = append(spelt, code.Format(e))
 	}
-	seen := map[string]bool{}
-	err = readTable(data, header, func(cells []string) error {
-		number := cells[slices.Index(names, "envelope")]
-		if number == "" || seen[number] {
-			return errors.New("each envelope needs a number of its own")
-		}
-		seen[number] = true
-		codes := pickCells(cells, names, codeColumns)
-		if !strings.ContainsFunc(number+strings.Join(codes, ""), unicode.IsDigit) && !holdsCode(e, codes) {
-			return errors.New("it has neither a number nor a return code: remove it if it is a row of units or a second heading")
-		}
-		envelopes = append(envelopes, Envelope{number, codes, pickCells(cells, names, checkColumns)})
-		return nil
-	})
-	return envelopes, err
+	return strings.Join(spelt, " ")
 }
 
-func holdsCode(e *election.Election, cells []string) bool {
-	return slices.ContainsFunc(cells, func(cell string) bool {
-		_, err := ParseCode(e, cell)
-		return err == nil
-	})
+// key is the same for every row that stands for one envelope. A bureau may mend a code, but keeps its numbers.
+// A desk takes no mistyped code, and none twice, but gives numbers out again if it goes back to a snapshot.
+func (v Envelope) key(e *election.Election) [2]string {
+	if !v.isFromDesk() {
+		return [2]string{"", plainNumber(v.Number)}
+	}
+	codes, _ := v.spelling(e)
+	return [2]string{v.Desk, codes}
 }
 
-// pickCells returns a row's cells in some columns. That of a column which the file lacks is empty.
-func pickCells(cells, names, wanted []string) []string {
-	picked := make([]string, len(wanted))
-	for i, name := range wanted {
-		if at := slices.Index(names, name); at >= 0 {
-			picked[i] = cells[at]
-		}
-	}
-	return picked
-}
-
-// WithRecorded adds to a file's envelopes those from a registrar's desk that it lacks, so that none is forgotten.
-// Their numbers name that registrar, since the file may use the same ones.
-//
-// A member's first envelope is the one to open, and any at the desk may be open already. So they go before the file's new ones.
-func WithRecorded(e *election.Election, filed, recorded []Envelope, registrar election.Party) []Envelope {
-	if len(recorded) == 0 {
-		return filed
-	}
-	atDesk := fmt.Sprintf(" at the desk of %s", registrar)
-	// A letter that is printed again has the same codes, so only the number tells its envelope from the first.
-	name := func(envelope Envelope) string {
-		codes, err := ParseCodes(e, envelope.Codes)
-		return fmt.Sprint(strings.TrimSuffix(envelope.Number, atDesk), codes, err)
-	}
-	known := map[string]bool{}
-	for _, envelope := range filed {
-		known[name(envelope)] = true
-	}
-	var lacking []Envelope
-	for _, envelope := range recorded {
-		if !known[name(envelope)] {
-			envelope.Number += atDesk
-			lacking = append(lacking, envelope)
-		}
-	}
-	firstNew := slices.IndexFunc(filed, func(envelope Envelope) bool { return strings.Join(envelope.Checks, "") == "" })
+// Gather adds a file's envelopes and a desk's to a register. No envelope ever leaves a register, or changes its place there.
+func Gather(e *election.Election, register, filed, recorded []Envelope) ([]Envelope, error) {
+	// Those that came first go first. The desk's come once more at the end, since it has the last word on their numbers.
+	firstNew := slices.IndexFunc(filed, func(v Envelope) bool { return v.Desk+strings.Join(v.Checks, "") == "" })
 	if firstNew < 0 {
 		firstNew = len(filed)
 	}
-	return slices.Concat(filed[:firstNew], lacking, filed[firstNew:])
+	rows := slices.Concat(register, filed[:firstNew], recorded, filed[firstNew:], recorded)
+	findDesks(e, rows)
+	var all, replaced []Envelope
+	places := map[[2]string]int{}
+	for _, row := range rows {
+		row.Checks = slices.Clone(row.Checks)
+		key := row.key(e)
+		at, known := places[key]
+		switch {
+		case !known:
+			places[key] = len(all)
+			all = append(all, row)
+		case sameCodes(e, all[at], row):
+			all[at].learn(row)
+		default:
+			replaced = append(replaced, all[at])
+			all[at] = row
+		}
+	}
+	return all, checkMended(e, replaced, all, places)
+}
+
+func sameCodes(e *election.Election, a, b Envelope) bool {
+	if slices.Equal(a.Codes, b.Codes) {
+		return true
+	}
+	first, _ := a.spelling(e)
+	second, _ := b.spelling(e)
+	return first == second
+}
+
+// findDesks gives an envelope from an unknown place the desk of any that has its number and codes.
+func findDesks(e *election.Election, rows []Envelope) {
+	label := func(v Envelope) [2]string {
+		codes, _ := v.spelling(e)
+		return [2]string{v.Number, codes}
+	}
+	desks := map[[2]string]string{}
+	for _, row := range rows {
+		if row.isFromDesk() {
+			desks[label(row)] = row.Desk
+		}
+	}
+	for i, row := range rows {
+		if row.Desk == unknownDesk && desks[label(row)] != "" {
+			rows[i].Desk = desks[label(row)]
+		}
+	}
+}
+
+// learn takes what another row knows of the same envelope.
+func (v *Envelope) learn(row Envelope) {
+	v.Number = row.Number
+	for i, check := range row.Checks {
+		if check != "" && v.Action() != Open {
+			v.Checks[i] = check
+		}
+	}
+}
+
+// checkMended refuses a file that gives a number other codes, if that would lose an envelope or change one that is open.
+func checkMended(e *election.Election, replaced, all []Envelope, places map[[2]string]int) error {
+	held := map[string]bool{}
+	for _, v := range all {
+		codes, _ := v.spelling(e)
+		held[codes] = true
+	}
+	for _, earlier := range replaced {
+		codes, slot := earlier.spelling(e)
+		_, slotNow := all[places[earlier.key(e)]].spelling(e)
+		if isKept := slot < 0 || slot == slotNow || held[codes]; !isKept || earlier.Action() == Open {
+			return fmt.Errorf("envelope %.40q was checked with the codes %s, and this file gives it others: "+
+				"put those back, and give any other envelope a number of its own", earlier.name(), codes)
+		}
+	}
+	return nil
 }

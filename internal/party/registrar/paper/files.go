@@ -36,6 +36,9 @@ type Paper struct {
 	Marks count.Marks
 }
 
+// content is the same for papers of one class with the same marks.
+func (p Paper) content() string { return fmt.Sprint(p.Class, p.Marks) }
+
 // WritePapers writes a CSV file that AddCSV reads.
 func WritePapers(w io.Writer, e *election.Election, papers []Paper) error {
 	header := []string{numberColumn, classColumn}
@@ -64,27 +67,44 @@ func formatCell(c election.Contest, options []int) string {
 }
 
 // parseCell allows only spaces between numbers, since a spreadsheet turns "1,10" into 1.1 and "1-2" into a date.
-func parseCell(c count.Contest, cell string) (options []int, err error) {
+func parseCell(c count.Contest, cell string) ([]int, error) {
 	cell = strings.ToLower(cell)
 	if cell == spoiledWord || cell == "spoilt" {
 		return []int{count.SpoiledMark}, nil
 	}
-	for word := range strings.FieldsSeq(cell) {
-		option, err := strconv.Atoi(word)
-		if c.Rule == count.Motion && slices.Contains(motionWords, word) {
-			option = slices.Index(motionWords, word) + 1
-		} else if err != nil {
-			return nil, fmt.Errorf("%.40q is no mark: write numbers with spaces between them, or for a motion for, against or abstain", word)
+	return readWords(c, strings.Fields(cell))
+}
+
+// readWords gives a bureau's paper the marks that clerks' keying would. Each word is
+// the option with the next rank or cross, or "-" if none has that rank, or several with "=" between them.
+func readWords(c count.Contest, words []string) ([]int, error) {
+	numbers := make([]int, c.Options())
+	for i, word := range words {
+		if word == "-" {
+			continue
 		}
-		options = append(options, option)
+		for name := range strings.SplitSeq(word, "=") {
+			option, err := parseOption(c, name)
+			if err != nil {
+				return nil, err
+			}
+			if numbers[option-1] != 0 {
+				return nil, fmt.Errorf("option %d is chosen twice: look at the paper, and give each option once", option)
+			}
+			numbers[option-1] = i + 1
+		}
 	}
-	if err := c.CheckMarks(options); err != nil {
-		return nil, fmt.Errorf("%w: look at the paper, and if it is so marked, write %s", err, spoiledWord)
+	return ReadMarks(c, numbers), nil
+}
+
+func parseOption(c count.Contest, word string) (int, error) {
+	option, err := strconv.Atoi(word)
+	if c.Rule == count.Motion && slices.Contains(motionWords, word) {
+		option = slices.Index(motionWords, word) + 1
+	} else if err != nil {
+		return 0, fmt.Errorf("%.40q is no mark: write numbers with spaces between them, or for a motion for, against or abstain", word)
 	}
-	if !c.Rule.Ranked() {
-		slices.Sort(options)
-	}
-	return options, nil
+	return option, c.CheckMarks([]int{option})
 }
 
 // paperColumns holds the index of each column of a file, or -1.
@@ -128,11 +148,10 @@ func (b *Batch) addRow(at paperColumns, cells []string) error {
 	if cells[at.number] == "" {
 		return errors.New("each paper needs a number of its own, and this one has none")
 	}
-	number := strings.TrimLeft(cells[at.number], "0") // A spreadsheet drops those from a copy of the file.
-	if b.numbers[number] {
+	number := plainNumber(cells[at.number])
+	if b.rows[number] != "" {
 		return fmt.Errorf("each paper needs a number of its own, in all the files together, and %.40q has come before", cells[at.number])
 	}
-	b.numbers[strings.Clone(number)] = true
 	classID := ""
 	if at.class >= 0 {
 		classID = cells[at.class]
@@ -141,6 +160,7 @@ func (b *Batch) addRow(at paperColumns, cells []string) error {
 	if err != nil {
 		return err
 	}
+	p := Paper{Class: class.Index, Marks: make(count.Marks, len(b.e.Contests))}
 	for contest, column := range at.contests {
 		c, box := &b.e.Contests[contest], boxOf(class, contest)
 		switch {
@@ -153,8 +173,11 @@ func (b *Batch) addRow(at paperColumns, cells []string) error {
 				return fmt.Errorf("%s: %w", c.ID, err)
 			}
 			b.add(box, contest, options, 1)
+			b.ofClass[[2]int{class.Index, contest}]++
+			p.Marks[contest] = options
 		}
 	}
+	b.rows[strings.Clone(number)] = p.content()
 	return nil
 }
 
@@ -197,26 +220,29 @@ func (b *Batch) AddBLT(contest int, classID string, data []byte) error {
 		return errors.New("the same file has been given already")
 	}
 	b.files[key] = true
-	b.hasBLT[[2]int{box, contest}] = true
-	file, err := blt.Read(bytes.NewReader(data))
+	// The names end the file, and explain a wrong file better than its ballots do.
+	c := b.e.Contests[contest]
+	file, err := blt.ReadPapers(bytes.NewReader(data), func([]string, int) error { return nil })
 	if err != nil {
 		return err
 	}
-	c := b.e.Contests[contest]
 	if err := checkNames(file.Names, c); err != nil {
 		return err
 	}
-	b.add(box, contest, nil, file.Blank)
-	for options, copies := range file.Papers.All() {
-		if !c.Rule.Ranked() {
-			slices.Sort(options)
-		}
-		if err := c.Counting().CheckMarks(options); err != nil {
-			return fmt.Errorf("the papers marked %v: %w", options, err)
+	rules := c.Counting()
+	class := slices.IndexFunc(b.e.Classes, func(class *election.Class) bool { return strings.EqualFold(class.ID, classID) })
+	_, err = blt.ReadPapers(bytes.NewReader(data), func(words []string, copies int) error {
+		options, err := readWords(rules, words)
+		if err != nil {
+			return err
 		}
 		b.add(box, contest, options, copies)
-	}
-	return nil
+		if class >= 0 {
+			b.ofClass[[2]int{class, contest}] += copies
+		}
+		return nil
+	})
+	return err
 }
 
 // checkNames refuses a file that might number the candidates in another order than the ballot does.

@@ -2,6 +2,7 @@ package paper_test
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -65,8 +66,7 @@ func TestWrongPapersAreRefusedByLine(t *testing.T) {
 		heading + "1,b,,1,":                "has no vote in audit",
 		heading + "1,a,1.2,,":              `board: "1.2" is no mark`,
 		heading + "1,a,0,,":                "there is no option 0",
-		heading + "1,a,,1 2 3,":            "write spoiled",
-		heading + "1,a,,,for against":      "write spoiled",
+		heading + "1,a,1 2 1,,":            "chosen twice",
 		heading + "1,a,1,2,3,for":          "it has 6 cells",
 		heading + "1,a,1":                  "it has 3 cells",
 		heading + "1,a,\xe9,,":             "not UTF-8",
@@ -97,16 +97,38 @@ func TestBLT(t *testing.T) {
 	}
 }
 
+func TestABureausMarksAreReadAsClerksWould(t *testing.T) {
+	e := twoClasses(t).Election
+	for _, c := range []struct {
+		contest     int
+		words, want string
+	}{
+		{0, "3 - 2", "[3]"}, {0, "3 1=2 4", "[3]"}, {0, "- 2", "[0]"}, {0, "1=2 3", "[0]"}, {0, "- -", "[]"}, {0, "2 1 -", "[2 1]"},
+		{1, "3 - 1", "[1 3]"}, {1, "1 2 3", "[0]"},
+	} {
+		names := e.Contests[c.contest].OptionNames()
+		fromBLT, fromCSV := paper.NewBatch(e), paper.NewBatch(e)
+		err := errors.Join(
+			fromBLT.AddBLT(c.contest, "a", fmt.Appendf(nil, "%d 1\n1 %s 0\n0\n%s\n", len(names), c.words, strings.Join(names, "\n"))),
+			fromCSV.AddCSV(fmt.Appendf(nil, "paper number,member class,%s\n1,a,%s\n", e.Contests[c.contest].ID, c.words)))
+		for _, b := range []*paper.Batch{fromBLT, fromCSV} {
+			if err != nil || fmt.Sprint(b.Piles()[0].Options) != c.want {
+				t.Errorf("%q gives %v, want %s: %v", c.words, b.Piles(), c.want, err)
+			}
+		}
+	}
+}
+
 func TestMistakesOnAPaper(t *testing.T) {
 	c := count.Contest{Rule: count.ScottishSTV, Seats: 1, Candidates: 4, MostMarks: 3}
 	for ranks, want := range map[[4]int][]int{
 		{}: nil, {2, 0, 1}: {3, 1}, {1, 2, 2, 3}: {1}, {3, 1, 0, 4}: {2}, {4, 3, 2, 1}: {4, 3, 2}, {1, 1, 2}: {count.SpoiledMark}, {2, 3}: {count.SpoiledMark},
 	} {
-		if got := paper.ReadRanks(c, ranks[:]); !slices.Equal(got, want) {
+		if got := paper.ReadMarks(c, ranks[:]); !slices.Equal(got, want) {
 			t.Errorf("the numbers %v are read as %v, want %v", ranks, got, want)
 		}
 	}
-	if got := paper.ReadCrosses(count.Contest{Rule: count.Motion}, []int{1, 2}); !count.IsSpoiled(got) {
+	if got := paper.ReadMarks(count.Contest{Rule: count.Motion}, []int{1, 2}); !count.IsSpoiled(got) {
 		t.Errorf("two crosses in a motion are read as %v", got)
 	}
 }
@@ -119,7 +141,7 @@ func TestItTakesTwoClerks(t *testing.T) {
 		readings int
 		agreed   bool
 	}{
-		{"Ann", count.Marks{{1}}, 1, false}, {"Bo", nil, 0, false}, {"Ann", count.Marks{{1}}, 1, false}, {"Ann", count.Marks{{1}}, 1, false},
+		{"Ann", count.Marks{{1}}, 1, false}, {"Bo", nil, 0, false}, {"Ann", count.Marks{{1}}, 1, false}, {"ann ", count.Marks{{1}}, 1, false},
 		{"Bo", count.Marks{{2}}, 2, false}, {"Bo", nil, 2, false}, {"Cy", count.Marks{{2}}, 3, true}, {"Cy", count.Marks{{1}}, 3, true}, {"Cy", nil, 3, true},
 	} {
 		k.Add(paper.Keying{Clerk: step.clerk, Paper: paper.Paper{Marks: step.marks}})
@@ -157,13 +179,14 @@ func TestARowOfUnitsIsNoEnvelope(t *testing.T) {
 	}
 	// An envelope that came without its codes is still one.
 	if envelopes, err := paper.ReadEnvelopes(e, []byte("envelope,code_1,code_2\n7,,\n")); len(envelopes) != 1 {
-		t.Errorf("got %q: %v", envelopes, err)
+		t.Errorf("got %v: %v", envelopes, err)
 	}
 }
 
 func FuzzEnvelopes(f *testing.F) {
 	e := twoClasses(f).Election
 	f.Add(fmt.Appendf(nil, "Envelope;code_1;code_2;check_2\n=1;%s;%s;ok\n2;;x;\n", paper.Code{}.Format(e), paper.Code{Registrar: 1}.Format(e)))
+	f.Add(fmt.Appendf(nil, "envelope,action,code_1,code_2\n1 at the desk of registrar:2,open,%s,%s\n1,open,,\n", paper.Code{}.Format(e), paper.Code{Registrar: 1}.Format(e)))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		envelopes, err := paper.ReadEnvelopes(e, data)
 		if err != nil {
@@ -174,7 +197,7 @@ func FuzzEnvelopes(f *testing.F) {
 			t.Fatal(err)
 		}
 		if again, err := paper.ReadEnvelopes(e, file.Bytes()); err != nil || fmt.Sprint(again) != fmt.Sprint(envelopes) {
-			t.Fatalf("%q became %q: %v", envelopes, again, err)
+			t.Fatalf("%v became %v: %v", envelopes, again, err)
 		}
 	})
 }

@@ -3,186 +3,206 @@ package paper
 import (
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
-	"time"
 
 	"hustings/internal/protocol/election"
 	"hustings/internal/server/node"
 	"hustings/internal/util/parallel"
 )
 
-// ErrNoPaper is the error of any step in an election that takes no paper ballots.
-var ErrNoPaper = errors.New("this election takes no paper ballots")
-
-// ErrPollOpen is the error of a step that must wait for the close.
-var ErrPollOpen = errors.New("the poll has not closed, so members can still vote online")
-
-// trail is what the log of a closed poll says of its paper ballots.
-type trail struct {
-	election.PaperTrail
-	// marks and attests hold each registrar's entries.
-	marks   [election.MaxRegistrars][]*election.Marks
-	attests [election.MaxRegistrars][]*election.Attest
-}
-
-func readTrail(ctx context.Context, id *node.Identity) (*trail, error) {
-	if !id.Election.TakesPaper() {
-		return nil, ErrNoPaper
-	}
-	entries, err := id.Board.AllEntries(ctx, election.KindClose, election.KindMarks, election.KindAttest)
-	if err != nil {
-		return nil, err
-	}
-	if len(entries) == 0 || entries[0].Kind() != election.KindClose {
-		return nil, ErrPollOpen
-	}
-	t := &trail{PaperTrail: id.Election.NewPaperTrail(entries[1:])}
-	for _, entry := range entries {
-		switch entry := entry.(type) {
-		case *election.Marks:
-			t.marks[entry.Registrar] = append(t.marks[entry.Registrar], entry)
-		case *election.Attest:
-			t.attests[entry.Registrar] = append(t.attests[entry.Registrar], entry)
-		}
-	}
-	return t, nil
-}
-
-// The refusals of CheckInTime.
-var (
-	ErrPublished = errors.New("the officer has published the papers")
-	ErrMarked    = errors.New("an envelope of its member has been marked already")
-)
-
-// CheckInTime refuses an envelope for a slot once the log shows that it can no longer be opened.
-func CheckInTime(ctx context.Context, id *node.Identity, slot int) error {
-	const patience = 10 * time.Second // A clerk is waiting.
-	ctx, cancel := context.WithTimeout(ctx, patience)
-	defer cancel()
-	published, err := id.Board.Entries(ctx, 0, 0, election.KindPapers)
-	if err != nil {
-		return err
-	}
-	if len(published) > 0 {
-		return ErrPublished
-	}
-	entries, err := id.Board.AllEntries(ctx, election.KindMarks)
-	if err != nil {
-		return err
-	}
-	listings := 0
-	for _, entry := range entries {
-		if slices.Contains(entry.(*election.Marks).Slots, slot) {
-			listings++
-		}
-	}
-	if listings == len(id.Election.Registrars) {
-		return ErrMarked
-	}
-	return nil
-}
+// Only one envelope of a member may be opened, whatever files the registrars are given. So the registrar who lists a slot last picks it:
+// it accepts one that all the others have accepted, keeps that in its register, and never accepts a second.
 
 // A Marking is a registrar's check of all the envelopes, ready for the log.
 type Marking struct {
-	// Accepted is the number of members who have an envelope that the registrar accepts.
-	Accepted int
-	// Refused counts the envelopes that it refuses, by reason.
-	Refused map[string]int
+	// Envelopes have the registrar's checks. Nobody may act on them before Post has returned.
+	Envelopes []Envelope
 
 	registrar *node.Identity
-	entries   []*election.Marks
+	gathered  []Envelope
+	findings  []finding
+	// entries follow the trail, and list the slots that classes has.
+	trail   *trail
+	entries []*election.Marks
+	classes map[int]int
 }
 
-// NewMarking checks envelopes, and notes in each what the registrar has found. The roll must be as it was at the last call.
+// A finding is the registrar's own code in an envelope, or else its slot and why it refuses the envelope.
+type finding struct {
+	Code
+	refusal error
+}
+
+// NewMarking checks envelopes. The roll must be as it was at the last call.
 func NewMarking(ctx context.Context, registrar *node.Identity, roll Roll, envelopes []Envelope) (*Marking, error) {
 	t, err := readTrail(ctx, registrar)
 	if err != nil {
 		return nil, err
 	}
 	self := registrar.Self.Index
-	m := &Marking{Refused: map[string]int{}, registrar: registrar}
-	classes := map[int]int{} // by slot
-	completes := t.awaitOnly(self, len(registrar.Election.Registrars))
-	for i, code := range checkAll(registrar, roll, envelopes) {
-		checks := envelopes[i].Checks
-		switch {
-		case checks[self] != accepted:
-			m.Refused[checks[self]]++
-		case completes(code.Slot) && slices.ContainsFunc(checks, func(check string) bool { return check != accepted }):
-			// The others may have listed the slot for another envelope. This one is left unchecked, so it waits for this registrar if they come to accept it.
-			checks[self] = ""
-		default:
-			classes[code.Slot] = code.Class
+	m := &Marking{registrar: registrar, gathered: envelopes, findings: checkAll(registrar, roll, envelopes), trail: t, classes: map[int]int{}}
+	m.judge(t)
+	held := map[int]bool{}
+	for i, v := range m.Envelopes {
+		slot := m.findings[i].Slot
+		held[slot] = true
+		if v.Checks[self] == accepted && !t.listings[slot].has(self) {
+			m.classes[slot] = m.findings[i].Class
 		}
 	}
-	m.Accepted = len(classes)
-	// Only a file that has all the envelopes shows which are a member's second.
-	for _, earlier := range t.marks[self] {
-		for _, slot := range earlier.Slots {
-			if _, found := classes[slot]; !found {
-				return nil, errors.New("the file lacks envelopes that this registrar has marked already: add new ones to the end of the earlier file")
-			}
-			delete(classes, slot)
+	for slot, listing := range t.listings {
+		if listing.has(self) && !held[slot] {
+			return nil, errors.New("this folder lacks envelopes that its registrar has marked already: give the last envelope file")
 		}
 	}
-	m.list(classes, len(t.marks[self]))
+	if t.published && len(m.classes) > 0 {
+		return nil, fmt.Errorf("no more envelopes can count, since %w", ErrPublished)
+	}
+	m.list()
 	return m, nil
 }
 
-// awaitOnly returns a test for the slots that all of some registrars have listed, except one.
-func (t *trail) awaitOnly(last, registrars int) func(slot int) bool {
-	listers := map[int]uint{}
-	for registrar, entries := range t.marks {
-		for _, entry := range entries {
-			for _, slot := range entry.Slots {
-				listers[slot] |= 1 << registrar
-			}
-		}
-	}
-	others := uint(1)<<registrars - 1 - 1<<last
-	return func(slot int) bool { return listers[slot] == others }
-}
-
-// checkAll returns the registrar's code in each envelope that it accepts.
-func checkAll(registrar *node.Identity, roll Roll, envelopes []Envelope) []Code {
-	self := registrar.Self.Index
-	own := make([]Code, len(envelopes))
+func checkAll(registrar *node.Identity, roll Roll, envelopes []Envelope) []finding {
+	findings := make([]finding, len(envelopes))
 	parallel.Do(len(envelopes), 1024, func(lo, hi int) {
 		for i := lo; i < hi; i++ {
 			codes, err := Check(registrar, roll, envelopes[i].Codes)
-			if err != nil {
-				envelopes[i].Checks[self] = err.Error()
-				continue
+			findings[i].refusal = err
+			if err == nil {
+				findings[i].Code = codes[registrar.Self.Index]
+			} else {
+				_, findings[i].Slot = envelopes[i].spelling(registrar.Election)
 			}
-			envelopes[i].Checks[self] = accepted
-			own[i] = codes[self]
 		}
 	})
-	return own
+	return findings
 }
 
-// list makes the entries for some slots and their classes, to follow a number of earlier ones.
-func (m *Marking) list(classes map[int]int, earlier int) {
+// judge gives each envelope the check that holds once the registrar's entries follow a trail, or are in it.
+func (m *Marking) judge(t *trail) {
+	self := m.registrar.Self.Index
+	m.Envelopes = slices.Clone(m.gathered)
+	opened := m.pick(t)
+	for i, found := range m.findings {
+		v := &m.Envelopes[i]
+		*v = v.with(self, "")
+		at, hasOpened := opened[found.Slot]
+		switch {
+		case found.refusal != nil && t.listings[found.Slot].has(self) && !t.isMarked(found.Slot):
+			v.Checks[self] = found.refusal.Error() + thoughListed
+		case found.refusal != nil:
+			v.Checks[self] = found.refusal.Error()
+		case hasOpened && at != i:
+			v.Checks[self] = repeated
+		case !hasOpened && t.picks(self, found.Slot):
+			// It waits for this registrar until all the others have accepted it.
+		case v.Action() != Wait && !t.listings[found.Slot].has(self):
+			// Another registrar has refused it, so its slot need not be listed.
+		default:
+			_, listsNow := m.classes[found.Slot]
+			v.Checks[self] = accepted
+			v.Announced = v.Announced || listsNow
+		}
+	}
+}
+
+// with returns the envelope with another check by one registrar.
+func (v Envelope) with(registrar int, check string) Envelope {
+	v.Checks = slices.Clone(v.Checks)
+	v.Checks[registrar] = check
+	return v
+}
+
+// picks reports whether a registrar was the last to list a slot, or would be.
+func (t *trail) picks(registrar, slot int) bool {
+	l := t.listings[slot].with(registrar)
+	return t.isMark(l) && int(l.last) == registrar
+}
+
+// pick returns, by slot, the index of the envelope to open: one that is open already, or else the first that this registrar can open.
+func (m *Marking) pick(t *trail) map[int]int {
+	self := m.registrar.Self.Index
+	picked, open := map[int]int{}, map[int]int{}
+	for i, found := range slices.Backward(m.findings) {
+		switch v := m.gathered[i]; {
+		case found.refusal != nil:
+		case t.isMarked(found.Slot) && v.Action() == Open:
+			open[found.Slot] = i
+		case t.picks(self, found.Slot) && v.with(self, accepted).Action() == Open:
+			picked[found.Slot] = i
+		}
+	}
+	maps.Copy(picked, open)
+	return picked
+}
+
+// list makes the entries.
+func (m *Marking) list() {
 	byClass := make([][]int, len(m.registrar.Election.Classes))
-	for _, slot := range slices.Sorted(maps.Keys(classes)) {
-		byClass[classes[slot]] = append(byClass[classes[slot]], slot)
+	for _, slot := range slices.Sorted(maps.Keys(m.classes)) {
+		byClass[m.classes[slot]] = append(byClass[m.classes[slot]], slot)
 	}
 	for class, all := range byClass {
 		for slots := range slices.Chunk(all, election.MaxMarks) {
-			m.entries = append(m.entries, &election.Marks{Registrar: m.registrar.Self.Index, Number: earlier + len(m.entries) + 1, Class: class, Slots: slots})
+			m.entries = append(m.entries, &election.Marks{Registrar: m.registrar.Self.Index, Number: m.earlier() + len(m.entries) + 1, Class: class, Slots: slots})
 		}
 	}
 }
 
-// Post puts the marks that are new on the log.
-func (m *Marking) Post(ctx context.Context) error { return postAll(ctx, m.registrar, m.entries) }
+// earlier is the number of the registrar's entries before the new ones.
+func (m *Marking) earlier() int { return m.trail.marks[m.registrar.Self.Index] }
 
-func postAll[E election.Entry](ctx context.Context, id *node.Identity, entries []E) error {
-	for _, entry := range entries {
-		if _, err := id.Board.Submit(ctx, id.Sign(entry)); err != nil {
-			return err
+// LeavesUndecided reports whether some envelope is undecided until the log has more marks.
+func (m *Marking) LeavesUndecided() bool { return len(m.trail.undecided(m.Envelopes)) > 0 }
+
+// IsFirst reports whether the registrar has listed no slot yet, so that no envelope can have been opened.
+func (m *Marking) IsFirst() bool { return m.earlier() == 0 }
+
+// IsLast reports whether the other registrars have had their turn, and no envelope waits for another.
+func (m *Marking) IsLast() bool {
+	for i := range m.registrar.Election.Registrars {
+		hasChecked := func(v Envelope) bool { return v.Checks[i] != "" }
+		if i != m.registrar.Self.Index && !slices.ContainsFunc(m.Envelopes, hasChecked) {
+			return false
 		}
 	}
+	return m.Count(Wait) == 0
+}
+
+// Count returns the number of envelopes with an action.
+func (m *Marking) Count(action Action) (n int) {
+	for _, v := range m.Envelopes {
+		if v.Action() == action {
+			n++
+		}
+	}
+	return n
+}
+
+// Findings returns the number of members who have an envelope that the registrar finds good, and counts those that it refuses, by reason.
+func (m *Marking) Findings() (members int, refused map[string]int) {
+	slots, refused := map[int]bool{}, map[string]int{}
+	for _, found := range m.findings {
+		if found.refusal == nil {
+			slots[found.Slot] = true
+		} else {
+			refused[found.refusal.Error()]++
+		}
+	}
+	return len(slots), refused
+}
+
+// Post puts the marks that are new on the log. It then judges the envelopes again, since another registrar's marks may have come first.
+func (m *Marking) Post(ctx context.Context) error {
+	if err := postAll(ctx, m.registrar, m.entries...); err != nil {
+		return err
+	}
+	t, err := awaitTrail(ctx, m.registrar, func(t *trail) bool { return t.marks[m.registrar.Self.Index] >= m.earlier()+len(m.entries) })
+	if err != nil {
+		return err
+	}
+	m.judge(t)
 	return nil
 }

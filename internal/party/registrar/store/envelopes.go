@@ -32,6 +32,8 @@ func (l LackingError) Error() string {
 type Envelope struct {
 	N            int
 	Codes, Clerk string
+	// Form names the form in which it came. Only a message depends on that, so the sum leaves it out.
+	Form string
 }
 
 func (e Envelope) sum() int64 { return checksum(int64(e.N), e.Codes, e.Clerk) }
@@ -42,10 +44,14 @@ func (d *DB) envelopeCount() countFile {
 
 func (d *DB) numbered() (int, error) {
 	count, err := d.envelopeCount().read()
+	return int(count), asUncounted(err)
+}
+
+func asUncounted(err error) error {
 	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, errSum) {
-		return 0, ErrUncounted
+		return ErrUncounted
 	}
-	return int(count), err
+	return err
 }
 
 // CountEnvelopes gives the highest number that an envelope has, unless that is known. It returns whichever then stands.
@@ -98,12 +104,10 @@ func (d *DB) CheckEnvelopes() error {
 }
 
 // AddEnvelope stores an envelope under its number, or under the next if it has none, unless an earlier one has the same codes.
-// It returns the number of whichever is stored. A new one's arrival is stored with it, and gets that number as its detail.
-func (d *DB) AddEnvelope(e Envelope, arrival Event) (n int, added bool, err error) {
-	err = d.counted(func(c *sqlite3.Conn) error {
-		earlier, found, err := number(c, "SELECT n FROM envelopes WHERE codes = "+sqlite3.Quote(e.Codes))
-		if err != nil || found {
-			e.N = int(earlier)
+// It returns whichever is stored. A new one's arrival is stored with it, and gets that number as its detail.
+func (d *DB) AddEnvelope(e Envelope, arrival Event) (Envelope, error) {
+	err := d.counted(func(c *sqlite3.Conn) error {
+		if found, err := exists(c, "SELECT n FROM envelopes WHERE codes = "+sqlite3.Quote(e.Codes)); err != nil || found {
 			return err
 		}
 		if e.N == 0 {
@@ -116,14 +120,35 @@ func (d *DB) AddEnvelope(e Envelope, arrival Event) (n int, added bool, err erro
 		if err := insertEnvelopes(c, []Envelope{e}); err != nil {
 			return err
 		}
-		added = true
 		arrival.Detail = strconv.Itoa(e.N)
 		return Change{Events: []Event{arrival}}.apply(c)
 	})
 	if err != nil {
-		return 0, false, err
+		return Envelope{}, err
 	}
-	return e.N, added, d.envelopeCount().raise(int64(e.N))
+	return d.FindEnvelope(e.Codes)
+}
+
+// FindEnvelope returns the envelope with some codes, for a clerk to hear of. Its N is 0 if there is none.
+func (d *DB) FindEnvelope(codes string) (e Envelope, err error) {
+	err = d.scan("SELECT n, codes, clerk, form FROM envelopes WHERE codes = ?", []any{codes}, []any{&e.N, &e.Codes, &e.Clerk, &e.Form}, nil)
+	if err != nil || e.N == 0 {
+		return e, err
+	}
+	return e, asUncounted(d.envelopeCount().raise(int64(e.N)))
+}
+
+// LatestEnvelopes counts those that were not written off, and returns the last of them, the newest first.
+func (d *DB) LatestEnvelopes(most int) (total int, latest []Envelope, err error) {
+	if err := d.scan("SELECT (SELECT count(*) FROM envelopes) - count(*) FROM envelopes WHERE codes IS NULL", nil, []any{&total}, nil); err != nil {
+		return 0, nil, err
+	}
+	var e Envelope
+	err = d.scan("SELECT n, codes, clerk FROM envelopes WHERE +codes NOT NULL ORDER BY n DESC LIMIT ?", []any{most}, []any{&e.N, &e.Codes, &e.Clerk}, func() error {
+		latest = append(latest, e)
+		return nil
+	})
+	return total, latest, err
 }
 
 // WriteOff gives up some envelopes that the database lacks.
@@ -136,8 +161,9 @@ func (d *DB) WriteOff(numbers []int) error {
 }
 
 func insertEnvelopes(c *sqlite3.Conn, envelopes []Envelope) error {
-	return execute(c, "INSERT INTO envelopes (n, codes, clerk, sum) VALUES (?, nullif(?, ''), ?, ?)", envelopes, 1, func(s *sqlite3.Stmt, _ int, e Envelope) error {
-		return errors.Join(s.BindInt(1, e.N), s.BindText(2, e.Codes), s.BindText(3, e.Clerk), s.BindInt64(4, e.sum()))
+	const statement = "INSERT INTO envelopes (n, codes, clerk, form, sum) VALUES (?, nullif(?, ''), ?, ?, ?)"
+	return execute(c, statement, envelopes, 1, func(s *sqlite3.Stmt, _ int, e Envelope) error {
+		return errors.Join(s.BindInt(1, e.N), s.BindText(2, e.Codes), s.BindText(3, e.Clerk), s.BindText(4, e.Form), s.BindInt64(5, e.sum()))
 	})
 }
 

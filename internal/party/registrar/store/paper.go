@@ -2,8 +2,13 @@ package store
 
 import (
 	"errors"
+	"fmt"
+	"io/fs"
+	"path/filepath"
 
 	"github.com/ncruces/go-sqlite3"
+
+	"hustings/internal/util/durable"
 )
 
 // paperTables hold what clerks record of paper ballots. Nothing in them ties a keying to an envelope.
@@ -14,7 +19,8 @@ CREATE INDEX keyings_of_paper ON keyings (paper);`
 
 // Keying is what a clerk typed for the paper with a number.
 type Keying struct {
-	Paper        int
+	// N counts all the keyings from 1, once they are stored.
+	N, Paper     int
 	Marks, Clerk string
 }
 
@@ -33,11 +39,66 @@ func (d *DB) AddKeying(k Keying) error {
 func (d *DB) Keyings(first, last int, each func(Keying) error) error {
 	var k Keying
 	var sum int64
-	const query = "SELECT paper, marks, clerk, sum FROM keyings WHERE paper BETWEEN ? AND ? ORDER BY paper, n"
-	return d.scan(query, []any{first, last}, []any{&k.Paper, &k.Marks, &k.Clerk, &sum}, func() error {
+	const query = "SELECT n, paper, marks, clerk, sum FROM keyings WHERE paper BETWEEN ? AND ? ORDER BY paper, n"
+	return d.scan(query, []any{first, last}, []any{&k.N, &k.Paper, &k.Marks, &k.Clerk, &sum}, func() error {
 		if sum != k.sum() {
 			return errSum
 		}
 		return each(k)
 	})
+}
+
+// CountKeyings returns the N of the last keying.
+func (d *DB) CountKeyings() (n int, err error) {
+	err = d.scan("SELECT ifnull(max(n), 0) FROM keyings", nil, []any{&n}, nil)
+	return n, err
+}
+
+// Register returns the rows that SaveRegister was last given.
+func (d *DB) Register() (rows []string, err error) {
+	var row string
+	var sum int64
+	err = d.scan("SELECT envelope, sum FROM register ORDER BY n", nil, []any{&row, &sum}, func() error {
+		if sum != checksum(int64(len(rows)), row) {
+			return errSum
+		}
+		rows = append(rows, row)
+		return nil
+	})
+	return rows, err
+}
+
+// SaveRegister stores a row for each envelope that the registrar has checked. There are never fewer than before.
+func (d *DB) SaveRegister(rows []string) error {
+	const statement = `INSERT INTO register VALUES (?, ?, ?)
+		ON CONFLICT DO UPDATE SET envelope = excluded.envelope, sum = excluded.sum WHERE envelope != excluded.envelope`
+	return d.counted(func(c *sqlite3.Conn) error {
+		n := int64(-1)
+		return execute(c, statement, rows, 1, func(s *sqlite3.Stmt, _ int, row string) error {
+			n++
+			return errors.Join(s.BindInt64(1, n), s.BindText(2, row), s.BindInt64(3, checksum(n, row)))
+		})
+	})
+}
+
+// attestationCount is beside the count of commits, so that an old copy of the database does not take it back.
+func (d *DB) attestationCount() countFile {
+	return countFile(filepath.Join(filepath.Dir(string(d.count)), "attestations"))
+}
+
+// Attestations returns the number that CountAttestations was last given, or 0.
+func (d *DB) Attestations() (int, error) {
+	count, err := d.attestationCount().read()
+	if errors.Is(err, errSum) {
+		return 0, fmt.Errorf("%s is damaged, so delete it: %w", d.attestationCount(), err)
+	}
+	if errors.Is(err, fs.ErrNotExist) {
+		return 0, nil
+	}
+	return int(count), err
+}
+
+// CountAttestations notes the highest number that the registrar has given an attestation. Callers must take turns.
+func (d *DB) CountAttestations(highest int) error {
+	return durable.WriteFile(string(d.attestationCount()), countText(int64(highest)), 0o600)
 }

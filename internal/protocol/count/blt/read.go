@@ -27,11 +27,23 @@ const maxLine = 1 << 20
 // numbers, ballot ids in brackets, "-" for a skipped rank, and names with or
 // without quotes. It refuses, by line, whatever it would have to guess at.
 func Read(r io.Reader) (*count.BLT, error) {
+	p := new(parser)
+	p.take = p.addBallot
+	return p.read(r)
+}
+
+// ReadPapers is Read for a caller with its own rules for what a ballot means.
+// It gives take the words between each ballot's weight and its 0, and keeps no ballot.
+func ReadPapers(r io.Reader, take func(words []string, weight int) error) (*count.BLT, error) {
+	return (&parser{take: take}).read(r)
+}
+
+func (p *parser) read(r io.Reader) (*count.BLT, error) {
 	lines := bufio.NewScanner(transform.NewReader(r, textunicode.BOMOverride(textunicode.UTF8.NewDecoder())))
 	lines.Buffer(nil, maxLine)
 	lines.Split(scanAnyLines)
 
-	p := &parser{file: count.BLT{Papers: new(count.Papers)}}
+	p.file.Papers = new(count.Papers)
 	p.parse = p.header
 	number := 1
 	for ; lines.Scan(); number++ {
@@ -74,6 +86,7 @@ func isSeparator(r rune) bool {
 type parser struct {
 	file    count.BLT
 	parse   func(line string) error // for the part that comes next
+	take    func(words []string, weight int) error
 	contest count.Contest
 	ranking []int
 	names   *nameList // nil until the 0 after the ballots
@@ -136,7 +149,11 @@ func (p *parser) ballot(line string) error {
 	if weight > count.MaxVotes-p.file.Blank-p.file.Papers.Len() {
 		return fmt.Errorf("the file holds more than %d papers", count.MaxVotes)
 	}
-	if err := p.readRanking(fields[1 : len(fields)-1]); err != nil {
+	return p.take(fields[1:len(fields)-1], weight)
+}
+
+func (p *parser) addBallot(words []string, weight int) error {
+	if err := p.readRanking(words); err != nil {
 		return err
 	}
 	if len(p.ranking) == 0 {

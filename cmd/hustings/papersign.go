@@ -1,0 +1,215 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"hustings/cmd/cli"
+	"hustings/internal/club"
+	"hustings/internal/party/officer"
+	"hustings/internal/party/registrar"
+	"hustings/internal/party/registrar/paper"
+	"hustings/internal/protocol/election"
+	"hustings/internal/protocol/record"
+	"hustings/internal/server/node"
+	"hustings/internal/util/zone"
+)
+
+// This file holds the commands that sign for the papers.
+
+const paperFilesHelp = "Each of PAPERS is a CSV file, or CONTEST=FILE for a BLT file, or CONTEST/CLASS=FILE if the contest's votes have different weights.\n" +
+	"If the result is held, this waits for that time, and then tries until it is done. A later command with other papers ends it.\n"
+
+func newPaperAttestCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "attest PAPERS...",
+		Short: "Sign for the papers of the marked envelopes",
+		Long: paperFilesHelp + "Each envelope must have been opened or set aside, and each paper that was keyed at the desk must be in the files.\n" +
+			"Until the officer has published them, running this again replaces what you signed for.",
+	}
+	dir, s := rollFolderFlag(cmd), newSigning(cmd)
+	return asParty(cmd, election.Registrar, func(p party) error {
+		const question = "Do you attest that these are all the papers of the marked envelopes, as members marked them?"
+		err := s.runWithBook(question, p, *dir)
+		if err == nil {
+			fmt.Fprintln(cmd.ErrOrStderr(), "Attested. Once every registrar has, the officer runs 'hustings officer papers' on the same files.")
+		}
+		return err
+	})
+}
+
+func newOfficerPapersCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "papers PAPERS...",
+		Short:   "Publish the paper ballots that every registrar has attested",
+		Long:    paperFilesHelp + "No online ballot is decrypted before this. In a club, it attests the papers too.",
+		Example: "  hustings officer papers papers.csv\n  hustings officer papers board=board.blt motions.csv",
+	}
+	s := newSigning(cmd)
+	return asParty(cmd, election.Officer, func(p party) error {
+		const question = "The papers become public, and no paper can be added or changed afterwards. Publish them?"
+		s.officer = p.Identity
+		s.keyDirs = []string{p.files.KeyDir}
+		clubsRegistrar, err := club.Party(election.Registrar, p.Identity, p.files.KeyDir)
+		if err != nil {
+			return err
+		}
+		if clubsRegistrar == nil {
+			err = s.run(question, p.Election)
+		} else {
+			keys := filepath.Join(p.files.KeyDir, "..")
+			err = s.runWithBook(question, party{clubsRegistrar, node.Files{KeyDir: filepath.Join(keys, string(election.Registrar))}}, filepath.Join(keys, "..", "roll"))
+		}
+		if err == nil {
+			fmt.Fprintln(cmd.ErrOrStderr(), "The papers are on the record. The count follows by itself.")
+		}
+		return err
+	})
+}
+
+// A signing is a command that attests papers if it has a book, and publishes them if it has the officer.
+type signing struct {
+	cmd     *cobra.Command
+	missing *[]string
+	confirm func(question string) error
+
+	book    *registrar.Book
+	officer *node.Identity
+	keyDirs []string
+	batch   *paper.Batch
+}
+
+func newSigning(cmd *cobra.Command) *signing {
+	// --none lets the count go on without papers, and is off so that forgotten files drop no votes. Turn it on if no envelope is to be opened. See journal/paper-ballots.md.
+	none := cmd.Flags().Bool("none", false, "say that there are no papers at all")
+	missing := cmd.Flags().StringArray("missing", nil, "the `number` of marked envelopes that were found to hold no paper, or CLASS=NUMBER for each class")
+	waitFlag(cmd, rollWait)
+	cmd.Args = func(_ *cobra.Command, args []string) error {
+		if *none != (len(args) == 0) {
+			return errors.New("give the files that hold the papers, or else --none")
+		}
+		return nil
+	}
+	return &signing{cmd: cmd, missing: missing, confirm: yesFlag(cmd)}
+}
+
+func (s *signing) runWithBook(question string, p party, dir string) (err error) {
+	s.book, err = registrar.Open(dir, p.files.KeyDir, p.Identity)
+	if err != nil {
+		return err
+	}
+	s.keyDirs = append(s.keyDirs, p.files.KeyDir)
+	return errors.Join(s.run(question, p.Election), s.book.Close())
+}
+
+// run reads all the papers, shows how they compare with the marks, and then signs for them.
+func (s *signing) run(question string, e *election.Election) error {
+	if err := s.readPapers(e); err != nil {
+		return err
+	}
+	papers, err := s.reconcile(s.cmd.Context())
+	if err != nil {
+		return err
+	}
+	fmt.Fprint(s.cmd.ErrOrStderr(), papers.Account)
+	if err := s.confirm(question); err != nil {
+		return err
+	}
+	if err := papers.Intend(s.keyDirs...); err != nil {
+		return err
+	}
+	if e.HeldUntil == 0 {
+		return s.sign(s.cmd.Context())
+	}
+	if time.Now().Unix() < e.HeldUntil {
+		fmt.Fprintf(s.cmd.ErrOrStderr(), "The result is held, so nothing is signed before %s. Leave this running, or stop it and give it again then.\n",
+			officer.FormatTime(e.HeldUntil, zone.Location(e.TimeZone)))
+	}
+	return paper.Vigil{
+		Due:      time.Unix(e.HeldUntil, 0),
+		Intended: func() error { return papers.CheckIntended(s.keyDirs...) },
+		Check: func(ctx context.Context) error {
+			_, err := s.reconcile(ctx)
+			return err
+		},
+		Sign: s.sign,
+		Tell: func(obstacle error) {
+			fmt.Fprintf(s.cmd.ErrOrStderr(), "Waiting, and trying again, since %s\n", record.Printable(obstacle.Error()))
+		},
+	}.Keep(s.cmd.Context())
+}
+
+func (s *signing) readPapers(e *election.Election) error {
+	s.batch = paper.NewBatch(e)
+	for _, typed := range *s.missing {
+		if err := s.batch.AddMissing(typed); err != nil {
+			return cli.Usagef("--missing %.40s: %v", typed, err)
+		}
+	}
+	for _, arg := range s.cmd.Flags().Args() {
+		if err := addPapers(s.batch, e, arg); err != nil {
+			return fmt.Errorf("%s: %w", arg, err)
+		}
+	}
+	return nil
+}
+
+func addPapers(batch *paper.Batch, e *election.Election, arg string) error {
+	place, path, isBLT := strings.Cut(arg, "=")
+	if !isBLT && strings.HasSuffix(strings.ToLower(arg), ".blt") {
+		return errors.New("name the contest of a BLT file, as CONTEST=FILE")
+	}
+	if !isBLT {
+		path = arg
+	}
+	data, err := record.ReadFile(path, paper.MaxFileSize)
+	if err != nil {
+		return err
+	}
+	if !isBLT {
+		return batch.AddCSV(data)
+	}
+	id, class, _ := strings.Cut(place, "/")
+	contest, err := officer.ContestIndex(e.Contests, id)
+	if err != nil {
+		return err
+	}
+	return batch.AddBLT(contest, class, data)
+}
+
+// try gives one try the time of --wait.
+func (s *signing) try(ctx context.Context) (context.Context, context.CancelFunc) {
+	patience, err := s.cmd.Flags().GetDuration("wait")
+	cobra.CheckErr(err)
+	return context.WithTimeout(ctx, patience)
+}
+
+func (s *signing) reconcile(ctx context.Context) (*paper.Return, error) {
+	ctx, cancel := s.try(ctx)
+	defer cancel()
+	if s.book != nil {
+		return s.book.Reconcile(ctx, s.batch)
+	}
+	return paper.NewReturn(ctx, s.officer, s.batch, nil)
+}
+
+// sign reconciles the papers again, since anything may have changed while the signer thought, or waited.
+func (s *signing) sign(ctx context.Context) error {
+	ctx, cancel := s.try(ctx)
+	defer cancel()
+	if s.book != nil {
+		if err := s.book.Attest(ctx, s.batch); err != nil {
+			return err
+		}
+	}
+	if s.officer == nil {
+		return nil
+	}
+	return paper.Publish(ctx, s.officer, s.batch)
+}
