@@ -13,3 +13,5 @@ The winners are the same.
 Leaving the rule out would have matched `r36` exactly, but the rule can decide a seat. In `TestERS97LowersTheQuotaUntilSomebodyIsElected` the quota falls from 40 to 36.67, and the larger surplus lifts the third candidate past the second. A society whose rules name ERS97 is owed the rulebook, and its text is plain here, so the rule stays.
 
 The model election of 753 papers matches the rulebook's count sheet at all eight stages. Its file has no clear licence, so that was checked once and is no test.
+
+Version 6 [takes the other reading of rule 5.2.2](ers97-deferred-surplus.md).

@@ -1,6 +1,7 @@
 /** Declared ties in STV: follows every course that a count could take, and finds what they share (seats.md). */
-import { at } from "../protocol/lists.ts";
+import { at, generate } from "../protocol/lists.ts";
 import { candidatesIn } from "../protocol/marks.ts";
+import { contestSeed, draw } from "./lot.ts";
 import type { Course, StvCount } from "./stv.ts";
 import { rising, type Contest, type Outcome } from "./totals.ts";
 
@@ -42,14 +43,18 @@ function conclude({ shown, outlook: { sure, possible, fewest, most } }: Branch):
 
 type Counter = new (contest: Contest, course?: Course) => StvCount;
 
+function bound({ papers, options }: Contest): number {
+  return Math.max(32, Math.min(2000, Math.floor(1e7 / (options * (papers.length + 10 * options)))));
+}
+
 /** Returns nothing if that takes more counts than are allowed. */
-function explore(Count: Counter, contest: Contest, short: boolean): Branch | undefined {
-  const share = Math.floor(2e7 / (contest.papers.length + 10 * contest.options ** 2));
-  let allowed = Math.max(32, Math.min(2000, share));
+function explore(Count: Counter, contest: Contest): Branch | undefined {
+  let allowed = bound(contest);
   function visit(choices: readonly number[]): Branch | undefined {
     if (allowed === 0) return undefined;
     allowed--;
-    const count = new Count(contest, { choices, short });
+    const ahead = [...choices];
+    const count = new Count(contest, () => ahead.shift());
     const outcome = count.count();
     if (count.fork.length === 0) return { outlook: outlookOf(outcome, candidatesIn(contest)), shown: count };
     const branches: Branch[] = [];
@@ -65,13 +70,31 @@ function explore(Count: Counter, contest: Contest, short: boolean): Branch | und
   return visit([]);
 }
 
+function sample(Count: Counter, contest: Contest): Branch {
+  function cautious(count: StvCount): Outlook {
+    const outcome = count.count();
+    const outlook = outlookOf(outcome, candidatesIn(contest));
+    const atRisk = new Set(
+      outcome.stages.flatMap(({ tied = [], surplus, tie_broken_at }) => ((surplus ?? tie_broken_at) ? [] : tied)),
+    );
+    return { ...outlook, sure: outlook.sure.filter((each) => !atRisk.has(each)) };
+  }
+  const first = new Count(contest, (_, level) => level[0]);
+  const others = generate(bound(contest) - 1, (i) => {
+    const seed = contestSeed(new Uint8Array(32), i + 1);
+    return cautious(new Count(contest, (stage, level) => draw(seed, stage, level)[0]));
+  });
+  const outlook = together([cautious(first), ...others]);
+  const tied = outlook.possible.filter((each) => !outlook.sure.includes(each));
+  if (tied.length === 0) return { outlook, shown: first };
+  const shown = new Count(contest, () => undefined);
+  shown.count();
+  return { outlook: { ...outlook, possible: rising(shown.asHighAs(tied)) }, shown };
+}
+
 /** Counts a contest by one of the STV rules. */
 export function countStv(Count: Counter, contest: Contest): Outcome {
   if (!contest.declare_ties || contest.older?.drawsTies) return new Count(contest).count();
-  const all = explore(Count, contest, false) ?? explore(Count, contest, true);
-  if (all) return conclude(all);
-  const shown = new Count(contest, { choices: [], short: true });
-  shown.count();
-  shown.declareAll();
-  return { ...conclude({ shown, outlook: outlookOf(shown.outcome(), candidatesIn(contest)) }), too_many_ties: true };
+  const all = explore(Count, contest);
+  return all ? conclude(all) : { ...conclude(sample(Count, contest)), too_many_ties: true };
 }

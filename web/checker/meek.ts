@@ -39,7 +39,7 @@ export class MeekCount extends StvCount {
     const unguarded = this.unguarded();
     const bottom = unguarded.map((candidate) => this.total(candidate)).reduce(lowest) + this.surplus();
     const tied = unguarded.filter((candidate) => this.total(candidate) <= bottom);
-    return this.chooseLosers(tied, [], this.surplus());
+    return this.chooseLosers(tied, []);
   }
 
   private surplus(): bigint {

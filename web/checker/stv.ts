@@ -21,12 +21,8 @@ export interface Choice extends Pick<Stage, "tied" | "tie_broken_at" | "lot"> {
   readonly chosen: readonly number[];
 }
 
-/** Under `declare_ties`, whom a count takes at each fork. It stops at the fork after those. */
-export interface Course {
-  readonly choices: readonly number[];
-  /** Whether it leaves out the forks among the hopeless, and between surpluses. */
-  readonly short: boolean;
-}
+/** Under `declare_ties`, whom a count takes at a fork. If that is nobody, it stops there. */
+export type Course = (stage: number, level: readonly number[]) => number | undefined;
 
 /** Why a stage took place. */
 export type Cause = Pick<Stage, "surplus" | "excluded" | "excluded_together" | "tied" | "tie_broken_at" | "lot">;
@@ -71,7 +67,6 @@ export abstract class StvCount {
   private tied: readonly number[] = [];
   /** Those among whom the course gives no choice, once the count has come to them. */
   fork: readonly number[] = [];
-  private forksPassed = 0;
 
   constructor(
     protected readonly contest: Contest,
@@ -155,9 +150,7 @@ export abstract class StvCount {
     }
     if (!this.course)
       return { chosen: draw(this.contest.seed, this.ticketsFor(left), left).slice(0, 1), tied, lot: left };
-    if (this.course.short && extreme === highest) return { chosen: left.slice(0, 1), tied };
-    const taken = this.course.choices[this.forksPassed];
-    this.forksPassed++;
+    const taken = this.course(this.stages.length + 1, left);
     if (taken) return { chosen: [taken], tied };
     this.fork = left;
     return undefined;
@@ -172,7 +165,7 @@ export abstract class StvCount {
   }
 
   /** Chooses whom to exclude of those at the bottom. It returns nothing if their tie ends the count instead. */
-  protected chooseLosers(bottom: readonly number[], stages: readonly number[], surplus = 0n): Choice | undefined {
+  protected chooseLosers(bottom: readonly number[], stages: readonly number[]): Choice | undefined {
     const unwanted = this.unwanted(bottom);
     const tied = unwanted.length > 0 ? unwanted : bottom;
     if (this.course && tied.length > 1) {
@@ -182,7 +175,6 @@ export abstract class StvCount {
         this.declare(tied);
         return undefined;
       }
-      if (this.course.short && this.areHopeless(tied, surplus)) return { chosen: tied };
     }
     const choice = this.settle(tied, lowest, stages);
     // Only an older record draws a lot under `declare_ties`.
@@ -202,15 +194,6 @@ export abstract class StvCount {
 
   private isForLastSeats(tied: readonly number[]): boolean {
     return tied.length === this.seats.continuing.size || this.field() === this.seats.open + 1;
-  }
-
-  private areHopeless(tied: readonly number[], surplus: bigint): boolean {
-    const continuing = [...this.seats.continuing];
-    return this.seats.without(tied).some((next) => {
-      const below = continuing.filter((each) => this.total(each) < this.total(next));
-      const votes = sumOf(below.map((each) => this.total(each)));
-      return votes + surplus < this.total(next) && this.field(below) >= this.seats.open;
-    });
   }
 
   /** Returns those of some candidates who have the highest or the lowest total. */
@@ -284,8 +267,10 @@ export abstract class StvCount {
     }
   }
 
-  declareAll(): void {
-    this.declare(rising(this.seats.continuing));
+  /** Returns the continuing candidates who stand at least as high as one of some. */
+  asHighAs(some: readonly number[]): number[] {
+    const least = some.map((each) => this.total(each)).reduce(lowest);
+    return this.seats.without(this.copies).filter((each) => this.total(each) >= least);
   }
 
   private declare(tied: readonly number[]): void {

@@ -268,6 +268,7 @@ test("a receipt keeps its date and its download in a new tab", async () => {
   await later.getByLabel(en.orPaste).fill(text);
   await press(later, "check");
   await shows(later, "receiptGoodText");
+  await shows(later, "receiptUndated");
 });
 
 test("the page knows the command's receipt", async () => {

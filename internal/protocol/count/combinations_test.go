@@ -55,6 +55,29 @@ func randomPoll(random *rand.Rand) *drawnPoll {
 	return p
 }
 
+func drawnPollOf(q Question, piles []pile) *drawnPoll {
+	p := &drawnPoll{Poll: Poll{Form: 3, Questions: []Question{q}, Boxes: pollOf(q, piles...).Boxes}}
+	for _, pile := range piles {
+		p.online = append(p.online, slices.Repeat([]Marks{{pile.marks}}, pile.copies))
+	}
+	return p
+}
+
+// sparsePolls have so few ballots for each candidate that their ties are sampled.
+func sparsePolls() (polls []*drawnPoll) {
+	random := rand.New(rand.NewPCG(1, 3))
+	for i := range 6 {
+		q := withTies(stvRules[i%3], 200, 4, i%2 == 0)
+		var piles []pile
+		for range 24 {
+			order := random.Perm(20)
+			piles = append(piles, by(1, q.Options()-order[0], q.Options()-order[1], q.Options()-order[2]))
+		}
+		polls = append(polls, drawnPollOf(q, piles))
+	}
+	return polls
+}
+
 // forSecondChecker gives the poll in the form of web/checker/count.ts.
 func (p *drawnPoll) forSecondChecker(seed Seed, result *Result) any {
 	type object = map[string]any
@@ -151,7 +174,7 @@ func TestEveryCombinationOfRulesMatchesANaiveCounter(t *testing.T) {
 		}
 		counted = append(counted, p.forSecondChecker(seed, result))
 	}
-	for _, p := range crowdedPolls() {
+	for _, p := range append(crowdedPolls(), sparsePolls()...) {
 		counted = append(counted, p.forSecondChecker(Seed{}, p.Count(Seed{})))
 	}
 	if *pollsTo != "" {

@@ -9,7 +9,7 @@ import (
 
 // mostCounts bounds the counts of one exploration, since every replica and checker must make them all.
 func mostCounts(validPapers, options int) int {
-	return min(max(20_000_000/(validPapers+10*options*options), 32), 2000)
+	return min(max(10_000_000/(options*(validPapers+10*options)), 32), 2000)
 }
 
 // An outlook is what some courses of a count have in common.
@@ -44,10 +44,21 @@ func (s *stv) outlook() outlook {
 	return o
 }
 
+// byPlaces is the course that takes the candidate at each of some places in turn, and stops at the next fork.
+func byPlaces(places []int) course {
+	return func(_ int, level []int) int {
+		if len(places) == 0 {
+			return 0
+		}
+		taken := level[places[0]]
+		places = places[1:]
+		return taken
+	}
+}
+
 // An exploration follows every course of a count.
 type exploration struct {
-	run   func(*course) *stv
-	short bool
+	run func(course) *stv
 	// left is the number of counts that it may still make. Below 0, it has given up.
 	left int
 }
@@ -59,7 +70,7 @@ func (x *exploration) follow(choices []int) (shown *stv, all outlook) {
 	if x.left < 0 {
 		return nil, outlook{}
 	}
-	s := x.run(&course{choices: choices, short: x.short})
+	s := x.run(byPlaces(choices))
 	if s.fork == nil {
 		return s, s.outlook()
 	}
@@ -76,19 +87,45 @@ func (x *exploration) follow(choices []int) (shown *stv, all outlook) {
 }
 
 // countEveryCourse returns the finished count of a contest with DeclareTies.
-func countEveryCourse(run func(*course) *stv, bound int) *stv {
-	for _, short := range []bool{false, true} {
-		x := exploration{run: run, short: short, left: bound}
-		if s, all := x.follow(nil); x.left >= 0 {
-			s.settle(all)
-			return s
+func countEveryCourse(run func(course) *stv, bound int) *stv {
+	x := exploration{run: run, left: bound}
+	s, all := x.follow(nil)
+	if x.left < 0 {
+		s, all = sampleCourses(run, bound)
+		s.result.TooManyTies = true
+	}
+	s.settle(all)
+	return s
+}
+
+// sampleCourses follows a fixed sample of courses that are too many to follow all. Since it may miss some, it
+// is sure of nobody who could have been excluded at a fork, and it ties everyone who stood as high as a tied candidate.
+func sampleCourses(run func(course) *stv, size int) (shown *stv, all outlook) {
+	first := run(func(_ int, level []int) int { return level[0] })
+	all = first.cautiousOutlook()
+	for i := 1; i < size; i++ {
+		fixed := Seed{}.forContest(i)
+		all = all.join(run(func(stage int, level []int) int { return fixed.draw(stage, level)[0] }).cautiousOutlook())
+	}
+	tied := without(all.possible, all.sure)
+	if len(tied) == 0 {
+		return first, all
+	}
+	shown = run(byPlaces(nil))
+	byTotal := func(a, b int) int { return shown.lastStage().Total(a).Compare(shown.lastStage().Total(b)) }
+	lowest := slices.MinFunc(tied, byTotal)
+	all.possible = union(all.possible, filter(shown.contenders(), func(c int) bool { return !shown.isReopening(c) && byTotal(c, lowest) >= 0 }))
+	return shown, all
+}
+
+func (s *stv) cautiousOutlook() outlook {
+	o := s.outlook()
+	for _, stage := range s.result.Stages {
+		if stage.Surplus == 0 && stage.TieBrokenAt == 0 {
+			o.sure = without(o.sure, stage.Tied)
 		}
 	}
-	s := run(&course{short: true})
-	s.declare(s.contenders(), nil)
-	s.settle(s.outlook())
-	s.result.TooManyTies = true
-	return s
+	return o
 }
 
 // settle ends a count with those elected who are sure to win, and those tied who may.

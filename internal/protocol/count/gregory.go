@@ -2,7 +2,6 @@ package count
 
 import (
 	"cmp"
-	"math/big"
 	"slices"
 	"sync"
 
@@ -123,7 +122,7 @@ func (g *gregory) pickSurplus(stage *Stage) bool {
 	level := g.levelAt(slices.MaxFunc, g.withSurplus())
 	if len(level) > 1 {
 		stage.Tied = level
-		level = g.chooseSurplus(stage, g.countBack(stage, level, slices.MaxFunc))
+		level = g.takeOne(stage, g.countBack(stage, level, slices.MaxFunc))
 	}
 	if level == nil {
 		return false
@@ -136,11 +135,8 @@ func (g *gregory) pickSurplus(stage *Stage) bool {
 func (g *gregory) pickLosers(stage *Stage) []int {
 	lowest := g.levelAt(slices.MinFunc, g.unguarded())
 	return g.chooseLosers(stage, tie{
-		among:    lowest,
-		voteless: g.votes[lowest[0]] == 0,
-		hopeless: func() bool {
-			return g.areHopeless(lowest, new(big.Int), func(c int) *big.Int { return big.NewInt(int64(g.votes[c])) })
-		},
+		among:     lowest,
+		voteless:  g.votes[lowest[0]] == 0,
 		countBack: func(stage *Stage, among []int) []int { return g.countBack(stage, among, slices.MinFunc) },
 	})
 }

@@ -111,7 +111,6 @@ func (m *meek) excludeLowest() {
 	losers := m.chooseLosers(&stage, tie{
 		among:     lowest,
 		voteless:  m.votes[slices.MaxFunc(lowest, m.byVotes)].Sign() == 0,
-		hopeless:  func() bool { return m.areHopeless(lowest, m.surplus, func(c int) *big.Int { return m.votes[c] }) },
 		countBack: func(_ *Stage, among []int) []int { return among },
 	})
 	if losers != nil {

@@ -187,7 +187,7 @@ func (r *ContestResult) Notes(names []string) []string {
 		notes.say("Seats left unfilled, for want of candidates: %d of %d.", wanting, r.Seats)
 	}
 	if r.TooManyTies {
-		notes.say("So many candidates were level that not every way of settling their ties could be tried. All who were still in the count are named as tied.")
+		notes.say("So many candidates were level that not every way of settling their ties could be tried. The outcome is that of a fixed sample of those ways.")
 	}
 	if r.Undecided > 0 && r.Rule.Ranked() && !r.TooManyTies {
 		notes.say("Which of the tied would win depends on how a tie in the count is settled.")

@@ -17,7 +17,7 @@ type stv struct {
 	// wanted marks the candidates whom some paper prefers to "Re-open nominations".
 	wanted func() []bool
 	// course is nil if ties go to a lot. Otherwise fork lists the level candidates at whom it ran out, if it did.
-	course *course
+	course course
 	fork   []int
 }
 
@@ -31,7 +31,7 @@ func countSTV(q Question, papers *Papers, protected []int, seed Seed) ContestRes
 	}
 	wanted := sync.OnceValue(func() []bool { return papers.preferredTo(q.Candidates + 1) })
 	valid := papers.ranking(newRace(q, options, protected, seed).continuing)
-	run := func(c *course) *stv {
+	run := func(c course) *stv {
 		s := &stv{race: newRace(q, options, protected, seed), result: newContestResult(q, seed), wanted: wanted, course: c}
 		switch q.Rule {
 		case Meek:

@@ -1,27 +1,20 @@
 package count
 
 import (
-	"math/big"
 	"slices"
 )
 
 // This file settles every tie for an exclusion or a surplus. docs/specification/seats.md gives the rules.
 
-// A course says how one count with DeclareTies goes on where a lot would be drawn.
-type course struct {
-	// choices gives, for each such fork in turn, the place of the candidate who is taken. The count stops at the next one.
-	choices []int
-	// short leaves out the forks among hopeless candidates, and those between surpluses.
-	short bool
-}
+// A course says how one count with DeclareTies goes on at each fork, where a lot would be drawn.
+// It returns one of the level candidates, or 0 to stop the count there.
+type course func(stage int, level []int) int
 
 // A tie is the unguarded candidates who have the lowest total, in rising order. It may hold only one.
 type tie struct {
 	among []int
 	// voteless says that none of them has a vote.
 	voteless bool
-	// hopeless is areHopeless, on the rule's own totals.
-	hopeless func() bool
 	// countBack returns those whom the earlier stages leave tied, and notes in stage where it left only one.
 	countBack func(stage *Stage, among []int) []int
 }
@@ -43,8 +36,6 @@ func (s *stv) chooseLosers(stage *Stage, t tie) []int {
 		case t.voteless, s.isForLastSeats(t.among):
 			s.declare(t.among, without(s.contenders(), t.among))
 			return nil
-		case s.course.short && t.hopeless():
-			return t.among
 		}
 	}
 	stage.Tied = t.among
@@ -52,14 +43,6 @@ func (s *stv) chooseLosers(stage *Stage, t tie) []int {
 	if s.q.DeclareTies && len(level) > 1 && s.isForLastSeats(level) { // only under Older.DrawsTies
 		s.declare(level, without(s.contenders(), level))
 		return nil
-	}
-	return s.takeOne(stage, level)
-}
-
-// chooseSurplus returns which of some level candidates passes on a surplus, or nil if the count has stopped at a fork.
-func (s *stv) chooseSurplus(stage *Stage, level []int) []int {
-	if s.course != nil && s.course.short {
-		return level[:1]
 	}
 	return s.takeOne(stage, level)
 }
@@ -72,14 +55,13 @@ func (s *stv) takeOne(stage *Stage, level []int) []int {
 	case s.course == nil:
 		stage.Lot = level
 		return s.seed.draw(s.stageOfLot(level), level)[:1]
-	case len(s.course.choices) == 0:
-		s.fork = level
-		s.over = true
-		return nil
 	}
-	place := s.course.choices[0]
-	s.course.choices = s.course.choices[1:]
-	return level[place : place+1]
+	if taken := s.course(s.nextStage(), level); taken != 0 {
+		return []int{taken}
+	}
+	s.fork = level
+	s.over = true
+	return nil
 }
 
 // stageOfLot returns the stage whose tickets a lot among some candidates takes. The count without
@@ -111,21 +93,6 @@ func (s *stv) isForLastSeats(tied []int) bool {
 
 // canSpare reports whether the open seats can be filled without some contenders.
 func (s *stv) canSpare(some []int) bool { return s.field(without(s.contenders(), some)) >= s.open }
-
-// areHopeless reports whether the lowest contenders lie in a group that no seat needs, and whose votes
-// together with a surplus are fewer than those of the next contender.
-func (s *stv) areHopeless(lowest []int, surplus *big.Int, total func(c int) *big.Int) bool {
-	order := s.contenders()
-	slices.SortStableFunc(order, func(a, b int) int { return total(a).Cmp(total(b)) })
-	behind := new(big.Int).Set(surplus)
-	for k := 1; k < len(order); k++ {
-		behind.Add(behind, total(order[k-1]))
-		if k >= len(lowest) && behind.Cmp(total(order[k])) < 0 {
-			return s.canSpare(order[:k])
-		}
-	}
-	return false
-}
 
 // declare ends the count with some contenders elected, and others tied for the seats that remain.
 func (s *stv) declare(tied, elected []int) {

@@ -53,22 +53,15 @@ func TestDeclaredTiesNeverReadTheSeed(t *testing.T) {
 	})
 }
 
-// crowdedPolls have more courses than a count may follow. Twelve candidates have one vote each, and a thirteenth has 13 or 2.
-// A fourteenth, with 14 or 2, is sure to win only in the first case.
+// crowdedPolls have more courses than a count may follow. In each, twelve candidates have one vote.
 func crowdedPolls() (polls []*drawnPoll) {
 	for _, rule := range stvRules {
-		for _, leaders := range [][]pile{{by(13, 13), by(14, 14)}, {by(2, 13), by(2, 14)}} {
-			q, piles := withTies(rule, 40, 1, false), leaders
+		for _, piles := range [][]pile{{by(3, 13), by(4, 14)}, {by(4, 14)}, {by(3, 13), by(4, 14), by(3, 15)}} {
+			q := withTies(rule, 150, 2, false)
 			for c := 1; c <= 12; c++ {
 				piles = append(piles, by(1, c))
 			}
-			p := &drawnPoll{Poll: *pollOf(q, piles...)}
-			p.Form = 3
-			p.Classes = nil
-			for _, pile := range piles {
-				p.online = append(p.online, slices.Repeat([]Marks{{pile.marks}}, pile.copies))
-			}
-			polls = append(polls, p)
+			polls = append(polls, drawnPollOf(q, piles))
 		}
 	}
 	return polls
@@ -77,7 +70,7 @@ func crowdedPolls() (polls []*drawnPoll) {
 func TestTheWorkOnTiesIsBounded(t *testing.T) {
 	for i, p := range crowdedPolls() {
 		r := p.Count(Seed{}).Contests[0]
-		if got, want := fmt.Sprint(r.Winners, len(r.Tied), r.TooManyTies), []string{"[14] 0 false", "[] 14 true"}[i%2]; got != want {
+		if got, want := fmt.Sprint(r.Winners, len(r.Tied), r.TooManyTies), []string{"[13 14] 0 true", "[14] 12 true", "[14] 2 true"}[i%3]; got != want {
 			t.Errorf("%s: got %s, want %s", r.Rule, got, want)
 		}
 	}

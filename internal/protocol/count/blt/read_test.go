@@ -98,6 +98,9 @@ func TestBadBLTIsRefusedByLine(t *testing.T) {
 
 func FuzzReadBLT(f *testing.F) {
 	f.Add(cleanBLT)
+	for _, rules := range []string{`{"reopen":true,"declare_ties":true}`, `{"limits":[{"tag":"x","least":1}],"tags":[null,["x"],null],"fresh_lots":true}`} {
+		f.Add("3 2\n2 1 0\n2 3 2 0\n0\nA\nB\nC\nT\n" + count.BLTRulesPrefix + rules)
+	}
 	f.Add("3 1\r-2\r(a) 4 1 - 2 0\r1 0\r0\r\"A\" \"B\" \"C\"")
 	f.Fuzz(func(t *testing.T, text string) {
 		file, err := Read(strings.NewReader(text))
