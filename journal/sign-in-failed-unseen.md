@@ -8,4 +8,4 @@
 
 Giving the code without the write was rejected. The book would not know that it had gone out, and a later correction would not replace it.
 
-**Test.** `TestTheWatchHearsWhySignInFails`, which failed before. It uses a portal that refuses the registrar. The full disk was tried only on the real programs.
+**Test.** `TestTheWatchHearsWhySignInFails`, which failed before. It uses a portal that fails. The full disk was tried only on the real programs.

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"hustings/internal/protocol/election"
 	"hustings/internal/server/node"
@@ -29,10 +30,31 @@ func runNode(cmd *cobra.Command, config node.Config, role election.Role, run fun
 	defer progress.Close()
 	return config.Run(cmd.Context(), role, func(ctx context.Context, n *node.Node) error {
 		if config.Address != (addressbook.Address{}) {
-			if err := progress.NoteListeners(config); err != nil {
+			if err := noteListeners(cmd, progress); err != nil {
 				return err
 			}
 		}
 		return run(ctx, n)
 	})
+}
+
+// noteListeners keeps, for a service, the listeners and certificate with which a node has moved by its own command.
+func noteListeners(cmd *cobra.Command, progress *join.Progress) (err error) {
+	var listeners cobra.Command
+	FrontFlags(&listeners, new(node.Front))
+	PeerListenFlag(&listeners, new(string))
+	progress.Options = map[string]string{}
+	cmd.Flags().Visit(func(flag *pflag.Flag) {
+		if listeners.Flag(flag.Name) != nil || flag.Name == "public" || flag.Name == "peer" {
+			progress.Options[flag.Name] = flag.Value.String()
+		}
+	})
+	for _, name := range []string{"tls-cert", "tls-key", "acme-cache"} { // The service may be made from the group's folder.
+		if path := progress.Options[name]; path != "" {
+			if progress.Options[name], err = filepath.Abs(path); err != nil {
+				return err
+			}
+		}
+	}
+	return progress.Save()
 }

@@ -21,17 +21,20 @@ func TestAGroupsNodesOutlastOneThatMoves(t *testing.T) {
 
 	e.check(e.running[server].stop())
 	e.write(server+"/board/said", "")
-	board := e.start(server+"/board", "hustings board --tls-cert ../cert.pem --tls-key ../key.pem >said 2>&1 &")
+	e.write(server+"/board/new.pem", e.read(server+"/cert.pem"))
+	board := e.start(server+"/board", "hustings board --tls-cert new.pem --tls-key ../key.pem --public https://"+e.hosts[server]+":8443 >said 2>&1 &")
 	e.await("the replica", func() bool { return strings.Contains(e.read(server+"/board/said"), `"msg":"started"`) })
 	e.begin(server, strings.Replace(e.joins["outsider"], " --service", "", 1))
 	e.says(server, "has moved to another machine", "set up. Leave")
 	e.vote("for")
+	e.run(server, strings.Replace(e.joins["outsider"], " --service", "", 1)) // A registrar's later list comes in this way.
 
 	e.check(e.running[server].stop())
 	e.check(board.stop())
 	if out := e.run(server, e.typed(server, "hustings service")); strings.Contains(out, "hustings@issuer") {
 		t.Errorf("the issuer that has moved is a service:\n%s", out)
 	}
+	e.contains(e.read(server+".root/etc/hustings/board.env"), "new.pem")
 }
 
 func TestEraseFindsAMixerThatRunsWithAnotherDataFolder(t *testing.T) {

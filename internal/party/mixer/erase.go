@@ -49,7 +49,7 @@ func Erase(ctx context.Context, id *node.Identity, published *record.Log, keys, 
 		return fmt.Errorf("nothing was erased: %w\nname the mixer's data folder with --data, or make an empty one if it is gone", err)
 	}
 	// A mixer that is running would keep its secrets in memory.
-	keyLock, err := node.LockMixerKey(keys)
+	keyLock, err := durable.LockJob(keys, node.MixerJob)
 	if err != nil {
 		return fmt.Errorf("nothing was erased: %w", err)
 	}
@@ -69,7 +69,7 @@ func Erase(ctx context.Context, id *node.Identity, published *record.Log, keys, 
 	if err := durable.Shred(filepath.Join(keys, partykey.KeyFile)); err != nil {
 		return err
 	}
-	return durable.SyncDir(keys)
+	return errors.Join(keyLock.Close(), durable.ForgetJob(keys, node.MixerJob), durable.SyncDir(keys))
 }
 
 // checkFinal returns nil if the log ends with a result that a majority of replicas signed.

@@ -1,6 +1,7 @@
 package registrar_test
 
 import (
+	"fmt"
 	"net/http"
 	"strings"
 	"sync"
@@ -34,11 +35,45 @@ func (p *portalPoll) awaitWatch(words string) {
 func TestTheWatchHearsWhySignInFails(t *testing.T) {
 	t.Parallel()
 	p := startPortalPoll(t, numbered(0, 2))
-	mend := p.answerTokens(func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusUnauthorized) })
+	// The portal knows a made-up grant, and fails only as it makes a member's token.
+	var probes atomic.Int64
+	mend := p.answerTokens(func(w http.ResponseWriter, r *http.Request) {
+		if r.FormValue("code") != "none" {
+			w.WriteHeader(http.StatusInternalServerError)
+			return
+		}
+		probes.Add(1)
+		refuseToken(w, "invalid_grant")
+	})
 	p.signIn(p.key, nil)
+	for probes.Load() < 2 && p.Cluster().Ctx.Err() == nil {
+		wait.Sleep(t.Context(), 50*time.Millisecond)
+	}
 	p.awaitWatch("portal")
 	mend()
-	p.awaitWatch("") // No member need come for that.
+	p.signIn(p.key, nil)
+	p.awaitWatch("")
+}
+
+func refuseToken(w http.ResponseWriter, code string) {
+	w.Header().Set("Content-Type", "application/json")
+	w.WriteHeader(http.StatusBadRequest)
+	fmt.Fprintf(w, `{"error": %q}`, code)
+}
+
+func TestAPortalMayHoldItsClientToOneOfItsMethods(t *testing.T) {
+	t.Parallel()
+	p := startPortalPoll(t, numbered(0, 2), "client_secret_basic", "client_secret_post")
+	p.answerTokens(func(w http.ResponseWriter, r *http.Request) {
+		if r.FormValue("client_secret") == "" {
+			refuseToken(w, "invalid_client")
+			return
+		}
+		giveToken(w, r)
+	})
+	if status, _ := p.signIn(p.key, nil); status != http.StatusSeeOther {
+		t.Errorf("got %d", status)
+	}
 }
 
 func TestAPortalGetsTheSecretAsItAsks(t *testing.T) {

@@ -35,6 +35,11 @@ type Look struct {
 	Free, Size float64
 }
 
+// isDelayCapped reports an outage that puts off the close only for a time, in which the officer must extend the poll.
+func (look Look) isDelayCapped() bool {
+	return look.Status != nil && (slices.Contains(look.Status.Outage, "sign-in") || slices.Contains(look.Status.Outage, "hosts"))
+}
+
 // An Alert is the beginning or the end of a trouble.
 type Alert struct {
 	// Name is cannot-vote, count-stopped, few-voters or disk, or else down, fronts or certificate with a party, as in "down mixer:3",
@@ -77,7 +82,7 @@ func (w *Watch) Alerts(look Look) (due []Alert) {
 		if w.differs[name].IsZero() {
 			w.differs[name] = look.At
 		}
-		if look.At.Sub(w.differs[name]) >= w.After || w.phase == election.Final {
+		if look.At.Sub(w.differs[name]) >= w.After || w.phase == election.Final || name == "cannot-vote" && look.isDelayCapped() {
 			message := fmt.Sprintf("%.1000s", oneLine(all[name]))
 			if now[name] == "" {
 				message = "This trouble is over. Its alert had said: " + message

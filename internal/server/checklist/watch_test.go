@@ -146,3 +146,13 @@ func TestTheWatchTellsOfADeadFront(t *testing.T) {
 		t.Errorf("the alerts are %v", got)
 	}
 }
+
+// The delay that one party may cause has a cap, and the officer needs all of it in which to extend the poll.
+func TestTheWatchTellsAtOnceOfAnOutageWhoseDelayIsCapped(t *testing.T) {
+	for lacking, want := range map[string]int{"sign-in": 1, "hosts": 1, "issuers": 0} {
+		s := &boardapi.Status{Joined: true, Outage: []string{lacking}, Summary: election.Summary{Phase: election.Voting}}
+		if got := (&Watch{After: time.Minute}).Alerts(Look{At: time.Unix(1, 0), Status: s, List: &List{}, Free: 1, Size: 1}); len(got) != want {
+			t.Errorf("without %s, the first look gives %v", lacking, got)
+		}
+	}
+}

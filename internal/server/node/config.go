@@ -128,7 +128,7 @@ func (c Config) Open(role election.Role) (*Node, error) {
 		n.PeerListener, err = net.Listen("tcp", cmp.Or(c.PeerListen, ListenAddress(id.Network.Nodes[id.Self].Peer)))
 	}
 	if err == nil && role == election.Mixer {
-		n.keyLock, err = LockMixerKey(c.KeyDir)
+		n.keyLock, err = durable.LockJob(c.KeyDir, MixerJob)
 	}
 	if err == nil {
 		err = n.OpenFront(c.Front)
@@ -144,8 +144,8 @@ func (c Config) Open(role election.Role) (*Node, error) {
 	return n, nil
 }
 
-// LockMixerKey fails while a mixer runs with the key in a folder, wherever its data is.
-func LockMixerKey(keyDir string) (io.Closer, error) { return durable.LockJob(keyDir, "mixer") }
+// MixerJob names the lock that a mixer holds in its key folder, wherever its data is.
+const MixerJob = "mixer"
 
 // OpenAsFront is Open for a front, which has only a public listener.
 func (c Config) OpenAsFront() (*Node, error) {

@@ -21,12 +21,6 @@ type stages struct {
 	setUp chan error
 }
 
-// skip passes the stages of a node that will not run.
-func (s *stages) skip() {
-	close(s.listening)
-	s.setUp <- nil
-}
-
 // A task is one seat's part.
 type task func(context.Context, *stages) error
 

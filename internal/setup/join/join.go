@@ -14,7 +14,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"slices"
 
 	"hustings/internal/party/registrar"
 	"hustings/internal/protocol/election"
@@ -99,9 +98,9 @@ func (c *Config) Run(ctx context.Context) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, release(seats)) }()
-	kept := slices.DeleteFunc(slices.Clone(seats), func(j *joining) bool { return Joined{j.progress.Steps, j.Dir}.IsErased() })
-	if len(kept) < len(seats) {
-		c.Warn(errors.New("your mixer is left out, since its key is gone: unless you have erased it after the result, use 'hustings restore'"))
+	kept, err := c.withoutGone(seats)
+	if err != nil {
+		return err
 	}
 	entered := true
 	for _, j := range kept {
@@ -132,6 +131,27 @@ func (c *Config) Run(ctx context.Context) (err error) {
 		}
 	}
 	return c.conduct(ctx, here, (*joining).takePart)
+}
+
+// withoutGone leaves out the seats that can no longer run here, so that the group's others can.
+func (c *Config) withoutGone(seats []*joining) (kept []*joining, err error) {
+	for _, j := range seats {
+		switch moved, err := j.files().IsSuperseded(); {
+		case err != nil:
+			return nil, err
+		case moved && len(c.Seats) > 1 && !j.Elsewhere:
+			c.Warn(fmt.Errorf("your %s is left out, since it %w", j.Role, node.ErrSuperseded))
+		case (Joined{j.progress.Steps, j.Dir}).IsErased():
+			c.Warn(errors.New("your mixer is left out, since its key is gone: unless you have erased it after the result, use 'hustings restore'"))
+		default:
+			kept = append(kept, j)
+			continue
+		}
+		if err := j.progress.Close(); err != nil {
+			return nil, err
+		}
+	}
+	return kept, nil
 }
 
 // leave destroys this machine's copy of a key that the backup will take to another.

@@ -3,11 +3,9 @@ package join
 import (
 	"errors"
 	"io"
-	"maps"
 	"path/filepath"
 
 	"hustings/internal/protocol/election"
-	"hustings/internal/server/node"
 	"hustings/internal/setup"
 	"hustings/internal/util/durable"
 )
@@ -72,17 +70,6 @@ func HoldJoined(dir string, role election.Role) (*Progress, error) {
 		return nil, err
 	}
 	return OpenProgress(dir)
-}
-
-// NoteListeners keeps, for a service, where a node listens that has moved by its own command.
-func (p *Progress) NoteListeners(config node.Config) error {
-	options := map[string]string{}
-	maps.Copy(options, p.Options)
-	options["listen"] = config.Listen
-	options["peer-listen"] = config.PeerListen
-	maps.DeleteFunc(options, func(_, value string) bool { return value == "" })
-	p.Options = options
-	return p.Save()
 }
 
 // Save stores the steps. They hold no secret, and the party must be able to read what root has written.

@@ -139,9 +139,6 @@ func (j *joining) runNode(ctx context.Context, id *node.Identity, stages *stages
 		})
 		return nodeRuns[id.Self.Role](ctx, n)
 	})
-	if errors.Is(err, node.ErrSuperseded) {
-		started.Do(stages.skip)
-	}
 	if refused, ok := errors.AsType[*net.OpError](err); ok && errors.Is(refused, fs.ErrPermission) && j.progress.Done && len(j.Seats) == 1 {
 		return fmt.Errorf("%w\nOnly root may listen on that port. This node has no other step left, so run 'sudo hustings service' here", err)
 	} else if ok && errors.Is(refused, fs.ErrPermission) {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"os"
 	"path/filepath"
 
 	"github.com/gofrs/flock"
@@ -26,6 +27,9 @@ func Share(dir string) (io.Closer, error) { return lock(dir, lockFile, (*flock.F
 func LockJob(dir, job string) (io.Closer, error) {
 	return lock(dir, lockFile+"-"+job, (*flock.Flock).TryLock)
 }
+
+// ForgetJob removes the file of a job that has been closed, and that can never run again.
+func ForgetJob(dir, job string) error { return os.Remove(filepath.Join(dir, lockFile+"-"+job)) }
 
 func lock(dir, name string, try func(*flock.Flock) (bool, error)) (io.Closer, error) {
 	if err := MkdirAll(dir, 0o700); err != nil {

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/coreos/go-oidc/v3/oidc"
@@ -29,6 +30,9 @@ type Portal struct {
 	config   oauth2.Config
 	verifier *oidc.IDTokenVerifier
 	client   *http.Client
+	// styles are the ways of sending the secret, and changes counts how often one has failed.
+	styles  []oauth2.AuthStyle
+	changes atomic.Int64
 }
 
 // OpenPortal reads the settings of a page's portal.
@@ -45,11 +49,12 @@ func OpenPortal(ctx context.Context, page election.CodePage, clientID, secret st
 		Keys    string   `json:"jwks_uri"`
 		Methods []string `json:"token_endpoint_auth_methods_supported"`
 	}
-	unread := provider.Claims(&settings)
-	endpoint := provider.Endpoint()
-	endpoint.AuthStyle, err = authStyle(settings.Methods)
-	if err := errors.Join(unread, err); err != nil {
-		return nil, fmt.Errorf("the portal %s cannot be used: %w", page.Portal, err)
+	if err := provider.Claims(&settings); err != nil {
+		return nil, fmt.Errorf("the portal %s: %w", page.Portal, err)
+	}
+	endpoint, styles := provider.Endpoint(), authStyles(settings.Methods)
+	if styles == nil {
+		return nil, fmt.Errorf("the portal %s takes no client's secret, but only %.80q", page.Portal, settings.Methods)
 	}
 	scheme, _, _ := strings.Cut(page.Portal, "/")
 	for _, address := range []string{endpoint.AuthURL, endpoint.TokenURL, settings.Keys} {
@@ -61,18 +66,36 @@ func OpenPortal(ctx context.Context, page election.CodePage, clientID, secret st
 		config:   oauth2.Config{ClientID: clientID, ClientSecret: secret, Endpoint: endpoint, RedirectURL: codepage.ReturnURL(page)},
 		verifier: provider.Verifier(&oidc.Config{ClientID: clientID}),
 		client:   client,
+		styles:   styles,
 	}, nil
 }
 
-// authStyle chooses how to send the client's secret. Trying one way and then the other would spend the member's grant.
-func authStyle(methods []string) (oauth2.AuthStyle, error) {
-	switch {
-	case len(methods) == 0 || slices.Contains(methods, "client_secret_basic"):
-		return oauth2.AuthStyleInHeader, nil
-	case slices.Contains(methods, "client_secret_post"):
-		return oauth2.AuthStyleInParams, nil
+// authStyles returns the ways in which a portal that lists some methods may take the client's secret.
+func authStyles(methods []string) (styles []oauth2.AuthStyle) {
+	if len(methods) == 0 || slices.Contains(methods, "client_secret_basic") {
+		styles = append(styles, oauth2.AuthStyleInHeader)
 	}
-	return 0, fmt.Errorf("it takes no client's secret, but only %.80q", methods)
+	if len(methods) == 0 || slices.Contains(methods, "client_secret_post") {
+		styles = append(styles, oauth2.AuthStyleInParams)
+	}
+	return styles
+}
+
+// exchange changes the way of sending the secret whenever the portal does not know the client. A wrong try may spend the
+// grant, so the next member starts with the new way even if this one fails.
+func (p *Portal) exchange(ctx context.Context, s codepage.SignIn) (tokens *oauth2.Token, err error) {
+	config := p.config
+	for range p.styles {
+		changes := p.changes.Load()
+		config.Endpoint.AuthStyle = p.styles[changes%int64(len(p.styles))]
+		tokens, err = config.Exchange(oidc.ClientContext(ctx, p.client), s.Grant, oauth2.VerifierOption(s.Verifier))
+		refusal, refused := errors.AsType[*oauth2.RetrieveError](err)
+		if !refused || refusal.Response.StatusCode != http.StatusUnauthorized && !strings.HasSuffix(refusal.ErrorCode, "_client") {
+			break
+		}
+		p.changes.CompareAndSwap(changes, changes+1)
+	}
+	return tokens, err
 }
 
 // errUnproved is the fault of one sign-in, which any stranger can cause, and not of the portal.
@@ -80,7 +103,7 @@ var errUnproved = errors.New("the portal does not vouch for it")
 
 // redeem exchanges a sign-in's grant for an ID token, which is not checked yet.
 func (p *Portal) redeem(ctx context.Context, s codepage.SignIn) (string, error) {
-	tokens, err := p.config.Exchange(oidc.ClientContext(ctx, p.client), s.Grant, oauth2.VerifierOption(s.Verifier))
+	tokens, err := p.exchange(ctx, s)
 	refusal, refused := errors.AsType[*oauth2.RetrieveError](err)
 	switch {
 	case refused && (refusal.ErrorCode == "invalid_grant" || refusal.ErrorCode == "invalid_request"):

@@ -17,6 +17,8 @@ const (
 	maxSignIns, maxQueued = 512, 20_000
 	// queueTime is how long one may wait. It is short, so that the portal is asked only about members who will still be there for its answer.
 	queueTime = 2 * time.Second
+	// troubleTime is how long one member's failure counts, unless another succeeds. It is long enough for the night watch to tell of it.
+	troubleTime = time.Minute
 )
 
 // The troubles of sign-in, as the public reads them.
@@ -111,17 +113,21 @@ func (s *signIns) awaitTurn(ctx context.Context) bool {
 
 func (s *signIns) identify(ctx context.Context, in codepage.SignIn, began time.Time) (subject string, err error) {
 	raw, err := s.Portal.redeem(ctx, in)
-	s.troubles.note(portalFails, isTrouble(err), func(ctx context.Context) bool {
+	if errors.Is(err, errUnproved) {
+		return "", err
+	}
+	// Only a member can show that the portal makes good tokens again. None may come, so a trouble also ends with time.
+	asked := time.Now()
+	isRecent := func(context.Context) bool { return time.Since(asked) < troubleTime }
+	s.troubles.note(portalFails, err != nil, func(ctx context.Context) bool {
 		_, err := s.Portal.redeem(ctx, codepage.SignIn{Grant: "none", Verifier: in.Nonce()})
-		return isTrouble(err)
+		return isTrouble(err) || isRecent(ctx)
 	})
 	if err != nil {
 		return "", err
 	}
 	subject, err = s.Portal.subjectOf(ctx, raw, in.Nonce(), began)
-	// Only a member can get another token. One who edits the portal's address gets a bad one, so that trouble ends by itself too.
-	last := time.Now()
-	s.troubles.note(tokensFail, isTrouble(err), func(context.Context) bool { return time.Since(last) < 5*time.Minute })
+	s.troubles.note(tokensFail, isTrouble(err), isRecent)
 	return subject, err
 }
 

@@ -8,6 +8,8 @@ import (
 	"strconv"
 	"strings"
 	"unicode"
+
+	"golang.org/x/text/unicode/norm"
 )
 
 // This file finds the cells, beside the status, which say that a member is dead or has left.
@@ -21,9 +23,10 @@ var (
 )
 
 const (
-	daggers = "†✝✞✟"
-	ticks   = "✓✔☑☒✅√\ufe0f"
-	dashes  = "-‐–—−./☐□ "
+	daggers    = "†✝✞✟"
+	ticks      = "✓✔☑☒✅√\ufe0f"
+	dashes     = "-‐–—−./ "
+	emptyBoxes = "☐□"
 )
 
 // assignVetoes finds the columns whose headings say that they are about the right to vote.
@@ -83,14 +86,18 @@ func (c Column) howToKeep() string {
 func (c Column) standing(written string) standing {
 	isOnly := func(symbols string) bool { return strings.Trim(written, symbols) == "" }
 	switch {
-	case isOnly(dashes) || c.Field == ID || c.Field == Status || c.told && (c.Field == "" || c.Field == Class):
+	case written == "" || c.Field == ID || c.Field == Status || c.told && (c.Field == "" || c.Field == Class):
 		return stays
 	case c.Field == "" || c.Field == Class:
-		return standingByWords(written, everyday)
+		return standingByWords(written, everyday, 0)
 	case c.Field != departure && c.Field != otherStatus:
-		return standingByWords(written, leaving)
+		return standingByWords(written, leaving, 1)
 	}
 	switch word := simplify(written); {
+	case c.Field == departure && isOnly(dashes+emptyBoxes):
+		return stays
+	case isOnly(emptyBoxes):
+		return gone
 	case word == "" && !isOnly(ticks+daggers):
 		return mayBeGone
 	case c.Field == departure && (slices.Contains(blanks, word) || isZero(written)):
@@ -98,7 +105,7 @@ func (c Column) standing(written string) standing {
 	case c.Field == departure || slices.Contains(noes, word) || isZero(written):
 		return gone
 	}
-	return standingByWords(written, everyday)
+	return standingByWords(written, everyday, 0)
 }
 
 // isZero also knows the 0.0 and 0,00 that some programs write for no.
@@ -116,15 +123,16 @@ const (
 	death
 )
 
-// departureWords holds words, and pairs of them, as simplify spells them.
+// departureWords holds words, and pairs of them with a space between.
 var departureWords = func() map[string]force {
 	words := map[string]force{}
 	for f, list := range map[force]string{
-		everyday: "left former dead rip expired cancelled canceled archived deleted removed withdrawn ceased nolonger",
-		leaving:  "lapsed inactive notactive resigned exmember expelled suspended terminated struckoff ineligible noteligible nonmember nonvoting ausgetreten",
-		death:    "deceased decd died passedaway verstorben décédé décédée fallecido fallecida falecido falecida overleden",
+		everyday: "left,former,dead,rip,archived,deleted,removed,no longer",
+		leaving: "lapsed,expired,cancelled,canceled,withdrawn,ceased,inactive,not active,resigned,exmember,ex member,expelled,suspended,terminated," +
+			"struck off,ineligible,noteligible,not eligible,nonmember,non member,nonvoting,non voting,ausgetreten",
+		death: "deceased,decd,died,passed away,verstorben,décédé,décédée,fallecido,fallecida,falecido,falecida,overleden",
 	} {
-		for word := range strings.FieldsSeq(list) {
+		for word := range strings.SplitSeq(list, ",") {
 			words[word] = f
 		}
 	}
@@ -132,48 +140,51 @@ var departureWords = func() map[string]force {
 }()
 
 var (
-	// fillers can stand beside such a word without changing whom it is about.
-	fillers = strings.Fields("a member membership full life is has now in on since as of st nd rd th january february march april may june july " +
+	// fillers, and numbers, can stand beside such a word without changing whom it is about.
+	fillers = strings.Fields("a the member membership club society full life is has now in on since as of january february march april may june july " +
 		"august september october november december jan feb mar apr jun jul aug sep sept oct nov dec")
-	phraseEnd = regexp.MustCompile(`[()\[\],;:*|–—\n]| - `)
+	phraseEnd   = regexp.MustCompile(`[()\[\],;:*|–—\n]| - `)
+	withinWords = strings.NewReplacer(".", "", "'", "", "’", "")
 )
 
-// standingByWords reads free text. The member is gone if a phrase is only a word of the least force or more, with fillers.
-// They may be gone if a word of greater force stands among others.
-func standingByWords(text string, least force) standing {
-	if strings.ContainsAny(text, daggers) {
-		return gone
-	}
-	strongest, _ := weigh(text)
-	if strongest < least || IsEmail(text) {
+// standingByWords reads free text, in which words of less than the least force mean nothing. The member is gone if it says nothing else,
+// or only as many other phrases as belong in the column. They may be gone if one of its phrases says so, or a word of greater force stands among others.
+func standingByWords(text string, least force, ownPhrases int) standing {
+	if strongest, _ := weigh(text); strongest < least && !strings.ContainsAny(text, daggers) || IsEmail(text) {
 		return stays
 	}
+	says, others := stays, 0
+	if strings.ContainsAny(text, daggers) {
+		says = gone
+	}
 	for _, phrase := range phraseEnd.Split(text, -1) {
-		found, others := weigh(phrase)
-		if found >= least && !slices.ContainsFunc(others, func(word string) bool { return !slices.Contains(fillers, word) }) {
-			return gone
+		found, hasOthers := weigh(phrase)
+		if hasOthers {
+			others++
+		}
+		if found >= least && !hasOthers {
+			says = gone
+		} else if found > least {
+			says = max(says, mayBeGone)
 		}
 	}
-	if strongest > least {
-		return mayBeGone
+	if others > ownPhrases {
+		return min(says, mayBeGone)
 	}
-	return stays
+	return says
 }
 
-// weigh returns the greatest force among a text's words, and those that have none.
-func weigh(text string) (strongest force, others []string) {
-	words := strings.FieldsFunc(strings.ToLower(text), func(r rune) bool { return !unicode.IsLetter(r) })
-	others = words[:0]
+// weigh returns the greatest force among a text's words, and whether it has others than those and fillers.
+func weigh(text string) (strongest force, hasOthers bool) {
+	words := strings.FieldsFunc(withinWords.Replace(strings.ToLower(norm.NFC.String(text))), func(r rune) bool { return !unicode.IsLetter(r) && !unicode.IsDigit(r) })
 	for len(words) > 0 {
 		found, length := departureWords[words[0]], 1
-		if len(words) > 1 && departureWords[words[0]+words[1]] != 0 {
-			found, length = departureWords[words[0]+words[1]], 2
+		if len(words) > 1 && departureWords[words[0]+" "+words[1]] != 0 {
+			found, length = departureWords[words[0]+" "+words[1]], 2
 		}
-		if found == 0 {
-			others = append(others, words[0])
-		}
+		hasOthers = hasOthers || found == 0 && !slices.Contains(fillers, words[0]) && !strings.ContainsFunc(words[0], unicode.IsDigit)
 		strongest = max(strongest, found)
 		words = words[length:]
 	}
-	return strongest, others
+	return strongest, hasOthers
 }

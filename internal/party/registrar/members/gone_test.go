@@ -20,7 +20,7 @@ func TestAMemberWhoIsMarkedAsGoneStopsTheList(t *testing.T) {
 		"Surname":          {"Chan (deceased)", "Chan - resigned", "Chan (dec'd)", "Chan †"},
 		"Membership Class": {"Lapsed", "Expired"},
 		"Membership Type":  {"Lapsed member", "Former Member", "Full (expired)", "Ex-member", "Life member - passed away", "No longer a member"},
-		"Notes":            {"left in 2019", "Membership cancelled on 1 May 2026", "verstorben"},
+		"Notes":            {"left in 2019", "Membership cancelled on 1 May 2026", "verstorben", "R.I.P.", "Left the club in 2020", "De\u0301ce\u0301de\u0301"},
 	} {
 		for _, cell := range cells {
 			if err := readWith(t, withCell(heading, cell), Options{}).Err(); !strings.Contains(fmt.Sprint(err), "line 3") {
@@ -38,7 +38,7 @@ func TestAnUnclearMarkIsLeftToAPerson(t *testing.T) {
 	for heading, cells := range map[string][]string{
 		"Deceased": {"?", "✗"},
 		"Surname":  {"Chan DECEASED"},
-		"Notes":    {"her husband died last year", "Resigned from the committee"},
+		"Notes":    {"her husband died last year", "Resigned from the committee", "Widow of John (deceased)", "Treasurer (resigned 2020)", "Expired Family"},
 	} {
 		for _, cell := range cells {
 			if l := readWith(t, withCell(heading, cell), Options{LeaveOut: []string{heading}, Lenient: true}); !l.Partial {
@@ -54,13 +54,29 @@ func TestAnUnclearMarkIsLeftToAPerson(t *testing.T) {
 	}
 }
 
+func TestAnEmptyBoxUnderActiveMeansNo(t *testing.T) {
+	if l := readWith(t, "id,name,Status,Active\n1,Ann,Member,☑\n2,Bo,Member,☐\n", Options{LeaveOut: []string{"Active"}}); !slices.Equal(ids(l), []string{"1"}) {
+		t.Errorf("got %v and %v", ids(l), l.Err())
+	}
+}
+
+func TestAnEmptyRowMarksATitle(t *testing.T) {
+	for _, title := range []string{"Harbour Club,,Printed 9 January", "Members as at January 9, 2027", "09/01/2027,Membership report"} {
+		for _, rest := range []string{"id,name,address\n1,Ann,Quay Street", "name,id,address\nAnn,1,Quay Street"} {
+			if err := readWith(t, title+"\n\n"+rest, Options{}).Err(); err != nil {
+				t.Errorf("%s: %v", title, err)
+			}
+		}
+	}
+}
+
 func TestOrdinaryCellsRaiseNoDoubt(t *testing.T) {
 	for heading, cells := range map[string][]string{
 		"Deceased":  {"-", "—", "☐", "No", "nein", "n/a", "0.0", "0000-00-00"},
 		"Address 1": {"2 Left", "Flat 3 (left)", "Dead End Lane", "Former School House"},
 		"Surname":   {"Rip", "Suspended Ceilings Ltd", "Diedrich"},
 		"Class":     {"Left bank"},
-		"Notes":     {"left a message", "former treasurer", "died@x.org"},
+		"Notes":     {"left a message", "former treasurer", "died@x.org", "Moved to 3 High St, Leicester, LE2 1FT", "DE1 3AD", "in active service", "0dec4d12-de00-cd00"},
 	} {
 		for _, cell := range cells {
 			if l := readWith(t, withCell(heading, cell), Options{LeaveOut: []string{heading}}); l.Err() != nil || l.Len() != 2 {

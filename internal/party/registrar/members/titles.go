@@ -19,7 +19,7 @@ func (l *List) checkTitles(lines []string, h *header) {
 		case err != nil || !slices.ContainsFunc(cells, isFilled): // With lazy quotes, only an empty line fails.
 			apart = true
 		case h.isSurelyMember(cells):
-			l.spoil(i+1, "this looks like a member, but stands above the header on line %d: move the header to the top", h.above+1)
+			l.spoil(i+1, "this looks like a member, but stands above the header on line %d: move the header to the top, or delete this row if it is a title", h.above+1)
 		case !apart && h.mayBeMember(cells):
 			l.spoil(i+1, "this may be a member, but stands above the header on line %d: move the header to the top, or if this is a title, put an empty row below it", h.above+1)
 		default:
@@ -28,11 +28,11 @@ func (l *List) checkTitles(lines []string, h *header) {
 	}
 }
 
-// isSurelyMember reports whether a row has more than a title has: an address, or a name beside a member's number.
+// isSurelyMember reports whether a row has what no title has: an email address, or a member's number beside a name with none.
 func (h *header) isSurelyMember(cells []string) bool {
-	id := h.cell(cells, ID)
-	isNumber := strings.ContainsFunc(id, unicode.IsDigit) && !strings.Contains(id, " ")
-	return IsEmail(h.cell(cells, Email)) || h.mayBeMember(cells) && (isNumber || h.text(cells, Address) != "")
+	id, name := h.cell(cells, ID), h.text(cells, Name, FirstName, LastName)
+	isNumber := strings.ContainsFunc(id, unicode.IsDigit) && !strings.ContainsAny(id, " /")
+	return IsEmail(h.cell(cells, Email)) || h.mayBeMember(cells) && isNumber && !strings.ContainsFunc(name, unicode.IsDigit)
 }
 
 // mayBeMember reports whether a row has all that a member needs. Without ids, that is only a name.
