@@ -270,6 +270,10 @@ func (s *Status) WriteText(w io.Writer) error {
 		fmt.Fprintf(table, "voting\tmembers can vote now\n")
 	} else if s.StillCasting {
 		fmt.Fprintf(table, "voting\tSOME MEMBERS CANNOT VOTE NOW, though ballots are still being saved\n")
+	} else if slices.Equal(s.Outage, []string{"sign-in"}) {
+		fmt.Fprintf(table, "voting\tMEMBERS WHO HAVE NOT SIGNED IN CANNOT VOTE NOW\n")
+	} else if slices.Equal(s.Outage, []string{"hosts"}) {
+		fmt.Fprintf(table, "voting\tSOME OR ALL MEMBERS FIND NO VOTING PAGE NOW\n")
 	} else if s.Outage != nil {
 		fmt.Fprintf(table, "voting\tNO MEMBER CAN VOTE NOW\n")
 	}

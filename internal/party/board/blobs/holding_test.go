@@ -40,8 +40,14 @@ func TestAFalseAnswerSpoilsNoCertificate(t *testing.T) {
 	n.DataDir = t.TempDir()
 	keeper, err := blobs.Open(n, c.State)
 	c.Check(err)
-	_, err = chunktest.Write(keeper.Store.Put, roll.Keys.RowSize, c.Read(roll.Keys))
-	c.Check(err)
+	held := []election.Blob{roll.Keys}
+	for _, notice := range c.State.Notices(0) { // A replica holds the rolls that its log has.
+		held = append(held, election.Blobs(notice.Entry)...)
+	}
+	for _, blob := range held {
+		_, err = chunktest.Write(keeper.Store.Put, blob.RowSize, c.Read(blob))
+		c.Check(err)
+	}
 	certificate, err := keeper.Certify(c.Ctx, raw, roll)
 	c.Check(err)
 	if !blobs.Certifies(c.Election, certificate, raw) {

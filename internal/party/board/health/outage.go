@@ -18,6 +18,11 @@ type Shortage struct {
 	Owed  []election.Owed
 }
 
+// String lists the parts for a person.
+func (s Shortage) String() string {
+	return strings.Replace(strings.Join(s.Parts, ", "), "hosts", "the voting page's hosts", 1)
+}
+
 func (s *Shortage) add(part string, owed []election.Owed) {
 	if !slices.Contains(s.Parts, part) {
 		s.Parts = append(s.Parts, part)
@@ -102,7 +107,7 @@ func (m *Monitor) Casting() bool { return time.Since(m.cast.Load()) <= castingTi
 // CannotVote says why a member could not count on finishing a vote now, or is nil.
 func (m *Monitor) CannotVote() error {
 	phase := m.State.Summary().Phase
-	parts := strings.Join(m.Trouble().Parts, ", ")
+	parts := m.Trouble().String()
 	switch {
 	case !phase.Polling():
 		return fmt.Errorf("the poll is not open: the phase is %s", phase)
@@ -111,7 +116,7 @@ func (m *Monitor) CannotVote() error {
 	case m.Casting():
 		return fmt.Errorf("ballots are still being saved, but some members cannot vote now, because too few of these keep up: %s", parts)
 	case m.Outage().Parts == nil:
-		return fmt.Errorf("some members cannot vote now, because too few of these work: %s", parts)
+		return fmt.Errorf("some or all members cannot vote now, because these are down or overloaded: %s", parts)
 	}
 	return fmt.Errorf("no member can vote now, because too few of these work: %s", parts)
 }

@@ -4,7 +4,6 @@ package reporting
 
 import (
 	"fmt"
-	"strings"
 	"time"
 
 	"hustings/internal/party/board/counting"
@@ -128,8 +127,8 @@ func (r *Reporter) electionWaits(s election.Summary, mix verifier.Status, castin
 		return "No member can vote now. The poll will not close until they have had a grace period.", outage.Owed
 	}
 	if trouble := r.Trouble(); trouble.Parts != nil && !s.Ended && s.Phase.Polling() {
-		return fmt.Sprintf("Some members cannot vote now, because of these: %s. The poll waits for them only for a limited time, so the officer may have to extend it.",
-			strings.Join(trouble.Parts, ", ")), trouble.Owed
+		return fmt.Sprintf("Some or all members cannot vote now, because these are down or overloaded: %s. The poll waits for them only for a limited time, so the officer may have to extend it.",
+			trouble), trouble.Owed
 	}
 	if r.heldFor(s, nil) == boardapi.HeldForBacklog {
 		return "The closing time has passed, and members who were waiting are still being served.", nil
