@@ -14,8 +14,8 @@ import (
 )
 
 // paperPoll is closed, and has three marks. Online, its motion has one vote against and one left to the chair, which miss its quorum of 4.
-func paperPoll(t *testing.T, suite string) *poll {
-	p := electiontest.New(t, electiontest.Config{Version: 5, Suite: suite, Members: 8, Mixers: 2, Issuers: 1, Chairs: 1, Edit: func(m *election.Manifest) {
+func paperPoll(t *testing.T, version int, suite string) *poll {
+	p := electiontest.New(t, electiontest.Config{Version: version, Suite: suite, Members: 8, Mixers: 2, Issuers: 1, Chairs: 1, Edit: func(m *election.Manifest) {
 		electiontest.TakePaper(m)
 		m.Contests[2].Quorum = "50%"
 	}})
@@ -34,7 +34,7 @@ func threePapers() []election.Pile {
 
 func TestPaperIsCountedAndKeptApart(t *testing.T) {
 	t.Parallel()
-	p := paperPoll(t, election.TestSmall)
+	p := paperPoll(t, election.Version, election.TestSmall)
 	p.PostPapers(threePapers()...)
 	p.Post(&election.Unseal{})
 	p.Finish()
@@ -164,7 +164,7 @@ var sealedRecords = []recordCase{
 
 func TestSealedVectors(t *testing.T) {
 	checkVectors(t, "v5/paper-record.json", func() vectors {
-		base := paperPoll(t, election.Production)
+		base := paperPoll(t, 5, election.Production)
 		base.PostPapers(threePapers()...)
 		base.Post(&election.Unseal{})
 		return makeVectors(t, base, honest, sealedRecords)
@@ -173,7 +173,7 @@ func TestSealedVectors(t *testing.T) {
 
 func TestASealedRecordBlamesNobody(t *testing.T) {
 	t.Parallel()
-	p := paperPoll(t, election.TestSmall)
+	p := paperPoll(t, election.Version, election.TestSmall)
 	p.Mix()
 	if r := verify(t, p.Files()); r.Verdict != "unfinished" || r.Failure != nil || !strings.Contains(r.Error, "the paper ballots are not on the record") {
 		t.Errorf("%s: %s", r.Verdict, r.Error)
@@ -182,7 +182,7 @@ func TestASealedRecordBlamesNobody(t *testing.T) {
 
 func TestAFolderThatLacksAFileIsUnfinished(t *testing.T) {
 	t.Parallel()
-	p := paperPoll(t, election.TestSmall)
+	p := paperPoll(t, election.Version, election.TestSmall)
 	p.PostPapers(threePapers()...)
 	p.Post(&election.Unseal{})
 	p.Finish()

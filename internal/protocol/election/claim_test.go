@@ -12,8 +12,8 @@ import (
 )
 
 // tellChanges has members claim before and after a withdrawal and a correction.
-func tellChanges(t *testing.T, suite string) *story {
-	s := &story{Poll: electiontest.New(t, electiontest.Config{Version: 5, Suite: suite, Members: 4, Mixers: 2})}
+func tellChanges(t *testing.T, version int, suite string) *story {
+	s := &story{Poll: electiontest.New(t, electiontest.Config{Version: version, Suite: suite, Members: 4, Mixers: 2})}
 	s.Post(&election.Start{})
 	s.OpenStarted()
 	voters := s.NewVoters(3)
@@ -45,7 +45,7 @@ func tellChanges(t *testing.T, suite string) *story {
 func TestClaimVectors(t *testing.T) {
 	const name = "v5/claims.json"
 	if flag.Lookup("update").Value.String() == "true" {
-		s := tellChanges(t, election.Production)
+		s := tellChanges(t, 5, election.Production)
 		vectortest.Pin(t, vectorsDir+name, vectors{
 			About:    "As v2/log.json. The claims name the withdrawals and corrections before them.",
 			Manifest: string(s.Bytes), Election: s.ID, Fingerprint: s.Fingerprint(), Network: s.addressBook(),

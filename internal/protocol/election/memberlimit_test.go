@@ -10,10 +10,10 @@ import (
 )
 
 // tellMemberLimit has a registrar list more slots than the manifest allows, before and after a roll that fills it exactly.
-func tellMemberLimit(t *testing.T, suite string) *story {
+func tellMemberLimit(t *testing.T, version int, suite string) *story {
 	const members = 10
 	s := &story{Poll: electiontest.New(t, electiontest.Config{
-		Version: 5, Suite: suite, Members: members, Mixers: 1, Contests: []count.Contest{{ID: "merger", Rule: count.Motion}},
+		Version: version, Suite: suite, Members: members, Mixers: 1, Contests: []count.Contest{{ID: "merger", Rule: count.Motion}},
 		Edit: func(m *election.Manifest) { m.MemberLimit = members },
 	})}
 	rows := func(n int) election.Blob { return election.Blob{Rows: n, RowSize: s.RollRowSize()} }
@@ -25,10 +25,10 @@ func tellMemberLimit(t *testing.T, suite string) *story {
 	return s
 }
 
-func TestMemberLimit(t *testing.T) { tellMemberLimit(t, election.TestSmall) }
+func TestMemberLimit(t *testing.T) { tellMemberLimit(t, election.Version, election.TestSmall) }
 
 func writeMemberLimit(t *testing.T) {
-	s := tellMemberLimit(t, election.Production)
+	s := tellMemberLimit(t, 5, election.Production)
 	vectortest.Pin(t, vectorsDir+"v5/member-limit.json", vectors{
 		About:    "As v2/log.json, for a manifest that limits its roll.",
 		Manifest: string(s.Bytes), Election: s.ID, Fingerprint: s.Fingerprint(),

@@ -103,7 +103,7 @@ func TestEveryByteOfEveryEntryCounts(t *testing.T) {
 	everyByteCounts(t, tellFederation(t, election.TestSmall))
 	everyByteCounts(t, tellVersion3(t, election.TestSmall))
 	everyByteCounts(t, tellVersion4(t, election.TestSmall, false))
-	everyByteCounts(t, tellChanges(t, election.TestSmall))
+	everyByteCounts(t, tellChanges(t, election.Version, election.TestSmall))
 }
 
 func everyByteCounts(t *testing.T, s *story) {

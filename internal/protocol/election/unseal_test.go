@@ -15,9 +15,9 @@ import (
 var pileOf = electiontest.Pile
 
 // sealedPoll is open, with a hold, paper ballots and a chair. Slot 0 has voted, slot 1 has only claimed, and slot 7 is struck.
-func sealedPoll(t *testing.T, suite string) *story {
+func sealedPoll(t *testing.T, version int, suite string) *story {
 	s := &story{Poll: electiontest.New(t, electiontest.Config{
-		Version: 5, Suite: suite, Members: 10, Mixers: 1, Issuers: 1, Replicas: 1, Chairs: 1,
+		Version: version, Suite: suite, Members: 10, Mixers: 1, Issuers: 1, Replicas: 1, Chairs: 1,
 		Classes: []election.ClassSpec{{ID: "a", Title: "A", Weight: 1}, {ID: "b", Title: "B", Weight: 1}},
 		Contests: []count.Contest{
 			{ID: "board", Rule: count.ScottishSTV, Seats: 1, Candidates: 3}, {ID: "audit", Rule: count.Approval, Seats: 2, Candidates: 3},
@@ -36,8 +36,8 @@ func sealedPoll(t *testing.T, suite string) *story {
 	return s
 }
 
-func tellSeal(t *testing.T, suite string) *story {
-	s := sealedPoll(t, suite)
+func tellSeal(t *testing.T, version int, suite string) *story {
+	s := sealedPoll(t, version, suite)
 	s.refuse("L3 a mark during the poll", election.TooEarly, &election.Marks{Number: 1, Slots: []int{2}})
 	s.refuse("L3 unseal during the poll", election.TooEarly, &election.Unseal{})
 	s.refuse("U9 a direction in no motion", election.Malformed, &election.Direction{Option: count.For})
@@ -116,7 +116,7 @@ func (s *story) tellPapers() {
 func TestSealVectors(t *testing.T) {
 	const name = "v5/unsealing.json"
 	if flag.Lookup("update").Value.String() == "true" {
-		s := tellSeal(t, election.Production)
+		s := tellSeal(t, 5, election.Production)
 		vectortest.Pin(t, vectorsDir+name, vectors{
 			About:    "As v2/log.json, for an election with a held result, paper ballots and a chair.",
 			Manifest: string(s.Bytes), Election: s.ID, Fingerprint: s.Fingerprint(),
@@ -148,7 +148,7 @@ func TestNoSealUnasked(t *testing.T) {
 
 // A mixer that restarts after the close has no roll, and saved its note at any time before the unsealing.
 func TestResumeUnderTheSeal(t *testing.T) {
-	s := tellSeal(t, election.TestSmall)
+	s := tellSeal(t, election.Version, election.TestSmall)
 	poll, _ := s.State.ClosedPoll()
 	resumed, err := election.Resume(s.Election, poll)
 	if err != nil || !resumed.Summary().Sealed || resumed.Summary().OnPaper != 0 {
@@ -166,7 +166,7 @@ func TestResumeUnderTheSeal(t *testing.T) {
 
 // A mixer that was down at the close saves its note only after the chair has directed at the meeting. The log then gives it that direction again.
 func TestResumeAfterALateDirection(t *testing.T) {
-	s := sealedPoll(t, election.TestSmall)
+	s := sealedPoll(t, election.Version, election.TestSmall)
 	s.Post(&election.Direction{Contest: 3, Option: count.Against})
 	s.Close()
 	s.Post(&election.Direction{Contest: 2, Option: count.For})
