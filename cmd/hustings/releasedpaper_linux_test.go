@@ -1,0 +1,94 @@
+package main
+
+import (
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/cookiejar"
+	"net/url"
+	"path/filepath"
+	"strings"
+	"testing"
+)
+
+// These tests finish a poll with paper that release 5.0.0 began. testdata/released/make-paper.sh says what it holds.
+
+const (
+	asFirst   = " --yes --keys registrar-1/keys --data registrar-1/roll"
+	asSecond  = " --yes --keys registrar-2/keys --data registrar-2/roll"
+	asOfficer = " --yes --keys officer-1/keys"
+)
+
+func resumePaperPoll(t *testing.T, state string) *oldPoll {
+	t.Parallel()
+	w := newWorld(t, "poll")
+	archive, err := filepath.Abs("testdata/released/paper5.tar.gz")
+	w.check(err)
+	w.run("", "tar --no-same-owner -xzf '"+archive+"'")
+	p := release{w, 5}.resume(state, "mixer-1", "mixer-2", "mixer-3")
+	p.await("the registrar", func() bool {
+		_, err := p.try("poll", "hustings roll list"+asFirst)
+		return err == nil
+	})
+	p.start("poll", "hustings roll desk --listen "+p.desk()+asFirst+" 2>>log &")
+	p.await("the desk", func() bool { return strings.Contains(p.get("http://"+p.desk()), "Sign in") })
+	return p
+}
+
+func (p *oldPoll) desk() string { return p.hosts["poll"] + ":21399" }
+
+// key has a clerk key papers from a number on, each with one cross.
+func (p *oldPoll) key(clerk string, first int, crosses ...int) {
+	jar, err := cookiejar.New(nil)
+	p.check(err)
+	browser := http.Client{Jar: jar, Transport: &http.Transport{DisableKeepAlives: true}}
+	send := func(path string, form url.Values) {
+		response, err := browser.PostForm("http://"+p.desk()+path, form)
+		p.check(err)
+		defer response.Body.Close()
+		if page, err := io.ReadAll(response.Body); err != nil || response.StatusCode != http.StatusOK {
+			p.Fatalf("%v: %s", err, page)
+		}
+	}
+	p.run("poll", "hustings roll desk add "+clerk+asFirst+" >password")
+	send("/sign-in", url.Values{"credential": {p.read("poll/password")}})
+	for i, cross := range crosses {
+		send("/papers", url.Values{"number": {fmt.Sprint(first + i)}, fmt.Sprint("m0.", cross): {"1"}})
+	}
+}
+
+// finishPapers signs for the desk's papers, and returns what the checker says.
+func (p *oldPoll) finishPapers() string {
+	p.run("poll", "hustings paper keyed --out all.csv"+asFirst)
+	p.run("poll", "hustings paper attest all.csv"+asFirst)
+	p.run("poll", "hustings paper attest all.csv"+asSecond)
+	p.run("poll", "hustings officer papers all.csv"+asOfficer)
+	return p.run("poll", "hustings verify --follow "+p.board)
+}
+
+func TestReleasedEnvelopesAndKeyedPapersAreAllCounted(t *testing.T) {
+	p := resumePaperPoll(t, "keyed")
+	p.refused("poll", "hustings paper attest papers.csv"+asFirst, "such as number 3")
+	p.key("Cat", 3, 3)
+	p.refused("poll", "hustings paper attest papers.csv"+asFirst, "5 at the desk of registrar:1")
+	p.run("poll", "hustings paper mark checked.csv --out second.csv"+asSecond)
+	p.run("poll", "hustings paper mark second.csv --out first.csv"+asFirst)
+	p.refused("poll", "hustings officer papers papers.csv"+asOfficer, "has not attested")
+	p.refused("poll", "hustings paper mark first.csv --out last.csv --counted 6"+asSecond, "know of only 5")
+	p.contains(p.run("poll", "hustings paper mark first.csv --out last.csv --counted 5"+asSecond), "Envelopes to open: 4. To set aside unopened: 1.")
+	p.key("Cat", 4, 2)
+	p.key("Dan", 4, 2)
+	p.contains(p.finishPapers(), "3  Bo", "1  Ada", "1  Cy", "Verified")
+}
+
+func TestReleasedPracticeKeyingDoesNotCount(t *testing.T) {
+	p := resumePaperPoll(t, "closed")
+	p.run("poll", "hustings roll accept-copy"+asFirst)
+	p.refused("poll", "hustings paper mark --out first.csv"+asFirst, "paper numbered")
+	p.run("poll", "hustings paper numbered 4"+asFirst)
+	p.run("poll", "hustings paper mark --out first.csv"+asFirst)
+	p.run("poll", "hustings paper mark first.csv --out last.csv"+asSecond)
+	p.key("Cat", 1, 2, 2, 3)
+	p.key("Dan", 1, 2, 2, 3)
+	p.contains(p.finishPapers(), "2  Bo", "1  Ada", "1  Cy", "Verified")
+}
