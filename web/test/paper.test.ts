@@ -256,13 +256,25 @@ test("a held result appears on the board page by itself, though the club restart
   await held.vote("m1", "--mark", "board=3");
   await held.officer("stop");
   const board = await visit(`${held.url}/board`);
+  // On a slow machine the time may have come already, so the next test checks what is said before it.
+  await held.restart(undefined, "");
+  await board.getByText("Elected").first().waitFor();
+  assert.ok(Date.now() >= meeting, "the result came early");
+  await shows(board, "resultSigned");
+  assert.match(await text(board), /Elected Cedar/);
+});
+
+test("the board page and the club say that a result is held, also after a restart", async (t) => {
+  const file = ELECTION.replace(/^closes = .*/m, `$&\nhold_result_until = "${day(4)}"`).replace(/\[paper]\n.*/, "");
+  const held = await startClub({ "election.toml": file, "members.csv": members });
+  t.after(() => held.stop());
+  await held.vote("m1", "--mark", "board=3");
+  await held.officer("stop");
+  const board = await visit(`${held.url}/board`);
   await board.getByText(/The result is held until .* Only whoever runs/).waitFor();
   await held.says("The result is held");
   await held.restart(undefined, "The result is held");
-  await setTimeout(meeting - 1000 - Date.now());
   assert.doesNotMatch(await text(board), /Elected/);
-  await shows(board, "resultSigned");
-  assert.match(await text(board), /Elected Cedar/);
 });
 
 test("the board page explains voting past the closing time, and shows no hold that an extension has overtaken", async (t) => {
