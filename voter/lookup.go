@@ -193,6 +193,22 @@ func (c *Client) CheckCodes(ctx context.Context, codes []Code) error {
 	return err
 }
 
+// TakesPaper reports whether members may return a paper ballot.
+func (c *Client) TakesPaper() bool { return c.e.TakesPaper() }
+
+// HasPaper reports whether every registrar has marked a roll slot for a paper ballot, which they do only after the close.
+// The request does not name the slot.
+func (c *Client) HasPaper(ctx context.Context, slot int) (bool, error) {
+	if !c.e.TakesPaper() {
+		return false, nil
+	}
+	entries, err := c.board.AllEntries(ctx, election.KindMarks)
+	if err != nil {
+		return false, fmt.Errorf("look for a paper ballot: %w", err)
+	}
+	return c.e.NewPaperTrail(entries).IsMarked(slot), nil
+}
+
 // FindClaim returns the receipt for a roll slot's claim. Nothing can prove that
 // there is none, so it returns nil only if a majority of groups say so and no
 // other shows one.

@@ -20,7 +20,7 @@ func TestABureausPapers(t *testing.T) {
 	e.open()
 	envelopes := "Envelope;Code 1;Code 2\r\n"
 	for member := range 2 {
-		envelopes += fmt.Sprintf("%d;%s;%s\r\n", member+1, e.returnCode(first, member), e.returnCode(second, member))
+		envelopes += fmt.Sprintf("%d;%s;%s\r\n", member+1, e.printed(first, member, "return_code"), e.printed(second, member, "return_code"))
 	}
 	e.write(first+"/bureau.csv", envelopes)
 	for _, machine := range []string{officer, first, second} {
@@ -28,6 +28,9 @@ func TestABureausPapers(t *testing.T) {
 		e.write(machine+"/stuffed.csv", "paper number,rules\n1,chair\n2,against\n")
 		e.write(machine+"/board.blt", "3 2\n1 3 1 0\n0\n\"First Nominee\"\n\"Second Nominee\"\n\"Third Nominee\"\n\"Board\"\n")
 	}
+
+	check := fmt.Sprintf("hustings vote --check --board %s --election $FINGERPRINT --dir . --code %s --code %s", e.replica(), e.printed(first, 1, "code"), e.printed(second, 1, "code"))
+	e.contains(e.run("voter1", check), "no paper ballot in your name")
 
 	e.vote("'the chair decides'")
 	e.run(officer, "hustings officer stop --yes")
@@ -47,6 +50,7 @@ func TestABureausPapers(t *testing.T) {
 	e.refused(officer, "hustings officer papers"+files, "registrar:2")
 	e.run(second, "hustings paper attest"+files)
 	e.run(officer, "hustings officer papers"+files)
+	e.contains(e.run("voter1", check), "A paper ballot came back in your name")
 	e.contains(e.run(officer, "hustings results --follow "+e.replica()), "Elected: Third Nominee", "The motion is carried", "Verified", "Members left 2 votes to the chair")
 }
 
@@ -70,10 +74,10 @@ func TestPapersWaitForTheMeeting(t *testing.T) {
 	c.refused("club", "hustings verify "+c.url(), "still sealed")
 }
 
-// returnCode reads one from the file that a registrar would give a printer.
-func (e *trio) returnCode(machine string, member int) string {
-	e.run(machine, fmt.Sprintf("hustings roll export --yes --member %05d --out printer%[1]d; cp printer%[1]d/*.csv printer.csv", member))
+// printed reads a cell from the file that a registrar would give a printer.
+func (e *trio) printed(machine string, member int, column string) string {
+	e.run(machine, fmt.Sprintf("hustings roll export --yes --member %05d --out %[2]s%[1]d; cp %[2]s%[1]d/*.csv printer.csv", member, column))
 	rows, err := csv.NewReader(strings.NewReader(strings.TrimPrefix(e.read(machine+"/printer.csv"), "\ufeff"))).ReadAll()
 	e.check(err)
-	return rows[1][slices.Index(rows[0], "return_code")]
+	return rows[1][slices.Index(rows[0], column)]
 }

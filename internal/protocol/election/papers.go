@@ -244,6 +244,16 @@ func (t PaperTrail) Marked() int { return t.s.marks.total }
 // Attested returns what a registrar's attestation names, if one stands.
 func (t PaperTrail) Attested(registrar int) Hash { return t.s.paper.attested[registrar] }
 
+// IsMarked reports whether every registrar has listed a slot.
+func (t PaperTrail) IsMarked(slot int) bool {
+	for i := range t.s.e.Registrars {
+		if !t.s.marks.hasListed(i, slot) {
+			return false
+		}
+	}
+	return true
+}
+
 // ClassMarks is the number of marked slots in the class at an index.
 func (t PaperTrail) ClassMarks(class int) int { return t.s.marks.inClass[class] }
 

@@ -90,7 +90,7 @@ func (m *Marking) judge(t *trail) {
 		*v = v.with(self, "")
 		at, hasOpened := opened[found.Slot]
 		switch {
-		case found.refusal != nil && t.listings[found.Slot].has(self) && !t.isMarked(found.Slot):
+		case found.refusal != nil && t.listings[found.Slot].has(self) && !t.IsMarked(found.Slot):
 			v.Checks[self] = found.refusal.Error() + thoughListed
 		case found.refusal != nil:
 			v.Checks[self] = found.refusal.Error()
@@ -128,7 +128,7 @@ func (m *Marking) pick(t *trail) map[int]int {
 	for i, found := range slices.Backward(m.findings) {
 		switch v := m.gathered[i]; {
 		case found.refusal != nil:
-		case t.isMarked(found.Slot) && v.Action() == Open:
+		case t.IsMarked(found.Slot) && v.Action() == Open:
 			open[found.Slot] = i
 		case t.picks(self, found.Slot) && v.with(self, accepted).Action() == Open:
 			picked[found.Slot] = i

@@ -25,7 +25,7 @@ type Books struct {
 // A registrar need not hear what became of one that it has announced: the others cannot attest until they have seen that one.
 func (t *trail) undecided(envelopes []Envelope) (names []string) {
 	for _, v := range envelopes {
-		if _, slot := v.spelling(t.e); v.Action() != SetAside && !t.isMarked(slot) && !v.Announced {
+		if _, slot := v.spelling(t.e); v.Action() != SetAside && !t.IsMarked(slot) && !v.Announced {
 			names = append(names, v.name())
 		}
 	}
@@ -50,7 +50,7 @@ func (t *trail) checkEnvelopes(self int, envelopes []Envelope) error {
 	for registrar := range t.e.Registrars {
 		unseen := 0
 		for slot, listing := range t.listings {
-			if listing.has(registrar) && !t.isMarked(slot) && !seen[slot].has(registrar) {
+			if listing.has(registrar) && !t.IsMarked(slot) && !seen[slot].has(registrar) {
 				unseen++
 			}
 		}

@@ -44,8 +44,6 @@ func (l listing) with(registrar int) listing {
 
 func (t *trail) isMark(l listing) bool { return int(l.by) == 1<<len(t.e.Registrars)-1 }
 
-func (t *trail) isMarked(slot int) bool { return t.isMark(t.listings[slot]) }
-
 func registrarAt(index int) election.Party {
 	return election.Party{Role: election.Registrar, Index: index}
 }
@@ -105,7 +103,7 @@ func CheckInTime(ctx context.Context, id *node.Identity, slot int) error {
 		return err
 	case t.published:
 		return ErrPublished
-	case t.isMarked(slot):
+	case t.IsMarked(slot):
 		return ErrMarked
 	}
 	return nil
