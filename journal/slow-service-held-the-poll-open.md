@@ -13,3 +13,16 @@
 **Tests.** `TestSlowAnswersAreToldApartFromNone`, `TestTheLastCallWaitsForThoseWhoAreWaitingAndNotForNewcomers`.
 
 **Cost.** A crowd of more than ten times what the nodes can take, or one that needs over an hour, is now cut off unless the officer extends the poll.
+
+## Measured
+
+A rehearsal sent 700 voters a second for 20 s to twenty nodes on two cores, which served about 280 a second. All who were in time got a receipt, the last after 39 s, and no replica counted an outage.
+
+At 200 voters a second on five shared cores, this round's fixes to the board cost a voter nothing that two runs of each build could show. The newer build also has the round's other fixes.
+
+| measure | b317e9f4 | da7790a0 |
+| --- | --- | --- |
+| median wait, ms | 217, 256 | 249, 191 |
+| p99, ms | 385, 585 | 492, 375 |
+| processor ms for each voter, over all nodes | 15.1, 15.4 | 15.3, 15.4 |
+| kB for a new device | 107, 107 | 109, 110 |
