@@ -140,6 +140,12 @@ func TestATypedPaperOutlastsASignIn(t *testing.T) {
 		"not saved yet", `name="number" inputmode="numeric" value="2"`, `name="m0.3" inputmode="numeric" value="1"`)
 }
 
+func TestAnotherClassKeepsTheMarks(t *testing.T) {
+	p, ann, _ := markedPoll(t)
+	wantText(t, ann.key(1, 3, "to-class", ""), `name="m0.3" inputmode="numeric" value="1"`)
+	p.first.wantKeyed("")
+}
+
 func TestARepeatedEnvelopeFormRepeatsItsAnswer(t *testing.T) {
 	p := newPaperPoll(t)
 	ann, codes := p.first.signIn(p.first.openDesk(), "Ann"), p.slips("m0")

@@ -80,8 +80,8 @@ func TestAMendedEnvelopeIsCheckedAgain(t *testing.T) {
 	if got := mended[0].Action(); got != paper.Wait {
 		t.Errorf("the mended envelope's action is %q", got)
 	}
-	p.wantActions(mended, paper.Open)
-	_, err := p.first.MarkEnvelopes(t.Context(), last)
+	p.wantActions(p.second.mark(nil), paper.Open) // That file still has the slip.
+	_, err := p.first.MarkEnvelopes(t.Context(), p.bureauFile(mistyped(good)))
 	wantError(t, err, `envelope "B1" was checked with the codes `+good[0])
 }
 

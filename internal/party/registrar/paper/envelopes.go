@@ -85,6 +85,11 @@ func (v Envelope) spelling(e *election.Election) (codes string, slot int) {
 	return Spell(e, parsed), parsed[0].Slot
 }
 
+func (v Envelope) isMistyped(e *election.Election) bool {
+	_, slot := v.spelling(e)
+	return slot < 0
+}
+
 // Spell writes an envelope's codes with spaces between them.
 func Spell(e *election.Election, codes []Code) string {
 	var spelt []string
@@ -125,6 +130,8 @@ func Gather(e *election.Election, register, filed, recorded []Envelope) ([]Envel
 			all = append(all, row)
 		case sameCodes(e, all[at], row):
 			all[at].learn(row)
+		case row.Action() == SetAside && row.isMistyped(e) && !all[at].isMistyped(e):
+			// The registrar who wrote the row has yet to hear that it was mended.
 		default:
 			replaced = append(replaced, all[at])
 			all[at] = row
