@@ -34,11 +34,15 @@ func (b *Book) Reconcile(ctx context.Context, batch *paper.Batch) (*paper.Return
 	if err != nil {
 		return nil, err
 	}
+	register, err := b.register()
+	if err != nil {
+		return nil, err
+	}
 	keyed, err := b.KeyedPapers()
 	if err != nil {
 		return nil, err
 	}
-	return paper.NewReturn(ctx, b.id, batch, &paper.Books{Envelopes: envelopes, Keyed: keyed})
+	return paper.NewReturn(ctx, b.id, batch, &paper.Books{Register: register, Envelopes: envelopes, Keyed: keyed})
 }
 
 // Attest reconciles some papers, and puts the registrar's word for them on the log.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 
+	"hustings/internal/party/registrar/paper"
 	"hustings/internal/party/registrar/store"
 	"hustings/internal/protocol/election"
 )
@@ -19,6 +20,9 @@ func (b *Book) NoteReissueBegun(id string) error {
 	}
 	return nil
 }
+
+// SaveRegister is the step of MarkEnvelopes that comes before the marks.
+func (b *Book) SaveRegister(envelopes []paper.Envelope) error { return b.saveRegister(envelopes) }
 
 // HasRead reports whether the book's view of the board accounts for an entry.
 func (b *Book) HasRead(index int64) bool { return b.view().Read > index }

@@ -31,6 +31,14 @@ func (b *Book) allEnvelopes(filed []paper.Envelope) ([]paper.Envelope, error) {
 	if err != nil {
 		return nil, err
 	}
+	register, err := b.register()
+	if err != nil {
+		return nil, err
+	}
+	return paper.Gather(b.id.Election, register, filed, recorded)
+}
+
+func (b *Book) register() ([]paper.Envelope, error) {
 	rows, err := b.db.Register()
 	if err != nil {
 		return nil, err
@@ -41,7 +49,7 @@ func (b *Book) allEnvelopes(filed []paper.Envelope) ([]paper.Envelope, error) {
 			return nil, err
 		}
 	}
-	return paper.Gather(b.id.Election, register, filed, recorded)
+	return register, nil
 }
 
 func (b *Book) saveRegister(envelopes []paper.Envelope) error {

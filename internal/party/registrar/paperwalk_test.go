@@ -316,14 +316,15 @@ func (w *countingRoom) prepare() {
 		if err == nil {
 			err = w.second.Attest(w.t.Context(), w.batchOf(newest(w.paperFiles)))
 		}
-		switch {
-		case err == nil:
+		if err == nil {
 			return
-		case strings.Contains(err.Error(), "'hustings paper mark' on the last envelope file"):
+		}
+		if strings.Contains(err.Error(), "run 'hustings paper mark'") {
 			for _, o := range []*office{w.first, w.second, w.first} {
 				w.obey(o.mark(newest(w.envelopeFiles)))
 			}
-		case regexp.MustCompile("yet to agree|Key any paper|paper keyed").MatchString(err.Error()):
+		}
+		if regexp.MustCompile("yet to agree|Key any paper|paper keyed").MatchString(err.Error()) {
 			for i, vote := range w.votes {
 				for _, clerk := range []int{0, 1, 0} {
 					w.key(clerk, i+1, vote)

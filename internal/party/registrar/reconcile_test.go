@@ -71,6 +71,21 @@ func TestTheLastRegistrarIsGivenAnOldFile(t *testing.T) {
 	p.attest(p.votesFor(1, 2))
 }
 
+// The last registrar's command is killed once its marks are on the log, so nobody is told to open the envelope.
+func TestAKilledMarkingLeavesNoEnvelopeToPassForEmpty(t *testing.T) {
+	p := newPaperPoll(t)
+	ctx, good := t.Context(), p.slips("m0")
+	p.Close()
+	filed := p.first.mark(p.bureauFile(good))
+	check(p.second.SaveRegister(filed))
+	check(must(p.second.CheckEnvelopes(ctx, filed)).Post(ctx))
+	none := p.votesFor()
+	none.Missing.Unplaced = 1
+	wantError(t, p.second.Attest(ctx, none), "has yet to say whether envelope B1 is opened")
+	p.wantActions(nil, paper.Open)
+	p.attest(p.votesFor(1))
+}
+
 func TestAMendedEnvelopeIsCheckedAgain(t *testing.T) {
 	p := newPaperPoll(t)
 	good := p.slips("m0")

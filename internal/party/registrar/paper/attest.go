@@ -37,7 +37,7 @@ func NewReturn(ctx context.Context, id *node.Identity, b *Batch, books *Books) (
 		return nil, fmt.Errorf("%w, and these are others", ErrPublished)
 	}
 	if books != nil && !t.published {
-		if err := cmp.Or(t.checkEnvelopes(id.Self.Index, books.Envelopes), b.checkKeyed(books.Keyed)); err != nil {
+		if err := cmp.Or(t.checkPicks(id.Self.Index, books.Register), t.checkEnvelopes(id.Self.Index, books.Envelopes), b.checkKeyed(books.Keyed)); err != nil {
 			return nil, err
 		}
 	}

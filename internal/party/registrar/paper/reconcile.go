@@ -14,11 +14,14 @@ import (
 
 // This file holds what must agree before anybody signs: the envelopes with the marks, the marks with the papers, and the papers with the desk.
 
+const cure = "run 'hustings paper mark' on the last envelope file, and pass its own file from registrar to registrar until no row says 'wait'"
+
 // Books is what a registrar knows of the paper ballots.
 type Books struct {
-	// Envelopes holds those of its register and its desk, and Keyed the papers on which its clerks agree.
-	Envelopes []Envelope
-	Keyed     []Paper
+	// Envelopes holds those of its Register and of its desk.
+	Register, Envelopes []Envelope
+	// Keyed holds the papers on which its clerks agree.
+	Keyed []Paper
 }
 
 // undecided names the envelopes of a register that are neither opened nor set aside.
@@ -32,9 +35,18 @@ func (t *trail) undecided(envelopes []Envelope) (names []string) {
 	return names
 }
 
+// checkPicks fails if a registrar's command ended between completing a mark and picking its envelope.
+func (t *trail) checkPicks(self int, register []Envelope) error {
+	for _, v := range register {
+		if _, slot := v.spelling(t.e); v.Action() == Wait && t.IsMarked(slot) && t.picks(self, slot) {
+			return fmt.Errorf("%s has yet to say whether envelope %.60s is opened: %s", registrarAt(self), v.name(), cure)
+		}
+	}
+	return nil
+}
+
 // checkEnvelopes fails if a registrar's register, or the log, shows an envelope that is undecided.
 func (t *trail) checkEnvelopes(self int, envelopes []Envelope) error {
-	const cure = "run 'hustings paper mark' on the last envelope file, and pass its own file from registrar to registrar until no row says 'wait'"
 	if waiting := t.undecided(envelopes); len(waiting) > 0 {
 		return fmt.Errorf("%s knows of %s neither opened nor set aside (%s): %s", registrarAt(self), count.Plural(len(waiting), "envelope"), some(waiting), cure)
 	}
@@ -133,6 +145,7 @@ func (t *trail) checkPapers(b *Batch) error {
 	}
 	if len(faults) > 0 {
 		return errors.New(strings.Join(faults, "\n") + "\nGive every file, and see that no paper is given twice. Key any paper that is lacking, and give a contest whose sheet did not come as blank. " +
+			"To see that every envelope was opened, have each registrar run 'hustings paper mark' again. " +
 			"If some envelopes held no paper at all, say how many with --missing N, or with --missing CLASS=N for each class")
 	}
 	if left > 0 {
