@@ -15,10 +15,13 @@ import (
 	"testing/synctest"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
 	"hustings/internal/server/admission"
 	"hustings/internal/server/node"
+	"hustings/internal/testkit/bugtest"
 	"hustings/internal/testkit/electiontest"
 	"hustings/internal/transport/boardapi"
 	"hustings/internal/util/wait"
@@ -199,6 +202,34 @@ func TestANodeUnderACrowdTakesOnlyWhatItCanFinish(t *testing.T) {
 		}
 		if got := served.Load() / 5; got < limit*9/10 {
 			t.Errorf("%d voters a second were served in good time, and the board could serve %d", got, limit)
+		}
+	})
+}
+
+// The node serves 200 a second, and 600 newcomers keep coming. Those of one second try once more, half a minute later.
+func TestThoseWhoWereTurnedAwayGoBeforeNewcomers(t *testing.T) {
+	bugtest.Expect(t, "journal/newcomers-overtake.md", "were turned away again")
+	synctest.Test(t, func(t *testing.T) {
+		const limit, crowd = 200, 600
+		board := rate.NewLimiter(limit, 1)
+		d := newHandler(t, board.Wait)
+		var again atomic.Int64
+		var wg sync.WaitGroup
+		for slot := range 45 * crowd {
+			time.Sleep(time.Second / crowd)
+			wg.Go(func() {
+				if d.sendClaim(slot).Code == http.StatusOK || slot/crowd != 10 {
+					return
+				}
+				time.Sleep(30 * time.Second)
+				if d.sendClaim(slot).Code != http.StatusOK {
+					again.Add(1)
+				}
+			})
+		}
+		wg.Wait()
+		if again.Load() > 0 {
+			t.Errorf("%d members were turned away again, while newcomers were served", again.Load())
 		}
 	})
 }
