@@ -11,3 +11,5 @@
 **Test.** `TestAnOldConnectionDoesNotHideThatNoNewOneIsTaken`.
 
 **Cost.** Each issuer and intake node does two or three more handshakes a second.
+
+A tester of this fix, a model, found that I had made the same mistake in the new looks at the page's hosts and at sign-in. Each look now takes a new connection, and `TestEachLookAtAPageTakesANewConnection` failed without that.

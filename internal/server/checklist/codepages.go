@@ -61,6 +61,7 @@ func CheckAnswers(ctx context.Context, url string) error {
 	if err != nil {
 		return err
 	}
+	request.Close = true // An expired certificate or a firewall would spare a connection that is kept.
 	response, err := remote.Direct.Do(request)
 	if err != nil {
 		return err

@@ -1,6 +1,7 @@
 package checklist
 
 import (
+	"errors"
 	"net/http"
 	"net/http/httptest"
 	"strings"
@@ -39,4 +40,17 @@ func TestTheWatchSeesSignInFail(t *testing.T) {
 	want(http.StatusSeeOther, "is over")
 	portal.Close()
 	want(http.StatusSeeOther, "check the portal")
+}
+
+// An expired certificate or a firewall would spare an old connection.
+func TestEachLookAtAPageTakesANewConnection(t *testing.T) {
+	callers := make(chan string, 2)
+	page := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { callers <- r.RemoteAddr }))
+	defer page.Close()
+	if err := errors.Join(CheckAnswers(t.Context(), page.URL), CheckAnswers(t.Context(), page.URL)); err != nil {
+		t.Fatal(err)
+	}
+	if first, second := <-callers, <-callers; first == second {
+		t.Error("both looks came on one connection")
+	}
 }
