@@ -234,6 +234,14 @@ func TestARestoredClubWaitsForItsOperator(t *testing.T) {
 	c.vote(3)
 }
 
+func TestAUsualYesDoesNotEndAPause(t *testing.T) {
+	c := startPlainClub(t, 3, true, "Leave this running")
+	c.keepCopy()
+	c.pauseOnCopy()
+	c.unconfirmed = false
+	c.restart("The club is paused")
+}
+
 // One copy is restored twice. The credential and the return code that the first restore gave out are void after the second.
 func TestTwoRestoresOfOneCopyShareNothing(t *testing.T) {
 	c := newPlainClub(t, 3, true)

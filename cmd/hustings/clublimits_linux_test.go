@@ -66,7 +66,16 @@ func (c *plainClub) wantNoSecondCount() {
 	c.contains(c.read("said"), "already has a result")
 }
 
-func TestACopyDecryptsNoSecondList(t *testing.T) { putBackAfterTheResult(t).wantNoSecondCount() }
+// The refusal comes before the copy's log is read, so it holds in every phase, and it leaves the anchor as it was.
+func TestACopyDecryptsNoSecondList(t *testing.T) {
+	const anchor = "cat state/hustings/clubs/*/anchor.json"
+	c := putBackAfterTheResult(t)
+	before := c.run("", anchor)
+	c.wantNoSecondCount()
+	if c.run("", anchor) != before {
+		t.Error("the copy that was refused has changed the anchor")
+	}
+}
 
 func TestACopyOnANewMachineDecryptsNoSecondList(t *testing.T) {
 	bugtest.Expect(t, "journal/a-club-without-its-anchor.md", "towards a second result")

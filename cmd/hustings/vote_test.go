@@ -124,7 +124,7 @@ func TestVoterCommands(t *testing.T) {
 		manifest := term.write("manifest", string(poll.Bytes))
 		check := func(path string) transcript { return term.run(newReceiptCommand(), "", path, "--manifest", manifest) }
 		term.find(check(saved.Receipt).stdout, saved.Fingerprint)
-		term.find(check(saved.Receipt).stderr, "none of the file's other words")
+		term.find(check(saved.Receipt).stderr, "not the file's date or any of its other words")
 		if file, err := os.ReadFile(saved.Receipt); !strings.Contains(string(file), "Ballot reference: "+saved.Fingerprint) {
 			t.Errorf("the receipt lacks the ballot's fingerprint: %v\n%s", err, file)
 		}

@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
@@ -45,8 +46,8 @@ type custody struct {
 	Note string `json:"checkpoint,omitempty"`
 	// Risks, in an anchor, lists the risks that were accepted. A copy of the folder from before them has no word of them.
 	Risks []election.Risk `json:"risks,omitempty"`
-	// Birthmark, in an anchor, is that of the folder in which it was written.
-	Birthmark string `json:"birthmark,omitempty"`
+	// Born, in an anchor, is the time of birth of the very file that was written.
+	Born time.Time `json:"born,omitzero"`
 
 	checkpoint record.Checkpoint
 }
@@ -95,8 +96,6 @@ type anchor struct {
 	path string
 	// damage is why the file counts as absent, if it exists.
 	damage error
-	// here is the birthmark of the folder that holds the file, if the system gives one.
-	here string
 }
 
 // openAnchor opens the anchor of the election in a folder, or makes room for one. chosen is the operator's place for anchors, if any.
@@ -134,19 +133,31 @@ func openAnchor(dir, chosen string, e *election.Election) (*anchor, error) {
 // read loads the anchor. In a place that the operator has not chosen, a copy of an anchor shows nothing: it
 // may have gone back with the club's folder, as in a copy of a home folder or of a container's volume.
 func (a *anchor) read(e *election.Election, chosen bool) (err error) {
-	a.here, err = birthmark(filepath.Dir(a.path))
-	if err != nil {
-		return err
-	}
 	a.custody, err = readCustody(a.path, e)
 	if errors.Is(err, errDamaged) {
 		a.damage = err
 		return nil
 	}
-	if !chosen && a.here != "" && a.Birthmark != "" && a.Birthmark != a.here {
+	if err != nil || chosen || a.State == absent {
+		return err
+	}
+	isCopy, err := a.isCopy()
+	if isCopy {
 		a.damage = fmt.Errorf("its anchor, %s, is itself a copy", a.path)
 	}
 	return err
+}
+
+func (a *anchor) isCopy() (bool, error) {
+	born, errBirth := birthOf(a.path)
+	file, errFile := os.Stat(a.path)
+	if err := errors.Join(errBirth, errFile); err != nil || born.IsZero() {
+		return false, err
+	}
+	if a.Born.IsZero() { // Release 5 noted none. A backup keeps the time of writing, which is then before the birth.
+		return file.ModTime().Before(born), nil
+	}
+	return !a.Born.Equal(born), nil
 }
 
 // anchorPlaces lists where a folder's anchor may be, best first. The user's state folder is not copied with a club's, whereas
@@ -192,8 +203,12 @@ func within(dir, path string) bool {
 }
 
 func (a *anchor) set(state custodyState, c record.Checkpoint) error {
-	next := custody{State: state, Note: string(c.Note), Risks: a.Risks, Birthmark: a.here}
-	if err := next.write(a.path); err != nil {
+	next := custody{Version: custodyVersion, State: state, Note: string(c.Note), Risks: a.Risks}
+	err := durable.WriteStream(a.path, 0o600, func(file io.Writer) (err error) {
+		next.Born, err = birthOf(file.(*os.File).Name())
+		return errors.Join(err, json.NewEncoder(file).Encode(next))
+	})
+	if err != nil {
 		return fmt.Errorf("the club gives no receipt that its anchor does not cover: %w", err)
 	}
 	a.State = state

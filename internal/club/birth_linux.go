@@ -2,18 +2,18 @@ package club
 
 import (
 	"errors"
-	"fmt"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
 
-// birthmark returns something that a folder keeps for life, and that no copy of its files has.
-func birthmark(dir string) (string, error) {
+// birthOf returns when a file was made, which no copy of it keeps. It is zero if the system does not say.
+func birthOf(path string) (time.Time, error) {
 	var stat unix.Statx_t
-	err := unix.Statx(unix.AT_FDCWD, dir, 0, unix.STATX_BTIME, &stat)
+	err := unix.Statx(unix.AT_FDCWD, path, 0, unix.STATX_BTIME, &stat)
 	// An old kernel or a container's filter lacks the call, and some file systems lack the time.
 	if errors.Is(err, unix.ENOSYS) || errors.Is(err, unix.EPERM) || err == nil && stat.Mask&unix.STATX_BTIME == 0 {
-		return "", nil
+		return time.Time{}, nil
 	}
-	return fmt.Sprintf("%d.%09d", stat.Btime.Sec, stat.Btime.Nsec), err
+	return time.Unix(stat.Btime.Sec, int64(stat.Btime.Nsec)), err
 }

@@ -2,5 +2,7 @@
 
 package club
 
-// birthmark returns nothing, since the tools that copy a folder here also copy its time of birth.
-func birthmark(string) (string, error) { return "", nil }
+import "time"
+
+// birthOf returns zero, since the tools that copy a file here also copy its time of birth.
+func birthOf(string) (time.Time, error) { return time.Time{}, nil }

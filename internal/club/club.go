@@ -130,6 +130,8 @@ type club struct {
 	anchor *anchor
 	// paused says that only the replica runs, as restore.go explains.
 	paused bool
+	// waivesPause says that this very start has accepted a copy with --yes. A later start's usual --yes says nothing of the pause.
+	waivesPause bool
 	// codePage is nil unless members can ask for their code again.
 	codePage *codepage.Page
 	// front is the node whose public listener members reach.

@@ -96,6 +96,12 @@ func (c *club) recallRisks() error {
 
 // acceptCopy goes on from a folder that may lack saved ballots. The duties are written first, so that no crash can skip them.
 func (c *club) acceptCopy() error {
+	if c.anchor.damage == nil && c.stake().N < c.anchor.checkpoint.N {
+		if err := c.anchor.checkNoResult(); err != nil {
+			return err
+		}
+	}
+	c.waivesPause = c.Yes
 	if err := changeDuties(c.Dir, oweAll); err != nil {
 		return err
 	}

@@ -82,7 +82,7 @@ func (c *club) settle(ctx context.Context, owed duties) error {
 		return fmt.Errorf("%s is from before the roll was approved, so it cannot know whose any code is. Hold a new election in an empty folder, "+
 			"and tell the members that any earlier codes are void", c.Dir)
 	}
-	if poll.Phase < election.Mixing {
+	if poll.Phase < election.Final {
 		if err := c.anchor.checkNoResult(); err != nil {
 			return err
 		}
@@ -124,7 +124,7 @@ func (c *club) replaceKeys(ctx context.Context, phase election.Phase) (err error
 func (c *club) awaitOperator(ctx context.Context, poll election.Summary) error {
 	followsList := poll.Phase > election.Voting || c.followList(ctx, poll.Phase)
 	closesSoon := awaitsDeadline(poll) && time.Until(time.Unix(poll.Deadline, 0)) < leastTimeLeft
-	if poll.Phase == election.Final || c.Yes && followsList && !closesSoon {
+	if poll.Phase == election.Final || c.waivesPause && followsList && !closesSoon {
 		return changeDuties(c.Dir, func(d *duties) { d.Settlement = false })
 	}
 	c.Say("The club is paused: nobody can vote, no code goes out, and the poll does not close.\n%s\n"+
