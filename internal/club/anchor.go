@@ -55,6 +55,9 @@ type custody struct {
 // errDamaged marks a custody that cannot be understood.
 var errDamaged = errors.New("is damaged")
 
+// errCopy marks an anchor that may have gone back with its club.
+var errCopy = errors.New("is itself a copy")
+
 func readCustody(path string, e *election.Election) (c custody, err error) {
 	data, err := durable.ReadFile(path, maxCustodySize)
 	if errors.Is(err, fs.ErrNotExist) {
@@ -143,7 +146,7 @@ func (a *anchor) read(e *election.Election, chosen bool) (err error) {
 	}
 	isCopy, err := a.isCopy()
 	if isCopy {
-		a.damage = fmt.Errorf("its anchor, %s, is itself a copy", a.path)
+		a.damage = fmt.Errorf("its anchor, %s, %w", a.path, errCopy)
 	}
 	return err
 }

@@ -54,6 +54,8 @@ func (c *club) takeCustody() error {
 	}
 	a := c.anchor
 	switch {
+	case errors.Is(a.damage, errCopy) && a.Born.IsZero() && a.State == held && mark.State == held: // Release 5 could be moved in that way.
+		return c.takeWord(a.damage.Error(), a.checkpoint)
 	case a.damage != nil:
 		return c.doubt(a.damage.Error())
 	case mark.State == copied:
