@@ -18,8 +18,8 @@ func TestReleasedClubFinishes(t *testing.T) {
 			c.public = fmt.Sprint("http://127.0.0.1:2140", version)
 			archive, err := filepath.Abs(fmt.Sprintf("testdata/released/club%d.tar.gz", version))
 			c.check(err)
-			c.run("", "tar --no-same-owner -xzf '"+archive+"'")
-			c.unconfirmed = version >= 5 // An anchor leaves nothing to ask.
+			c.run("", "tar --touch --no-same-owner -xzf '"+archive+"'")
+			c.unconfirmed = version >= 5 // With --touch the anchor is as an upgrade finds it, which leaves nothing to ask.
 			c.restart("Leave this running")
 			c.finishOldClub(strings.Fields(c.read("codes.txt")))
 		})
