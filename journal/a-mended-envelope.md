@@ -6,7 +6,7 @@
 
 **Cause.** The other registrar's refusal stayed in its cell, though it was about other codes.
 
-**Fix.** Each row has a stamp, a short hash of its number, codes and checks. A row that does not match its stamp loses its checks. So does every row of a file from 5.0.0.
+**Fix.** Each row has a stamp, a short hash of its number, codes and checks. A row that does not match its stamp loses its checks. So does every unopened row of a file from 5.0.0.
 
 **Test.** `TestAMendedEnvelopeIsCheckedAgain` fails without the stamp.
 

@@ -100,10 +100,12 @@ func readEnvelopes(e *election.Election, args []string) ([]paper.Envelope, error
 	return envelopes, nil
 }
 
-// checkHandCount compares the last registrar's total with the envelopes themselves, before it is shown.
+// checkHandCount compares a registrar's total with the envelopes themselves, before it is shown.
 // Nothing else can reveal a bureau's file that nobody was given, or a machine that went back to a snapshot.
 func checkHandCount(cmd *cobra.Command, typed string, marking *paper.Marking) (err error) {
-	if !marking.IsLast() || typed == "" && (cmd.Flag("yes").Value.String() == "true" || !atTerminal(cmd)) {
+	mayAsk := cmd.Flag("yes").Value.String() != "true" && atTerminal(cmd)
+	isDue := marking.IsLast() || len(marking.Envelopes) == 0
+	if typed == "" && (!mayAsk || !isDue) {
 		return nil
 	}
 	if typed == "" {
@@ -119,7 +121,7 @@ func checkHandCount(cmd *cobra.Command, typed string, marking *paper.Marking) (e
 		return fmt.Errorf("give the number of envelopes in digits alone, and not as %.40q", typed)
 	case counted > known:
 		return fmt.Errorf("%d envelopes were counted by hand, and the registrars know of only %d: add the rows of every bureau's file to the file that you give. "+
-			"If none was left out, a desk has lost records, so have its clerks scan its envelopes again: it numbers those that it lacks", counted, known)
+			"If another registrar's desk has the others, let it mark first, and give the count to the last. Otherwise a desk has lost records, so have its clerks scan its envelopes again: it numbers those that it lacks", counted, known)
 	case counted < known:
 		return fmt.Errorf("only %d envelopes were counted by hand, and the registrars know of %d: look for the others. "+
 			"If they cannot be found, give %[2]d, and count any that should be opened under --missing when you sign", counted, known)

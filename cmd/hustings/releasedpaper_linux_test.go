@@ -86,6 +86,7 @@ func TestReleasedPracticeKeyingDoesNotCount(t *testing.T) {
 	p.run("poll", "hustings roll accept-copy"+asFirst)
 	p.refused("poll", "hustings paper mark --out first.csv"+asFirst, "paper numbered")
 	p.run("poll", "hustings paper numbered 4"+asFirst)
+	p.refused("poll", "hustings paper mark --out none.csv --counted 4"+asSecond, "know of only 0")
 	p.run("poll", "hustings paper mark --out first.csv"+asFirst)
 	p.run("poll", "hustings paper mark first.csv --out last.csv"+asSecond)
 	p.key("Cat", 1, 2, 2, 3)

@@ -88,6 +88,8 @@ type folder struct {
 	logo        atomic.Pointer[[]byte]
 	// marked is at most the number of envelopes that are marked on the log.
 	marked atomic.Int64
+	// hasKeyed says that this process has stored a keying.
+	hasKeyed atomic.Bool
 
 	corrected correctedIDs
 

@@ -121,6 +121,17 @@ func TestTwoClerksMendAnAgreedPaper(t *testing.T) {
 	p.first.wantKeyed("1 [3] 2 [2] ")
 }
 
+func TestKeyingWithdrawsAnAttestationThatWasNeverCounted(t *testing.T) {
+	p, ann, _ := markedPoll(t)
+	none := p.votesFor()
+	none.Missing.Unplaced = 2
+	for _, o := range []*office{p.first, p.second} {
+		check(paper.Attester{Identity: o.id, Note: func(int) error { return nil }}.Attest(t.Context(), must(o.Reconcile(t.Context(), none))))
+	}
+	ann.key(1, 1)
+	wantError(t, p.publishPapers(none), "registrar:1 has not attested")
+}
+
 func TestOnePersonIsOneClerk(t *testing.T) {
 	p, ann, _ := markedPoll(t)
 	ann.key(1, 1)

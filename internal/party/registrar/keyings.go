@@ -72,9 +72,11 @@ func (b *Book) Key(ctx context.Context, next paper.Keying, seen int) (keyed pape
 	if err := b.admitKeying(ctx, keyed, next); err != nil {
 		return keyed, err
 	}
-	if err := b.withdraw(ctx, keyed.Agreed); err != nil {
+	// The key folder has not counted an attestation from before an upgrade or a restore.
+	if err := b.withdraw(ctx, keyed.Agreed || !b.hasKeyed.Load()); err != nil {
 		return keyed, err
 	}
+	b.hasKeyed.Store(true)
 	keyed.Add(next)
 	return keyed, b.addKeying(next)
 }

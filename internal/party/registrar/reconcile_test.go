@@ -2,6 +2,7 @@ package registrar_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"hustings/internal/party/registrar/paper"
@@ -107,6 +108,23 @@ func TestOnlyOneOfAMembersEnvelopesIsEverOpened(t *testing.T) {
 	p.Close()
 	p.wantActions(p.bureauFile(mistyped(good), good), paper.SetAside, paper.Open)
 	p.wantActions(p.bureauFile(good, good), paper.Repeated, paper.Open)
+}
+
+// Row 1 was mended after the fifth release had opened envelope 2. Row 3 was added with the cells of the one above.
+func TestAFileWithoutStampsKeepsItsOpenedEnvelopes(t *testing.T) {
+	p := newPaperPoll(t)
+	file := fmt.Appendf(nil, "envelope,action,check_1,check_2,code_1,code_2\n1,set aside,a slip,a slip,%s\n2,open,ok,ok,%[1]s\n", strings.Join(p.slips("m0"), ","))
+	added := fmt.Appendf(nil, "%s3,open,ok,ok,%s\n", file, strings.Join(p.slips("m1"), ","))
+	p.Close()
+	filed := must(paper.ReadEnvelopes(p.Election, file))
+	for _, o := range []*office{p.first, p.second} {
+		check(must(o.CheckEnvelopes(t.Context(), filed)).Post(t.Context())) // That release kept no register.
+	}
+	filed = p.first.mark(must(paper.ReadEnvelopes(p.Election, added)))
+	if got := filed[2].Action(); got != paper.Wait {
+		t.Errorf("the new envelope's action is %q", got)
+	}
+	p.wantActions(filed, paper.Repeated, paper.Open, paper.Open)
 }
 
 // Papers that were reconciled before the registrar's latest attestation stand for those of replicas that lag.

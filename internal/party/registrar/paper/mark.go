@@ -105,6 +105,10 @@ func (m *Marking) judge(t *trail) {
 			v.Checks[self] = accepted
 			v.Announced = v.Announced || listsNow
 		}
+		if v.Action() == Open && !hasOpened { // The log does not bear the other checks out.
+			clear(v.Checks)
+			v.Checks[self] = accepted
+		}
 	}
 }
 
