@@ -54,16 +54,31 @@ func TestABureausPapers(t *testing.T) {
 	e.contains(e.run(officer, "hustings results --follow "+e.replica()), "Elected: Third Nominee", "The motion is carried", "Verified", "Members left 2 votes to the chair")
 }
 
-// The result is held for a day after the close. Neither the papers nor their hash may reach the log before then.
-func TestPapersWaitForTheMeeting(t *testing.T) {
+// closeHeldClub stops a club that takes paper. Its result is held for some time from its start.
+func closeHeldClub(t *testing.T, hold time.Duration) *plainClub {
 	c := newPlainClub(t, 3, true)
-	day := func(n int) string { return time.Now().AddDate(0, 0, n).UTC().Format(time.RFC3339) }
-	times := fmt.Sprintf("closes = %q\nhold_result_until = %q", day(1), day(2))
+	meeting := time.Now().Add(hold).UTC()
+	times := fmt.Sprintf("closes = %q\nhold_result_until = %q", meeting.Add(-time.Second).Format(time.RFC3339), meeting.Format(time.RFC3339))
 	file := regexp.MustCompile(`(?m)^closes = .*$`).ReplaceAllString(c.read("election.toml"), times)
 	c.write("election.toml", file+"\n[paper]\nreturn_address = \"1 Quay Street\"\n")
 	c.restart("Leave this running")
 	c.run("club", "hustings officer stop --keys keys/officer --yes")
 	c.await("the close", func() bool { return strings.Contains(c.read("said"), "waits for the paper ballots") })
+	return c
+}
+
+func TestHeldPapersOutlastAClubsRestart(t *testing.T) {
+	c := closeHeldClub(t, 30*time.Second)
+	c.write("club/signing", "")
+	c.start("club", "hustings officer papers --keys keys/officer --none --yes --wait 30s >signing 2>&1 &")
+	c.await("the command", func() bool { return strings.Contains(c.read("club/signing"), "fingerprint") })
+	c.restart("")
+	c.await("the papers", func() bool { return strings.Contains(c.read("club/signing"), "The papers are on the record") })
+}
+
+// Neither the papers nor their hash may reach the log before the meeting.
+func TestPapersWaitForTheMeeting(t *testing.T) {
+	c := closeHeldClub(t, 48*time.Hour)
 	for _, command := range []string{"paper attest --keys keys/registrar", "officer papers --keys keys/officer"} {
 		c.write("club/signing", "")
 		c.start("club", "hustings "+command+" --none --yes >signing 2>&1; echo ended >>signing")

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -18,6 +19,7 @@ import (
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
 	"hustings/internal/server/node"
+	"hustings/internal/transport/addressbook"
 	"hustings/internal/util/zone"
 )
 
@@ -36,7 +38,8 @@ func newPaperAttestCommand() *cobra.Command {
 	dir, s := rollFolderFlag(cmd), newSigning(cmd)
 	return asParty(cmd, election.Registrar, func(p party) error {
 		const question = "Do you attest that these are all the papers of the marked envelopes, as members marked them?"
-		err := s.runWithBook(question, p, *dir)
+		s.open = func(id *node.Identity) error { return s.openBook(*dir, p.files.KeyDir, id) }
+		err := s.run(question, p)
 		if err == nil {
 			fmt.Fprintln(cmd.ErrOrStderr(), "Attested. Once every registrar has, the officer runs 'hustings officer papers' on the same files.")
 		}
@@ -54,18 +57,8 @@ func newOfficerPapersCommand() *cobra.Command {
 	s := newSigning(cmd)
 	return asParty(cmd, election.Officer, func(p party) error {
 		const question = "The papers become public, and no paper can be added or changed afterwards. Publish them?"
-		s.officer = p.Identity
-		s.keyDirs = []string{p.files.KeyDir}
-		clubsRegistrar, err := club.Party(election.Registrar, p.Identity, p.files.KeyDir)
-		if err != nil {
-			return err
-		}
-		if clubsRegistrar == nil {
-			err = s.run(question, p.Election)
-		} else {
-			keys := filepath.Join(p.files.KeyDir, "..")
-			err = s.runWithBook(question, party{clubsRegistrar, node.Files{KeyDir: filepath.Join(keys, string(election.Registrar))}}, filepath.Join(keys, "..", "roll"))
-		}
+		s.open = func(id *node.Identity) error { return s.openAsOfficer(p.files.KeyDir, id) }
+		err := s.run(question, p)
 		if err == nil {
 			fmt.Fprintln(cmd.ErrOrStderr(), "The papers are on the record. The count follows by itself.")
 		}
@@ -79,10 +72,15 @@ type signing struct {
 	missing *[]string
 	confirm func(question string) error
 
+	// open sets the book, the officer and their key folders, for the network that the party's files last gave.
+	open    func(*node.Identity) error
+	party   party
+	network []byte
 	book    *registrar.Book
 	officer *node.Identity
 	keyDirs []string
-	batch   *paper.Batch
+
+	batch *paper.Batch
 }
 
 func newSigning(cmd *cobra.Command) *signing {
@@ -99,17 +97,57 @@ func newSigning(cmd *cobra.Command) *signing {
 	return &signing{cmd: cmd, missing: missing, confirm: yesFlag(cmd)}
 }
 
-func (s *signing) runWithBook(question string, p party, dir string) (err error) {
-	s.book, err = registrar.Open(dir, p.files.KeyDir, p.Identity)
+func (s *signing) openBook(dir, keyDir string, id *node.Identity) (err error) {
+	s.book, err = registrar.Open(dir, keyDir, id)
+	s.keyDirs = append(s.keyDirs, keyDir)
+	return err
+}
+
+func (s *signing) openAsOfficer(keyDir string, id *node.Identity) error {
+	s.officer = id
+	s.keyDirs = append(s.keyDirs, keyDir)
+	clubsRegistrar, err := club.Party(election.Registrar, id, keyDir)
+	if err != nil || clubsRegistrar == nil {
+		return err
+	}
+	return s.openBook(filepath.Join(keyDir, "..", "..", "roll"), filepath.Join(keyDir, "..", string(election.Registrar)), clubsRegistrar)
+}
+
+func (s *signing) close() (err error) {
+	if s.book != nil {
+		err = s.book.Close()
+	}
+	s.book = nil
+	s.keyDirs = nil
+	s.network = nil
+	return err
+}
+
+// connect loads the signer, and again whenever the address book has changed. A club's replica has a new port after each restart.
+func (s *signing) connect() error {
+	network, err := addressbook.ReadNetwork(s.party.files.Network)
+	if err != nil || bytes.Equal(network.Bytes(), s.network) {
+		return err
+	}
+	id, err := s.party.files.Load(s.party.Self.Role)
 	if err != nil {
 		return err
 	}
-	s.keyDirs = append(s.keyDirs, p.files.KeyDir)
-	return errors.Join(s.run(question, p.Election), s.book.Close())
+	if err := s.close(); err != nil {
+		return err
+	}
+	if err := s.open(id); err != nil {
+		return err
+	}
+	s.network = network.Bytes()
+	return nil
 }
 
 // run reads all the papers, shows how they compare with the marks, and then signs for them.
-func (s *signing) run(question string, e *election.Election) error {
+func (s *signing) run(question string, p party) (err error) {
+	defer func() { err = errors.Join(err, s.close()) }()
+	s.party = p
+	e := p.Election
 	if err := s.readPapers(e); err != nil {
 		return err
 	}
@@ -121,7 +159,8 @@ func (s *signing) run(question string, e *election.Election) error {
 	if err := s.confirm(question); err != nil {
 		return err
 	}
-	if err := papers.Intend(s.keyDirs...); err != nil {
+	keyDirs := s.keyDirs
+	if err := papers.Intend(keyDirs...); err != nil {
 		return err
 	}
 	if e.HeldUntil == 0 {
@@ -133,7 +172,7 @@ func (s *signing) run(question string, e *election.Election) error {
 	}
 	return paper.Vigil{
 		Due:      time.Unix(e.HeldUntil, 0),
-		Intended: func() error { return papers.CheckIntended(s.keyDirs...) },
+		Intended: func() error { return papers.CheckIntended(keyDirs...) },
 		Check: func(ctx context.Context) error {
 			_, err := s.reconcile(ctx)
 			return err
@@ -191,6 +230,9 @@ func (s *signing) try(ctx context.Context) (context.Context, context.CancelFunc)
 }
 
 func (s *signing) reconcile(ctx context.Context) (*paper.Return, error) {
+	if err := s.connect(); err != nil {
+		return nil, err
+	}
 	ctx, cancel := s.try(ctx)
 	defer cancel()
 	if s.book != nil {
@@ -201,6 +243,9 @@ func (s *signing) reconcile(ctx context.Context) (*paper.Return, error) {
 
 // sign reconciles the papers again, since anything may have changed while the signer thought, or waited.
 func (s *signing) sign(ctx context.Context) error {
+	if err := s.connect(); err != nil {
+		return err
+	}
 	ctx, cancel := s.try(ctx)
 	defer cancel()
 	if s.book != nil {

@@ -41,7 +41,7 @@ func NewReturn(ctx context.Context, id *node.Identity, b *Batch, books *Books) (
 			return nil, err
 		}
 	}
-	if err := t.checkPapers(b); err != nil {
+	if err := t.checkPapers(b); err != nil && !t.published {
 		return nil, err
 	}
 	if err := t.Admits(r.entries); err != nil {
