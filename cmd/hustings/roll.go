@@ -155,6 +155,19 @@ func reportStrikes(_ int, after []registrar.Standing) (text string) {
 	return text
 }
 
+func tellOfEarlierPapers(cmd *cobra.Command, book *registrar.Book) error {
+	voided, err := book.MayHaveVoidedPapers()
+	if err != nil {
+		return err
+	}
+	fate := "A ballot paper from an earlier letter still counts"
+	if voided {
+		fate += ", unless the lost machine made that letter's code after the copy"
+	}
+	fmt.Fprintln(cmd.ErrOrStderr(), fate+". If someone else may have that letter, run this again with --cancel-paper.")
+	return nil
+}
+
 func newRollReissueCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "reissue ID...", Short: "Replace the code of members who have not used theirs"}
 	// --cancel-paper keeps a thief's envelope from counting, and is off since the member's own may be in the post. Turn it on if a letter has gone astray.
@@ -166,7 +179,7 @@ func newRollReissueCommand() *cobra.Command {
 		}
 		n, err := book.Reissue(ctx, ids)
 		if n > 0 && book.Identity().Election.TakesPaper() {
-			fmt.Fprintln(cmd.ErrOrStderr(), "A ballot paper from an earlier letter still counts. If someone else may have that letter, run this again with --cancel-paper.")
+			err = errors.Join(err, tellOfEarlierPapers(cmd, book))
 		}
 		return n, err
 	}

@@ -87,6 +87,11 @@ func (c *club) settle(ctx context.Context, owed duties) error {
 			return err
 		}
 	}
+	if owed.Settlement && poll.Phase <= election.Closing {
+		if err := c.withBook((*registrar.Book).NoteCopy); err != nil {
+			return err
+		}
+	}
 	if owed.NewKeys {
 		if err := c.replaceKeys(ctx, poll.Phase); err != nil {
 			return err

@@ -107,3 +107,21 @@ func (b *Book) Confirm(vouch func() error) (bool, error) {
 	}
 	return true, b.record(confirmed, noSlot, 0, "")
 }
+
+// NoteCopy records that a club has gone on from a copy, so that the book may lack some history of every slot that it has.
+// The club's pause stands in for Confirm.
+func (b *Book) NoteCopy() error {
+	facts, err := b.facts()
+	if err != nil {
+		return err
+	}
+	g, err := b.gaps()
+	if err != nil {
+		return err
+	}
+	events := []store.Event{b.event(forgot, noSlot, max(g.forgotten, facts.Size), "")}
+	if !g.needsConfirming {
+		events = append(events, b.event(confirmed, noSlot, 0, ""))
+	}
+	return b.db.Write(store.Change{Events: events})
+}

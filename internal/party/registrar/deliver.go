@@ -69,6 +69,10 @@ func (b *Book) prepare(ctx context.Context, o letter.Options) (*letter.Form, err
 	if err := b.withPaper(ctx, form); err != nil {
 		return nil, err
 	}
+	form.FollowsLoss, err = b.MayHaveVoidedPapers()
+	if err != nil {
+		return nil, err
+	}
 	if e.Logo == (election.Hash{}) {
 		return form, nil
 	}
@@ -95,6 +99,10 @@ func (b *Book) letterTo(m member, form *letter.Form) letter.Letter {
 		l.EarlierPaper = max(l.EarlierPaper, letter.Undecided)
 	}
 	l.Reissued = l.Reissued || l.EarlierPaper != letter.Kept
+	// The lost machine may have given the member a paper in this one's place.
+	if form.FollowsLoss && b.salt(m.Slot, m.version) != (election.Salt{}) && !m.hasPosted() {
+		l.EarlierPaper = max(l.EarlierPaper, letter.Undecided)
+	}
 	return l
 }
 

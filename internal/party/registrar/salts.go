@@ -32,13 +32,25 @@ func (v *boardView) noteRestore(x *election.Restore) {
 	v.Restores = append(slices.Clip(v.Restores), restore{x.Salt, v.Lengths[v.self], maps.Clone(v.Versions)})
 }
 
+func (b *Book) restores() []restore {
+	if b.id.Election.Has(election.KindRestore) {
+		return b.view().Restores
+	}
+	return b.unlogged
+}
+
+// MayHaveVoidedPapers reports whether a lost machine may have given out return codes that a salt has voided, by the last reading of the board.
+func (b *Book) MayHaveVoidedPapers() (bool, error) {
+	if !b.id.Election.TakesPaper() || len(b.restores()) == 0 {
+		return false, nil
+	}
+	g, err := b.gaps()
+	return g.forgotten > 0, err
+}
+
 // salt returns that of a code which is published, or is about to be. It is zero for a code from before any restore.
 func (b *Book) salt(slot, version int) election.Salt {
-	restores := b.unlogged
-	if b.id.Election.Has(election.KindRestore) {
-		restores = b.view().Restores
-	}
-	for _, r := range slices.Backward(restores) {
+	for _, r := range slices.Backward(b.restores()) {
 		if slot >= r.Slots || version > r.Versions[slot] {
 			return r.Salt
 		}

@@ -31,6 +31,8 @@ type Form struct {
 	Boards []string
 	// Logo is the election's, as a PNG or JPEG file, or nil.
 	Logo []byte
+	// FollowsLoss says that a restore may have voided papers which had gone out.
+	FollowsLoss bool
 
 	e     *election.Election
 	hosts site.Hosts
