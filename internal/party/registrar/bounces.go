@@ -269,16 +269,16 @@ func splitBounce(detail string) (serial, reason string) {
 // wentOutTwice reports whether a member's present code has gone out by more than one mail, or in another way too.
 func wentOutTwice(m member, history []store.Event) bool {
 	wentSo := func(kind State) bool { return hasEvent(history, kind, m.version) }
-	return mailsWith(m, history) > 1 || slices.ContainsFunc([]State{Printed, Exported, signedIn}, wentSo)
+	return mailsWith(m, history) > 1 || slices.ContainsFunc([]State{drafted, Printed, Exported, signedIn}, wentSo)
 }
 
-// mailsWith counts the mails and reminders that may have held a member's present code.
+// mailsWith counts the mails and reminders that may have held a member's present code, with any mail that has no outcome.
 func mailsWith(m member, history []store.Event) (mails int) {
-	for _, e := range history {
+	for _, e := range toShow(history) {
 		switch kind := State(e.Kind); {
 		case kind == reissued:
 			mails = 0
-		case kind == Mailed && e.Number == m.version || kind == reminded:
+		case (kind == Mailed || kind == offered) && e.Number == m.version || kind == reminded:
 			mails++
 		}
 	}

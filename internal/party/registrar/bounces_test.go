@@ -320,3 +320,13 @@ func TestALinkedBounceIsRead(t *testing.T) {
 		t.Errorf("got %+v", got)
 	}
 }
+
+func TestABounceSparesTheCodeOfAKilledMailing(t *testing.T) {
+	o := newPoll(t, numbered(0, 1)).first
+	check(o.NoteMailBegun("m0"))
+	o.send(everyone)
+	mails := o.smtp.Messages()
+	if got := o.readBounces(reportOn(mails[len(mails)-1], "failed", false)); got.Bounced != 1 || got.Replaced != 0 {
+		t.Errorf("got %+v", got)
+	}
+}

@@ -40,3 +40,21 @@ func (b *Book) CancelPaperAndDie(id string) error {
 	_, err := b.noteCancellations(context.Background(), []string{id})
 	return err
 }
+
+// NoteOldExport records the export of a member's code as release 5.0.0 did.
+func (b *Book) NoteOldExport(id string) error {
+	m, _, err := b.find(id)
+	if err != nil {
+		return err
+	}
+	return b.record(Exported, m.Slot, m.version, "")
+}
+
+// NoteMailBegun records as much as a mailing that is killed before the mail server answers.
+func (b *Book) NoteMailBegun(id string) error {
+	m, _, err := b.find(id)
+	if err != nil {
+		return err
+	}
+	return b.record(offered, m.Slot, m.version, m.Member().Email)
+}

@@ -7,11 +7,13 @@ import (
 
 // A notice tells a member that a paper which they may have posted will not count, or may not. It goes with
 // the next code that is sent to them, and with every copy of that code. Until then they wait for one.
+// It may have been lost with that code, so later codes repeat it until an envelope shows that they have a new paper.
 type notice struct {
 	paper letter.Fate
 	went  way
 	// version is that of the code that it went with, or else the first that can take it.
-	version uint8
+	version  uint8
+	isHeeded bool
 }
 
 // A way is how something goes to a member.
@@ -27,10 +29,38 @@ func (n notice) isDue() bool { return n.paper != letter.Kept && n.went == noWay 
 
 // with returns what the letter with a version of the code must say.
 func (n notice) with(version int) letter.Fate {
-	if n.isDue() || int(n.version) == version {
+	switch {
+	case n.isDue() || int(n.version) == version:
 		return n.paper
+	case n.isHeeded:
+		return letter.Kept
 	}
-	return letter.Kept
+	return min(n.paper, letter.Undecided) // The paper that went with the notice still counts.
+}
+
+// A draft says when a member's last mail or file was begun.
+type draft uint8
+
+const (
+	// unnoted is that of an earlier release, which noted no beginning, and whose exports had no notice.
+	unnoted draft = iota
+	beforeNotice
+	afterNotice
+)
+
+// applyToNotice keeps from the notice the outcome of any mail or file that did not have it.
+func (s *sending) applyToNotice(e store.Event) {
+	switch kind := State(e.Kind); kind {
+	case offered, drafted:
+		s.draft = afterNotice
+	case paperCancelled, paperStruck, paperUndecided:
+		s.draft = min(s.draft, beforeNotice)
+	case Mailed, Printed, Exported:
+		if s.draft == beforeNotice || s.draft == unnoted && kind == Exported {
+			return
+		}
+	}
+	s.notice = s.notice.after(e)
 }
 
 // after returns the notice as an event leaves it.
@@ -38,17 +68,19 @@ func (n notice) after(e store.Event) notice {
 	version := uint8(e.Number)
 	switch kind := State(e.Kind); {
 	case kind == paperCancelled || kind == paperStruck:
-		return notice{letter.Cancelled, noWay, version}
+		return notice{paper: letter.Cancelled, version: version}
 	case kind == paperUndecided && n.isDue():
-		return notice{n.paper, noWay, version}
+		return notice{paper: n.paper, version: version}
 	case kind == paperUndecided:
-		return notice{letter.Undecided, noWay, version}
+		return notice{paper: letter.Undecided, version: version}
 	case (kind == bounced || kind == delayed || kind == readdressed) && n.went == byMail:
 		n.went = noWay
+	case kind == returned && version >= n.version:
+		n.isHeeded = true
 	case kind == Mailed && n.went == noWay && version >= n.version:
-		return notice{n.paper, byMail, version}
+		return notice{paper: n.paper, went: byMail, version: version}
 	case (kind == Printed || kind == Exported) && n.went == noWay && version >= n.version:
-		return notice{n.paper, inFile, version}
+		return notice{paper: n.paper, went: inFile, version: version}
 	}
 	return n
 }

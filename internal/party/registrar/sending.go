@@ -32,6 +32,7 @@ type sending struct {
 	isUnconfirmed bool
 	lastTry       try
 	notice        notice
+	draft         draft
 	// hasEnvelope says that the desk has recorded one, and returned is the version of the last one's code.
 	hasEnvelope bool
 	returned    uint8
@@ -116,7 +117,7 @@ func (s *sending) apply(e store.Event) {
 		s.known = number
 	}
 	s.applyToMailbox(e)
-	s.notice = s.notice.after(e)
+	s.applyToNotice(e)
 }
 
 // enter notes what has become of a code. A slow mailing may note an earlier code after a clerk has sent its replacement.
