@@ -8,6 +8,8 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"hustings/internal/testkit/bugtest"
 )
 
 func inviteTwoRegistrars(t *testing.T) *invited { return inviteRegistrars(t, "east") }
@@ -337,5 +339,55 @@ func TestLaterListsThatAddNobodyAreCompared(t *testing.T) {
 	v.again(second, "keys for all")
 	if files := v.run("", "find officer/setup -name 'slots*'"); files != "" {
 		t.Errorf("the officer still has %s", files)
+	}
+}
+
+func TestARefusedListLeavesNothingBehind(t *testing.T) {
+	const first, second = "east/registrar", "north/registrar"
+	v := inviteTwoRegistrars(t)
+	v.publishes(3)
+	v.write(second+"/members.csv", strings.Replace(memberList(3), "Member 1;", "Robin Other;", 1))
+	v.again(second, "must be running")
+	v.again(first)
+	if v.running[second].wait() == nil {
+		t.Fatal("the second registrar was not stopped")
+	}
+	v.contains(v.read(second+"/said"), "--differ 1")
+	v.write(second+"/members.csv", memberList(3))
+	v.again(second)
+	v.ends(second)
+	v.ends(first)
+	v.contains(v.read(second+"/said"), "Updated: 0. Already there: 3.")
+	if strings.Contains(v.read(second+"/said"), "from (Robin Other") {
+		t.Error("the refused list was stored")
+	}
+}
+
+func TestANameIsCorrectedWhileTheFirstRegistrarWaits(t *testing.T) {
+	const first, second = "east/registrar", "north/registrar"
+	v := inviteTwoRegistrars(t)
+	v.publishes(3)
+	for _, dir := range []string{first, second} {
+		v.write(dir+"/members.csv", strings.Replace(memberList(3), "Member 1;", "Robin Other;", 1))
+		v.write(dir+"/fix.csv", "id,name\n00002,Sam Boyd\n")
+	}
+	v.again(first, "has yet to find the same members")
+	for _, dir := range []string{first, second} {
+		v.run(dir, "hustings roll correct fix.csv --yes")
+	}
+	v.again(second, "keys for all")
+	v.ends(first)
+}
+
+func TestTheFirstRegistrarsListWaitsForTheOthers(t *testing.T) {
+	bugtest.Expect(t, "journal/refused-list-takes-effect.md", "before any other registrar has seen the list")
+	const first = "east/registrar"
+	v := inviteTwoRegistrars(t)
+	v.publishes(3)
+	v.write(first+"/members.csv", strings.Replace(memberList(3), "Member 1;", "Robin Other;", 1))
+	v.again(first, "has yet to find the same members")
+	v.kill(first)
+	if strings.Contains(v.run(first, "hustings roll export --yes --out merge; cat merge/*.csv"), "Robin Other") {
+		t.Error("a code goes to another person before any other registrar has seen the list")
 	}
 }

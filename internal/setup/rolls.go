@@ -152,6 +152,16 @@ func (c *Client) AnswerOnList(ctx context.Context, id *node.Identity, lists ...e
 	return c.answer(ctx, id, word, lists)
 }
 
+// AskForSlots asks the first registrar for the slot file of the list that it last showed.
+func (c *Client) AskForSlots(ctx context.Context, id *node.Identity) error {
+	word, err := c.readWord(ctx, id, firstRegistrar)
+	if err != nil {
+		return err
+	}
+	word.WantsSlots = true
+	return c.leaveWord(ctx, id, word)
+}
+
 // FirstsList returns the digest of the list that the first registrar last showed.
 func (c *Client) FirstsList(ctx context.Context, id *node.Identity) (election.Hash, error) {
 	word, err := c.readWord(ctx, id, firstRegistrar)

@@ -152,13 +152,17 @@ func (c *comparison) droppedEvents() (map[int][]store.Event, error) {
 
 func (c *comparison) compareID(id holding, listed members.Listed, dropped map[int][]store.Event) error {
 	for _, e := range id.earlier {
-		c.checkSlot(pair{Entry: e, listed: members.Listed{Index: -1}}, id.filings)
+		if err := c.checkSlot(pair{Entry: e, listed: members.Listed{Index: -1}}, id.filings); err != nil {
+			return err
+		}
 		if e.Slot < c.change.First {
 			c.superseded[id.key] = append(c.superseded[id.key], e)
 		}
 	}
 	p := pair{Entry: id.present, listed: listed}
-	c.checkSlot(p, id.filings)
+	if err := c.checkSlot(p, id.filings); err != nil {
+		return err
+	}
 	if p.Slot >= c.change.First {
 		p.Entry = c.reinstate(id.key, p.Entry)
 	}

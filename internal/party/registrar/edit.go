@@ -26,7 +26,9 @@ type edit struct {
 	duties map[int][]store.Duty
 	gaps   gaps
 	// watched holds the slots for which it goes by where their codes had gone.
-	watched  map[int]bool
+	watched map[int]bool
+	// renames says that it changes a name which registrars compare.
+	renames  bool
 	problems members.Problems
 }
 
@@ -151,13 +153,16 @@ func (e *edit) update(was store.Entry, now members.Row, history []store.Event) b
 }
 
 func (e *edit) replace(holder store.Entry, exposed exposure, history []store.Event) {
-	version := e.view.Versions[holder.Slot] + 1
 	e.settlePapers(e.view.member(holder, sumUp(history)), exposed)
+	e.recall(holder, e.view.Versions[holder.Slot]+1)
+	e.Replace++
+}
+
+func (e *edit) recall(holder store.Entry, version int) {
 	event := e.book.event(recalled, holder.Slot, version, "")
 	event.Was = holder.Row
 	e.change.Events = append(e.change.Events, event)
 	e.owe(holder.Slot, version)
-	e.Replace++
 }
 
 // settlePapers records whether a replacement keeps or cancels the papers that are exposed, or leaves that to a person.
@@ -200,6 +205,7 @@ func (e *edit) holder(present store.Entry, history []store.Event) members.Row {
 
 func (e *edit) rewrite(was store.Entry, now members.Row) {
 	if now != was.Row {
+		e.renames = e.renames || e.book.marksOf(was.Row).Name() != e.book.marksOf(now).Name()
 		e.change.Updated = append(e.change.Updated, now)
 		e.change.Expected = append(e.change.Expected, was.Row)
 		e.change.Events = append(e.change.Events, e.book.corrections(was.Slot, was.Row, now, e.source)...)

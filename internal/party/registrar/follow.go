@@ -28,14 +28,14 @@ func (c *comparison) differ(format string, args ...any) {
 }
 
 // checkSlot compares one of the book's slots with those that the slot file has for its id.
-func (c *comparison) checkSlot(p pair, filings []filing) {
+func (c *comparison) checkSlot(p pair, filings []filing) error {
 	if c.file == nil || p.Slot >= c.change.First {
-		return
+		return nil
 	}
 	published := p.Slot < c.facts.Owned
 	if p.Slot >= c.file.len() {
 		c.mustRedraw = c.mustRedraw || !published
-		return
+		return nil
 	}
 	f, found := filingAt(filings, p.Slot)
 	hasLater := found && filings[len(filings)-1].slot >= max(p.Slot+1, c.facts.Owned)
@@ -56,8 +56,24 @@ func (c *comparison) checkSlot(p pair, filings []filing) {
 		c.Differ++
 		c.note(lineOnlyTheirs, p.Row, "")
 	case p.isListed():
-		c.checkName(c.list.Over(p.listed.Row, p.Row), f, filings)
+		row, err := c.correctedRow(p)
+		if err != nil {
+			return err
+		}
+		c.checkName(row, f, filings)
 	}
+	return nil
+}
+
+// correctedRow returns a listed member with the corrections that the book will keep.
+func (c *comparison) correctedRow(p pair) (members.Row, error) {
+	row := c.list.Over(p.listed.Row, p.Row)
+	if row == p.Row {
+		return row, nil
+	}
+	history, err := c.book.eventsOf(p.Slot)
+	row, _ = keepCorrections(row, p.Row, history)
+	return row, err
 }
 
 const otherClass = "%q is in the class %.40q on the first registrar's list, but in %q on yours"
@@ -162,6 +178,9 @@ func (c *comparison) takeSlot(listed members.Listed, f filing, filings []filing,
 	c.keepVotersClass(listed, f)
 	c.seat(listed.Index, f.slot)
 	e := store.Entry{Slot: f.slot, Row: c.rowOf(listed)}
+	if wasCorrected {
+		c.recallAgain(e, saved)
+	}
 	if own := c.book.slotClass(e.Row); own != f.class {
 		c.differ(otherClass, f.id, f.class, own)
 	}

@@ -27,10 +27,15 @@ import (
 // ErrNeedsSlots is the error of an import of new members without the slot file that it needs.
 var ErrNeedsSlots = errors.New("must give members the same slots as the first registrar")
 
+// ErrNeedsComparison is the error of an import that MustCompare stops.
+var ErrNeedsComparison = errors.New("the list strikes, readmits or renames members, so it must be compared with the first registrar's")
+
 // ImportOptions changes how a list is imported.
 type ImportOptions struct {
 	// Slots, if not nil, gives the members' slots. Every registrar but the first needs it to add members.
 	Slots SlotFile
+	// MustCompare refuses a list that changes who is on a published roll, unless there is a slot file to compare it with.
+	MustCompare bool
 	// OwnSlots says that this registrar wrote the slot file, so that its marks show where the codes have gone.
 	OwnSlots bool
 	// Corrections is what WriteCorrections wrote for a book that is lost, if anything.
@@ -120,6 +125,9 @@ func (b *Book) Import(ctx context.Context, list *members.List, o ImportOptions) 
 	}
 	if err := c.countLanguages(letter.NewLanguages(b.id.Election)); err != nil {
 		return nil, err
+	}
+	if o.MustCompare && file == nil && c.facts.Owned > 0 && (c.renames || c.Strike+c.Readmit+c.Resumed > 0) {
+		return nil, ErrNeedsComparison
 	}
 	if o.DryRun {
 		return &c.Difference, nil

@@ -23,6 +23,9 @@ import (
 type savedMember struct {
 	Row     members.Row   `json:"row"`
 	Changes []savedChange `json:"changes"`
+	// Recalled is the last version of Slot's code that a change called for. The board may not have it yet.
+	Slot     int `json:"slot"`
+	Recalled int `json:"recalled"`
 }
 
 type savedChange struct {
@@ -92,8 +95,11 @@ func (b *Book) WriteCorrections(w io.Writer) error {
 		} else if err != nil {
 			return err
 		}
-		saved := savedMember{Row: m.Row}
+		saved := savedMember{Row: m.Row, Slot: m.Slot}
 		for _, e := range history {
+			if State(e.Kind) == recalled {
+				saved.Recalled = e.Number
+			}
 			if slices.Contains(aboutDetails, e.Kind) {
 				saved.Changes = append(saved.Changes, savedChange{e.Time, e.Kind, e.Number, e.Detail, e.Clerk, e.Was})
 			}
@@ -134,6 +140,16 @@ func (c *comparison) correctAgain(listed members.Listed, saved savedMember) {
 	c.rows[listed.Index] = c.withCorrections(listed, saved.Row, saved.history())
 }
 
+// recallAgain owes the replacement that a saved correction called for, if the lost folder never made it.
+func (c *comparison) recallAgain(e store.Entry, saved savedMember) {
+	version := c.view.Versions[e.Slot] + 1
+	if saved.Slot != e.Slot || saved.Recalled < version || !c.view.hasLiveCode(e.Slot) || c.view.isEnding() {
+		return
+	}
+	c.settlePapers(c.view.member(e, sending{}), exposure{mayHavePaper: c.book.id.Election.TakesPaper()})
+	c.recall(e, version)
+}
+
 // CheckCorrections fails if a restored book lacks any of the corrections in a file from WriteCorrections, and names those members.
 func (b *Book) CheckCorrections(file []byte) error {
 	all, err := b.readCorrections(file)
@@ -161,18 +177,23 @@ func (b *Book) CheckCorrections(file []byte) error {
 	return fmt.Errorf("this folder lacks corrections that were saved beside its backup, so give them to 'hustings roll correct' first:\n  %s", strings.Join(lacking, "\n  "))
 }
 
-// isLackedBy reports whether a member has a detail that was corrected, in a book that neither knew of that nor has corrected them since it was restored.
+// isLackedBy reports whether a member has a detail that was corrected, in a book that neither knew of that nor has corrected it since it was restored.
 func (s savedMember) isLackedBy(m member, history []store.Event, g gaps) bool {
-	known := 0
+	known, wanted, present := 0, s.Row.Member(), m.Member()
 	for _, e := range history {
 		switch {
 		case !slices.Contains(aboutDetails, e.Kind):
 		case e.N < g.restored:
 			known++
-		case source(e.Number) == byCorrection:
-			return false
+		case source(e.Number) == byCorrection && e.Was != "":
+			was := e.Was.Member()
+			keep(&wanted.Name, was.Name != present.Name, present.Name)
+			keep(&wanted.Email, was.Email != present.Email, present.Email)
+			keep(&wanted.Address, was.Address != present.Address, present.Address)
+			keep(&wanted.Language, was.Language != present.Language, present.Language)
+			keep(&wanted.NoEmail, was.NoEmail != present.NoEmail, present.NoEmail)
 		}
 	}
-	row, _ := keepCorrections(m.Row, s.Row, s.history())
+	row, _ := keepCorrections(m.Row, wanted.Row(), s.history())
 	return known < len(s.Changes) && row != m.Row
 }

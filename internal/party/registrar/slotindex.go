@@ -34,14 +34,17 @@ type filing struct {
 	id, class string
 	marks     members.Marks
 	hasLeft   bool
+	// postalMarks is empty outside a backup.
+	postalMarks string
 }
 
 func parseFiling(slot int, line string) (f filing, err error) {
 	id, rest, _ := strings.Cut(line, "\t")
 	class, rest, _ := strings.Cut(rest, "\t")
-	marked, note, _ := strings.Cut(rest, "\t")
+	marked, rest, _ := strings.Cut(rest, "\t")
+	note, postal, _ := strings.Cut(rest, "\t")
 	marks, err := members.ParseMarks(marked)
-	return filing{slot, id, class, marks, strings.TrimSpace(note) == hasLeft}, err
+	return filing{slot, id, class, marks, strings.TrimSpace(note) == hasLeft, strings.TrimSpace(postal)}, err
 }
 
 // eachFiling gives use each of a slot file's slots, with its line, and returns the heading.

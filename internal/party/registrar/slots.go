@@ -3,7 +3,6 @@ package registrar
 import (
 	"bufio"
 	"bytes"
-	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
@@ -25,6 +24,7 @@ import (
 // A SlotFile writes out a slot file, which may be larger than the memory. That has a heading, which ends in the number of slots that
 // its writer has published and the name of their draw, and then a line for each slot: the member's id, their class if the election has classes,
 // their marks, and hasLeft if the writer has struck the slot or means to, with tabs between them. Version 3 lacks the last, and earlier ones the marks too.
+// In a registrar's own backup, a member who has both kinds of address has a fifth field, with their postal marks.
 // It lets nobody vote, but with the board it shows who has claimed.
 type SlotFile func(io.Writer) error
 
@@ -109,16 +109,16 @@ func MaxSlotsSize(m *election.Manifest) int64 { return 512 * int64(m.MaxSlots()+
 // WriteSlots is the book's SlotFile, for the other registrars.
 func (b *Book) WriteSlots(w io.Writer) error { return b.writeSlots(w, false) }
 
-// WritePublishedSlots is WriteSlots without the slots that may yet be drawn again.
+// WritePublishedSlots is WriteSlots for this registrar's backup. It lacks the slots that may yet be drawn again.
 func (b *Book) WritePublishedSlots(w io.Writer) error { return b.writeSlots(w, true) }
 
-func (b *Book) writeSlots(w io.Writer, onlyPublished bool) error {
+func (b *Book) writeSlots(w io.Writer, isBackup bool) error {
 	facts, err := b.facts()
 	if err != nil {
 		return err
 	}
 	slots := facts.Size
-	if onlyPublished {
+	if isBackup {
 		slots = min(slots, facts.Owned)
 	}
 	draw, err := b.drawOf(slots)
@@ -136,11 +136,14 @@ func (b *Book) writeSlots(w io.Writer, onlyPublished bool) error {
 	}
 	fmt.Fprintln(out)
 	err = b.writeBySlot(out, slots, func(e store.Entry) string {
-		line := e.ID() + "\t" + b.slotClass(e.Row) + "\t" + b.marksOf(e.Row).String()
+		line := e.ID() + "\t" + b.slotClass(e.Row) + "\t" + b.marksOf(e.Row).String() + "\t"
 		if leavers[e.Slot] {
-			line += "\t" + hasLeft
+			line += hasLeft
 		}
-		return line + "\n"
+		if isBackup {
+			line += "\t" + b.postalMarksOf(e.Row)
+		}
+		return strings.TrimRight(line, "\t") + "\n"
 	})
 	if err != nil {
 		return err
@@ -261,8 +264,7 @@ func (b *Book) ListDigest(file SlotFile) (election.Hash, error) {
 			return nil
 		}
 		key := members.KeyOf(f.id)
-		// Registrars may hold different addresses, so those stand in only for a name that is lacking.
-		_, err := fmt.Fprintln(sum, f.slot, string(key[:]), f.class, cmp.Or(f.marks[0], f.marks[1]))
+		_, err := fmt.Fprintln(sum, f.slot, string(key[:]), f.class, f.marks.Name())
 		return err
 	})
 	return election.Hash(sum.Sum(nil)), err

@@ -1,6 +1,8 @@
 package registrar
 
 import (
+	"strings"
+
 	"hustings/internal/party/registrar/members"
 	"hustings/internal/party/registrar/store"
 )
@@ -8,7 +10,7 @@ import (
 // A book that is built again may be given a list with other details for a member than the lost one had. Either may be the later.
 // So the member keeps their code, and is sent nothing, until a person or a further change says which details are right.
 const (
-	// unconfirmed has, as its detail, the marks of the details that were lost.
+	// unconfirmed has, as its detail, the marks of the details that were lost, a space, and their postal marks if those are known.
 	unconfirmed State = "unconfirmed"
 	confirmed   State = "confirmed"
 )
@@ -19,26 +21,37 @@ const whyUnconfirmed = "the list from which this folder was rebuilt has another 
 type stranger struct {
 	store.Entry
 	// lost is zero if marks cannot tell the two apart.
-	lost members.Marks
+	lost       members.Marks
+	lostPostal string
 }
 
 func (b *Book) marksOf(row members.Row) members.Marks { return row.Member().Marks(b.id.Election.ID[:]) }
 
+// postalMarksOf returns the marks that a member would have with no email address. It is empty unless they have both kinds.
+func (b *Book) postalMarksOf(row members.Row) string {
+	m := row.Member()
+	if m.Email == "" || m.Address == "" {
+		return ""
+	}
+	m.Email = ""
+	return m.Marks(b.id.Election.ID[:]).String()
+}
+
 // findStranger compares a member who is new to the book with what this registrar has saved of them.
 func (c *comparison) findStranger(e store.Entry, f filing) (s stranger, found bool) {
-	marks := c.book.marksOf(e.Row)
-	saved, wasCorrected := c.saved[members.KeyOf(e.ID())]
-	switch {
-	case !wasCorrected:
-		return stranger{e, f.marks}, f.marks != (members.Marks{}) && f.marks != marks
-	case c.book.marksOf(saved.Row) != marks:
-		return stranger{e, c.book.marksOf(saved.Row)}, true
+	if saved, wasCorrected := c.saved[members.KeyOf(e.ID())]; wasCorrected {
+		s = stranger{e, c.book.marksOf(saved.Row), c.book.postalMarksOf(saved.Row)}
+		if s.lost != c.book.marksOf(e.Row) || s.lostPostal != c.book.postalMarksOf(e.Row) {
+			return s, true
+		}
+		return stranger{Entry: e}, differences(saved.Row.Member(), e.Member()).any()
 	}
-	return stranger{Entry: e}, differences(saved.Row.Member(), e.Member()).any()
+	hasMoved := f.postalMarks != "" && f.postalMarks != c.book.postalMarksOf(e.Row)
+	return stranger{e, f.marks, f.postalMarks}, f.marks != (members.Marks{}) && f.marks != c.book.marksOf(e.Row) || hasMoved
 }
 
 func (c *comparison) leaveUnconfirmed(s stranger) {
-	event := c.book.event(unconfirmed, s.Slot, int(byCorrection), s.lost.String())
+	event := c.book.event(unconfirmed, s.Slot, int(byCorrection), s.lost.String()+" "+s.lostPostal)
 	event.Was = s.Row
 	c.change.Events = append(c.change.Events, event)
 	c.Doubt++
@@ -49,14 +62,17 @@ func (c *comparison) leaveUnconfirmed(s stranger) {
 func (e *edit) confirm(was store.Entry, now members.Row, history []store.Event) exposure {
 	e.change.Events = append(e.change.Events, e.book.event(confirmed, was.Slot, int(e.source), ""))
 	e.Confirmed++
-	lost := ""
+	var lost, lostPostal string
 	for _, event := range history {
 		if State(event.Kind) == unconfirmed {
-			lost = event.Detail
+			lost, lostPostal, _ = strings.Cut(event.Detail, " ")
 		}
 	}
 	// The marks of a member with an email address leave out their postal one.
 	mayHaveMoved := now.Member().Email != "" && was.Member().Address != "" && differences(was.Member(), now.Member()).address
+	if lostPostal != "" {
+		mayHaveMoved = lostPostal != e.book.postalMarksOf(now)
+	}
 	if !e.view.hasLiveCode(was.Slot) || lost == e.book.marksOf(now).String() && !mayHaveMoved {
 		return exposure{}
 	}

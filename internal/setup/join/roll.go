@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -20,7 +21,7 @@ import (
 //
 // A published slot cannot be taken back. So the first registrar publishes only while each other one shows the digest
 // of the same slots, and they publish only on its word that it has. Until then, any of them can begin again with another list.
-// A list that adds nobody is compared too, before its strikes and replacements are posted.
+// A list that adds nobody is compared too, and the others store none of its strikes and names before that.
 func (j *joining) publishRoll(ctx context.Context, id *node.Identity) (err error) {
 	// The roll may yet be published by hand.
 	if err := j.progress.noteBackup(j.Backup); err != nil {
@@ -42,6 +43,9 @@ func (j *joining) publishRoll(ctx context.Context, id *node.Identity) (err error
 	r := &rolling{joining: j, id: id, book: book}
 	if id.Self.Index == 0 {
 		err = r.lead(ctx)
+		for errors.Is(err, errOutdatedOffer) {
+			err = r.offerRoll(ctx)
+		}
 	} else {
 		err = r.follow(ctx)
 	}
@@ -62,7 +66,7 @@ type rolling struct {
 
 // importList asks before the list changes anything.
 func (r *rolling) importList(ctx context.Context, slots registrar.SlotFile) error {
-	o := registrar.ImportOptions{Slots: slots}
+	o := registrar.ImportOptions{Slots: slots, MustCompare: r.id.Self.Index > 0}
 	o.Approve = func(d *registrar.Difference) error {
 		r.dropped = r.dropped || d.Redraws
 		if d.Redraws && r.id.Self.Index == 0 {
@@ -93,6 +97,13 @@ func (r *rolling) lead(ctx context.Context) error {
 	if err := r.importList(ctx, r.Slots); err != nil {
 		return err
 	}
+	return r.offerRoll(ctx)
+}
+
+var errOutdatedOffer = errors.New("a member was corrected after the list's digest was shown")
+
+// offerRoll has the other registrars agree to the book as it stands, and publishes it.
+func (r *rolling) offerRoll(ctx context.Context) error {
 	// The digest depends on what the board shows of the slots that are published.
 	if r.book.Owned() > 0 {
 		if _, err := r.published(ctx); err != nil {
@@ -141,12 +152,19 @@ func (r *rolling) lead(ctx context.Context) error {
 }
 
 func (r *rolling) ownRoll() (roll setup.Offer, err error) {
-	roll.File = r.book.WriteSlots
 	roll.Slots, err = r.book.SlotsDigest()
 	if err != nil {
 		return roll, err
 	}
-	roll.List, err = r.book.ListDigest(roll.File)
+	roll.List, err = r.book.ListDigest(r.book.WriteSlots)
+	// The others discard a file that has another digest.
+	roll.File = func(w io.Writer) error {
+		written, err := r.book.ListDigest(func(digest io.Writer) error { return r.book.WriteSlots(io.MultiWriter(w, digest)) })
+		if err == nil && written != roll.List {
+			return errOutdatedOffer
+		}
+		return err
+	}
 	return roll, err
 }
 
@@ -187,6 +205,9 @@ func (r *rolling) compareWith(ctx context.Context, slots registrar.SlotFile) err
 // follow is each other registrar's part.
 func (r *rolling) follow(ctx context.Context) error {
 	err := r.compareWith(ctx, r.Slots)
+	if errors.Is(err, registrar.ErrNeedsComparison) {
+		err = r.awaitComparison(ctx)
+	}
 	needsSlots := errors.Is(err, registrar.ErrNeedsSlots)
 	if needsSlots && r.book.Owned() < r.book.Len() {
 		// The server no longer has the slot file that this book took, so its differences from the list are shown from the book.
@@ -212,6 +233,25 @@ func (r *rolling) follow(ctx context.Context) error {
 		}
 	}
 	return err
+}
+
+// awaitComparison asks for the first registrar's slot file, and imports the list with it.
+func (r *rolling) awaitComparison(ctx context.Context) error {
+	tell := sync.OnceFunc(func() {
+		r.say("Waiting to compare this list with the first registrar's, before anything is imported. Its 'hustings join' must be running.")
+	})
+	for {
+		if err := r.client.AskForSlots(ctx, r.id); err != nil {
+			return err
+		}
+		if compared, err := r.compareIfSent(ctx); err != nil || compared {
+			return err
+		}
+		tell()
+		if !wait.Sleep(ctx, askEvery) {
+			return context.Cause(ctx)
+		}
+	}
 }
 
 func (r *rolling) receiveSlots(ctx context.Context) (err error) {

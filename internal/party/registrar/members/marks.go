@@ -30,6 +30,9 @@ func (m Member) Fits(salt []byte, marks Marks) bool {
 	return marks == Marks{} || marks[1] != 0 && (marks[1] == markOf(salt, texts[1]) || marks[1] == markOf(salt, texts[2]))
 }
 
+// Name is the mark that registrars compare. They may hold different addresses, so one stands in only for a name that is lacking.
+func (k Marks) Name() uint64 { return cmp.Or(k[0], k[1]) }
+
 // A Person is a short hash of a name together with one address.
 type Person uint64
 
