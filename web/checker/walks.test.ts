@@ -35,9 +35,9 @@ function essence({ verdict, failure, rejected = [], ...rest }: FirstReport, link
   return {
     ...{ verdict, check: failure?.check, party },
     ...(mixed && { links, rejected: rejected.map(({ entry }) => entry) }),
-    ...(verdict === "verified" && {
+    ...(!failure && {
       seed: rest.seed,
-      result: rest.result,
+      result: rest.result ?? null,
       margins: rest.margins ?? {},
       alone: rest.links_checked,
     }),
