@@ -53,7 +53,7 @@ The removed and changed lines of the Go and TypeScript tests from b317e9f4 to 6c
 | --- | --- |
 | Both checkers' tests count the reference election `r86` by version 5's rule. | [The new rule](ers97-deferred-surplus.md) gives other stages than the reference. The rulebook's model election gives the same output under both rules, so it supports neither. |
 | `TestASilentRelayHoldsUpNoMail` has a patience of 10 s in place of 3 s. | Its commit gives no reason. |
-| The checkers' reports on random logs are compared in full only for verified records. | Unfinished ones were compared too. Its commit gives no reason. |
+| The checkers' reports on random logs were compared in full only for verified records. | This is mended. |
 | The page may have 97 KB in place of 92. | [The fixes](the-page-grew-with-its-fixes.md) had then taken it to 94. The limit on a whole visit is the same. |
 | Two refusals of overvotes in a file of papers, and a check of whom the officer waits for, are gone. | They seem to follow changed behaviour. That was not confirmed. |
 | Tests of papers, seals and changes ran only on version 5. | This is mended. |
