@@ -5,6 +5,7 @@ The count was written from the rulebook's text, as OpenSTV reproduces it, and co
 **When a surplus waits (rule 5.2.2).** It is deferred if the surpluses do "not exceed either" the gap between the lowest two candidates, or the gap above a group that could be excluded together.
 The first version read that as "one of the two is enough", which is how OpenSTV's source reads. In `r86`, the lowest two have 23 and 32, the next has 82, and a surplus of 25 waited. pyRCV2 moves it.
 The words bear both readings, and the model election fits pyRCV2's. Moving the surplus is the cautious one. So Hustings follows pyRCV2, and `r86` matches.
+That held up to version 5. [Version 6 takes the other reading](ers97-deferred-surplus.md), under which the stages of `r86` differ and its winners do not. The model election gives the same count under both.
 
 That holds only for version 5. The model election fits both readings, and version 6 [takes the other](ers97-deferred-surplus.md), under which `r86` does not match.
 

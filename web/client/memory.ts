@@ -60,7 +60,7 @@ export const presenceAcrossReload = new Note(() => sessionStorage, "hustings/v1/
 /** It has a line once every code of the wallet with a tag has come in a link, and so is in this browser's history. */
 export const cameInLinks = (tag: string) => new Note(() => localStorage, `hustings/v1/linked/${tag}`, MONTH_MS);
 
-/** The tag of the member who last said that this device is their own, until any tab is locked by hand. */
+/** The tags of the members who have called this device their own, until one calls it shared or locks it by hand. */
 export const ownDevice = new Note(() => localStorage, "hustings/v1/own", MONTH_MS);
 
 /** The codes of this tab's visit, typed or not, while the device is its member's own. */

@@ -102,3 +102,13 @@ test("the next member of a household does not land in the last one's visit", () 
     await reader.reload();
     await reader.shows("welcomeTitle");
   }));
+
+test("two members of a household can each call the device their own", () =>
+  each(async (reader) => {
+    const first = await mark(reader, en.startOwn);
+    await mark(reader, en.startOwn);
+    await reader.reopen(first);
+    await reader.shows("resumed");
+    const isOwn = await reader.run(() => document.querySelector<HTMLInputElement>("label.confirm input")?.checked);
+    assert.equal(isOwn, true, "the first one's marks would go with this tab");
+  }));

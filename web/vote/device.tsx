@@ -26,7 +26,7 @@ const tagOf = (election: Election, codes: readonly TypedCode[]) => new Wallet(el
 /** Returns the codes of the visit that this tab had open before it was reloaded, if the device is that member's own. */
 export function keptCodes(election: Election): TypedCode[] | undefined {
   const codes = completeSet(election, ownCodes.read());
-  if (codes && ownDevice.read()[0] === tagOf(election, codes)) return codes;
+  if (codes && ownDevice.read().includes(tagOf(election, codes))) return codes;
   ownCodes.write([]);
   return undefined;
 }
@@ -51,11 +51,11 @@ export function WhoseCodes({ codes, onAnswer }: { codes: readonly TypedCode[]; o
 /** `codes` are those of the visit that is open, if one is. */
 export function useDevice(election: Election, codes?: readonly TypedCode[]): Device {
   const tag = useMemo(() => codes && tagOf(election, codes), [codes]);
-  const [owner, setOwner] = useState(() => ownDevice.read()[0]);
-  const own = !!tag && owner === tag;
+  const [owners, setOwners] = useState(() => ownDevice.read().join());
+  const own = !!tag && owners.includes(tag);
   useListeners(
     (signal) => {
-      const look = () => setOwner(ownDevice.read()[0]);
+      const look = () => setOwners(ownDevice.read().join());
       look();
       onChange(look, signal);
     },
@@ -75,8 +75,9 @@ export function useDevice(election: Election, codes?: readonly TypedCode[]): Dev
     tag,
     own,
     setOwn(own) {
-      ownDevice.write(own && tag ? [tag] : []);
-      setOwner(own ? tag : undefined);
+      const tags = own && tag ? [...ownDevice.read(), tag] : [];
+      ownDevice.write(tags);
+      setOwners(tags.join());
     },
   };
 }

@@ -330,6 +330,27 @@ func TestWinnersOfOneContestLeaveAnother(t *testing.T) {
 	}
 }
 
+// Ann has one seat, and the chair has given the tied one to "Re-open nominations". Without Ann, Bob has the quota.
+func TestARecountRemembersATieThatReopeningWon(t *testing.T) {
+	const ann, bob, reopen = 1, 2, 3
+	for _, rule := range []Rule{ScottishSTV, Meek, ERS97} {
+		q := Question{Contest: Contest{ID: "board", Rule: rule, Seats: 2, Candidates: 2}}
+		q.Reopen = true
+		q.DeclareTies = true
+		layout := must(NewLayout([]Contest{q.Contest}))
+		tally := NewTally(layout)
+		tally.Add(slices.Repeat(must(layout.Pack(Marks{{ann, bob}})), 3))
+		tally.Add(slices.Repeat(must(layout.Pack(Marks{{ann, reopen}})), 3))
+		tally.Add(must(layout.Pack(Marks{{ann}})))
+		tally.Add(slices.Repeat(must(layout.Pack(Marks{{bob}})), 6))
+		tally.Add(slices.Repeat(must(layout.Pack(Marks{{reopen}})), 6))
+		p := &Poll{Form: 3, Questions: []Question{q}, Boxes: []Box{{Questions: []int{0}, Weight: 1, Tally: tally}}}
+		if _, sitting, err := p.FillVacancies(0, Seed{}, []int{ann}, []int{reopen}); err != nil || !slices.Equal(sitting, []int{bob}) {
+			t.Errorf("%s: %v sit after the recount: %v", rule, sitting, err)
+		}
+	}
+}
+
 // BenchmarkFifteenMillion counts rankings drawn one by one, with popularity falling as 1/k^1.1.
 func BenchmarkFifteenMillion(b *testing.B) {
 	for _, shape := range []struct{ seats, shortest, longest int }{{9, 1, 11}, {9, 24, 24}, {16, 1, 11}, {16, 24, 24}} {

@@ -81,6 +81,7 @@ func (b *body) seatChosen() error {
 	for _, c := range b.chosen[:seats] {
 		switch {
 		case c == b.q.Candidates+1 && mayReopen:
+			b.reopenOne()
 		case c <= b.q.Candidates && slices.Contains(without(b.last.Tied, b.last.Winners), c):
 			b.last.Winners = union(b.last.Winners, []int{c})
 		default:
@@ -91,6 +92,18 @@ func (b *body) seatChosen() error {
 	b.last.Undecided = 0
 	b.last.Tied = nil
 	return nil
+}
+
+// reopenOne seats the first copy of "Re-open nominations" that has no seat. Only STV has such copies.
+func (b *body) reopenOne() {
+	if b.q.Rule == Approval {
+		return
+	}
+	next := b.q.Candidates + 1
+	for slices.Contains(b.reopened, next) {
+		next++
+	}
+	b.reopened = union(b.reopened, []int{next})
 }
 
 // lose takes one candidate out, and counts again if they sat or were tied.

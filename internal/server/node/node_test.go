@@ -6,6 +6,7 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"log/slog"
+	"maps"
 	"net"
 	"net/http"
 	"os"
@@ -65,6 +66,10 @@ func (p *place) node(role election.Role, public string) *Node {
 }
 
 func (p *place) serve(n *Node, front Front) (stop func()) {
+	// A running node reads its address book, and the test may yet add other nodes to the place's.
+	book := *n.Network
+	book.Nodes = maps.Clone(book.Nodes)
+	n.Network = &book
 	if err := n.OpenFront(front); err != nil {
 		p.t.Fatal(err)
 	}
