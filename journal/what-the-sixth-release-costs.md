@@ -1,0 +1,16 @@
+# What the sixth release's fixes cost a voter and the mix
+
+Release 5.0.0 (b317e9f4) and 32efc9a0 ran in turn, three times each, on one virtual machine with 32 cores of an AMD EPYC. Each run was `hustings rehearse` with 150,000 members, an STV contest and a motion, and no faults. 1,000 voters a second came for 5 s, and then 3,000 for 30 s. Every run saved 94,188 ballots and passed its checks.
+
+| run | code | median wait, ms | p99, ms | nodes' processor time in the poll, s | and after the close, s | close to verified, s | waiting for the host's cores, s |
+| --- | --- | --: | --: | --: | --: | --: | --: |
+| 1 | 5.0.0 | 223 | 449 | 591 | 166 | 6.4 | 128 |
+| 2 | new | 237 | 1,779 | 571 | 158 | 6.2 | 209 |
+| 3 | 5.0.0 | 243 | 1,000 | 550 | 150 | 5.6 | 136 |
+| 4 | new | 3,352 | 6,725 | 521 | 158 | 6.7 | 451 |
+| 5 | 5.0.0 | 8,422 | 10,674 | 526 | 173 | 8.8 | 683 |
+| 6 | new | 3,424 | 6,663 | 506 | 169 | 7.4 | 470 |
+
+Processor time shows no cost, in the poll or in the mix.
+
+The waits settle nothing. The new code's are worse in two pairs of three. But other tenants took more and more of the host, and the waits of both rise with the last column. They need measuring again on a quiet machine.
