@@ -133,7 +133,7 @@ test("a read that the browser cuts off does not stop the page", () =>
     const { run, waitFor, press, shows } = reader;
     await review(reader);
     await run(() => {
-      const open = indexedDB.open.bind(indexedDB);
+      const open = Reflect.get(IDBFactory.prototype, "open");
       const begin = Reflect.get(IDBDatabase.prototype, "transaction");
       IDBDatabase.prototype.transaction = function (...args) {
         IDBDatabase.prototype.transaction = begin;
@@ -141,7 +141,10 @@ test("a read that the browser cuts off does not stop the page", () =>
         queueMicrotask(() => transaction.abort());
         return transaction;
       };
-      indexedDB.open = (name) => (document.body.toggleAttribute("data-reopened", true), open(name));
+      IDBFactory.prototype.open = function (...args) {
+        document.body.toggleAttribute("data-reopened", true);
+        return open.apply(this, args);
+      };
       dispatchEvent(new Event("storage"));
     });
     const ended = (words: string) =>
