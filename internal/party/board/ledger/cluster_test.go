@@ -141,6 +141,9 @@ func (n *node) bound() bool {
 	return err != nil && strings.Contains(err.Error(), "hustings 5, which has voted here")
 }
 
+// tlsHandshake is the first byte from another test's node, whose peer once had the same port. No member has that number.
+const tlsHandshake = 22
+
 // accept takes a stream's first byte for the member that has dialled it.
 func (n *node) accept() {
 	for {
@@ -153,7 +156,7 @@ func (n *node) accept() {
 			var peer [1]byte
 			_, err := io.ReadFull(conn, peer[:])
 			p := n.running.Load()
-			if err != nil || p == nil {
+			if err != nil || p == nil || peer[0] == tlsHandshake {
 				return
 			}
 			err = p.Accept(int(peer[0]), conn)
