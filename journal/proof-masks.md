@@ -1,5 +1,7 @@
 # The proof's masks, and the check before release
 
+The sixth release [checks each proof before release again](unchecked-work-left.md), and keeps the pin.
+
 ## The problem
 
 A mixer checked its own proof before releasing it, which put 3.4 µs a ballot between the last shuffle and everyone's check of it. The reason was that

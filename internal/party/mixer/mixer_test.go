@@ -19,6 +19,7 @@ import (
 	"hustings/internal/protocol/election"
 	"hustings/internal/rehearsal/cheat"
 	"hustings/internal/server/keyholder"
+	"hustings/internal/server/keyholder/shuffling"
 	"hustings/internal/server/partykey"
 	"hustings/internal/testkit/electiontest"
 	"hustings/internal/testkit/mixtest"
@@ -91,6 +92,32 @@ func TestCheatIsNamedAndRedone(t *testing.T) {
 				}
 			})
 		}
+	}
+}
+
+// miscalculating is an honest prover whose first output a fault spoils.
+type miscalculating struct{ mixer.Prover }
+
+func (p miscalculating) Shuffle(ctx context.Context, t shuffling.Task, work lists.Work) (*shuffling.Output, error) {
+	fault := new(cheat.Cheat)
+	if t.Number == 1 {
+		fault.Arm(mixer.Shuffle)
+	}
+	return fault.Wrap(p.Prover).Shuffle(ctx, t, work)
+}
+
+func TestAMixerThatMiscalculatesShufflesAgainAndReleasesNoWrongProof(t *testing.T) {
+	for _, version := range []int{1, election.Version} {
+		t.Run(fmt.Sprint(version), func(t *testing.T) {
+			t.Parallel()
+			wrap := mixer.Options{Wrap: func(honest mixer.Prover) mixer.Prover { return miscalculating{honest} }}
+			c := mixtest.New(t, mixtest.Config{Config: electiontest.Config{Version: version}, Ballots: 5, Options: map[int]mixer.Options{1: wrap}})
+			c.StopPoll()
+			report := c.Verify()
+			if number := report.Chain[1].Completion.Number; len(report.Rejected) > 0 || number != 2 {
+				t.Errorf("attempt %d is in the chain, and these were rejected: %v", number, report.Rejected)
+			}
+		})
 	}
 }
 

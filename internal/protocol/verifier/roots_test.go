@@ -96,7 +96,7 @@ func (g countingGroup) TranslateVarTime(dst, dstRoots, src, roots []byte, table 
 	return g.Group.TranslateVarTime(dst, dstRoots, src, roots, table, k)
 }
 
-// The last mixer shuffles, proves, checks both its lists and decrypts.
+// The last mixer shuffles, proves, checks both its lists, decrypts, and checks its shares.
 func TestAMixerTakesEachRootOnce(t *testing.T) {
 	const count, width = 100, 2
 	ctx, g, store := t.Context(), countingGroup{group.Ristretto255(), new(atomic.Int64)}, must(chunk.OpenStore(t.TempDir()))
@@ -115,9 +115,9 @@ func TestAMixerTakesEachRootOnce(t *testing.T) {
 	err := errors.Join(
 		p.Weigh(ctx, open(ballots), lists.Work{}, obligation.Input()),
 		p.Weigh(ctx, open(output), lists.Work{}, obligation.Output()),
-		decryption.Params{Box: p.Box}.Shares(ctx, secrets[0], open(output), count, nil, lists.Work{}),
+		decryption.Params{Box: p.Box}.Shares(ctx, secrets[0], schnorr.Publics(p.Group, secrets[0]), open(output), count, nil, lists.Work{}),
 	)
-	if err != nil || g.taken.Load() != 2*count*(width+1) {
+	if err != nil || g.taken.Load() != 2*count*(width+1)+count*width {
 		t.Errorf("it took %d roots: %v", g.taken.Load(), err)
 	}
 }

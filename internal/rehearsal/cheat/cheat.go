@@ -11,6 +11,7 @@ import (
 	"hustings/internal/party/mixer"
 	"hustings/internal/protocol/chunk"
 	"hustings/internal/protocol/election"
+	"hustings/internal/protocol/verifier"
 	"hustings/internal/server/keyholder"
 	"hustings/internal/server/keyholder/shuffling"
 )
@@ -87,11 +88,30 @@ func (c *Cheat) Shuffle(ctx context.Context, t shuffling.Task, work lists.Work) 
 // carries over if the attempt is abandoned before its proof.
 func (c *Cheat) Prove(ctx context.Context, t shuffling.Task, output *shuffling.Output, work lists.Work) (*chunk.Memory, error) {
 	forged, _ := c.forged.LoadAndDelete(t.Box)
-	proof, err := c.Prover.Prove(ctx, t, output, work)
+	prove := c.Prover.Prove
+	if forged == true {
+		prove = c.proveUnchecked
+	}
+	proof, err := prove(ctx, t, output, work)
 	if err != nil || !c.fire(mixer.Shuffle) && !c.fire(mixer.Proof) || forged == true {
 		return proof, err
 	}
 	return chunk.Cut(spoil(proof.Data), 1)
+}
+
+// proveUnchecked makes the proof that the honest prover would withhold.
+func (c *Cheat) proveUnchecked(ctx context.Context, t shuffling.Task, output *shuffling.Output, work lists.Work) (*chunk.Memory, error) {
+	honest := c.Prover.(shuffling.Prover)
+	list, err := honest.BoxStatus(t.Box).Mix.OpenList(ctx, honest.Swarm, output.Blob)
+	if err != nil {
+		return nil, err
+	}
+	statement := verifier.ShuffleStatement(honest.Self, &election.Completion{Shuffling: t.Shuffling, Output: output.Blob})
+	proof, err := t.Shuffler.Prove(ctx, statement, list, work)
+	if err != nil {
+		return nil, err
+	}
+	return chunk.Cut(proof, 1)
 }
 
 // Decrypt replaces one share by the identity. If there is no share left to change, it

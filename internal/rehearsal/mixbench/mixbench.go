@@ -232,7 +232,7 @@ func (b *bench) verify() error {
 func (b *bench) decrypt() error {
 	d, list := &b.decryption, b.output
 	made := 0
-	err := decryption.Params{Box: b.mixer.Box}.Shares(b.ctx, b.secrets, list, d.Statement.Count, func(data []byte) error {
+	err := decryption.Params{Box: b.mixer.Box}.Shares(b.ctx, b.secrets, d.Statement.Keys, list, d.Statement.Count, func(data []byte) error {
 		made++
 		return b.shares.put(made-1, data)
 	}, lists.Work{})

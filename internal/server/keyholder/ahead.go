@@ -22,7 +22,11 @@ func (v *View) DecryptAhead(ctx context.Context, box int, guess election.Hash) e
 		return err
 	}
 	secrets := v.Key.BallotSecrets(v.Election)[:status.Mix.Box.Width()]
-	return status.Mix.Decryption.Shares(ctx, secrets, list, blob.Rows, nil, lists.Work{Store: stepsAhead{ctx, v, box}})
+	prover, err := status.Mix.Prover(v.Self, v.Self.Index)
+	if err != nil {
+		return err
+	}
+	return status.Mix.Decryption.Shares(ctx, secrets, prover.Keys, list, blob.Rows, nil, lists.Work{Store: stepsAhead{ctx, v, box}})
 }
 
 type aheadStep struct {

@@ -107,6 +107,10 @@ func (v *View) Decrypt(ctx context.Context, t DecryptionTask, sink chunk.Sink, w
 	if err != nil {
 		return nil, err
 	}
+	prover, err := status.Mix.Prover(v.Self, t.Mixer)
+	if err != nil {
+		return nil, err
+	}
 	done, err := v.Cores.Start(ctx)
 	if err != nil {
 		return nil, err
@@ -128,7 +132,7 @@ func (v *View) Decrypt(ctx context.Context, t DecryptionTask, sink chunk.Sink, w
 		_, err := shares.Write(rows)
 		return err
 	}
-	if err := status.Mix.Decryption.Shares(ctx, secrets, list, status.Last.Rows, emit, part(work, 0, sharesEnd)); err != nil {
+	if err := status.Mix.Decryption.Shares(ctx, secrets, prover.Keys, list, status.Last.Rows, emit, part(work, 0, sharesEnd)); err != nil {
 		return nil, err
 	}
 	d := election.Decryption{Mixer: t.Mixer, Number: t.Number, Box: t.Box, List: status.Last.Index}

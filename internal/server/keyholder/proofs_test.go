@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"os"
+	"sync"
 	"testing"
 
 	"hustings/internal/crypto/shuffle/lists"
@@ -42,6 +43,27 @@ func TestASecondProofOfOneListIsNotReturned(t *testing.T) {
 		if proof, err := prove(!first); proof != nil || !errors.Is(err, keyholder.ErrOtherProof) {
 			t.Fatalf("a right and a spoiled proof both left, with the error %v", err)
 		}
+	}
+}
+
+func TestAProofThatAFaultHasSpoiledIsNotReturned(t *testing.T) {
+	p := keyholder.OpenPoll(t)
+	list := p.Close()
+	v := shuffling.Prover{View: keyholder.SettledView(t, p, t.TempDir())}
+	task := shuffling.Task{Shuffler: shuffler.New(v.BoxStatus(0).Mix.Params, [32]byte{1}, list.Rows), Number: 1, Sealed: []byte{1}, Shuffling: v.Statement(0, 0, list.Index)}
+	output := must(v.Shuffle(t.Context(), task, lists.Work{}))
+	generators := v.BoxStatus(0).Mix.Params.Generators(list.Rows + 2)
+	blinding, first := generators.Slice(0, 1), generators.Slice(1, 2)
+	p.Group.Add(first, first, blinding)
+	mend := sync.OnceFunc(func() { p.Group.Sub(first, first, blinding) })
+	wrongUntilTheEnd := lists.Work{Progress: func(fraction float64) {
+		if fraction == 1 {
+			mend()
+		}
+	}}
+	proof, err := v.Prove(t.Context(), task, output, wrongUntilTheEnd)
+	if proof != nil || !errors.Is(err, lists.ErrFault) || keyholder.Wrong(err) {
+		t.Errorf("a spoiled proof left, with the error %v", err)
 	}
 }
 

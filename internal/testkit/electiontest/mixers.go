@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"hustings/internal/crypto/group"
+	"hustings/internal/crypto/schnorr"
 	"hustings/internal/crypto/shuffle/lists"
 	"hustings/internal/crypto/shuffle/shuffler"
 	"hustings/internal/crypto/transcript"
@@ -89,7 +90,8 @@ func (p *Poll) NewDecryption(mixer int, list election.Blob, spoil Spoil) *electi
 
 func (p *Poll) sharesOf(secrets []group.Scalar, list election.Blob, spoil Spoil) (shares []byte) {
 	p.t.Helper()
-	p.check(p.mix().Decryption.Shares(p.t.Context(), secrets[:p.mix().Box.Width()], p.list(list), list.Rows, func(rows []byte) error {
+	secrets = secrets[:p.mix().Box.Width()]
+	p.check(p.mix().Decryption.Shares(p.t.Context(), secrets, schnorr.Publics(p.Group, secrets), p.list(list), list.Rows, func(rows []byte) error {
 		shares = append(shares, rows...)
 		return nil
 	}, lists.Work{}))

@@ -42,8 +42,9 @@ type Statement struct {
 }
 
 // Shares gives emit the shares of a list of count ciphertexts, in rows of
-// ShareSize. The caller must have verified the chain that ends in this list.
-func (p Params) Shares(ctx context.Context, secrets []group.Scalar, list lists.List, count int, emit lists.Sink, work lists.Work) error {
+// ShareSize. The caller must have verified the chain that ends in this list. Each
+// chunk is checked against the secrets' public keys before it is stored or emitted.
+func (p Params) Shares(ctx context.Context, secrets []group.Scalar, keys []group.Element, list lists.List, count int, emit lists.Sink, work lists.Work) error {
 	if len(secrets) != p.Width() {
 		return fmt.Errorf("decrypting takes %d secret keys, not %d", p.Width(), len(secrets))
 	}
@@ -52,7 +53,7 @@ func (p Params) Shares(ctx context.Context, secrets []group.Scalar, list lists.L
 		return err
 	}
 	j, size := work.Start(ctx), p.ShareSize()
-	key := secret.New(transcript.New("hustings/shares/1", p.Election), vec.AppendScalars(nil, secrets))
+	key := secret.New(transcript.New("hustings/shares/2", p.Election), vec.AppendScalars(nil, secrets))
 	err = j.Stream(count, size, emit, func(first, end int) ([]byte, error) {
 		bases, err := in.Span(ctx, first, end)
 		if err != nil {
@@ -60,7 +61,7 @@ func (p Params) Shares(ctx context.Context, secrets []group.Scalar, list lists.L
 		}
 		return j.Step(key, fmt.Sprint("shares-", first), bases.Bytes(), func() ([]byte, error) {
 			shares := make([]byte, (end-first)*size)
-			return shares, parallel.Ranges(end-first, vec.PointBlock, func(lo, hi int) error {
+			err := parallel.Ranges(end-first, vec.PointBlock, func(lo, hi int) error {
 				r := p.Group.NewPoints(hi - lo)
 				if err := bases.Part(lo, hi).Component(p.Group, r, 0); err != nil {
 					return err
@@ -72,6 +73,10 @@ func (p Params) Shares(ctx context.Context, secrets []group.Scalar, list lists.L
 				}
 				return nil
 			})
+			if err != nil {
+				return nil, err
+			}
+			return shares, p.checkShares(ctx, secrets, keys, bases, shares)
 		})
 	})
 	if err == nil {
@@ -80,7 +85,7 @@ func (p Params) Shares(ctx context.Context, secrets []group.Scalar, list lists.L
 	return err
 }
 
-// Prove proves the shares that Shares made from these secrets and this list.
+// Prove proves the shares that Shares made from these secrets and this list, and checks the proof.
 func (p Params) Prove(ctx context.Context, s Statement, secrets []group.Scalar, list lists.List, work lists.Work) (proof Proof, err error) {
 	if len(secrets) != p.Width() || !slices.Equal(schnorr.Publics(p.Group, secrets), s.Keys) {
 		return proof, errors.New("the secret keys do not match the statement's public keys")
@@ -100,8 +105,16 @@ func (p Params) Prove(ctx context.Context, s Statement, secrets []group.Scalar, 
 	if err != nil {
 		return proof, err
 	}
+	base := vec.Sum(p.Group, slices.Concat(parts...)...)
+	proof, err = p.proveEqualLogs(b, base, group.InnerProduct(b.keyWeights, secrets))
+	if err == nil {
+		err = p.checkProof(s, secrets, base, proof)
+	}
+	if err != nil {
+		return Proof{}, err
+	}
 	j.Finish()
-	return p.proveEqualLogs(b, vec.Sum(p.Group, slices.Concat(parts...)...), group.InnerProduct(b.keyWeights, secrets))
+	return proof, nil
 }
 
 // proveEqualLogs proves, in constant time, that x is the logarithm both of the

@@ -43,7 +43,7 @@ var collect, verdict = shuffletest.Collect, shuffletest.Verdict
 // decrypt makes shares, lets spoil change them, and runs the honest prover.
 func (p *poll) decrypt(secrets vector, rows []byte, spoil func(shares []byte)) Part {
 	var shares []byte
-	if err := p.Shares(p.t.Context(), secrets, p.list(rows), p.count, collect(&shares), lists.Work{}); err != nil {
+	if err := p.Shares(p.t.Context(), secrets, schnorr.Publics(p.Group, secrets), p.list(rows), p.count, collect(&shares), lists.Work{}); err != nil {
 		p.t.Fatal(err)
 	}
 	if spoil != nil {

@@ -75,26 +75,40 @@ func (p Params) newShareObligation(d Part) (*shareObligation, error) {
 	if len(s.Keys) != p.Width() || p.Group.Decode(p.Group.NewPoints(p.Width()), group.Join(s.Keys)) != nil {
 		return nil, lists.Failf("D1", "the keys are not %d valid elements", p.Width())
 	}
-	response, err := group.DecodeScalar(d.Proof[2*group.ElementSize:])
-	if err != nil || p.Group.Decode(p.Group.NewPoints(2), d.Proof[:2*group.ElementSize]) != nil {
-		return nil, lists.Failf("D1", "the proof holds an invalid element or scalar")
+	response, err := p.response(&d.Proof)
+	if err != nil {
+		return nil, err
 	}
 	obligation := &shareObligation{batching: p.newBatching(s), coefficient: d.Coefficient, verified: d.Verified}
 	if obligation.shares, err = lists.NewReader(d.Shares, s.Count, p.ShareSize(), "D3", "list of shares"); err != nil {
 		return nil, err
 	}
-	c := obligation.challenge(&d.Proof)
-	key := vec.Weighted(p.Group, obligation.keyWeights, s.Keys...)
-	if vec.Weighted(p.Group, vector{response, vec.Neg(c)}, p.Group.Generator(), key) != group.Element(d.Proof[:]) {
-		return nil, lists.Failf("D4", "the proof does not match the party's keys")
+	return obligation, obligation.takeProof(p.Group, s.Keys, &d.Proof, response)
+}
+
+// takeProof makes check D4, and sets the terms of D5.
+func (o *shareObligation) takeProof(g group.Group, keys []group.Element, proof *Proof, response group.Scalar) error {
+	c := o.challenge(proof)
+	key := vec.Weighted(g, o.keyWeights, keys...)
+	if vec.Weighted(g, vector{response, vec.Neg(c)}, g.Generator(), key) != group.Element(proof[:]) {
+		return lists.Failf("D4", "the proof does not match the party's keys")
 	}
-	if d.Verified {
-		return obligation, nil
+	if o.verified {
+		return nil
 	}
 	weight := group.RandomScalar()
-	obligation.baseScale, obligation.shareScale = vec.Neg(vec.Mul(weight, response)), vec.Mul(weight, c)
-	obligation.rest = vec.Weighted(p.Group, vector{weight}, group.Element(d.Proof[group.ElementSize:]))
-	return obligation, nil
+	o.baseScale, o.shareScale = vec.Neg(vec.Mul(weight, response)), vec.Mul(weight, c)
+	o.rest = vec.Weighted(g, vector{weight}, group.Element(proof[group.ElementSize:]))
+	return nil
+}
+
+// response makes check D1 on a proof, and returns its scalar.
+func (p Params) response(proof *Proof) (group.Scalar, error) {
+	response, err := group.DecodeScalar(proof[2*group.ElementSize:])
+	if err != nil || p.Group.Decode(p.Group.NewPoints(2), proof[:2*group.ElementSize]) != nil {
+		return response, lists.Failf("D1", "the proof holds an invalid element or scalar")
+	}
+	return response, nil
 }
 
 // openTogether checks the decryptions, and emits the plaintexts unless emit is nil.

@@ -23,12 +23,15 @@ func (p Params) row(prover Statement, base group.Element, shares []byte) (lists.
 func (p Params) ProveRow(ctx context.Context, prover Statement, secrets []group.Scalar, base group.Element) ([]byte, error) {
 	var shares []byte
 	list, _ := p.row(prover, base, nil)
-	if err := p.Shares(ctx, secrets, list, 1, appendTo(&shares), lists.Work{}); err != nil {
+	if err := p.Shares(ctx, secrets, prover.Keys, list, 1, appendTo(&shares), lists.Work{}); err != nil {
 		return nil, err
 	}
 	_, statement := p.row(prover, base, shares)
 	proof, err := p.Prove(ctx, statement, secrets, list, lists.Work{})
-	return slices.Concat(shares, proof[:]), err
+	if err != nil {
+		return nil, err
+	}
+	return slices.Concat(shares, proof[:]), nil
 }
 
 // VerifyRow checks the shares and the proof that ProveRow made.

@@ -39,6 +39,17 @@ func FirstWrong(combined error, n int, checkOne func(i int) error) error {
 // ErrUnrepeatable is no verdict.
 var ErrUnrepeatable = errors.New("a combined check failed but each part of it passed: a list changed, or the machine is faulty")
 
+// ErrFault says that a party's own work has failed its check, and was withheld.
+var ErrFault = errors.New("this machine has miscalculated, so its memory or processor may be faulty")
+
+// AsFault turns a verdict on a party's own work into an ErrFault, which blames no list or other party.
+func AsFault(err error) error {
+	if IsVerdict(err) {
+		return fmt.Errorf("%w: %s", ErrFault, err.Error())
+	}
+	return err
+}
+
 // IsVerdict reports whether err is a *CheckError.
 func IsVerdict(err error) bool {
 	_, verdict := errors.AsType[*CheckError](err)

@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"hustings/internal/crypto/group"
+	"hustings/internal/crypto/schnorr"
 	"hustings/internal/crypto/shuffle/decryption"
 	"hustings/internal/crypto/shuffle/lists"
 	"hustings/internal/crypto/shuffle/secret"
@@ -66,7 +67,7 @@ func resumes(t *testing.T, newPoll pollMaker) {
 			return p.shuffler(0).Prove(ctx, want.Statement, p.list(want.output), w)
 		}, want.proof},
 		"shares": {func(ctx context.Context, w lists.Work) (out []byte, err error) {
-			err = p.decrypter().Shares(ctx, p.secrets[0], p.list(p.ballots), p.count, collect(&out), w)
+			err = p.decrypter().Shares(ctx, p.secrets[0], schnorr.Publics(p.Group, p.secrets[0]), p.list(p.ballots), p.count, collect(&out), w)
 			return out, err
 		}, shares},
 	} {
@@ -139,8 +140,8 @@ func TestFailedReadIsNoVerdict(t *testing.T) {
 		"shuffle":    shuffleErr,
 		"prove":      proveErr,
 		"verify":     verifyChain(t.Context(), p.Params, func([]byte) lists.List { return broken }, m),
-		"decrypt":    p.decrypter().Shares(t.Context(), p.secrets[0], broken, p.count, collect(&emitted), lists.Work{}),
-		"emit":       p.decrypter().Shares(t.Context(), p.secrets[0], broken.List, p.count, func([]byte) error { return failure }, lists.Work{}),
+		"decrypt":    p.decrypter().Shares(t.Context(), p.secrets[0], schnorr.Publics(p.Group, p.secrets[0]), broken, p.count, collect(&emitted), lists.Work{}),
+		"emit":       p.decrypter().Shares(t.Context(), p.secrets[0], schnorr.Publics(p.Group, p.secrets[0]), broken.List, p.count, func([]byte) error { return failure }, lists.Work{}),
 		"decryption": p.decrypter().Verify(t.Context(), broken, []decryption.Part{d, d}, lists.Work{}),
 	} {
 		if !errors.Is(err, failure) {

@@ -7,6 +7,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 
+	"hustings/internal/crypto/shuffle"
 	"hustings/internal/crypto/shuffle/lists"
 	"hustings/internal/crypto/shuffle/shuffler"
 	"hustings/internal/protocol/chunk"
@@ -15,7 +16,7 @@ import (
 	"hustings/internal/server/keyholder"
 )
 
-// A Prover shuffles for the party whose view it has, and pins each proof before it returns it.
+// A Prover shuffles for the party whose view it has, and checks and pins each proof before it returns it.
 type Prover struct{ *keyholder.View }
 
 // SeedSize is the length of a shuffle's seed.
@@ -68,8 +69,8 @@ func (p Prover) completion(t Task, output, proof election.Blob) *election.Comple
 	return &election.Completion{Mixer: p.Self.Index, Number: t.Number, Shuffling: t.Shuffling, Output: output, Proof: proof}
 }
 
-// Prove returns the proof of the task's output, once it is pinned. The party checks
-// it afterwards, with the rest of the chain.
+// Prove returns the proof of the task's output, once it is checked and pinned. If the
+// output or the proof is wrong, it returns a lists.ErrFault.
 func (p Prover) Prove(ctx context.Context, t Task, output *Output, work lists.Work) (*chunk.Memory, error) {
 	done, err := p.Cores.Start(ctx)
 	if err != nil {
@@ -85,6 +86,9 @@ func (p Prover) Prove(ctx context.Context, t Task, output *Output, work lists.Wo
 	if err != nil {
 		return nil, err
 	}
+	if err := p.check(ctx, t, statement, list, encoded); err != nil {
+		return nil, lists.AsFault(err)
+	}
 	proof, err := chunk.Cut(encoded, 1)
 	if err == nil && t.Sealed != nil {
 		err = p.PinProof(t.Sealed, proof.Blob.Index)
@@ -93,4 +97,21 @@ func (p Prover) Prove(ctx context.Context, t Task, output *Output, work lists.Wo
 		return nil, err
 	}
 	return proof, nil
+}
+
+// check makes every check on a proof. The amount by which a spoiled one fails is not masked, and can show where rows went.
+func (p Prover) check(ctx context.Context, t Task, statement shuffle.Statement, output lists.List, proof []byte) error {
+	mix, work := p.BoxStatus(t.Box).Mix, p.Cores.During(lists.Work{})
+	obligation, err := mix.Params.ReadObligation(ctx, statement, lists.Bytes(proof, 1))
+	if err != nil {
+		return err
+	}
+	input, err := mix.OpenList(ctx, p.Swarm, p.Input(t.Shuffling))
+	if err != nil {
+		return err
+	}
+	if err := mix.Params.Weigh(ctx, input, work, obligation.Input()); err != nil {
+		return err
+	}
+	return mix.Params.Weigh(ctx, output, work, obligation.Output())
 }
