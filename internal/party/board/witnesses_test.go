@@ -39,7 +39,7 @@ func (c *cluster) startWitness(i int) {
 		stop()
 		inner := node.New(id, slog.New(slog.DiscardHandler))
 		inner.DataDir = w.dir
-		stop = c.background(must(witness.Mount(inner, func(s upgrade.Stream) net.Conn { return w.track(s.Conn) })))
+		stop = c.background(must(witness.Mount(inner, func(s upgrade.Stream) net.Conn { return w.track(s.Conn) })).Run)
 		current.Store(inner)
 	}
 	w.wipe = func() {

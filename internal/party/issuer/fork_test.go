@@ -152,5 +152,5 @@ func runWitness(ctx context.Context, n *node.Node) error {
 	if err != nil {
 		return err
 	}
-	return n.Serve(ctx, vote)
+	return n.Serve(ctx, vote.Run)
 }

@@ -11,14 +11,19 @@ import (
 // A deadline is for the work on one box, but a mixer works on all boxes at once. So a deadline starts again
 // when those who are awaited finish that work in another box. Each box can cause that only once for each
 // piece of work, so a mixer that does nothing gains no time.
+//
+// Nobody can log their work while the board is out, so deadlines count only the board's uptime.
 
-// headway holds the times at which other boxes last got further.
+// leastWait keeps a wait from spinning while that clock stands just short of a deadline.
+const leastWait = 100 * time.Millisecond
+
+// headway holds the uptimes at which other boxes last got further.
 type headway struct {
 	// shuffled is, by mixer, when one of its shuffles last joined a verified chain.
-	shuffled []wait.Value[time.Time]
+	shuffled []wait.Value[time.Duration]
 	// opened is when any box last had every mixer's digest, or slice, or was proved. A new link counts
 	// too, since a mixer decrypts only after the proofs that it has queued.
-	opened wait.Value[time.Time]
+	opened wait.Value[time.Duration]
 }
 
 func (m *mixer) deadline() time.Duration {
@@ -32,14 +37,14 @@ func (b *box) noteHeadway(ctx context.Context) error {
 		for _, party := range s.Order[:len(s.Chain)] {
 			if party.Role == election.Mixer && !shuffled[party] {
 				shuffled[party] = true
-				b.headway.shuffled[party.Index].Set(time.Now())
-				b.headway.opened.Set(time.Now())
+				b.headway.shuffled[party.Index].Set(b.uptime())
+				b.headway.opened.Set(b.uptime())
 			}
 		}
 		for i, reached := range []bool{s.Slices.Digests != nil, s.Slices.Slices != nil, s.Slices.Proved} {
 			if reached && opened <= i {
 				opened = i + 1
-				b.headway.opened.Set(time.Now())
+				b.headway.opened.Set(b.uptime())
 			}
 		}
 		return s.final()
@@ -47,10 +52,11 @@ func (b *box) noteHeadway(ctx context.Context) error {
 	return err
 }
 
-// awaitWithin reports whether done comes to hold before so much time has passed, since the call and since the latest headway.
-func (b *box) awaitWithin(ctx context.Context, length time.Duration, headway *wait.Value[time.Time], done func(snapshot) bool) bool {
-	for left := length; left > 0 && ctx.Err() == nil; left = time.Until(headway.Load().Add(length)) {
-		timed, cancel := context.WithTimeout(ctx, left)
+// awaitWithin reports whether done comes to hold before so much uptime has passed, since the call and since the latest headway.
+func (b *box) awaitWithin(ctx context.Context, length time.Duration, headway *wait.Value[time.Duration], done func(snapshot) bool) bool {
+	began := b.uptime()
+	for left := length; left > 0 && ctx.Err() == nil; left = max(began, headway.Load()) + length - b.uptime() {
+		timed, cancel := context.WithTimeout(ctx, max(left, leastWait))
 		_, err := b.await(timed, done)
 		cancel()
 		if err == nil {

@@ -1,6 +1,7 @@
 package mixer_test
 
 import (
+	"context"
 	"sync"
 	"testing"
 	"time"
@@ -44,5 +45,31 @@ func TestSlicesWaitForTheProofsOfOtherBoxes(t *testing.T) {
 	c := mixSlowly(t, 2, mixer.Proof)
 	if full := c.Await(0, election.KindDecryption); len(full) > 0 {
 		t.Errorf("there are %d full decryptions", len(full))
+	}
+}
+
+// The first mixer's proof is ready a moment after the board is back, when more than its deadline has passed.
+func TestAnOutageOfTheBoardCostsNoMixerItsTurn(t *testing.T) {
+	t.Parallel()
+	const deadline = 20
+	held, release := context.WithCancel(t.Context())
+	defer release()
+	proving := mixer.Options{Progress: func(_ int, stage mixer.Stage, _ float64) {
+		if stage == mixer.Proof {
+			<-held.Done()
+		}
+	}}
+	c := mixtest.New(t, mixtest.Config{Ballots: 3, DeadlineSeconds: deadline, Options: map[int]mixer.Options{0: proving}})
+	c.StopPoll()
+	c.Await(3, election.KindAttempt)
+	c.StopNode(election.Party{Role: election.Board})
+	time.Sleep((deadline + 1) * time.Second)
+	c.StartBoard()
+	c.Await(3, election.KindAttempt)
+	time.Sleep(time.Second) // Any vote to move it now reaches the log.
+	release()
+	c.Verify()
+	if moves := c.Await(0, election.KindMove); len(moves) > 0 {
+		t.Errorf("there are %d votes to move a mixer", len(moves))
 	}
 }

@@ -91,6 +91,8 @@ type mixer struct {
 	report  *report
 	boxes   []*box
 	headway headway
+	// uptime is the clock of every deadline.
+	uptime func() time.Duration
 }
 
 // box is the mixer's work on one ballot box.
@@ -115,7 +117,7 @@ func Run(ctx context.Context, n *node.Node) error { return RunWith(ctx, n, Optio
 
 // RunWith is Run with options.
 func RunWith(ctx context.Context, n *node.Node, options Options) error {
-	vote, err := witness.Mount(n, options.WrapStream)
+	witnessing, err := witness.Mount(n, options.WrapStream)
 	if err != nil {
 		return err
 	}
@@ -131,9 +133,9 @@ func RunWith(ctx context.Context, n *node.Node, options Options) error {
 	honest := shuffling.Prover{View: view}
 	m := &mixer{
 		Prover: honest, node: n, options: options, prover: honest, sealer: sealer,
-		chunks: relay.NewServer(view.Swarm), report: newReport(n, view),
+		chunks: relay.NewServer(view.Swarm), report: newReport(n, view), uptime: witnessing.Uptime,
 	}
-	m.headway.shuffled = make([]wait.Value[time.Time], len(n.Election.Mixers))
+	m.headway.shuffled = make([]wait.Value[time.Duration], len(n.Election.Mixers))
 	if options.Wrap != nil {
 		m.prover = options.Wrap(honest)
 	}
@@ -153,7 +155,7 @@ func RunWith(ctx context.Context, n *node.Node, options Options) error {
 	m.chunks.Peer(private)
 	n.HandleFunc("GET /status", n.Answer(m.report.serve))
 	n.HandleFunc(keyholder.CheckpointPattern, n.Answer(view.ServeCheckpoint))
-	return n.Serve(ctx, append(tasks, vote)...)
+	return n.Serve(ctx, append(tasks, witnessing.Run)...)
 }
 
 // work returns the hooks of one stage, whose steps are kept under name.

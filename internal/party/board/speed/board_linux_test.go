@@ -52,7 +52,7 @@ func TestMain(m *testing.M) {
 		if err != nil {
 			return err
 		}
-		return n.Serve(ctx, vote)
+		return n.Serve(ctx, vote.Run)
 	}))
 }
 
