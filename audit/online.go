@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -40,6 +41,7 @@ const (
 // book, every replica and mixer that has signed its address is used too.
 type online struct {
 	servers []remote.Peer
+	// client is the caller's own, or nil.
 	client  *http.Client
 	follow  bool
 	scratch *chunk.Store
@@ -56,9 +58,9 @@ func isURL(location string) bool {
 }
 
 // newClient speaks HTTP/1.1, so that lists never delay a checkpoint on a shared connection.
-func newClient() *http.Client {
+func newClient(guard remote.Guard) *http.Client {
 	return &http.Client{CheckRedirect: remote.MirrorRedirect, Transport: remote.Polite(&http.Transport{
-		Proxy: http.ProxyFromEnvironment, DialContext: remote.NewDialer().DialContext,
+		Proxy: http.ProxyFromEnvironment, DialContext: guard.DialContext,
 		MaxIdleConnsPerHost: 32, IdleConnTimeout: time.Minute, DisableCompression: true,
 	})}
 }
@@ -93,12 +95,16 @@ func (r *online) Open(ctx context.Context, e *election.Election) (*record.Log, c
 	if err != nil {
 		network = new(addressbook.Network) // A mirror has none.
 	}
+	guard := remote.Guard{Listed: signedURLs(e, network, election.Board)}
+	guard.Listed = append(guard.Listed, slices.DeleteFunc(signedURLs(e, network, election.Mixer), func(url string) bool { return url == "" })...)
+	for _, named := range r.servers {
+		guard.Approved = append(guard.Approved, named.URL)
+	}
+	client := cmp.Or(r.client, newClient(guard))
 	add := func(role election.Role) {
-		for i, card := range e.Cards(role) {
-			a := network.Nodes[election.Party{Role: role, Index: i}]
-			signed := !e.Rules().SignedAddresses || a.SignedBy(role, card.SigningKey)
-			if signed && r.mayAsk(a.Public) && !slices.ContainsFunc(peers, func(p remote.Peer) bool { return p.URL == a.Public }) {
-				peers = append(peers, remote.Peer{URL: a.Public, Client: r.client, Mixer: role == election.Mixer})
+		for _, url := range signedURLs(e, network, role) {
+			if r.mayAsk(url) && !slices.ContainsFunc(peers, func(p remote.Peer) bool { return p.URL == url }) {
+				peers = append(peers, remote.Peer{URL: url, Client: client, Mixer: role == election.Mixer})
 			}
 		}
 	}
@@ -109,6 +115,17 @@ func (r *online) Open(ctx context.Context, e *election.Election) (*record.Log, c
 	add(election.Mixer)
 	r.peers, r.Swarm = peers, relay.NewSwarm(r.scratch, peers)
 	return log.Log, r
+}
+
+// signedURLs returns the public URL of each party of a role, or an empty one if the party has not signed it.
+func signedURLs(e *election.Election, network *addressbook.Network, role election.Role) []string {
+	urls := network.URLs(e, role)
+	for i, card := range e.Cards(role) {
+		if e.Rules().SignedAddresses && !network.Nodes[election.Party{Role: role, Index: i}].SignedBy(role, card.SigningKey) {
+			urls[i] = ""
+		}
+	}
+	return urls
 }
 
 func (r *online) Follows() bool { return r.follow }

@@ -48,9 +48,9 @@ func Verify(ctx context.Context, location string, o Options) (*Report, error) {
 	open := func(scratch *chunk.Store) (checker.Copy, error) {
 		switch {
 		case isURL(location):
-			client := cmp.Or(o.Client, newClient())
+			client := cmp.Or(o.Client, newClient(remote.Guard{}))
 			urls := append([]string{location}, o.Mirrors...)
-			return &online{servers: remote.Servers(client, urls...), client: client, follow: o.Follow, scratch: scratch}, nil
+			return &online{servers: remote.Servers(client, urls...), client: o.Client, follow: o.Follow, scratch: scratch}, nil
 		case len(o.Mirrors) > 0:
 			return nil, errors.New("a folder is checked by itself: give one folder, or one or more URLs")
 		}

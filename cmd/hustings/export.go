@@ -83,7 +83,8 @@ func exportVerified(cmd *cobra.Command, verified *audit.Report, dir string) erro
 	if err != nil {
 		return err
 	}
-	if _, err := copyRecord(cmd, e, export.Source{Servers: remote.Servers(remote.Mirrored, verified.Servers...), Reach: &checkpoint}, dir); err != nil {
+	guard := remote.Guard{Listed: verified.Servers, Approved: verified.Servers[:min(1, len(verified.Servers))]} // The user named the first.
+	if _, err := copyRecord(cmd, e, export.Source{Servers: remote.Servers(guard.Mirrored(), verified.Servers...), Reach: &checkpoint}, dir); err != nil {
 		return err
 	}
 	report, err := runChecker(cmd, dir, audit.Options{Election: e.ID.String(), AllowInsecure: verified.Insecure, Seen: [][]byte{checkpoint.Note}})

@@ -90,8 +90,9 @@ func askNodes(cmd *cobra.Command, source string, report *audit.Report) {
 		network, err = findNetwork(cmd.Context(), e, append([]string{source}, report.Servers...))
 	}
 	if err == nil {
-		report.AddRisks(askRisks(cmd.Context(), e, network, warner(cmd)))
-		report.Closing, err = results.AskClosing(cmd.Context(), remote.Servers(remote.Direct, network.URLs(e, election.Board)...))
+		client := remote.Guard{Listed: network.Guard().Listed, Approved: []string{source}}.Direct()
+		report.AddRisks(askRisks(cmd.Context(), client, e, network, warner(cmd)))
+		report.Closing, err = results.AskClosing(cmd.Context(), remote.Servers(client, network.URLs(e, election.Board)...))
 	}
 	if err != nil {
 		warner(cmd)(fmt.Errorf("the time at which the poll closed is left out, and so may be a risk that the log lacks, since only the nodes can give those: %w", err))

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"slices"
 
 	"github.com/spf13/cobra"
@@ -64,7 +65,7 @@ func (c consent) run(n *node.Node, run func() error) error {
 }
 
 // askRisks returns what the replicas and issuers say of their operators' use of --accept-risk, and names those that do not say.
-func askRisks(ctx context.Context, e *election.Election, network *addressbook.Network, warn func(error)) []election.Risk {
+func askRisks(ctx context.Context, client *http.Client, e *election.Election, network *addressbook.Network, warn func(error)) []election.Risk {
 	var asked []election.Party
 	for party := range e.Parties() {
 		if party.Role == election.Board || party.Role == election.Issuer {
@@ -72,7 +73,7 @@ func askRisks(ctx context.Context, e *election.Election, network *addressbook.Ne
 		}
 	}
 	uses, errs := parallel.Map(asked, func(party election.Party) ([]election.Risk, error) {
-		return risk.Ask(ctx, party, remote.Peer{URL: network.Nodes[party].Public, Client: remote.Direct})
+		return risk.Ask(ctx, party, remote.Peer{URL: network.Nodes[party].Public, Client: client})
 	})
 	var silent []election.Party
 	for i, err := range errs {

@@ -76,6 +76,7 @@ type boardView struct {
 func replicaFlags(cmd *cobra.Command) func(urls []string) (boardView, error) {
 	path := cmd.Flags().String("network", "network.json", "the address book `file`")
 	return func(urls []string) (v boardView, err error) {
+		var guard remote.Guard
 		if len(urls) == 0 {
 			network, err := addressbook.ReadNetwork(*path)
 			if err != nil {
@@ -86,6 +87,7 @@ func replicaFlags(cmd *cobra.Command) func(urls []string) (boardView, error) {
 					urls = append(urls, address.Public)
 				}
 			}
+			guard = network.Guard()
 			dir := filepath.Dir(*path)
 			v.files = node.Files{Manifest: filepath.Join(dir, setup.Files.Manifest), Network: *path, KeyDir: filepath.Join(dir, setup.Files.KeyDir), AllowInsecure: true}
 			if e, err := v.files.Election(); err == nil {
@@ -95,7 +97,7 @@ func replicaFlags(cmd *cobra.Command) func(urls []string) (boardView, error) {
 				return v, err
 			}
 		}
-		v.replicas = remote.Servers(node.OperatorClient(), urls...)
+		v.replicas = remote.Servers(node.OperatorClient(guard), urls...)
 		return v, nil
 	}
 }

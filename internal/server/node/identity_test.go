@@ -1,12 +1,15 @@
 package node
 
 import (
+	"errors"
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"testing"
 	"time"
 
 	"hustings/internal/protocol/election"
+	"hustings/internal/transport/addressbook"
 	"hustings/internal/transport/remote"
 )
 
@@ -24,5 +27,22 @@ func TestAPeerCannotSendARequestOnToAnotherServer(t *testing.T) {
 	peer := p.node(election.Officer, "").Peer(election.Party{Role: election.Board})
 	if _, err := remote.Call(t.Context(), peer.Client, peer.URL+"/submit", []byte("entry"), 100, time.Minute); err == nil {
 		t.Error("its answer was taken for the replica's")
+	}
+}
+
+func TestANewNameThatLeadsToThisMachineIsNotDialled(t *testing.T) {
+	local := httptest.NewServer(http.NotFoundHandler())
+	defer local.Close()
+	name := strings.Replace(local.Listener.Addr().String(), "127.0.0.1", "localhost", 1)
+	mover := election.Party{Role: election.Board, Index: 1}
+	n, _ := replicaWithFronts(t, &addressbook.Network{Nodes: map[election.Party]addressbook.Address{
+		{Role: election.Board}: {Public: "https://203.0.113.7", Peer: "203.0.113.7:1"},
+		mover:                  {Public: "http://" + name, Peer: name, Moved: 1, PeerRenamed: true},
+	}})
+	if _, err := n.Dial(t.Context(), mover); !errors.Is(err, remote.ErrTooLocal) {
+		t.Errorf("dialling its peer address gave %v", err)
+	}
+	if err := n.AskHealth(t.Context(), mover); !errors.Is(err, remote.ErrTooLocal) {
+		t.Errorf("asking its public URL gave %v", err)
 	}
 }

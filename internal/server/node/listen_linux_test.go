@@ -39,7 +39,7 @@ func TestANodeGetsThroughAGateThatTurnsVotersAway(t *testing.T) {
 		g.noteRefusal()
 		return problem != nil && problem.Message == errOverloaded.Error()
 	})
-	operator := OperatorClient()
+	operator := OperatorClient(remote.Guard{})
 	defer operator.CloseIdleConnections()
 	operator.Transport.(*http.Transport).TLSClientConfig.InsecureSkipVerify = true
 	p.await("an answer to an operator", func() bool {

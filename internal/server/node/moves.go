@@ -193,7 +193,8 @@ func FetchAddresses(ctx context.Context, e *election.Election, key *partykey.Key
 	if err != nil {
 		return nil, err
 	}
-	others, errs := parallel.Map(remote.Servers(remote.Direct, book.URLs(e, election.Board)...), ask)
+	guard := remote.Guard{Listed: book.Guard().Listed, Approved: []string{url}}
+	others, errs := parallel.Map(remote.Servers(guard.Direct(), book.URLs(e, election.Board)...), ask)
 	for _, role := range election.Roles {
 		for index := range e.Cards(role) {
 			p, votes := election.Party{Role: role, Index: index}, map[addressbook.Address]int{}

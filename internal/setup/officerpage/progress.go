@@ -72,7 +72,9 @@ func (s *Server) askBoard(ctx context.Context, e *election.Election, p *progress
 	if err != nil {
 		return err
 	}
-	replicas := remote.Servers(s.client, network.URLs(e, election.Board)...)
+	client := node.OperatorClient(network.Guard())
+	defer client.CloseIdleConnections()
+	replicas := remote.Servers(client, network.URLs(e, election.Board)...)
 	list, err := checklist.Fetch(ctx, replicas, e.ID)
 	if err != nil {
 		return err

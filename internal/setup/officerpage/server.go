@@ -21,7 +21,6 @@ import (
 
 	"hustings/internal/party/officer/picture"
 	"hustings/internal/protocol/election"
-	"hustings/internal/server/node"
 	"hustings/internal/util/recent"
 	"hustings/web"
 )
@@ -35,8 +34,6 @@ type Server struct {
 	file, dir string
 	secret    string
 	listener  net.Listener
-	// client asks the replicas.
-	client *http.Client
 
 	// mu guards the file and images.
 	mu sync.Mutex
@@ -53,7 +50,7 @@ func Listen(file, dir string, port uint16) (*Server, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &Server{file: file, dir: dir, secret: rand.Text(), listener: listener, client: node.OperatorClient()}
+	s := &Server{file: file, dir: dir, secret: rand.Text(), listener: listener}
 	s.images.Size = 2 * election.MaxImages
 	return s, nil
 }

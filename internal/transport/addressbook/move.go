@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"hustings/internal/protocol/election"
+	"hustings/internal/transport/remote"
 )
 
 // A party that moves signs its new addresses, with a number that is higher than at its last move. Anyone may
@@ -46,12 +47,13 @@ func (n *Network) TakeOver(e *election.Election, p election.Party, key ed25519.P
 	to = to.or(from).Signed(p.Role, key)
 	to.Moved = max(now.UnixMilli(), from.Moved+1)
 	to.MoveSignature = hex.EncodeToString(ed25519.Sign(key, to.moveMessage(e, p)))
-	return n.with(p, to), to.checkMove(e, p, from)
+	return n.with(p, to), cmp.Or(to.checkMove(e, p, from), n.checkScope(p, to))
 }
 
 func (n *Network) with(p election.Party, a Address) *Network {
 	changed := &Network{Version: NetworkVersion, Nodes: maps.Clone(n.Nodes)}
 	a.Kept = a.Public != "" && a.Public == n.Nodes[p].Public && !n.Nodes[p].Unapproved()
+	a.PeerRenamed = (a.Peer != n.Nodes[p].Peer || n.Nodes[p].PeerRenamed) && remote.IsName(a.Peer)
 	changed.Nodes[p] = a
 	return changed
 }
@@ -76,12 +78,26 @@ func (a Address) checkMove(e *election.Election, p election.Party, from Address)
 	return a.Check()
 }
 
-// Moves returns the part of the book that has changed since the manifest was made. It leaves out Kept, which
+// checkScope refuses a move that plainly leads into its hearer's own machine or network. An election may have its
+// public URLs on the internet and its peers on a private network, so each address is compared with its own kind.
+func (n *Network) checkScope(p election.Party, to Address) error {
+	urls, peers := n.Others(p)
+	if err := remote.CheckMove(n.Nodes[p].Public, to.Public, urls); err != nil {
+		return fmt.Errorf("%s cannot move to %s: %w\ngive --public the name by which others reach this node, and --listen the address at which it listens", p, to.Public, err)
+	}
+	if err := remote.CheckMove(n.Nodes[p].Peer, to.Peer, peers); err != nil {
+		return fmt.Errorf("%s cannot move to %s: %w\ngive --peer the name by which others reach this node, and --peer-listen the address at which it listens", p, to.Peer, err)
+	}
+	return nil
+}
+
+// Moves returns the part of the book that has changed since the manifest was made. It leaves out Kept and PeerRenamed, which
 // no other node would believe, and which a replaced machine that still has the third release could not read.
 func (n *Network) Moves() *Network {
 	moves := &Network{Version: NetworkVersion, Nodes: map[election.Party]Address{}}
 	for p, a := range n.Nodes {
 		a.Kept = false
+		a.PeerRenamed = false
 		if a.Moved != 0 {
 			moves.Nodes[p] = a
 		}
@@ -93,7 +109,7 @@ func (n *Network) Moves() *Network {
 // It returns the book itself if there is none.
 func (n *Network) Follow(e *election.Election, other *Network) *Network {
 	for p, a := range other.Nodes {
-		if from := n.Nodes[p]; a.Moved > from.Moved && a.checkMove(e, p, from) == nil {
+		if from := n.Nodes[p]; a.Moved > from.Moved && a.checkMove(e, p, from) == nil && n.checkScope(p, a) == nil {
 			n = n.with(p, a)
 		}
 	}

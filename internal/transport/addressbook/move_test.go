@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"hustings/internal/protocol/election"
-	"hustings/internal/testkit/bugtest"
 	"hustings/internal/testkit/electiontest"
 	"hustings/internal/transport/addressbook"
 )
@@ -133,11 +132,41 @@ func TestOnlyTheFirstURLCountsAsApprovedAfterAMove(t *testing.T) {
 	}
 }
 
+// onAPrivateNetwork returns a book whose replicas have public URLs on the internet, and private peer addresses.
+func onAPrivateNetwork(t *testing.T) (*electiontest.Poll, *addressbook.Network) {
+	p, _, book, _ := moving(t)
+	for i := range p.Replicas {
+		replica := election.Party{Role: election.Board, Index: i}
+		a := book.Nodes[replica]
+		a.Peer = "10.0.0.1:7443"
+		book.Nodes[replica] = a
+	}
+	return p, book
+}
+
 func TestAMoveToLoopbackIsRefused(t *testing.T) {
-	bugtest.Expect(t, "journal/move-to-loopback.md", "is followed")
-	p, issuer, first, _ := moving(t)
-	moved, err := first.Move(p.Election, issuer, p.Key(election.Issuer, 1).Signing(), addressbook.Address{Public: "https://127.0.0.1:8443"}, time.Unix(2000, 0))
-	if err == nil && first.Follow(p.Election, moved) != first {
-		t.Error("a move to a loopback address is followed")
+	p, first := onAPrivateNetwork(t)
+	for to, allowed := range map[addressbook.Address]bool{
+		{Public: "https://127.0.0.1:8443"}: false, {Public: "https://LocalHost."}: false, {Public: "https://127.1"}: false,
+		{Public: "https://0x7f000001"}: false, {Public: "https://[::ffff:10.0.0.2]"}: false, {Public: "https://10.0.0.2"}: false,
+		{Peer: "127.0.0.1:7443"}: false, {Peer: "[::1]:7443"}: false, {Peer: ":7443"}: false, {Peer: "0.0.0.0:7443"}: false,
+		{Peer: "10.0.0.2:7443"}: true, {Peer: "new.example:7443"}: true, {Public: "https://203.0.113.7"}: true,
+	} {
+		moved, err := first.Move(p.Election, election.Party{Role: election.Board}, p.Key(election.Board, 0).Signing(), to, time.Unix(2000, 0))
+		if followed := first.Follow(p.Election, moved) != first; followed != allowed || (err == nil) != allowed {
+			t.Errorf("a move to %s%s gave %v, and is followed: %v", to.Public, to.Peer, err, followed)
+		}
+	}
+}
+
+func TestOnlyAPeersNewNameIsDoubted(t *testing.T) {
+	p, book := onAPrivateNetwork(t)
+	replica := election.Party{Role: election.Board}
+	for _, step := range []addressbook.Address{{}, {Peer: "new.example:1", PeerRenamed: true}, {PeerRenamed: true}, {Peer: "10.0.0.2:1"}} {
+		sent := must(book.TakeOver(p.Election, replica, p.Key(election.Board, 0).Signing(), step, time.Unix(2000, 0))).Moves()
+		book = must(addressbook.ParseNetwork(book.Follow(p.Election, sent).Bytes()))
+		if book.Nodes[replica].PeerRenamed != step.PeerRenamed || sent.Nodes[replica].PeerRenamed {
+			t.Errorf("after a move to %q, the book has %+v", step.Peer, book.Nodes[replica])
+		}
 	}
 }

@@ -14,11 +14,12 @@ import (
 
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
+	"hustings/internal/transport/remote"
 )
 
 // NetworkVersion is the version of the address book's format. A book that holds a move is stored as movedVersion,
-// or as keptVersion if a move has kept its public URL.
-const NetworkVersion, movedVersion, keptVersion = 1, 2, 3
+// or as keptVersion if a move has kept its public URL, or as renamedVersion if one has given a peer address a new name.
+const NetworkVersion, movedVersion, keptVersion, renamedVersion = 1, 2, 3, 4
 
 // MaxNetworkSize is far above the size of any address book.
 const MaxNetworkSize = 1 << 20
@@ -44,6 +45,8 @@ type Address struct {
 	MoveSignature string `json:"move_signature,omitempty"`
 	// Kept says that the party's moves have left Public as it was. No signature covers it, so each node works it out.
 	Kept bool `json:"kept,omitempty"`
+	// PeerRenamed says that a move has changed Peer, which has a host name. Each node works that out too.
+	PeerRenamed bool `json:"peer_renamed,omitempty"`
 }
 
 // Unapproved reports whether the party alone has chosen its public URL, by a move.
@@ -81,13 +84,13 @@ func ParseNetwork(data []byte) (*Network, error) {
 	if err := decoder.Decode(n); errors.Is(err, io.EOF) {
 		return nil, errors.New("address book: it is empty")
 	} else if err != nil {
-		return nil, fmt.Errorf("address book: %w", cmp.Or(election.RefuseLater(data, keptVersion), err))
+		return nil, fmt.Errorf("address book: %w", cmp.Or(election.RefuseLater(data, renamedVersion), err))
 	}
 	if _, err := decoder.Token(); err != io.EOF {
 		return nil, errors.New("address book: there is more text after it")
 	}
-	if n.Version < NetworkVersion || n.Version > keptVersion {
-		return nil, fmt.Errorf("address book: version %d is not known: this release reads up to version %d", n.Version, keptVersion)
+	if n.Version < NetworkVersion || n.Version > renamedVersion {
+		return nil, fmt.Errorf("address book: version %d is not known: this release reads up to version %d", n.Version, renamedVersion)
 	}
 	n.Version = NetworkVersion
 	for p, a := range n.Nodes {
@@ -104,9 +107,12 @@ func ParseNetwork(data []byte) (*Network, error) {
 func (n *Network) Bytes() []byte {
 	stored := *n
 	for _, a := range n.Nodes {
-		if a.Kept {
-			stored.Version = keptVersion
-		} else if a.Moved != 0 {
+		switch {
+		case a.PeerRenamed:
+			stored.Version = renamedVersion
+		case a.Kept:
+			stored.Version = max(stored.Version, keptVersion)
+		case a.Moved != 0:
 			stored.Version = max(stored.Version, movedVersion)
 		}
 	}
@@ -144,4 +150,30 @@ func (n *Network) MembersURLs(e *election.Election, role election.Role) []string
 		}
 	}
 	return urls
+}
+
+// Others returns the addresses of every party but one.
+func (n *Network) Others(but election.Party) (urls, peers []string) {
+	for p, a := range n.Nodes {
+		if p != but && a.Public != "" {
+			urls = append(urls, a.Public)
+		}
+		if p != but && a.Peer != "" {
+			peers = append(peers, a.Peer)
+		}
+	}
+	return urls, peers
+}
+
+// Guard returns the guard for the public URLs of a party's own book. The public book does not show what was approved.
+func (n *Network) Guard() (g remote.Guard) {
+	for _, a := range n.Nodes {
+		if a.Public != "" {
+			g.Listed = append(g.Listed, a.Public)
+		}
+		if a.Public != "" && !a.Unapproved() {
+			g.Approved = append(g.Approved, a.Public)
+		}
+	}
+	return g
 }
