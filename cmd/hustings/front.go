@@ -89,7 +89,12 @@ func runFront(ctx context.Context, config node.Config, issuer string, readRate i
 	if n.Self.Role == election.Intake {
 		return intake.Run(ctx, n)
 	}
-	if err := n.LinkTo(cmp.Or(issuer, n.Network.Nodes[n.Self].Public)); err != nil {
+	if issuer == "" {
+		err = n.FollowIssuer()
+	} else {
+		err = n.LinkTo(issuer)
+	}
+	if err != nil {
 		return cli.WrongCall(err)
 	}
 	return link.RunFront(ctx, n, readRate)

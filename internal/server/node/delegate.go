@@ -48,7 +48,7 @@ func (id *Identity) RestoreFront(front addressbook.Front, to Files) error {
 func (id *Identity) writeFront(key *partykey.Key, roster addressbook.Roster, to Files) error {
 	network := id.Addresses()
 	if id.Self.Role == election.Issuer {
-		network = network.Public() // A claim front talks to nobody but its issuer.
+		network = network.Public() // A claim front dials no peer address.
 	}
 	if err := durable.MkdirAll(to.KeyDir, 0o700); err != nil {
 		return err

@@ -82,27 +82,12 @@ func (t *tunnels) serve(w http.ResponseWriter, r *http.Request) error {
 
 // LinkTo sets a claim front's Link, given the URL of its issuer's public listener.
 func (id *Identity) LinkTo(address string) error {
-	issuer, err := url.Parse(address)
-	if err != nil || issuer.Host == "" || defaultPorts[issuer.Scheme] == "" {
-		return fmt.Errorf("%.80q is not the URL of an issuer, such as https://10.0.0.5:8443", address)
+	issuer, err := parseIssuer(address)
+	if err != nil {
+		return err
 	}
-	config := id.tlsConfig(func(p election.Party) bool { return p == id.Self })
-	config.NextProtos = []string{"h2"}
-	connect := insistent(remote.NewDialer().DialContext)
-	dial := func(ctx context.Context, _, _ string) (net.Conn, error) {
-		ctx, cancel := context.WithTimeout(ctx, swapTimeout)
-		defer cancel()
-		conn, err := connect(ctx, "tcp", net.JoinHostPort(issuer.Hostname(), cmp.Or(issuer.Port(), defaultPorts[issuer.Scheme])))
-		if err != nil {
-			return nil, err
-		}
-		deadline, _ := ctx.Deadline()
-		inner, err := openTunnel(conn, issuer, config, deadline)
-		if err != nil {
-			return nil, errors.Join(err, conn.Close())
-		}
-		return inner, nil
-	}
+	id.issuer.Store(issuer)
+	dial := func(ctx context.Context, _, _ string) (net.Conn, error) { return id.dialIssuer(ctx, id.issuer.Load()) }
 	id.Link = remote.Peer{Name: id.Self.String(), URL: "https://issuer", Client: &http.Client{
 		CheckRedirect: remote.NoRedirect,
 		Transport: &http.Transport{
@@ -111,6 +96,32 @@ func (id *Identity) LinkTo(address string) error {
 		},
 	}}
 	return nil
+}
+
+func parseIssuer(address string) (*url.URL, error) {
+	issuer, err := url.Parse(address)
+	if err != nil || issuer.Host == "" || defaultPorts[issuer.Scheme] == "" {
+		return nil, fmt.Errorf("%.80q is not the URL of an issuer, such as https://10.0.0.5:8443", address)
+	}
+	return issuer, nil
+}
+
+func (id *Identity) dialIssuer(ctx context.Context, issuer *url.URL) (net.Conn, error) {
+	ctx, cancel := context.WithTimeout(ctx, swapTimeout)
+	defer cancel()
+	connect := insistent(remote.NewDialer().DialContext)
+	conn, err := connect(ctx, "tcp", net.JoinHostPort(issuer.Hostname(), cmp.Or(issuer.Port(), defaultPorts[issuer.Scheme])))
+	if err != nil {
+		return nil, err
+	}
+	config := id.tlsConfig(func(p election.Party) bool { return p == id.Self })
+	config.NextProtos = []string{"h2"}
+	deadline, _ := ctx.Deadline()
+	inner, err := openTunnel(conn, issuer, config, deadline)
+	if err != nil {
+		return nil, errors.Join(err, conn.Close())
+	}
+	return inner, nil
 }
 
 func openTunnel(conn net.Conn, issuer *url.URL, config *tls.Config, deadline time.Time) (net.Conn, error) {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"slices"
@@ -20,6 +21,7 @@ import (
 	"hustings/internal/server/node"
 	"hustings/internal/testkit/clustertest"
 	"hustings/internal/testkit/votertest"
+	"hustings/internal/transport/addressbook"
 	"hustings/internal/transport/hedge"
 	"hustings/internal/transport/remote"
 	"hustings/voter"
@@ -59,10 +61,15 @@ func startFront(t testing.TB, p *votertest.Poll, party *node.Identity, name stri
 		p.Cluster().Check(n.LinkTo(p.URL(election.Issuer, party.Self.Index)))
 		run = func() error { return link.RunFront(t.Context(), n, 0) }
 	}
+	return awaitFront(t, p.Cluster(), n, files, run)
+}
+
+// awaitFront runs a front, and returns once it is healthy.
+func awaitFront(t testing.TB, c *clustertest.Cluster, n *node.Node, files node.Files, run func() error) running {
 	r := running{n, files, "http://" + n.PublicListener.Addr().String(), sync.OnceValue(run)}
 	go r.ended() //nolint:errcheck // The cleanup gets its outcome.
-	t.Cleanup(func() { t.Log(name, "ended with", r.ended()) })
-	must(hedge.Retry(p.Cluster().Ctx, func() ([]byte, error) { return r.ask("/healthz", nil) }))
+	t.Cleanup(func() { t.Log(n.FrontName, "ended with", r.ended()) })
+	must(hedge.Retry(c.Ctx, func() ([]byte, error) { return r.ask("/healthz", nil) }))
 	return r
 }
 
@@ -103,6 +110,18 @@ func TestFronts(t *testing.T) {
 	c := p.Cluster()
 	issuer, taker := c.Identity(issuer1), c.Identity(intake1)
 	claims, ballots := startFront(t, p, issuer, "claims"), startFront(t, p, taker, "ballots")
+
+	t.Run("follow a move of the issuer", func(t *testing.T) {
+		files := addFront(t, c, issuer, "moved")
+		former := httptest.NewServer(http.NotFoundHandler())
+		defer former.Close()
+		book := must(addressbook.ReadNetwork(files.Network))
+		book.Nodes[issuer1] = addressbook.Address{Public: former.URL}
+		c.Check(os.WriteFile(files.Network, book.Bytes(), 0o600))
+		n := must(node.Config{Files: files, Front: node.Front{Listen: "127.0.0.1:0"}}.OpenAsFront())
+		c.Check(n.FollowIssuer())
+		awaitFront(t, c, n, files, func() error { return link.RunFront(t.Context(), n, 0) })
+	})
 
 	t.Run("carry votes", func(t *testing.T) {
 		config := voter.Config{Election: must(voter.LoadElection(p.Bytes, true)), Network: p.Network, HTTP: &http.Client{Transport: through{claims, ballots}}}
