@@ -8,8 +8,12 @@
 
 **Fix.** The last `paper mark` asks for a hand count before it shows its own total, and stops if they differ. That also catches a bureau's file that nobody was given. If `roll accept-copy` finds nothing amiss, it asks whether there was a snapshot, and then nothing is recorded or marked until `paper numbered`.
 
-**Test.** `TestReleasedEnvelopesAndKeyedPapersAreAllCounted` and `TestReleasedPracticeKeyingDoesNotCount`.
+That left out a script that gives `--yes` and no count. So the desk also leaves a sealed note of its last envelope with the replicas, and never replaces one whose envelope it lacks. A book that lacks that envelope marks and attests nothing before a hand count, whatever the flags.
 
-**A limit.** A script that gives `--yes` without `--counted` vouches for the total itself.
+**Test.** `TestASnapshotLosesNoEnvelopeUnnoticed`, `TestASnapshotLosesNoLateEnvelopeUnnoticed`, `TestReleasedEnvelopesAndKeyedPapersAreAllCounted` and `TestReleasedPracticeKeyingDoesNotCount`.
 
-**Not chosen.** A count on the log would make the desk need the board, and goes back with a club.
+**Cost.** Each envelope takes two requests to each replica, for which the clerk waits at most a second. The replicas learn when envelopes are recorded.
+
+**A limit.** The note shows nothing if the desk has reached no replica since the snapshot, or in a club whose whole machine went back. Only the hand count does.
+
+**Not chosen.** A count on the log would make the desk need the board. To demand the count of every script would stop each that was written for 5.0.0.

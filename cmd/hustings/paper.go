@@ -1,6 +1,8 @@
 package main
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"io"
 	"maps"
@@ -41,7 +43,7 @@ func newPaperMarkCommand() *cobra.Command {
 	}
 	out := cmd.Flags().String("out", "", "the CSV `file` to write, with this registrar's checks added")
 	cli.Require(cmd, "out")
-	counted := cmd.Flags().String("counted", "", "the `number` of envelopes by a hand count, at every desk and bureau together; --yes alone vouches for the total")
+	counted := cmd.Flags().String("counted", "", "the `number` of envelopes by a hand count, at every desk and bureau together; with --yes, it is needed only if the desk has lost records")
 	confirm := yesFlag(cmd)
 	waitFlag(cmd, rollWait)
 	return withBook(cmd, func(book *registrar.Book, args []string) error {
@@ -56,8 +58,11 @@ func newPaperMarkCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if err := checkHandCount(cmd, *counted, marking); err != nil {
+		if err := checkHandCount(ctx, cmd, book, *counted, marking); err != nil {
 			return err
+		}
+		for _, name := range marking.Overtaken {
+			book.Warn(fmt.Errorf("envelope %s was opened before its return code was cancelled, so its paper counts", name))
 		}
 		accepted, refused := marking.Findings()
 		fmt.Fprintf(cmd.ErrOrStderr(), "Envelopes: %d. Members with one that this registrar accepts: %d.\n", len(marking.Envelopes), accepted)
@@ -101,12 +106,16 @@ func readEnvelopes(e *election.Election, args []string) ([]paper.Envelope, error
 }
 
 // checkHandCount compares a registrar's total with the envelopes themselves, before it is shown.
-// Nothing else can reveal a bureau's file that nobody was given, or a machine that went back to a snapshot.
-func checkHandCount(cmd *cobra.Command, typed string, marking *paper.Marking) (err error) {
+// Nothing else can reveal a bureau's file that nobody was given, or all that a snapshot has lost.
+func checkHandCount(ctx context.Context, cmd *cobra.Command, book *registrar.Book, typed string, marking *paper.Marking) (err error) {
+	loss := book.CheckLastEnvelope(ctx)
+	if loss != nil && !errors.Is(loss, registrar.ErrNeedsHandCount) {
+		return loss
+	}
 	mayAsk := cmd.Flag("yes").Value.String() != "true" && atTerminal(cmd)
 	isDue := marking.IsLast() || len(marking.Envelopes) == 0
 	if typed == "" && (!mayAsk || !isDue) {
-		return nil
+		return loss
 	}
 	if typed == "" {
 		fmt.Fprint(cmd.ErrOrStderr(), "Have the numbered envelopes counted by hand, at every desk and bureau, with any that are open or set aside. How many are there? ")
@@ -115,13 +124,22 @@ func checkHandCount(cmd *cobra.Command, typed string, marking *paper.Marking) (e
 			return err
 		}
 	}
+	if err := compareHandCount(typed, marking); err != nil {
+		return err
+	}
+	ctx, cancel := startWait(cmd)
+	defer cancel()
+	return book.NoteHandCount(ctx)
+}
+
+func compareHandCount(typed string, marking *paper.Marking) error {
 	counted, err := strconv.Atoi(typed)
 	switch known := len(marking.Envelopes); {
 	case err != nil:
 		return fmt.Errorf("give the number of envelopes in digits alone, and not as %.40q", typed)
 	case counted > known:
 		return fmt.Errorf("%d envelopes were counted by hand, and the registrars know of only %d: add the rows of every bureau's file to the file that you give. "+
-			"If another registrar's desk has the others, let it mark first, and give the count to the last. Otherwise a desk has lost records, so have its clerks scan its envelopes again: it numbers those that it lacks", counted, known)
+			"If another registrar's desk has the others, leave them out, or let it mark first. Otherwise a desk has lost records, so have its clerks scan its envelopes again: it numbers those that it lacks", counted, known)
 	case counted < known:
 		return fmt.Errorf("only %d envelopes were counted by hand, and the registrars know of %d: look for the others. "+
 			"If they cannot be found, give %[2]d, and count any that should be opened under --missing when you sign", counted, known)

@@ -34,6 +34,9 @@ func (b *Book) Reconcile(ctx context.Context, batch *paper.Batch) (*paper.Return
 	if err != nil {
 		return nil, err
 	}
+	if err := b.CheckLastEnvelope(ctx); err != nil {
+		return nil, err
+	}
 	register, err := b.register()
 	if err != nil {
 		return nil, err

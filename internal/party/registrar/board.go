@@ -185,6 +185,7 @@ func (b *Book) Follow(ctx context.Context) {
 	var chores sync.WaitGroup
 	defer chores.Wait()
 	chores.Go(func() { b.reportWhenDue(ctx) })
+	chores.Go(func() { b.depositWhenDue(ctx) })
 	chores.Go(func() { b.keepIndex(ctx) })
 	chores.Go(func() {
 		b.learnMoves(ctx)

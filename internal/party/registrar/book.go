@@ -90,6 +90,8 @@ type folder struct {
 	marked atomic.Int64
 	// hasKeyed says that this process has stored a keying.
 	hasKeyed atomic.Bool
+	// isDeposited says that most replicas answered when this process last told them of its last envelope.
+	isDeposited atomic.Bool
 
 	corrected correctedIDs
 

@@ -68,6 +68,7 @@ func (b *Book) RecordEnvelope(ctx context.Context, typed []string, form string) 
 	}
 	ctx, cancel := context.WithTimeout(ctx, clerksWait)
 	defer cancel()
+	defer b.depositLastEnvelope(ctx) // Other clerks need not wait for it, so it follows the turn.
 	turn, err := b.awaitPaperTurn(ctx)
 	if err != nil {
 		return 0, false, err

@@ -114,11 +114,14 @@ func (b *Book) MarkEnvelopes(ctx context.Context, filed []paper.Envelope) (*pape
 	if err != nil {
 		return nil, err
 	}
+	if err := b.CheckLastEnvelope(ctx); err != nil {
+		return nil, err
+	}
 	if err := b.prepareToMark(ctx, marking); err != nil {
 		return nil, err
 	}
 	// If the marks now fail, the file's envelopes still keep this registrar from attesting.
-	if err := b.saveRegister(envelopes); err != nil {
+	if err := b.saveRegister(marking.Begun()); err != nil {
 		return nil, err
 	}
 	if err := marking.Post(ctx); err != nil {

@@ -78,8 +78,9 @@ func TestAKilledMarkingLeavesNoEnvelopeToPassForEmpty(t *testing.T) {
 	ctx, good := t.Context(), p.slips("m0")
 	p.Close()
 	filed := p.first.mark(p.bureauFile(good))
-	check(p.second.SaveRegister(filed))
-	check(must(p.second.CheckEnvelopes(ctx, filed)).Post(ctx))
+	marking := must(p.second.CheckEnvelopes(ctx, filed))
+	check(p.second.SaveRegister(marking.Begun()))
+	check(marking.Post(ctx))
 	none := p.votesFor()
 	none.Missing.Unplaced = 1
 	wantError(t, p.second.Attest(ctx, none), "has yet to say whether envelope B1 is opened")

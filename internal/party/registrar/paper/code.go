@@ -138,6 +138,8 @@ func CheckGenuine(registrar *node.Identity, salt func(slot, version int) electio
 	return codes, nil
 }
 
+var errCancelled = errors.New("its return code has been cancelled")
+
 // Check returns the codes of an envelope, or else why a registrar does not accept it.
 func Check(registrar *node.Identity, roll Roll, typed []string) ([]Code, error) {
 	codes, err := CheckGenuine(registrar, roll.salt, typed)
@@ -151,7 +153,7 @@ func Check(registrar *node.Identity, roll Roll, typed []string) ([]Code, error) 
 	case slot.Claimed:
 		return nil, errors.New("its member has used their code online")
 	case own.Version < slot.Oldest:
-		return nil, errors.New("its return code has been cancelled")
+		return nil, errCancelled
 	}
 	return codes, nil
 }

@@ -70,6 +70,7 @@ func ReadEnvelopes(e *election.Election, data []byte) (envelopes []Envelope, err
 			v.Number = strings.TrimSpace(number)
 			v.Desk = desk
 		}
+		v.saidOpen = strings.EqualFold(own[2], string(Open))
 		// A file of the fifth release has no stamps, and is the only record of which envelopes were opened.
 		wasOpened := !slices.Contains(names, "stamp") && own[2] == string(Open)
 		if own[3] != v.stamp(e) && !wasOpened {

@@ -22,6 +22,11 @@ type Envelope struct {
 	Checks []string `json:"checks"`
 	// Announced says that this registrar listed the slot for these codes, so the log tells the others that they must see them.
 	Announced bool `json:"announced,omitempty"`
+	// Chosen says that this registrar began to list the slot for these codes.
+	Chosen bool `json:"chosen,omitempty"`
+
+	// saidOpen says that a file's column "action" calls it open, whatever its checks are.
+	saidOpen bool
 }
 
 const (
@@ -171,6 +176,7 @@ func findDesks(e *election.Election, rows []Envelope) {
 // learn takes what another row knows of the same envelope.
 func (v *Envelope) learn(row Envelope) {
 	v.Number = row.Number
+	v.saidOpen = v.saidOpen || row.saidOpen
 	for i, check := range row.Checks {
 		if check != "" && v.Action() != Open {
 			v.Checks[i] = check

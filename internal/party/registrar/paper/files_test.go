@@ -196,7 +196,10 @@ func FuzzEnvelopes(f *testing.F) {
 		if err := paper.WriteEnvelopes(&file, e, envelopes); err != nil {
 			t.Fatal(err)
 		}
-		if again, err := paper.ReadEnvelopes(e, file.Bytes()); err != nil || fmt.Sprint(again) != fmt.Sprint(envelopes) {
+		same := func(a, b paper.Envelope) bool {
+			return a.Number == b.Number && a.Desk == b.Desk && slices.Equal(a.Codes, b.Codes) && slices.Equal(a.Checks, b.Checks)
+		}
+		if again, err := paper.ReadEnvelopes(e, file.Bytes()); err != nil || !slices.EqualFunc(again, envelopes, same) {
 			t.Fatalf("%v became %v: %v", envelopes, again, err)
 		}
 	})

@@ -13,12 +13,14 @@ import (
 )
 
 // Only one envelope of a member may be opened, whatever files the registrars are given. So the registrar who lists a slot last picks it:
-// it accepts one that all the others have accepted, keeps that in its register, and never accepts a second.
+// it accepts one that all the others have accepted, keeps that in its register, and never accepts a second. If it forgets which, it picks no more.
 
 // A Marking is a registrar's check of all the envelopes, ready for the log.
 type Marking struct {
 	// Envelopes have the registrar's checks. Nobody may act on them before Post has returned.
 	Envelopes []Envelope
+	// Overtaken names the envelopes that were opened before their return code was cancelled. Nobody can find their papers, so they count.
+	Overtaken []string
 
 	registrar *node.Identity
 	gathered  []Envelope
@@ -42,7 +44,11 @@ func NewMarking(ctx context.Context, registrar *node.Identity, roll Roll, envelo
 		return nil, err
 	}
 	self := registrar.Self.Index
-	m := &Marking{registrar: registrar, gathered: envelopes, findings: checkAll(registrar, roll, envelopes), trail: t, classes: map[int]int{}}
+	m := &Marking{registrar: registrar, gathered: slices.Clone(envelopes), findings: checkAll(registrar, roll, envelopes), trail: t, classes: map[int]int{}}
+	if err := m.recallOpened(); err != nil {
+		return nil, err
+	}
+	m.keepOpened()
 	m.judge(t)
 	held := map[int]bool{}
 	for i, v := range m.Envelopes {
@@ -125,19 +131,23 @@ func (t *trail) picks(registrar, slot int) bool {
 	return t.isMark(l) && int(l.last) == registrar
 }
 
-// pick returns, by slot, the index of the envelope to open: one that is open already, or else the first that this registrar can open.
+// pick returns, by slot, the index of the envelope to open: one that is open already, or else the one chosen before, or else the first that this registrar can open.
 func (m *Marking) pick(t *trail) map[int]int {
 	self := m.registrar.Self.Index
-	picked, open := map[int]int{}, map[int]int{}
+	picked, chosen, open := map[int]int{}, map[int]int{}, map[int]int{}
 	for i, found := range slices.Backward(m.findings) {
 		switch v := m.gathered[i]; {
 		case found.refusal != nil:
 		case t.IsMarked(found.Slot) && v.Action() == Open:
 			open[found.Slot] = i
-		case t.picks(self, found.Slot) && v.with(self, accepted).Action() == Open:
+		case !t.picks(self, found.Slot) || v.with(self, accepted).Action() != Open:
+		case v.Chosen:
+			chosen[found.Slot] = i
+		default:
 			picked[found.Slot] = i
 		}
 	}
+	maps.Copy(picked, chosen)
 	maps.Copy(picked, open)
 	return picked
 }
@@ -196,6 +206,17 @@ func (m *Marking) Findings() (members int, refused map[string]int) {
 		}
 	}
 	return len(slots), refused
+}
+
+// Begun returns the register that must be stored before Post. It has no new check, but says for which envelopes the marks are.
+func (m *Marking) Begun() []Envelope {
+	register := slices.Clone(m.gathered)
+	for i, v := range m.Envelopes {
+		if _, listsNow := m.classes[m.findings[i].Slot]; listsNow {
+			register[i].Chosen = v.Checks[m.registrar.Self.Index] == accepted
+		}
+	}
+	return register
 }
 
 // Post puts the marks that are new on the log. It then judges the envelopes again, since another registrar's marks may have come first.

@@ -44,6 +44,9 @@ func (l listing) with(registrar int) listing {
 
 func (t *trail) isMark(l listing) bool { return int(l.by) == 1<<len(t.e.Registrars)-1 }
 
+// IsMarked also takes the negative slot of an envelope whose codes cannot be read.
+func (t *trail) IsMarked(slot int) bool { return t.isMark(t.listings[slot]) }
+
 func registrarAt(index int) election.Party {
 	return election.Party{Role: election.Registrar, Index: index}
 }

@@ -138,6 +138,12 @@ func (d *DB) FindEnvelope(codes string) (e Envelope, err error) {
 	return e, asUncounted(d.envelopeCount().raise(int64(e.N)))
 }
 
+// EnvelopeUpTo returns the envelope with the highest number up to one. Its N is 0 if there is none.
+func (d *DB) EnvelopeUpTo(highest int) (e Envelope, err error) {
+	err = d.scan("SELECT n, ifnull(codes, '') FROM envelopes WHERE n <= ? ORDER BY n DESC LIMIT 1", []any{highest}, []any{&e.N, &e.Codes}, nil)
+	return e, err
+}
+
 // LatestEnvelopes counts those that were not written off, and returns the last of them, the newest first.
 func (d *DB) LatestEnvelopes(most int) (total int, latest []Envelope, err error) {
 	if err := d.scan("SELECT (SELECT count(*) FROM envelopes) - count(*) FROM envelopes WHERE codes IS NULL", nil, []any{&total}, nil); err != nil {

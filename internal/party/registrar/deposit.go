@@ -1,0 +1,174 @@
+package registrar
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math"
+	"strconv"
+	"time"
+
+	"hustings/internal/party/registrar/store"
+	"hustings/internal/protocol/election"
+	"hustings/internal/transport/boardapi"
+	"hustings/internal/transport/remote"
+	"hustings/internal/util/wait"
+)
+
+// A machine that goes back to a snapshot cannot see that it has lost envelopes. So the desk leaves a sealed note of its last one with
+// the replicas, and a book that lacks that envelope marks and attests nothing before a hand count. See journal/a-snapshot-forgot-envelopes.md.
+
+// countedByHand says that a hand count agreed with the book. Its detail is the Time of the last deposit that this answers for. It has no slot.
+const countedByHand State = "counted-by-hand"
+
+const (
+	// depositPatience is how long a clerk waits for the replicas, since the desk must work without them.
+	depositPatience = time.Second
+	depositTimeout  = 10 * time.Second
+	depositLabel    = "hustings-deposit 1"
+)
+
+// ErrNeedsHandCount is the error of a book that lacks an envelope of which the replicas were told.
+var ErrNeedsHandCount = errors.New("this folder may have gone back to a snapshot: have the clerks scan the desk's envelopes again, " +
+	"count them by hand, and give that number to 'hustings paper mark' as --counted")
+
+// A deposit says which envelope was a desk's last.
+type deposit struct {
+	// Time is in nanoseconds since 1970.
+	Time, Number int64
+	Codes        [sha256.Size]byte
+}
+
+// fetchDeposit returns a replica's deposit, and whether the book accounts for it. What this registrar did not seal counts as none.
+func (b *Book) fetchDeposit(ctx context.Context, replica remote.Peer) (d deposit, isInBook bool, err error) {
+	own, errChannel := b.id.Channel(b.id.Self)
+	sealed, err := remote.Call(ctx, replica.Client, replica.URL+boardapi.DepositPath, nil, boardapi.MaxDepositSize, depositTimeout)
+	if err := errors.Join(errChannel, err); err != nil {
+		return d, false, err
+	}
+	plain, errSeal := own.Open(sealed, []byte(depositLabel))
+	if isForeign := errSeal != nil; isForeign {
+		return d, true, nil
+	}
+	if err := binary.Read(bytes.NewReader(plain), binary.BigEndian, &d); err != nil {
+		return d, false, err
+	}
+	isInBook, err = b.accountsFor(d)
+	return d, isInBook, err
+}
+
+// accountsFor reports whether the book has a deposit's envelope, has written it off, or has been compared with a hand count since.
+func (b *Book) accountsFor(d deposit) (bool, error) {
+	held, err := b.db.EnvelopeUpTo(int(d.Number))
+	if err != nil || int64(held.N) == d.Number && (held.Codes == "" || sha256.Sum256([]byte(held.Codes)) == d.Codes) {
+		return true, err
+	}
+	detail := "0"
+	errEvents := b.db.EventsOf(noSlot, func(e store.Event) {
+		if State(e.Kind) == countedByHand {
+			detail = e.Detail
+		}
+	})
+	counted, err := strconv.ParseInt(detail, 10, 64)
+	return d.Time <= counted, errors.Join(errEvents, err)
+}
+
+// renewDeposit leaves in place one that shows a loss.
+func (b *Book) renewDeposit(ctx context.Context, replica remote.Peer) error {
+	earlier, isInBook, err := b.fetchDeposit(ctx, replica)
+	if err != nil || !isInBook {
+		return err
+	}
+	own, errChannel := b.id.Channel(b.id.Self)
+	last, err := b.db.EnvelopeUpTo(math.MaxInt32)
+	if err := errors.Join(errChannel, err); err != nil || int64(last.N) == earlier.Number {
+		return err
+	}
+	plain, _ := binary.Append(nil, binary.BigEndian, deposit{time.Now().UnixNano(), int64(last.N), sha256.Sum256([]byte(last.Codes))}) // Every field has a fixed size.
+	_, err = remote.Call(ctx, replica.Client, replica.URL+boardapi.DepositPath, own.Seal(nil, plain, []byte(depositLabel)), 0, depositTimeout)
+	return err
+}
+
+// depositLastEnvelope leaves any failure to depositWhenDue.
+func (b *Book) depositLastEnvelope(ctx context.Context) {
+	brief, cancel := context.WithTimeout(ctx, depositPatience)
+	defer cancel()
+	_, err := askMost(brief, b.id.Peers(election.Board), func(replica remote.Peer) (struct{}, error) {
+		return struct{}{}, b.renewDeposit(context.WithoutCancel(ctx), replica)
+	})
+	b.isDeposited.Store(err == nil)
+}
+
+// depositWhenDue makes up, until ctx ends, for the envelopes that came while the board was out of reach. keepUp warns of that.
+func (b *Book) depositWhenDue(ctx context.Context) {
+	for b.id.Election.TakesPaper() && wait.Sleep(ctx, followEvery) {
+		if !b.isDeposited.Load() {
+			b.depositLastEnvelope(ctx)
+		}
+	}
+}
+
+// askMost asks all the replicas at once, and returns as soon as a majority has answered.
+func askMost[T any](ctx context.Context, replicas []remote.Peer, ask func(remote.Peer) (T, error)) (answers []T, err error) {
+	answered, failed := make(chan T, len(replicas)), make(chan error, len(replicas))
+	for _, replica := range replicas {
+		go func() {
+			if answer, err := ask(replica); err != nil {
+				failed <- err
+			} else {
+				answered <- answer
+			}
+		}()
+	}
+	for range replicas {
+		select {
+		case answer := <-answered:
+			answers = append(answers, answer)
+		case err = <-failed:
+		case <-ctx.Done():
+			err = context.Cause(ctx)
+		}
+		if len(answers) == election.Majority(len(replicas)) {
+			return answers, nil
+		}
+	}
+	return nil, fmt.Errorf("too few replicas answer: %w", err)
+}
+
+// lostDeposit returns the latest deposit whose envelope the book lacks, or the zero value.
+func (b *Book) lostDeposit(ctx context.Context) (latest deposit, err error) {
+	lost, err := askMost(ctx, b.id.Peers(election.Board), func(replica remote.Peer) (deposit, error) {
+		d, isInBook, err := b.fetchDeposit(ctx, replica)
+		if isInBook {
+			d = deposit{}
+		}
+		return d, err
+	})
+	for _, d := range lost {
+		if d.Time > latest.Time {
+			latest = d
+		}
+	}
+	return latest, err
+}
+
+// CheckLastEnvelope returns ErrNeedsHandCount if the book lacks an envelope that its desk has recorded, and nobody has counted since.
+func (b *Book) CheckLastEnvelope(ctx context.Context) error {
+	lost, err := b.lostDeposit(ctx)
+	if err != nil || lost.Number == 0 {
+		return err
+	}
+	return fmt.Errorf("the desk once recorded an envelope %d that the roll lacks, so %w", lost.Number, ErrNeedsHandCount)
+}
+
+// NoteHandCount records that a person has counted the envelopes, and found as many as the book knows of.
+func (b *Book) NoteHandCount(ctx context.Context) error {
+	lost, err := b.lostDeposit(ctx)
+	if err != nil || lost.Number == 0 {
+		return err
+	}
+	return b.record(countedByHand, noSlot, 0, strconv.FormatInt(max(lost.Time, time.Now().UnixNano()), 10))
+}

@@ -1,0 +1,94 @@
+package registrar_test
+
+import (
+	"os"
+	"testing"
+
+	"hustings/internal/party/registrar"
+	"hustings/internal/party/registrar/paper"
+)
+
+// snapshot copies the office's key folder with its roll. Nobody tells it when both go back.
+func (o *office) snapshot() (goBack func()) {
+	dir, keys := o.t.TempDir(), o.t.TempDir()
+	check(o.Close())
+	check(os.CopyFS(dir, os.DirFS(o.dir)))
+	check(os.CopyFS(keys, os.DirFS(o.keys)))
+	o.Book = must(registrar.Open(o.dir, o.keys, o.id))
+	return func() {
+		o.dir = dir
+		o.keys = keys
+		o.reopen()
+	}
+}
+
+// Envelope 2 is lost, and the desk then numbers two others.
+func TestASnapshotLosesNoEnvelopeUnnoticed(t *testing.T) {
+	p := newPaperPoll(t)
+	o, ctx := p.first, t.Context()
+	slips := [][]string{p.slips("m0"), p.slips("m1"), p.slips("m2"), p.slips("m3")}
+	check(o.recordEnvelope(slips[0]...))
+	goBack := o.snapshot()
+	check(o.recordEnvelope(slips[1]...))
+	goBack()
+	check(o.recordEnvelope(slips[2]...))
+	check(o.recordEnvelope(slips[3]...))
+	p.Close()
+	_, err := o.MarkEnvelopes(ctx, nil)
+	wantError(t, err, "an envelope 2 that the roll lacks")
+	check(o.recordEnvelope(slips[1]...))
+	check(o.NoteHandCount(ctx))
+	p.wantActions(nil, paper.Open, paper.Open, paper.Open, paper.Open)
+}
+
+func TestASnapshotLosesNoLateEnvelopeUnnoticed(t *testing.T) {
+	p := newPaperPoll(t)
+	early, late := p.slips("m0"), p.slips("m1")
+	p.Close()
+	p.wantActions(p.bureauFile(early), paper.Open)
+	goBack := p.first.snapshot()
+	check(p.first.recordEnvelope(late...))
+	goBack()
+	wantError(t, p.first.Attest(t.Context(), p.votesFor(1)), "--counted")
+}
+
+// The member's second envelope is opened, since their first is mistyped. That is mended once the last registrar has forgotten it.
+func TestARestoredRegistrarOpensNoSecondEnvelope(t *testing.T) {
+	p := newPaperPoll(t)
+	good := p.slips("m0")
+	p.Close()
+	restore, restoreAgain := p.second.backUp(), p.second.backUp()
+	last := p.wantActions(p.bureauFile(mistyped(good), good), paper.SetAside, paper.Open)
+	restore()
+	mended := p.first.mark(p.bureauFile(good, good))
+	_, err := p.second.MarkEnvelopes(t.Context(), mended)
+	wantError(t, err, "no longer shows which were opened (B1, B2)")
+	if got := actionsOf(p.second.mark(p.second.viaFile(mended, "B2,wait", "B2,Open"))); got[0] != paper.Repeated || got[1] != paper.Open {
+		t.Errorf("once a person has looked, the actions are %q", got)
+	}
+	restoreAgain()
+	p.second.mark(last)
+	p.wantActions(mended, paper.Repeated, paper.Open)
+}
+
+// Release 5.0.0 mailed a return code to an address that was then corrected, and opened its envelope.
+func TestAnUpgradeSetsNoOpenedEnvelopeAside(t *testing.T) {
+	p := newPaperPoll(t)
+	o := p.first
+	p.second.send(everyone)
+	second := p.second.ReturnCodeOf(p.second.code("m0"))
+	strayed := []string{o.ReturnCodeOf(o.code("m0")), second}
+	o.correct("id,email\nm0,zero@example.org\n")
+	o.send(everyone)
+	own := []string{o.ReturnCodeOf(o.code("m0")), second}
+	p.Close()
+	last := p.wantActions(p.bureauFile(strayed, own), paper.Open, paper.Repeated)
+	check(o.NoteUpgrade())
+	o.reopen()
+	if got := must(o.CheckEnvelopes(t.Context(), last)).Overtaken; len(got) != 1 {
+		t.Errorf("the registrar is told of %q", got)
+	}
+	if got := actionsOf(o.mark(last)); got[0] != paper.Open {
+		t.Errorf("the actions are %q", got)
+	}
+}
