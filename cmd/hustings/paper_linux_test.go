@@ -8,6 +8,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/gofrs/flock"
 )
 
 // TestABureausPapers has two registrars take a scanning bureau's files, and a chair who joins with their group.
@@ -74,6 +76,20 @@ func TestHeldPapersOutlastAClubsRestart(t *testing.T) {
 	c.await("the command", func() bool { return strings.Contains(c.read("club/signing"), "fingerprint") })
 	c.restart("")
 	c.await("the papers", func() bool { return strings.Contains(c.read("club/signing"), "The papers are on the record") })
+}
+
+func TestAClubSignsForAKilledCommandsPapers(t *testing.T) {
+	c := closeHeldClub(t, 30*time.Second)
+	c.write("club/signing", "")
+	// The lock keeps the command from signing, however late it comes.
+	turn := flock.New(c.path("club/roll/lock-paper"))
+	c.check(turn.Lock())
+	c.start("club", "hustings officer papers --keys keys/officer --none --yes >signing 2>&1 & echo $! >pid")
+	c.await("the command", func() bool { return c.run("club", "find keys/registrar -name '[0-9a-f]*.held-papers'") != "" })
+	c.run("club", "kill -9 $(cat pid)")
+	c.restart("")
+	c.check(turn.Close())
+	c.await("the result", func() bool { return strings.Contains(c.read("said"), "Verified") })
 }
 
 // Neither the papers nor their hash may reach the log before the meeting.

@@ -5,6 +5,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
+	"os/signal"
 	"path/filepath"
 	"strings"
 	"time"
@@ -25,8 +27,11 @@ import (
 
 // This file holds the commands that sign for the papers.
 
+const standIns = "the club, or your own 'roll serve', 'roll desk' or 'officer setup',"
+
 const paperFilesHelp = "Each of PAPERS is a CSV file, or CONTEST=FILE for a BLT file, or CONTEST/CLASS=FILE if the contest's votes have different weights.\n" +
-	"If the result is held, this waits for that time, and then tries until it is done. A later command with other papers ends it.\n"
+	"If the result is held, this waits for that time, and then tries until it is done. A later command with other papers ends it.\n" +
+	"If it is killed, " + standIns + " signs in its place. Ctrl-C takes the papers back.\n"
 
 func newPaperAttestCommand() *cobra.Command {
 	cmd := &cobra.Command{
@@ -166,9 +171,22 @@ func (s *signing) run(question string, p party) (err error) {
 	if e.HeldUntil == 0 {
 		return s.sign(s.cmd.Context())
 	}
+	return s.keepVigil(papers, keyDirs)
+}
+
+func (s *signing) keepVigil(papers *paper.Return, keyDirs []string) (err error) {
+	e := s.party.Election
+	interrupts := make(chan os.Signal, 1)
+	signal.Notify(interrupts, os.Interrupt)
+	defer func() {
+		signal.Stop(interrupts) // This waits for a signal that is being delivered.
+		if len(interrupts) > 0 {
+			err = errors.Join(err, papers.TakeBack(keyDirs...))
+		}
+	}()
 	if time.Now().Unix() < e.HeldUntil {
-		fmt.Fprintf(s.cmd.ErrOrStderr(), "The result is held, so nothing is signed before %s. Leave this running, or stop it and give it again then.\n",
-			officer.FormatTime(e.HeldUntil, zone.Location(e.TimeZone)))
+		fmt.Fprintf(s.cmd.ErrOrStderr(), "The result is held, so nothing is signed before %s. Leave this running. If it is killed, %s signs in its place. After Ctrl-C, give it again.\n",
+			officer.FormatTime(e.HeldUntil, zone.Location(e.TimeZone)), standIns)
 	}
 	return paper.Vigil{
 		Due:      time.Unix(e.HeldUntil, 0),

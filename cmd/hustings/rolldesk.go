@@ -87,6 +87,10 @@ func serveDesk(ctx context.Context, book *registrar.Book, listener net.Listener,
 		join.KeepCorrections(ctx, book)
 		return nil
 	})
+	group.Go(func() error {
+		book.AttestHeld(ctx)
+		return nil
+	})
 	group.Go(func() error { return server.Serve(listener) })
 	if err := group.Wait(); !errors.Is(err, http.ErrServerClosed) {
 		return err

@@ -14,6 +14,7 @@ import (
 	"hustings/internal/party/registrar/attend"
 	"hustings/internal/party/registrar/codepage"
 	"hustings/internal/party/registrar/letter"
+	"hustings/internal/party/registrar/paper"
 	"hustings/internal/protocol/election"
 	"hustings/internal/server/node"
 )
@@ -72,8 +73,8 @@ func (s *serveFlags) open(cmd *cobra.Command, id *node.Identity) (config attend.
 	config.Letter = s.letter
 	page := id.Election.CodePageOf(id.Self.Index)
 	switch {
-	case !hasMembersToServe(id):
-		err = errors.New("there is nothing to serve: the election has no reminders, and no [[resend]] or [[sign_in]] for this registrar")
+	case !hasMembersToServe(id) && !paper.IsHeld(id.Election):
+		err = errors.New("there is nothing to serve: the election has no reminders, no papers under a held result, and no [[resend]] or [[sign_in]] for this registrar")
 	case len(s.mail.URLs) > 0:
 		config.Mail, err = s.mail.open(cmd)
 	case page.Portal == "" && !s.noMail:

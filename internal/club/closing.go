@@ -2,10 +2,14 @@ package club
 
 import (
 	"context"
+	"sync"
 	"time"
 
 	"hustings/internal/party/officer"
+	"hustings/internal/party/registrar"
+	"hustings/internal/party/registrar/paper"
 	"hustings/internal/protocol/election"
+	"hustings/internal/protocol/record"
 	"hustings/internal/transport/boardapi"
 	"hustings/internal/util/wait"
 )
@@ -41,5 +45,21 @@ func (c *club) explainSeal(sealed bool) {
 	}
 	if sealed && c.e.HeldUntil != 0 {
 		c.Say("The result is held until %s. Keep this running until then.", officer.FormatTime(c.e.HeldUntil, time.Local))
+	}
+}
+
+// signHeldPapers stands in for an 'officer papers' that was killed while it waited for a held result.
+func (c *club) signHeldPapers(ctx context.Context) (stop func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	sign := func(ctx context.Context, papers *paper.Batch) error {
+		return c.withBook(func(book *registrar.Book) error { return book.Attest(ctx, papers) })
+	}
+	warn := func(err error) { c.Say("warning: %s", record.Printable(err.Error())) }
+	var signers sync.WaitGroup
+	signers.Go(func() { paper.SignHeld(ctx, c.e, c.keyDir(election.Registrar), sign, warn) })
+	signers.Go(func() { paper.PublishHeld(ctx, c.ids[election.Officer], c.keyDir(election.Officer), warn) })
+	return func() {
+		cancel()
+		signers.Wait()
 	}
 }

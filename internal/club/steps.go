@@ -88,6 +88,7 @@ func (c *club) takeSteps(ctx context.Context) error {
 	if c.codePage != nil {
 		c.codePage.Close()
 	}
+	defer c.signHeldPapers(ctx)()
 	return c.declare(ctx)
 }
 

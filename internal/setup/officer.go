@@ -18,6 +18,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"hustings/internal/party/officer"
+	"hustings/internal/party/registrar/paper"
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
 	"hustings/internal/server/node"
@@ -142,6 +143,10 @@ func (o *Officer) conduct(ctx context.Context, tasks *errgroup.Group) error {
 		if o.id != nil && !surveying {
 			surveying = true
 			tasks.Go(func() error { return o.server.survey.Run(ctx, o.id) })
+			tasks.Go(func() error {
+				paper.PublishHeld(ctx, o.id, Files.KeyDir, o.Warn)
+				return nil
+			})
 		}
 		list := o.server.Checklist(ctx)
 		note, trouble := "Send each group its line from "+GroupsFile+". One that joins role by role needs its lines from "+InvitationsFile+".", CheckReuse(Folder)

@@ -82,3 +82,8 @@ func (b *Book) withdraw(ctx context.Context, mustBeSure bool) error {
 	}
 	return attester.Withdraw(ctx)
 }
+
+// AttestHeld attests, at a held result's time, the papers of a command that may have been killed since.
+func (b *Book) AttestHeld(ctx context.Context) {
+	paper.SignHeld(ctx, b.id.Election, b.keyDir, b.Attest, b.warn)
+}

@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"slices"
 
+	"hustings/internal/party/registrar/paper"
 	"hustings/internal/party/registrar/store"
 	"hustings/internal/protocol/election"
 	"hustings/internal/util/durable"
@@ -46,9 +47,9 @@ func (b *Book) CountEnvelopes(highest int) error {
 	return err
 }
 
-// ForgetEnvelopeCount is for a key folder that may itself be an old copy. The registrar must then count the envelopes.
+// ForgetEnvelopeCount is for a key folder that may itself be an old copy. The registrar must then count the envelopes, and agree to any papers again.
 func ForgetEnvelopeCount(keyDir string, e *election.Election) error {
-	return durable.Shred(filepath.Join(countsIn(keyDir, e), store.EnvelopeCountFile))
+	return errors.Join(paper.DropHeld(e, keyDir), durable.Shred(filepath.Join(countsIn(keyDir, e), store.EnvelopeCountFile)))
 }
 
 // RecordEnvelopeAgain is RecordEnvelope for one whose number the book lacks. It takes it even if it can no longer count.

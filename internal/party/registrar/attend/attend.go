@@ -1,5 +1,5 @@
-// Package attend does what a registrar owes members while no person is there: it answers the requests from its code page, and
-// sends the scheduled reminders. It listens on no port, and only connects to the board, the page, the portal and the mail server.
+// Package attend does what a registrar owes members while no person is there: it answers the requests from its code page,
+// sends the scheduled reminders, and attests the papers of a held result. It listens on no port, and only connects to the board, the page, the portal and the mail server.
 //
 // It keeps nothing but what the book records, so it can be stopped and started at any time. Only a request that it has not yet looked up is then lost.
 package attend
@@ -61,6 +61,7 @@ func Run(ctx context.Context, config Config) error {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	jobs.Go(func() { a.Book.Follow(ctx) })
+	jobs.Go(func() { a.Book.AttestHeld(ctx) })
 	if a.Mail != nil {
 		jobs.Go(func() { a.remind(ctx) })
 	}

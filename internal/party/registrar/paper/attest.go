@@ -25,14 +25,19 @@ type Return struct {
 	trail   *trail
 }
 
+func (b *Batch) unreconciled() *Return {
+	entries := b.e.NewPapers(b.Piles())
+	return &Return{batch: b, entries: entries, hash: b.e.PapersHash(entries[0])}
+}
+
 // NewReturn reconciles a batch with the log, and with a registrar's books. The officer has none.
 func NewReturn(ctx context.Context, id *node.Identity, b *Batch, books *Books) (*Return, error) {
 	t, err := readTrail(ctx, id)
 	if err != nil {
 		return nil, err
 	}
-	r := &Return{batch: b, entries: b.e.NewPapers(b.Piles()), trail: t}
-	r.hash = b.e.PapersHash(r.entries[0])
+	r := b.unreconciled()
+	r.trail = t
 	if t.published && t.Attested(0) != r.hash {
 		return nil, fmt.Errorf("%w, and these are others", ErrPublished)
 	}

@@ -1,6 +1,7 @@
 package paper
 
 import (
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -15,7 +16,8 @@ import (
 var ErrReplaced = errors.New("a later command has replaced these papers, so this one signs nothing more")
 
 func (r *Return) intention(keyDir string) (path, text string) {
-	return filepath.Join(keyDir, r.batch.e.ID.String()+".papers"), fmt.Sprintf("hustings-papers 1 %x\n", r.hash[:])
+	name := sha256.Sum256(fmt.Append(nil, r.hash[:], r.batch.Missing))
+	return filepath.Join(keyDir, r.batch.e.ID.String()+".papers"), fmt.Sprintf("hustings-papers 1 %x\n", name)
 }
 
 // Intend notes that the owners of some key folders mean to sign for these papers, in place of any others.
@@ -23,6 +25,9 @@ func (r *Return) Intend(keyDirs ...string) error {
 	for _, dir := range keyDirs {
 		path, text := r.intention(dir)
 		if err := durable.WriteFile(path, []byte(text), 0o600); err != nil {
+			return err
+		}
+		if err := r.hold(dir); err != nil {
 			return err
 		}
 	}
