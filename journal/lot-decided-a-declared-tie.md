@@ -12,6 +12,6 @@
 
 **The bound, and a first try that failed.** Seven level candidates have 5,040 orders, and every replica must finish the count. The first version excluded hopeless candidates together beyond a bound, and then declared everyone tied. On generated polls, that last step came in 1 of 20 with 30 candidates and 300 ballots, and in about half with 20 candidates and 30 ballots. Clear leaders were then tied with candidates who had one vote.
 
-So beyond the bound, the count follows a fixed sample of courses, and the declaration says so. In that poll of 300 ballots, the sample left no seat undecided under the Scottish and Meek rules.
+The second version followed a fixed sample of courses, which [could miss a winner](a-sample-missed-a-winner.md).
 
-**Cost.** A sample can miss a rare course that has another winner. A contest may be counted 4,000 times. The slowest case met, Meek with 30 candidates and 300 ballots, first took 11 s in Go and a like one 106 s in the second checker, on busy cores. The bound now weighs the ballots, which cuts that work to under a third.
+**Cost.** A contest may be counted 2,000 times. The slowest case met, Meek with 30 candidates and 300 ballots, first took 11 s in Go and a like one 106 s in the second checker, on busy cores. The bound now weighs the ballots, which cuts that work to under a third.

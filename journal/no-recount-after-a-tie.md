@@ -6,6 +6,6 @@
 
 **The cause.** The record holds neither the organisation's decision on a tie, nor any recount.
 
-**The fix.** A tied candidate may leave, and `--tie-won-by` gives the decision. For linked contests, `recount` now says when its replacement also stood in the other, and how to pass them over. That sentence has no test.
+**The fix.** A tied candidate may leave, and `--tie-won-by` gives the decision. Linked contests have [their own fix](one-replacement-in-two-contests.md).
 
 **Test.** `TestARecountDeclaresItsTieAndCanGoOnFromIt`, which cannot be built without the fix.

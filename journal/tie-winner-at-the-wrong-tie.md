@@ -1,9 +1,11 @@
-# `--tie-won-by` is applied to a tie that a departure had ended
+# `--tie-won-by` was applied to a tie that a departure had ended
 
-**Open.** Found by a tester of the fixes to counting, a model. Bob, Cy and Di tie, and Bob leaves, which seats Cy. A later tie is settled for Di. The recount gives Di the first tie, and Cy loses his seat. No signed result is affected. Release 5 refused every recount after a declared tie.
+**Who found it.** A tester of the fixes to counting, a model.
 
-**Cause.** Departures and decisions are two lists, so nothing says which came first. `FillVacancies` always takes the decision first.
+**How it showed.** Bob, Cy and Di tied, and Bob left, which seated Cy. A later tie was settled for Di. The recount gave Di the first tie, and Cy lost his seat. No release had the flag.
 
-**Why it is not fixed yet.** It was found too late to test a change. Taking the departure first would only give the opposite mistake. The command needs one ordered list of both.
+**The cause.** Departures and decisions were two lists, so nothing said which came first.
 
-**Test.** `TestATiesWinnerIsNotAppliedToATieThatADepartureEnded` is expected to fail.
+**The fix.** They are one list, in the order of the flags. A member who leaves during a tie is replaced once the tie is over.
+
+**Test.** `TestATiesWinnerIsNotAppliedToATieThatADepartureEnded`, whose first case failed with the two lists.

@@ -41,4 +41,5 @@ func TestARecordOfVersion5KeepsItsCounts(t *testing.T) {
 	refusal, _ := w.try("", "hustings recount record held --without 2")
 	w.contains(refusal, "--tie-won-by")
 	w.contains(w.run("", "hustings recount record held --without 2 --tie-won-by 1,4,4"), "Now sitting: Ann; Cy")
+	w.contains(w.run("", "hustings recount record held --tie-won-by 1 --without vacancy:none,2 --tie-won-by held:4,4"), "Now sitting: Ann; Cy")
 }

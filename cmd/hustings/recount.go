@@ -5,7 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"slices"
+	"strconv"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -17,19 +18,20 @@ import (
 
 func newRecountCommand() *cobra.Command {
 	var (
-		options  audit.Options
-		departed []int
-		chosen   []int
-		asJSON   bool
+		options audit.Options
+		history []typedEvent
+		asJSON  bool
 	)
 	cmd := &cobra.Command{
 		Use:   "recount DIR|URL CONTEST --without NUMBER",
 		Short: "Verify a record, and recount a contest to fill a casual vacancy",
 		Long: "Make every check of 'hustings verify', then count a contest again without a member who has left.\n" +
 			"Those who still sit keep their seats. List every departure so far, in order, and anyone who runs\n" +
-			"the same command gets the same replacement.",
-		Example: "  hustings recount record board --without 3\n  hustings recount record board --without 3,7",
-		Args:    cobra.ExactArgs(2),
+			"the same command gets the same replacement. Put each --tie-won-by at its place among the departures.\n" +
+			"Write a departure from a linked contest as CONTEST:NUMBER, or CONTEST:none if it has had none.",
+		Example: "  hustings recount record board --without 3\n  hustings recount record board --without 3,7\n" +
+			"  hustings recount record board --without 3 --tie-won-by 5 --without north:2,7",
+		Args: cobra.ExactArgs(2),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			report, err := runChecker(cmd, args[0], options)
 			if err != nil {
@@ -39,10 +41,7 @@ func newRecountCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			vacancies, sitting, err := report.RecountAfterTies(index, chosen, departed...)
-			if errors.Is(err, count.ErrUnsettledTie) {
-				return cli.WithHint(err, "say with --tie-won-by who took the undecided seats")
-			}
+			vacancies, sitting, err := recountAfter(report, index, history)
 			if err != nil {
 				return err
 			}
@@ -55,15 +54,14 @@ func newRecountCommand() *cobra.Command {
 				if err := writeVacancy(out, v, names); err != nil {
 					return err
 				}
-				noteOtherContests(out, report, index, v.Replacement)
 			}
 			_, err = fmt.Fprintf(out, "\nNow sitting: %s\n", cmp.Or(count.ListNames(sitting, names), "nobody"))
 			return err
 		},
 	}
 	flags := cmd.Flags()
-	flags.IntSliceVar(&departed, "without", nil, "the `numbers` of the candidates who have left, from 1, in the order of their leaving")
-	flags.IntSliceVar(&chosen, "tie-won-by", nil, "the `numbers` of those who took the seats that declared ties left undecided, in the order of the ties")
+	flags.Var(eventFlag{audit.Left, &history}, "without", "the `numbers` of the candidates who have left, from 1, in the order of their leaving")
+	flags.Var(eventFlag{audit.WonTie, &history}, "tie-won-by", "the `numbers` of those who took the seats that were undecided after the departures before this flag")
 	electionFlag(cmd, &options)
 	// --json gives stable fields, and is off since people read plain text. Turn it on for a script.
 	flags.BoolVar(&asJSON, "json", false, "print the recounts as one JSON object")
@@ -99,15 +97,54 @@ func writeVacancy(out io.Writer, v count.Vacancy, names []string) error {
 	return err
 }
 
-// noteOtherContests warns if a replacement also stood in a linked contest, whose recounts the record does not hold.
-func noteOtherContests(out io.Writer, report *audit.Report, index, replacement int) {
-	if replacement == 0 {
-		return
-	}
-	own := report.Manifest.Contests[index]
-	for _, other := range report.Manifest.Contests {
-		if own.IsLinkedTo(other) && slices.Contains(other.OptionNames(), own.Candidates[replacement-1].Name) {
-			fmt.Fprintf(out, "They also stood in the linked contest %s. If they have filled a vacancy there, put %d before this departure in --without.\n", other.ID, replacement)
+// A typedEvent is an event whose contest is still a name, which is empty for the one that is recounted.
+type typedEvent struct {
+	audit.Event
+	contest string
+}
+
+// An eventFlag adds to a list that it shares with another flag, so that the list keeps their order.
+type eventFlag struct {
+	kind    count.EventKind
+	history *[]typedEvent
+}
+
+func (eventFlag) String() string { return "" }
+func (eventFlag) Type() string   { return "numbers" }
+
+func (f eventFlag) Set(list string) error {
+	for item := range strings.SplitSeq(list, ",") {
+		contest, number, isLinked := strings.Cut(strings.TrimSpace(item), ":")
+		if !isLinked {
+			contest, number = "", contest
 		}
+		option, err := strconv.Atoi(number)
+		event := audit.Event{Kind: f.kind, Option: option}
+		if isLinked && number == "none" {
+			event.Kind = audit.Unchanged
+		} else if err != nil {
+			return fmt.Errorf("%q is not a candidate's number, such as 3 or north:3", item)
+		}
+		*f.history = append(*f.history, typedEvent{event, contest})
 	}
+	return nil
+}
+
+func recountAfter(report *audit.Report, index int, history []typedEvent) (vacancies []count.Vacancy, sitting []int, err error) {
+	var events []audit.Event
+	for _, typed := range history {
+		typed.Contest, err = officer.ContestIndex(report.Contests, cmp.Or(typed.contest, report.Contests[index].ID))
+		if err != nil {
+			return nil, nil, err
+		}
+		events = append(events, typed.Event)
+	}
+	vacancies, sitting, err = report.RecountAfter(index, events...)
+	if errors.Is(err, count.ErrUnsettledTie) {
+		err = cli.WithHint(err, "say with --tie-won-by who took the undecided seats")
+	}
+	if link, ok := errors.AsType[*count.LinkError](err); ok {
+		err = cli.WithHint(err, fmt.Sprintf("put each departure from that contest at its place in --without, as %[1]s:NUMBER, or add --without %[1]s:none", link.Contest))
+	}
+	return vacancies, sitting, err
 }

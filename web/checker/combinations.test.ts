@@ -1,17 +1,22 @@
 /**
- * Both checkers count random polls, which combine every rule with a contest's own rules, withdrawals and paper ballots.
- * The Go test that draws them also holds them to a third, naive counter. POLLS chooses their number.
+ * Both checkers count random polls, which combine every rule with a contest's own rules, links, withdrawals and paper
+ * ballots, and recount them for vacancies. The Go test that draws them also holds them to a third, naive counter.
+ * POLLS chooses their number.
  */
 import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
 import { fromHex } from "../protocol/bytes.ts";
-import type { Result } from "../protocol/result.ts";
-import { count, type Poll } from "./count.ts";
+import type { ContestResult, Result } from "../protocol/result.ts";
+import { count, contestIn, RULES, type Poll } from "./count.ts";
 import { run, writeFolder } from "./testing.ts";
+import type { Contest, Outcome } from "./totals.ts";
 
-type Counted = Omit<Poll, "seed"> & { seed: string; result: Result };
+type Recount = Pick<Contest, "absent" | "vacancy"> & { index: number; result: ContestResult };
+type Counted = Omit<Poll, "seed"> & { seed: string; result: Result; recounts?: Recount[] };
+
+const essence = ({ winners, tied = [], undecided = 0, stages }: Outcome) => ({ winners, tied, undecided, stages });
 
 test("both checkers count every combination of rules alike", async (t) => {
   const file = join(writeFolder(t, new Map()), "polls.json");
@@ -19,13 +24,19 @@ test("both checkers count every combination of rules alike", async (t) => {
   const go = await run("go", "test", "./internal/protocol/count", "-count=1", "-run=EveryCombination", ...flags);
   assert.equal(go.status, 0, go.stdout + go.stderr);
   const polls = JSON.parse(readFileSync(file, "utf8"), (_, value: unknown) => value ?? undefined) as Counted[];
-  for (const [i, { seed, result, ...poll }] of polls.entries()) {
-    const { contests } = count({ ...poll, seed: fromHex(seed) });
+  for (const [i, { seed, result, recounts = [], ...rest }] of polls.entries()) {
+    const poll = { ...rest, seed: fromHex(seed) };
+    const { contests } = count(poll);
     assert.deepEqual({ i, contests }, { i, contests: result.contests });
     assert.equal(
       JSON.stringify(contests),
       JSON.stringify(result.contests),
       "the digest needs the same order of fields",
     );
+    for (const { index, absent, vacancy, result } of recounts) {
+      const { older, ...counted } = contestIn(poll, index, absent);
+      const contest = { ...counted, vacancy, older: older && { ...older, drawsTies: false } };
+      assert.deepEqual({ i, vacancy, ...essence(RULES[contest.rule](contest)) }, { i, vacancy, ...essence(result) });
+    }
   }
 });

@@ -70,6 +70,7 @@ function countApproval(contest: Contest): Outcome {
   const totals = tally(contest);
   const total = (option: number) => at(totals, option - 1);
   const seats = new Seats(contest);
+  for (const member of seats.protected) seats.elect(member);
   const qualified = [...seats.continuing].filter((each) => !contest.reopen || total(each) > total(contest.options));
   const drawn: number[] = [];
   let tied: readonly number[] = [];
@@ -149,6 +150,31 @@ function papersIn({ boxes }: Poll, index: number): (Paper | undefined)[] {
   });
 }
 
+/** Gathers the contest at an index for a count without some candidates, and says how many papers it leaves out. */
+export function contestIn(poll: Poll, index: number, absent: readonly number[]) {
+  const shape = at(poll.shapes, index);
+  const withdrawn = at(poll.withdrawn, index);
+  const boxes = poll.boxes.filter(({ contests }) => contests.includes(index));
+  const all = papersIn(poll, index);
+  const readable = all.filter((paper) => paper !== undefined);
+  const unspoiled = readable.filter(({ marks }) => !isShort(shape, marks, withdrawn.length));
+  const passedOver = isStv(shape.rule) ? absent : [];
+  const papers = unspoiled.filter(({ marks }) => marks.some((mark) => !passedOver.includes(mark)));
+  const electorate = sum(boxes.flatMap(({ classes }) => classes.map((each) => at(poll.turnout, each).members)));
+
+  return {
+    ...shape,
+    papers,
+    absent,
+    electorate,
+    direction: poll.directions?.[index],
+    seed: contestSeed(poll.seed, index),
+    blank: unspoiled.length - papers.length,
+    spoiled: all.length - unspoiled.length,
+    short: readable.length - unspoiled.length,
+  };
+}
+
 /** Counts the contest that follows the `earlier` ones. */
 function countContest(poll: Poll, earlier: readonly ContestResult[]): ContestResult {
   const index = earlier.length;
@@ -156,24 +182,8 @@ function countContest(poll: Poll, earlier: readonly ContestResult[]): ContestRes
   const { id, rule, seats, question, reopen, without_winners_of } = shape;
   const withdrawn = at(poll.withdrawn, index);
   const elected_elsewhere = winnersElsewhere(poll, shape, earlier).filter((each) => !withdrawn.includes(each));
-  const absent = [...withdrawn, ...elected_elsewhere];
-
-  const boxes = poll.boxes.filter(({ contests }) => contests.includes(index));
-  const all = papersIn(poll, index);
-  const readable = all.filter((paper) => paper !== undefined);
-  const unspoiled = readable.filter(({ marks }) => !isShort(shape, marks, withdrawn.length));
-  const passedOver = isStv(rule) ? absent : [];
-  const papers = unspoiled.filter(({ marks }) => marks.some((mark) => !passedOver.includes(mark)));
-  const electorate = sum(boxes.flatMap(({ classes }) => classes.map((each) => at(poll.turnout, each).members)));
-
-  const contest = {
-    ...shape,
-    papers,
-    absent,
-    electorate,
-    direction: poll.directions?.[index],
-    seed: contestSeed(poll.seed, index),
-  };
+  const { blank, spoiled, short, ...contest } = contestIn(poll, index, [...withdrawn, ...elected_elsewhere]);
+  const { papers, electorate } = contest;
   const { undecided = 0, tied, too_many_ties, winners, quota, motion, stages } = RULES[rule](contest);
   const unfilled = seats - winners.length - undecided;
   return {
@@ -181,12 +191,8 @@ function countContest(poll: Poll, earlier: readonly ContestResult[]): ContestRes
     rule,
     ...optional({ question, reopen, without_winners_of, electorate }),
     valid: papers.length,
-    blank: unspoiled.length - papers.length,
-    ...optional({
-      spoiled: all.length - unspoiled.length,
-      short: readable.length - unspoiled.length,
-      valid_votes: Number(votesOf(papers)),
-    }),
+    blank,
+    ...optional({ spoiled, short, valid_votes: Number(votesOf(papers)) }),
     ...(rule !== "motion" && optional({ seats, unfilled })),
     ...optional({ reopened: reopen ? unfilled : 0, undecided, tied, too_many_ties, withdrawn, elected_elsewhere }),
     winners,

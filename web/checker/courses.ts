@@ -1,33 +1,10 @@
 /** Declared ties in STV: follows every course that a count could take, and finds what they share (seats.md). */
-import { at, generate } from "../protocol/lists.ts";
+import { at } from "../protocol/lists.ts";
 import { candidatesIn } from "../protocol/marks.ts";
-import { contestSeed, draw } from "./lot.ts";
+import { outlookOf, together, type Outlook } from "./outlook.ts";
 import type { Course, StvCount } from "./stv.ts";
-import { rising, type Contest, type Outcome } from "./totals.ts";
-
-/** Who wins on all of some courses, who wins or is tied on any, and how many seats candidates take. */
-interface Outlook {
-  readonly sure: readonly number[];
-  readonly possible: readonly number[];
-  readonly fewest: number;
-  readonly most: number;
-}
-
-function outlookOf({ winners, tied = [], undecided = 0 }: Outcome, candidates: number): Outlook {
-  const people = tied.filter((option) => option <= candidates);
-  const most = winners.length + Math.min(undecided, people.length);
-  const fewest = people.length < tied.length ? winners.length : most;
-  return { sure: winners, possible: rising([...winners, ...people]), fewest, most };
-}
-
-function together(outlooks: readonly Outlook[]): Outlook {
-  return {
-    sure: at(outlooks, 0).sure.filter((each) => outlooks.every(({ sure }) => sure.includes(each))),
-    possible: rising(new Set(outlooks.flatMap(({ possible }) => possible))),
-    fewest: Math.min(...outlooks.map(({ fewest }) => fewest)),
-    most: Math.max(...outlooks.map(({ most }) => most)),
-  };
-}
+import { survey } from "./survey.ts";
+import type { Contest, Outcome } from "./totals.ts";
 
 /** All the courses with one beginning, and the count whose stages the result shows for them. */
 interface Branch {
@@ -49,12 +26,11 @@ function bound({ papers, options }: Contest): number {
 
 /** Returns nothing if that takes more counts than are allowed. */
 function explore(Count: Counter, contest: Contest): Branch | undefined {
-  let allowed = bound(contest);
+  let allowed = contest.surveySteps === undefined ? bound(contest) : 1;
   function visit(choices: readonly number[]): Branch | undefined {
     if (allowed === 0) return undefined;
     allowed--;
-    const ahead = [...choices];
-    const count = new Count(contest, () => ahead.shift());
+    const count = new Count(contest, { choices: choices.map((each) => [each]) });
     const outcome = count.count();
     if (count.fork.length === 0) return { outlook: outlookOf(outcome, candidatesIn(contest)), shown: count };
     const branches: Branch[] = [];
@@ -70,31 +46,14 @@ function explore(Count: Counter, contest: Contest): Branch | undefined {
   return visit([]);
 }
 
-function sample(Count: Counter, contest: Contest): Branch {
-  function cautious(count: StvCount): Outlook {
-    const outcome = count.count();
-    const outlook = outlookOf(outcome, candidatesIn(contest));
-    const atRisk = new Set(
-      outcome.stages.flatMap(({ tied = [], surplus, tie_broken_at }) => ((surplus ?? tie_broken_at) ? [] : tied)),
-    );
-    return { ...outlook, sure: outlook.sure.filter((each) => !atRisk.has(each)) };
-  }
-  const first = new Count(contest, (_, level) => level[0]);
-  const others = generate(bound(contest) - 1, (i) => {
-    const seed = contestSeed(new Uint8Array(32), i + 1);
-    return cautious(new Count(contest, (stage, level) => draw(seed, stage, level)[0]));
-  });
-  const outlook = together([cautious(first), ...others]);
-  const tied = outlook.possible.filter((each) => !outlook.sure.includes(each));
-  if (tied.length === 0) return { outlook, shown: first };
-  const shown = new Count(contest, () => undefined);
-  shown.count();
-  return { outlook: { ...outlook, possible: rising(shown.asHighAs(tied)) }, shown };
-}
-
 /** Counts a contest by one of the STV rules. */
 export function countStv(Count: Counter, contest: Contest): Outcome {
   if (!contest.declare_ties || contest.older?.drawsTies) return new Count(contest).count();
   const all = explore(Count, contest);
-  return all ? conclude(all) : { ...conclude(sample(Count, contest)), too_many_ties: true };
+  if (all) return conclude(all);
+  const outlook = survey(new Count(contest, { choices: [], isSurvey: true }), contest);
+  const goesOn = outlook.sure.length === outlook.possible.length;
+  const shown = new Count(contest, { choices: [], goesOn });
+  shown.count();
+  return { ...conclude({ outlook, shown }), too_many_ties: !goesOn };
 }

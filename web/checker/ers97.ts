@@ -2,7 +2,7 @@
 import { at } from "../protocol/lists.ts";
 import { PileCount, type ValuedPaper } from "./piles.ts";
 import { exclusion, highest, lowest, type Cause, type Choice } from "./stv.ts";
-import { formatUnits, sumOf, votesOf } from "./totals.ts";
+import { formatUnits, rising, sumOf, votesOf } from "./totals.ts";
 
 const HUNDREDTH = 1000n;
 
@@ -17,7 +17,14 @@ export class Ers97Count extends PileCount {
   }
 
   protected inOrderForTies(stages: number[]): number[] {
-    return stages;
+    return stages.slice(0, this.beforeFork);
+  }
+
+  override position(): unknown[] {
+    const leads = (option: number) =>
+      this.totals.filter((each) => each > this.total(option)).length < this.contest.seats;
+    const leaders = this.seats.elected.length > 0 ? rising(this.aboveQuota()) : this.holders().filter(leads);
+    return [...super.position(), ...leaders.map((each) => this.describePile(each, true))];
   }
 
   protected override precedence(a: number, b: number): number {

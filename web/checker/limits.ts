@@ -67,15 +67,19 @@ export class Limits {
   private found: number[][] = [];
 
   /** Lowers the number of seats, and then each `least`, until the candidates who stand can meet them. */
-  constructor({ seats, limits = [], candidates = [] }: Shape, standing: readonly number[]) {
+  constructor(
+    { seats, limits = [], candidates = [] }: Shape,
+    standing: readonly number[],
+    seated: readonly number[] = [],
+  ) {
     this.tags = candidates.map(({ tags = [] }) => limits.map(({ tag }) => Number(tags.includes(tag))));
     this.demand = { size: seats, least: limits.map(() => 0), most: limits.map(({ most = Infinity }) => most) };
-    while (!this.allow([], standing)) this.demand = { ...this.demand, size: this.demand.size - 1 };
+    while (!this.allow(seated, standing)) this.demand = { ...this.demand, size: this.demand.size - 1 };
     for (const [i, { least = 0 }] of limits.entries()) {
       for (let wanted = least; wanted >= 0; wanted--) {
         this.demand = { ...this.demand, least: this.demand.least.with(i, wanted) };
         this.found = [];
-        if (this.allow([], standing)) break;
+        if (this.allow(seated, standing)) break;
       }
     }
   }

@@ -1,6 +1,6 @@
 /** The Proportional Representation Foundation's reference Meek rule (stv.md). */
-import { exclusion, highest, lowest, StvCount, type Cause, type Choice } from "./stv.ts";
-import { formatUnits, sumOf } from "./totals.ts";
+import { exclusion, highest, joinPapers, lowest, StvCount, type Cause, type Choice } from "./stv.ts";
+import { formatUnits, sumOf, type Paper } from "./totals.ts";
 
 /** A surplus below this, 0.000001 vote, is left where it is. */
 const NEGLIGIBLE = 1000n;
@@ -16,6 +16,10 @@ export class MeekCount extends StvCount {
 
   protected stageQuota(): string {
     return formatUnits(this.quota, this.places);
+  }
+
+  protected override copyOfState(): object {
+    return { ...super.copyOfState(), kept: new Map(this.kept) };
   }
 
   protected firstStage(): void {
@@ -37,7 +41,8 @@ export class MeekCount extends StvCount {
 
   private pickLowest(): Choice | undefined {
     const unguarded = this.unguarded();
-    const bottom = unguarded.map((candidate) => this.total(candidate)).reduce(lowest) + this.surplus();
+    const bottom =
+      unguarded.map((candidate) => this.total(candidate)).reduce(lowest) + this.surplus() + this.slack * 10_000n;
     const tied = unguarded.filter((candidate) => this.total(candidate) <= bottom);
     return this.chooseLosers(tied, []);
   }
@@ -47,9 +52,10 @@ export class MeekCount extends StvCount {
   }
 
   private iterate(cause: Cause): void {
+    const routes = this.routes();
     let before: bigint | undefined;
     for (;;) {
-      this.distribute();
+      this.distribute(routes);
       this.quota = sumOf(this.totals) / BigInt(this.contest.seats + 1) + 1n;
       this.reached = [...this.seats.continuing].some((candidate) => this.total(candidate) >= this.quota);
       const surplus = this.surplus();
@@ -60,12 +66,22 @@ export class MeekCount extends StvCount {
     this.endStage(cause);
   }
 
-  private distribute(): void {
+  /** Cuts each paper down to the options that can take some of its value, and joins those that are then alike. */
+  private routes(): Paper[] {
+    const elected = new Set(this.seats.elected);
+    const cut = this.papers.map(({ marks, weight }) => {
+      const end = marks.findIndex((mark) => this.seats.continuing.has(mark));
+      return { marks: marks.filter((mark, i) => i === end || (elected.has(mark) && (end < 0 || i < end))), weight };
+    });
+    return joinPapers(cut, []);
+  }
+
+  private distribute(routes: readonly Paper[]): void {
     const { vote } = this;
     const inCount = [...this.seats.continuing, ...this.seats.elected];
     const factors = new Map(inCount.map((candidate) => [candidate, this.kept.get(candidate) ?? vote]));
     this.totals = this.totals.map(() => 0n);
-    for (const { marks, weight } of this.papers) {
+    for (const { marks, weight } of routes) {
       let value = vote;
       for (const candidate of marks) {
         const taken = divideUp(value * (factors.get(candidate) ?? 0n), vote);

@@ -1,7 +1,7 @@
 /** What Scottish STV and ERS97 share: each paper lies in one candidate's pile, and moves from pile to pile. */
 import { at, generate } from "../protocol/lists.ts";
 import { highest, lowest, StvCount, type Choice } from "./stv.ts";
-import type { Paper } from "./totals.ts";
+import { rising, type Paper } from "./totals.ts";
 
 export interface ValuedPaper extends Paper {
   /** What each of its votes is still worth, in units. */
@@ -16,6 +16,26 @@ export abstract class PileCount extends StvCount {
 
   /** Puts the stages before the last in the order in which they settle a tie. */
   protected abstract inOrderForTies(stages: number[]): number[];
+
+  protected override copyOfState(): object {
+    return { ...super.copyOfState(), piles: this.piles.map((pile) => [...pile]) };
+  }
+
+  override position(): unknown[] {
+    return [...super.position(), this.quota, this.totals, ...this.holders().map((each) => this.describePile(each))];
+  }
+
+  /** Returns those whose papers may yet move. */
+  protected holders(): number[] {
+    return rising([...this.seats.continuing, ...this.aboveQuota()]);
+  }
+
+  /** Lists the papers that have a value in a candidate's pile, or in only its last batch. */
+  protected describePile(candidate: number, lastBatch = false): string[] {
+    const pile = at(this.piles, candidate - 1);
+    const papers = pile.filter(({ value, stage }) => value > 0n && (!lastBatch || stage === pile.at(-1)?.stage));
+    return papers.map(({ marks, value }) => `${marks.join(" ")}=${value}`).sort();
+  }
 
   protected dealFirstPreferences(): void {
     for (const paper of this.papers) this.transfer(paper, this.vote);

@@ -1,4 +1,5 @@
 /** Scottish STV (stv.md). */
+import { at, levels } from "../protocol/lists.ts";
 import { PileCount } from "./piles.ts";
 import { exclusion, type Choice } from "./stv.ts";
 import { votesOf, type Outcome } from "./totals.ts";
@@ -13,7 +14,16 @@ export class ScottishCount extends PileCount {
   }
 
   protected inOrderForTies(stages: number[]): number[] {
-    return stages.reverse();
+    return stages.slice(this.beforeLeap).reverse();
+  }
+
+  override position(): unknown[] {
+    const latestFirst = this.history.slice(this.beforeLeap).reverse();
+    const byPast = (a: number, b: number) => {
+      const totals = latestFirst.find((each) => each[a - 1] !== each[b - 1]);
+      return totals ? Number(at(totals, a - 1) - at(totals, b - 1)) : 0;
+    };
+    return [...super.position(), ...levels(this.holders(), byPast)];
   }
 
   protected firstStage(): void {

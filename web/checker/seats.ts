@@ -14,25 +14,42 @@ export class Seats {
   readonly continuing: Set<number>;
   /** In their order of election. */
   readonly elected: number[] = [];
-  private readonly limits?: Limits;
+  /** In a recount, the options whose election takes no open seat. The candidates among them are protected. */
+  readonly seated: readonly number[];
+  readonly protected: readonly number[];
+  readonly limits?: Limits;
+  private readonly size: number;
 
   constructor(private readonly contest: Contest) {
+    const { seated = [], seats = contest.seats } = contest.vacancy ?? {};
     this.continuing = new Set(standing(contest));
-    this.limits = contest.limits && new Limits(contest, standing(contest));
+    this.seated = seated;
+    this.protected = seated.filter((option) => option <= candidatesIn(contest));
+    this.limits = contest.limits && new Limits({ ...contest, seats: seated.length + seats }, this.without([]), seated);
+    this.size = this.limits?.size ?? seated.length + seats;
+  }
+
+  copy(): Seats {
+    return Object.assign(new Seats(this.contest), { continuing: new Set(this.continuing), elected: [...this.elected] });
   }
 
   get open(): number {
-    return (this.limits?.size ?? this.contest.seats) - this.elected.length;
+    return this.size - this.held.length;
+  }
+
+  /** The options that hold a seat. */
+  get held(): number[] {
+    return [...this.seated, ...this.elected.filter((option) => !this.seated.includes(option))];
   }
 
   /** Tells whether some possible result holds a continuing candidate. */
   mayWin(candidate: number): boolean {
-    return this.limits?.allow([...this.elected, candidate], this.without([candidate])) ?? true;
+    return this.limits?.allow([...this.held, candidate], this.without([candidate])) ?? true;
   }
 
   /** Tells whether some possible result holds none of some continuing candidates. */
   mayLose(candidates: readonly number[]): boolean {
-    return this.limits?.allow(this.elected, this.without(candidates)) ?? true;
+    return this.limits?.allow(this.held, this.without(candidates)) ?? true;
   }
 
   doomed(): number[] {
@@ -56,9 +73,10 @@ export class Seats {
     return group.some((candidate) => this.continuing.has(candidate)) ? group : [];
   }
 
-  /** Returns the continuing candidates other than some. */
+  /** Returns the continuing candidates who are not protected, other than some. */
   without(candidates: readonly number[]): number[] {
-    return [...this.continuing].filter((each) => !candidates.includes(each));
+    const out = new Set([...candidates, ...this.protected]);
+    return [...this.continuing].filter((each) => !out.has(each));
   }
 
   /** Returns the continuing candidates who pass a test, which it makes once for all who have the same tags. */
@@ -66,7 +84,7 @@ export class Seats {
     const { limits } = this;
     if (!limits) return [];
     const answers = new Map<number, boolean>();
-    return [...this.continuing].filter((candidate) => {
+    return this.without([]).filter((candidate) => {
       const kind = limits.kindOf(candidate);
       if (!answers.has(kind)) answers.set(kind, test(candidate));
       return answers.get(kind);

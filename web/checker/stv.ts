@@ -21,8 +21,14 @@ export interface Choice extends Pick<Stage, "tied" | "tie_broken_at" | "lot"> {
   readonly chosen: readonly number[];
 }
 
-/** Under `declare_ties`, whom a count takes at a fork. If that is nobody, it stops there. */
-export type Course = (stage: number, level: readonly number[]) => number | undefined;
+/** Under `declare_ties`, how a count goes on at its forks. */
+export interface Course {
+  /** Whom it takes at the next forks. It uses these up. Only a survey takes several at once. */
+  readonly choices: (readonly number[])[];
+  /** Whether it then takes the lowest number each time, or stops. */
+  readonly goesOn?: boolean;
+  readonly isSurvey?: boolean;
+}
 
 /** Why a stage took place. */
 export type Cause = Pick<Stage, "surplus" | "excluded" | "excluded_together" | "tied" | "tie_broken_at" | "lot">;
@@ -35,7 +41,7 @@ export const highest = (a: bigint, b: bigint) => (a > b ? a : b);
 export const lowest = (a: bigint, b: bigint) => (a < b ? a : b);
 
 /** Joins papers that have the same ranking, and puts the copies of "Re-open nominations" in that option's place. */
-function joinPapers(papers: readonly Paper[], copies: readonly number[]): Paper[] {
+export function joinPapers(papers: readonly Paper[], copies: readonly number[]): Paper[] {
   const joined = new Map<string, Paper>();
   for (const { marks, weight } of papers) {
     joined.set(marks.join(), {
@@ -51,13 +57,18 @@ export abstract class StvCount {
   protected abstract readonly places: number;
   /** Whether a lot decides among more level candidates than there are open seats, or the count goes on. */
   protected readonly drawsForLastSeats: boolean = true;
-  protected readonly seats: Seats;
-  protected readonly papers: readonly Paper[];
+  readonly seats: Seats;
+  readonly papers: readonly Paper[];
   /** Each option's total as it now stands, from option 1. */
   protected totals: bigint[];
   /** The totals after each stage so far. */
   protected readonly history: (readonly bigint[])[] = [];
   protected quota = 0n;
+  /** The quota at each of those stages. */
+  private readonly quotas: bigint[] = [];
+  /** In a survey, the number of stages before its first fork, and before its latest leap. */
+  protected readonly beforeFork: number = Infinity;
+  protected readonly beforeLeap: number = 0;
   /** The doomed candidates who await their exclusion. */
   private readonly doomed: number[] = [];
   private readonly guarded = new Set<number>();
@@ -89,14 +100,63 @@ export abstract class StvCount {
 
   count(): Outcome {
     this.firstStage();
-    while (this.seats.open > 0 && this.seats.continuing.size > 0 && this.tied.length + this.fork.length === 0) {
-      this.nextStage();
-    }
+    this.countOn();
+    if (this.seats.protected.length > 0 && this.fork.length === 0) this.electLast(this.seats.protected);
     return this.outcome();
   }
 
+  private countOn(): void {
+    while (this.seats.open > 0 && this.seats.continuing.size > 0 && this.tied.length + this.fork.length === 0) {
+      this.nextStage();
+    }
+  }
+
+  /** Returns a copy of this count, which has gone on from its fork in one way. */
+  resume(choice: readonly number[]): this {
+    const next = Object.create(Object.getPrototypeOf(this) as object) as this;
+    Object.assign(next, this, this.copyOfState(), {
+      course: { ...this.course, choices: [choice] },
+      fork: [],
+      beforeFork: Math.min(this.beforeFork, this.stages.length),
+      beforeLeap: choice.length > 1 ? this.stages.length : this.beforeLeap,
+    });
+    next.countOn();
+    return next;
+  }
+
+  /** Copies the fields that a count without limits changes in place. */
+  protected copyOfState(): object {
+    const { seats, totals, history, quotas, stages } = this;
+    return {
+      seats: seats.copy(),
+      totals: [...totals],
+      history: [...history],
+      quotas: [...quotas],
+      stages: [...stages],
+    };
+  }
+
+  /** Lists all that the rest of the count depends on, at a fork. */
+  position(): unknown[] {
+    return [rising(this.seats.continuing), rising(this.seats.elected), this.fork];
+  }
+
+  /** In units of 0.00001, more than the order of earlier exclusions can change a total by rounding. */
+  protected get slack(): bigint {
+    if (this.contest.rule !== "meek" || !this.course?.isSurvey) return 0n;
+    return BigInt(100 + this.contest.options) + votesOf(this.papers) / 1000n;
+  }
+
+  /** Returns the figures of a stage as a survey sees them, cut to five decimal places. */
+  standings(stage = this.history.length) {
+    const unit = 10n ** BigInt(this.places - 5);
+    const total = (option: number) => at(at(this.history, stage - 1), option - 1) / unit;
+    const quota = at(this.quotas, stage - 1) / unit;
+    return { total, quota, slack: this.slack };
+  }
+
   outcome(): Outcome {
-    const winners = rising(this.seats.elected.filter((option) => !this.copies.includes(option)));
+    const winners = rising(this.seats.held.filter((option) => !this.copies.includes(option)));
     return {
       ...(this.tied.length > 0 && { undecided: this.seats.open, tied: this.tied }),
       winners,
@@ -123,7 +183,7 @@ export abstract class StvCount {
   }
 
   /** Returns the field, without some continuing candidates. */
-  protected field(without: readonly number[] = []): number {
+  field(without: readonly number[] = []): number {
     const rest = this.seats.without(without);
     return rest.some((option) => this.copies.includes(option)) ? rest.length - 1 + this.seats.open : rest.length;
   }
@@ -150,8 +210,8 @@ export abstract class StvCount {
     }
     if (!this.course)
       return { chosen: draw(this.contest.seed, this.ticketsFor(left), left).slice(0, 1), tied, lot: left };
-    const taken = this.course(this.stages.length + 1, left);
-    if (taken) return { chosen: [taken], tied };
+    const taken = this.course.choices.shift();
+    if (taken || this.course.goesOn) return { chosen: taken ?? left.slice(0, 1), tied };
     this.fork = left;
     return undefined;
   }
@@ -193,7 +253,7 @@ export abstract class StvCount {
   }
 
   private isForLastSeats(tied: readonly number[]): boolean {
-    return tied.length === this.seats.continuing.size || this.field() === this.seats.open + 1;
+    return tied.length === this.seats.without([]).length || this.field() === this.seats.open + 1;
   }
 
   /** Returns those of some candidates who have the highest or the lowest total. */
@@ -219,6 +279,7 @@ export abstract class StvCount {
   protected endStage(cause: Cause): void {
     const before = this.seats.elected.length;
     this.history.push([...this.totals]);
+    this.quotas.push(this.quota);
     const seat_lot = this.electQualified();
     if (this.seats.open === 0 || this.tied.length > 0) {
       this.record(cause, before, { seat_lot });
@@ -241,8 +302,10 @@ export abstract class StvCount {
     const drawn: number[] = [];
     for (const group of levels(this.seats.continuing, (a, b) => this.precedence(a, b))) {
       if (this.seats.open === 0) break;
-      const possible = group.filter((candidate) => this.seats.mayWin(candidate));
       if (!this.qualifies(this.total(at(group, 0)))) break;
+      const { seated } = this.seats;
+      const possible = group.filter((option) => !seated.includes(option) && this.seats.mayWin(option));
+      for (const option of group.filter((each) => seated.includes(each))) this.seats.elect(option);
       if (possible.length > this.seats.open && this.course) this.tied = rising(possible);
       if (possible.length > this.seats.open && (this.course || !this.drawsForLastSeats)) break;
       drawn.push(...this.seats.electByLot(possible, this.stages.length + 1));
@@ -265,12 +328,6 @@ export abstract class StvCount {
       // The loop reaches a copy that is added while it runs.
       if (this.copies.includes(option) && this.seats.open > 0) this.bringNextCopy();
     }
-  }
-
-  /** Returns the continuing candidates who stand at least as high as one of some. */
-  asHighAs(some: readonly number[]): number[] {
-    const least = some.map((each) => this.total(each)).reduce(lowest);
-    return this.seats.without(this.copies).filter((each) => this.total(each) >= least);
   }
 
   private declare(tied: readonly number[]): void {

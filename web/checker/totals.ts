@@ -22,6 +22,10 @@ export interface Contest extends Shape {
   readonly seed: Uint8Array;
   /** For the count without limits: the stages of the real one. */
   readonly realStages?: ContestResult["stages"];
+  /** In the recount for a vacancy: the options that hold a seat already, and the number of seats to fill. */
+  readonly vacancy?: { readonly seated: readonly number[]; readonly seats: number };
+  /** Lets a test survey, in that many steps, a contest that is small enough to explore. */
+  readonly surveySteps?: number;
 }
 
 /** What a rule makes of a contest. */

@@ -28,16 +28,25 @@ func (r *Report) checkContest(index int) error {
 // Recount fills casual vacancies in the contest at an index. Each departed candidate, numbered
 // from 1, leaves in turn, and those who still sit are protected. It also returns who sits in the end.
 func (r *Report) Recount(contest int, departed ...int) (vacancies []Vacancy, sitting []int, err error) {
-	return r.RecountAfterTies(contest, nil, departed...)
+	return r.RecountAfter(contest, count.Departures(contest, departed...)...)
 }
 
-// RecountAfterTies is Recount for a contest that has had declared ties. chosen lists, tie by tie,
-// the options to which the organisation gave the undecided seats.
-func (r *Report) RecountAfterTies(contest int, chosen []int, departed ...int) (vacancies []Vacancy, sitting []int, err error) {
+// Event is a departure from a contest, or a decision on a declared tie.
+type Event = count.Event
+
+// The kinds of Event.
+const (
+	Left      = count.Left
+	WonTie    = count.WonTie
+	Unchanged = count.Unchanged
+)
+
+// RecountAfter is Recount for a contest that has had declared ties, or is linked to others. It takes all their events, in order.
+func (r *Report) RecountAfter(contest int, events ...Event) (vacancies []Vacancy, sitting []int, err error) {
 	if err := r.checkContest(contest); err != nil {
 		return nil, nil, err
 	}
-	return r.poll.FillVacancies(contest, r.Seed, departed, chosen)
+	return r.poll.FillVacancies(contest, r.Seed, events)
 }
 
 // WriteBLT writes the rankings of the STV contest at an index, for any STV program to count.

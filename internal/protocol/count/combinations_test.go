@@ -13,7 +13,7 @@ import (
 )
 
 var (
-	randomPolls = flag.Int("polls", 1000, "how many random polls to count")
+	randomPolls = flag.Int("polls", 1000, "how many random polls to count at least")
 	pollsTo     = flag.String("polls-to", "", "a file for those polls and their results, which web/checker/combinations.test.ts counts again")
 )
 
@@ -23,6 +23,9 @@ type drawnPoll struct {
 	piles [][]pile // by contest
 	// online holds each box's marks.
 	online [][]Marks
+	// recounts and surveySteps are for the second checker.
+	recounts    []any
+	surveySteps *int
 }
 
 func randomPoll(random *rand.Rand) *drawnPoll {
@@ -56,14 +59,14 @@ func randomPoll(random *rand.Rand) *drawnPoll {
 }
 
 func drawnPollOf(q Question, piles []pile) *drawnPoll {
-	p := &drawnPoll{Poll: Poll{Form: 3, Questions: []Question{q}, Boxes: pollOf(q, piles...).Boxes}}
+	p := &drawnPoll{Poll: Poll{Form: 3, Questions: []Question{q}, Boxes: pollOf(q, piles...).Boxes}, piles: [][]pile{piles}}
 	for _, pile := range piles {
 		p.online = append(p.online, slices.Repeat([]Marks{{pile.marks}}, pile.copies))
 	}
 	return p
 }
 
-// sparsePolls have so few ballots for each candidate that their ties are sampled.
+// sparsePolls have so few ballots for each candidate that their ties are surveyed.
 func sparsePolls() (polls []*drawnPoll) {
 	random := rand.New(rand.NewPCG(1, 3))
 	for i := range 6 {
@@ -89,7 +92,7 @@ func (p *drawnPoll) forSecondChecker(seed Seed, result *Result) any {
 			candidates = append(candidates, object{"name": name, "tags": q.Tags[i]})
 		}
 		shapes = append(shapes, object{
-			"id": q.ID, "rule": q.Rule, "options": q.Options(), "seats": q.Seats, "candidates": candidates, "reopen": q.Reopen,
+			"id": q.ID, "rule": q.Rule, "options": q.Options(), "seats": q.Seats, "candidates": candidates, "reopen": q.Reopen, "surveySteps": p.surveySteps,
 			"least_marks": q.LeastMarks, "declare_ties": q.DeclareTies, "limits": q.Limits, "without_winners_of": q.WithoutWinnersOf,
 			"older": object{"drawsTies": q.Older.DrawsTies, "surplusFirst": q.Older.SurplusFirst, "freshLots": q.Older.FreshLots, "reopenExcuses": q.Older.ReopenExcuses},
 		})
@@ -102,19 +105,19 @@ func (p *drawnPoll) forSecondChecker(seed Seed, result *Result) any {
 		}
 		boxes = append(boxes, object{"classes": []int{}, "weight": b.Weight, "contests": b.Questions, "papers": p.online[i], "piles": piles})
 	}
-	return object{"shapes": shapes, "boxes": boxes, "turnout": []int{}, "withdrawn": withdrawn, "seed": seed, "result": result}
+	return object{"shapes": shapes, "boxes": boxes, "turnout": []int{}, "withdrawn": withdrawn, "seed": seed, "result": result, "recounts": p.recounts}
 }
 
 // elsewhere lists the winners of the contests that the one at an index names, and in a recount of those that name it.
 // A candidate has the same number in every contest.
-func (p *drawnPoll) elsewhere(index int, result *Result, inRecount bool) (winners []int) {
+func (p *drawnPoll) elsewhere(index int, winners [][]int, inRecount bool) (all []int) {
 	q := p.Questions[index]
 	for i, other := range p.Questions {
 		if slices.Contains(q.WithoutWinnersOf, other.ID) || inRecount && slices.Contains(other.WithoutWinnersOf, q.ID) {
-			winners = append(winners, result.Contests[i].Winners...)
+			all = append(all, winners[i]...)
 		}
 	}
-	return pick(winners, func(c int) bool { return c <= q.Candidates })
+	return pick(all, func(c int) bool { return c <= q.Candidates })
 }
 
 // compare checks a count against the naive one, and that "Re-open nominations" lost to nobody whom no paper prefers to it.
@@ -137,49 +140,104 @@ func compare(t *testing.T, r ContestResult, start naiveStart) {
 	}
 }
 
-// compareRecounts takes tied candidates and winners out of a contest, until nobody is left.
-func (p *drawnPoll) compareRecounts(t *testing.T, index int, seed Seed, result *Result) {
-	last := result.Contests[index]
-	start := naiveStart{Question: p.Questions[index], seed: last.Seed, piles: p.piles[index], absent: p.elsewhere(index, result, true)}
-	start.Older.DrawsTies = false
-	var departed, copies []int
-	for leavers := slices.Concat(last.Tied, last.Winners); len(leavers) > 0; leavers = slices.Concat(last.Tied, last.Winners) {
-		departed = append(departed, leavers[0])
-		for _, stage := range last.Stages {
-			copies = append(copies, pick(stage.Elected, func(c int) bool { return c > start.Candidates && !slices.Contains(copies, c) })...)
+// A check is given each count or recount of the contest at an index, with what it should have started from.
+type check func(index int, r ContestResult, start naiveStart)
+
+// countAndRecount counts the poll. Then, in a random order over all its contests, it settles ties and takes winners and tied candidates out, until nobody is left.
+func (p *drawnPoll) countAndRecount(t *testing.T, random *rand.Rand, seed Seed, check check) *Result {
+	result := p.Count(seed)
+	var (
+		events []Event
+		served [][]int
+	)
+	for i, r := range result.Contests {
+		check(i, r, naiveStart{Question: p.Questions[i], seed: r.Seed, piles: p.piles[i], absent: p.elsewhere(i, served, false)})
+		served = append(served, r.Winners)
+		events = append(events, Event{Contest: i, Kind: Unchanged})
+	}
+	latest, departed := slices.Clone(result.Contests), make([][]int, len(served))
+	for slices.ContainsFunc(latest, func(r ContestResult) bool { return len(r.Winners)+len(r.Tied) > 0 }) {
+		i := random.IntN(len(latest))
+		last := latest[i]
+		if last.Undecided == 1 && random.IntN(2) == 0 && !slices.Contains(p.elsewhere(i, served, true), last.Tied[0]) {
+			events = append(events, Event{Contest: i, Kind: WonTie, Option: last.Tied[0]})
+			last.Winners = slices.Concat(last.Winners, last.Tied[:1])
+			last.Tied = nil
+			served[i] = slices.Concat(served[i], last.Winners)
 		}
-		start.absent = append(start.absent, leavers[0])
-		start.seated = append(pick(last.Winners, func(c int) bool { return c != leavers[0] }), copies...)
-		start.vacant = max(1, last.Undecided)
-		vacancies, _, err := p.FillVacancies(index, seed, departed, nil)
+		leavers := slices.Concat(last.Tied, last.Winners)
+		if len(leavers) == 0 {
+			continue
+		}
+		events = append(events, Event{Contest: i, Kind: Left, Option: leavers[0]})
+		departed[i] = append(departed[i], leavers[0])
+		start := naiveStart{Question: p.Questions[i], seed: last.Seed, piles: p.piles[i], vacant: max(1, last.Undecided)}
+		start.Older.DrawsTies = false
+		start.absent = slices.Concat(departed[i], p.elsewhere(i, served, true))
+		start.seated = pick(last.Winners, func(c int) bool { return c != leavers[0] })
+		for seat := 1; seat <= last.Reopened && start.Rule.Ranked(); seat++ {
+			start.seated = append(start.seated, start.Candidates+seat)
+		}
+		vacancies, _, err := p.FillVacancies(i, seed, events)
 		if err != nil {
 			t.Fatal(err)
 		}
-		last = *vacancies[len(vacancies)-1].Recount
-		compare(t, last, start)
+		latest[i] = *vacancies[len(vacancies)-1].Recount
+		served[i] = slices.Concat(served[i], latest[i].Winners)
+		check(i, latest[i], start)
+		vacancy := map[string]any{"seated": start.seated, "seats": start.vacant}
+		p.recounts = append(p.recounts, map[string]any{"index": i, "absent": slices.Concat(start.absent, start.Withdrawn), "vacancy": vacancy, "result": latest[i]})
 	}
+	return result
+}
+
+// A combination is the rules and facts that meet in one count.
+type combination struct {
+	rule                                                             Rule
+	reopen, declaresTies, limits, links, withdrawals, paper, recount bool
+}
+
+// combinations is how many there are, since limits go with neither reopen nor declared ties.
+const combinations = 4 * 5 * 2 * 2 * 2 * 2
+
+func (p *drawnPoll) combination(index int, r ContestResult, start naiveStart) combination {
+	paper := slices.ContainsFunc(p.Boxes, func(b Box) bool { return b.Questions[0] == index && b.Piles != nil })
+	return combination{start.Rule, start.Reopen, start.DeclareTies, start.Limits != nil, len(r.ElectedElsewhere) > 0, start.Withdrawn != nil, paper, start.vacant > 0}
 }
 
 func TestEveryCombinationOfRulesMatchesANaiveCounter(t *testing.T) {
 	var counted []any
-	for i := range *randomPolls {
-		p, seed := randomPoll(rand.New(rand.NewPCG(uint64(i), 1))), Seed{byte(i)}
-		result := p.Count(seed)
-		for index, r := range result.Contests {
-			compare(t, r, naiveStart{Question: p.Questions[index], seed: r.Seed, piles: p.piles[index], absent: p.elsewhere(index, result, false)})
+	met := map[combination]bool{}
+	for i := 0; i < *randomPolls || len(met) < combinations && i < 10_000; i++ {
+		random := rand.New(rand.NewPCG(uint64(i), 1))
+		p, seed := randomPoll(random), Seed{byte(i)}
+		result := p.countAndRecount(t, random, seed, func(index int, r ContestResult, start naiveStart) {
+			compare(t, r, start)
 			if len(r.Winners)+r.Unfilled+r.Undecided != r.Seats || r.Unfilled < r.Reopened || r.Unfilled < 0 {
 				t.Fatalf("the seats do not add up: %+v", r)
 			}
-			p.compareRecounts(t, index, seed, result)
-		}
+			met[p.combination(index, r, start)] = true
+		})
 		counted = append(counted, p.forSecondChecker(seed, result))
+	}
+	if len(met) != combinations {
+		t.Errorf("the polls have only %d of the %d combinations", len(met), combinations)
+	}
+	if *pollsTo == "" {
+		return
+	}
+	for i := range *randomPolls / 4 { // TestASurveyDeclaresOnlyWhatEveryCourseGives checks the outcomes of such polls.
+		random := rand.New(rand.NewPCG(uint64(i), 4))
+		q, piles := tiedContest(random)
+		steps := []int{0, 6, 20, 500}[i%4]
+		p := drawnPollOf(q.Surveyed(steps), piles)
+		p.surveySteps = &steps
+		counted = append(counted, p.forSecondChecker(Seed{}, p.countAndRecount(t, random, Seed{}, func(int, ContestResult, naiveStart) {})))
 	}
 	for _, p := range append(crowdedPolls(), sparsePolls()...) {
 		counted = append(counted, p.forSecondChecker(Seed{}, p.Count(Seed{})))
 	}
-	if *pollsTo != "" {
-		if err := os.WriteFile(*pollsTo, must(json.Marshal(counted)), 0o600); err != nil {
-			t.Fatal(err)
-		}
+	if err := os.WriteFile(*pollsTo, must(json.Marshal(counted)), 0o600); err != nil {
+		t.Fatal(err)
 	}
 }

@@ -21,15 +21,13 @@ type batch struct {
 	from []int
 }
 
-func countERS97(g *gregory) {
+func startERS97(g *gregory) {
 	e := &ers97{gregory: g, lastBatch: make([]batch, len(g.votes))}
 	for c := range e.lastBatch {
 		e.lastBatch[c] = batch{value: OneVote, from: make([]int, len(g.tables))}
 	}
+	e.method = e
 	e.end(Stage{})
-	for !e.over {
-		e.next()
-	}
 }
 
 // end elects by the quota or by the active vote (5.1.7, 5.3.13 and 5.4.9).

@@ -19,3 +19,14 @@ func (s Seed) Draw(stage int, candidates []int) []int { return s.draw(stage, can
 func CountMotion(q Question, valid int, marks Totals) ContestResult {
 	return countMotion(q, &contestVotes{valid: valid, marks: marks}, Seed{})
 }
+
+// Surveyed returns the contest with every fork left to a survey of some number of steps.
+func (q Question) Surveyed(steps int) Question {
+	q.effort = effort{exploration: 1, survey: steps}
+	return q
+}
+
+// Recount counts the first contest's papers under the rules of q, with some options seated already.
+func (p *Poll) Recount(q Question, seated []int) ContestResult {
+	return q.count(p.gather(0), Seed{}, seated)
+}

@@ -165,6 +165,9 @@ func (g *gregory) countBack(stage *Stage, tied []int, end extreme) []int {
 func (g *gregory) recordTotals(stage *Stage) {
 	stage.Votes = slices.Clone(g.votes[1:])
 	stage.NonTransferable = Votes(g.result.ValidVotes)*OneVote - g.total()
+	if g.looksForward() && g.isSurveyed() && g.course.forks > 0 { // Otherwise no two courses would meet again.
+		return
+	}
 
 	compare := g.byStanding
 	if g.looksForward() {

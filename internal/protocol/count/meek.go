@@ -17,6 +17,7 @@ const (
 // The letters in its comments are that rule's. Its slices are indexed by candidate, from 1.
 type meek struct {
 	*stv
+	papers *Papers
 	routes *routes
 	// keep holds the keep factors of the elected candidates.
 	keep           []uint64
@@ -24,20 +25,22 @@ type meek struct {
 	quota, surplus *big.Int
 }
 
-func countMeek(s *stv, papers *Papers) {
-	m := &meek{stv: s, routes: newRoutes(papers, s.race), keep: slices.Repeat([]uint64{meekOne}, len(s.continuing))}
+func startMeek(s *stv, papers *Papers) {
+	m := &meek{stv: s, papers: papers, routes: newRoutes(papers, s.race), keep: slices.Repeat([]uint64{meekOne}, len(s.continuing))}
 	m.distribute()
 	s.result.ValidVotes = int(new(big.Int).Quo(m.total(), big.NewInt(meekOne)).Int64())
+	m.method = m
 	m.round(Stage{})
-	for !m.over {
-		switch last := m.lastStage(); {
-		case len(m.doomed) > 0:
-			m.moveExcluded(Stage{}, m.doomed)
-		case len(last.Elected) > 0:
-			m.round(Stage{})
-		default:
-			m.excludeLowest()
-		}
+}
+
+func (m *meek) next() {
+	switch {
+	case len(m.doomed) > 0:
+		m.moveExcluded(Stage{}, m.doomed)
+	case len(m.lastStage().Elected) > 0:
+		m.round(Stage{})
+	default:
+		m.excludeLowest()
 	}
 }
 
@@ -106,6 +109,7 @@ func divideUp(a, b *big.Int) *big.Int {
 func (m *meek) excludeLowest() {
 	unguarded := m.unguarded()
 	reach := new(big.Int).Add(m.votes[slices.MinFunc(unguarded, m.byVotes)], m.surplus)
+	reach.Add(reach, big.NewInt(int64(m.slack()*(meekOne/OneVote))))
 	lowest := filter(unguarded, func(c int) bool { return m.votes[c].Cmp(reach) <= 0 })
 	var stage Stage
 	losers := m.chooseLosers(&stage, tie{

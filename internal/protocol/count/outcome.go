@@ -187,7 +187,7 @@ func (r *ContestResult) Notes(names []string) []string {
 		notes.say("Seats left unfilled, for want of candidates: %d of %d.", wanting, r.Seats)
 	}
 	if r.TooManyTies {
-		notes.say("So many candidates were level that not every way of settling their ties could be tried. The outcome is that of a fixed sample of those ways.")
+		notes.say("So many candidates were level that not every way of settling their ties could be tried. Only those who are certain to win are declared, and the tied are all who could not be ruled out.")
 	}
 	if r.Undecided > 0 && r.Rule.Ranked() && !r.TooManyTies {
 		notes.say("Which of the tied would win depends on how a tie in the count is settled.")
@@ -285,4 +285,12 @@ func Plural(n int, noun string) string {
 		return "1 " + noun
 	}
 	return fmt.Sprintf("%d %ss", n, noun)
+}
+
+// reopenings lists the copies of "Re-open nominations" that the stages of an STV count elect.
+func (r *ContestResult) reopenings() (copies []int) {
+	for _, stage := range r.Stages {
+		copies = append(copies, without(stage.Elected, r.Winners)...)
+	}
+	return copies
 }

@@ -46,6 +46,8 @@ type Question struct {
 	vacant int
 	// realStages is set for the count without limits.
 	realStages []Stage
+	// effort lets a test survey a contest that is small enough to explore.
+	effort effort
 }
 
 // isOut reports whether a candidate takes no part in the count.

@@ -218,7 +218,7 @@ func TestAVacancyGoesToTheDepartedMembersVoters(t *testing.T) {
 	// 1 and 2 win. Without 1, a plain recount would elect 3 and 4, and unseat 2.
 	q := Question{Contest: Contest{ID: "c", Rule: ScottishSTV, Seats: 2, Candidates: 4}}
 	p := pollOf(q, pile{18, 1, []int{1, 3}}, pile{17, 1, []int{1, 4}}, pile{24, 1, []int{2}}, pile{12, 1, []int{3}}, pile{9, 1, []int{4}})
-	vacancies, sitting, err := p.FillVacancies(0, Seed{}, []int{1, 3}, nil)
+	vacancies, sitting, err := p.FillVacancies(0, Seed{}, Departures(0, 1, 3))
 	if err != nil || vacancies[0].Replacement != 3 || vacancies[1].Replacement != 4 || !slices.Equal(sitting, []int{2, 4}) {
 		t.Errorf("got %+v, %v, %v", vacancies, sitting, err)
 	}
@@ -227,7 +227,7 @@ func TestAVacancyGoesToTheDepartedMembersVoters(t *testing.T) {
 		t.Errorf("a plain recount elects %v", plain)
 	}
 	for _, departed := range [][]int{{0}, {5}, {1}, {2, 2}} {
-		if _, _, err := p.FillVacancies(0, Seed{}, departed, nil); err == nil {
+		if _, _, err := p.FillVacancies(0, Seed{}, Departures(0, departed...)); err == nil {
 			t.Errorf("accepted %v", departed)
 		}
 	}
@@ -242,7 +242,7 @@ func TestAVacancyNeverUnseatsAnyoneElse(t *testing.T) {
 			return
 		}
 		gone := rapid.SampledFrom(before).Draw(t, "departed")
-		vacancies, after, err := p.FillVacancies(0, Seed{}, []int{gone}, nil)
+		vacancies, after, err := p.FillVacancies(0, Seed{}, Departures(0, gone))
 		if err != nil {
 			t.Fatal(err)
 		}

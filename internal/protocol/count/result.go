@@ -64,7 +64,7 @@ type ContestResult struct {
 	// Undecided is the number of Seats that a declared tie leaves open, among those who are Tied.
 	Undecided int   `json:"undecided,omitempty"`
 	Tied      []int `json:"tied,omitempty"`
-	// TooManyTies says that the count had too many courses to follow, so that it followed a sample of them.
+	// TooManyTies says that the count had too many courses to follow, so that some of the Tied may be unable to win, or to lose.
 	TooManyTies bool  `json:"too_many_ties,omitempty"`
 	Withdrawn   []int `json:"withdrawn,omitempty"`
 	// ElectedElsewhere lists those who left the count by winning a linked contest.

@@ -131,7 +131,7 @@ func TestARecountKeepsToTheContestsRules(t *testing.T) {
 		if len(r.Winners) == 0 {
 			return
 		}
-		vacancies, sitting, err := p.FillVacancies(0, Seed{}, r.Winners[:1], nil)
+		vacancies, sitting, err := p.FillVacancies(0, Seed{}, Departures(0, r.Winners[:1]...))
 		if (err != nil) != (r.Undecided > 0) {
 			t.Errorf("%d seats are undecided, and the recount gives %v", r.Undecided, err)
 		}
@@ -325,7 +325,7 @@ func TestWinnersOfOneContestLeaveAnother(t *testing.T) {
 	if r := p.Count(Seed{}).Contests[1]; !slices.Equal(r.Winners, []int{3}) || !slices.Equal(r.ElectedElsewhere, []int{1}) || r.Withdrawn != nil {
 		t.Errorf("got %+v", r)
 	}
-	if _, sitting, err := p.FillVacancies(0, Seed{}, []int{2}, nil); err != nil || !slices.Equal(sitting, []int{3}) {
+	if _, sitting, err := p.FillVacancies(0, Seed{}, Departures(0, 2)); err != nil || !slices.Equal(sitting, []int{3}) {
 		t.Errorf("%v sit after the recount: %v", sitting, err)
 	}
 }
@@ -345,7 +345,7 @@ func TestARecountRemembersATieThatReopeningWon(t *testing.T) {
 		tally.Add(slices.Repeat(must(layout.Pack(Marks{{bob}})), 6))
 		tally.Add(slices.Repeat(must(layout.Pack(Marks{{reopen}})), 6))
 		p := &Poll{Form: 3, Questions: []Question{q}, Boxes: []Box{{Questions: []int{0}, Weight: 1, Tally: tally}}}
-		if _, sitting, err := p.FillVacancies(0, Seed{}, []int{ann}, []int{reopen}); err != nil || !slices.Equal(sitting, []int{bob}) {
+		if _, sitting, err := p.FillVacancies(0, Seed{}, []Event{won(reopen), left(ann)}); err != nil || !slices.Equal(sitting, []int{bob}) {
 			t.Errorf("%s: %v sit after the recount: %v", rule, sitting, err)
 		}
 	}

@@ -8,20 +8,22 @@ import (
 // of the Scottish Local Government Elections Order 2007.
 type scottish struct{ *gregory }
 
-func countScottish(g *gregory) {
+func startScottish(g *gregory) {
 	s := scottish{g}
 	s.result.Quota = s.result.ValidVotes/(s.q.Seats+1) + 1
 	s.quota = Votes(s.result.Quota) * OneVote
+	s.method = s
 	s.end(Stage{})
-	for !s.over {
-		switch {
-		case len(s.doomed) > 0:
-			s.moveExcluded(Stage{}, s.doomed)
-		case len(s.withSurplus()) > 0:
-			s.moveSurplus()
-		default:
-			s.excludeLowest()
-		}
+}
+
+func (s scottish) next() {
+	switch {
+	case len(s.doomed) > 0:
+		s.moveExcluded(Stage{}, s.doomed)
+	case len(s.withSurplus()) > 0:
+		s.moveSurplus()
+	default:
+		s.excludeLowest()
 	}
 }
 
@@ -43,7 +45,11 @@ func (s scottish) moveSurplus() {
 
 func (s scottish) excludeLowest() {
 	var stage Stage
-	if losers := s.pickLosers(&stage); losers != nil {
+	losers := s.pickLosers(&stage)
+	if stage.Tied != nil && len(losers) > 1 { // A survey has leapt over stages that could settle a later tie.
+		clear(s.past)
+	}
+	if losers != nil {
 		s.moveExcluded(stage, losers)
 	}
 }

@@ -1,6 +1,8 @@
 package count
 
 import (
+	"cmp"
+	"hash"
 	"slices"
 	"sync"
 )
@@ -17,8 +19,19 @@ type stv struct {
 	// wanted marks the candidates whom some paper prefers to "Re-open nominations".
 	wanted func() []bool
 	// course is nil if ties go to a lot. Otherwise fork lists the level candidates at whom it ran out, if it did.
-	course course
+	course *course
 	fork   []int
+	method method
+}
+
+// A method is what is particular to one STV rule.
+type method interface {
+	// next counts one more stage, or ends the count.
+	next()
+	// describe writes what a position holds besides who is elected, continuing and tied.
+	describe(h hash.Hash)
+	// copyFor returns a copy that goes on with another count.
+	copyFor(s *stv) method
 }
 
 // countSTV counts the papers of a valid contest. Papers pass over the withdrawn
@@ -31,21 +44,22 @@ func countSTV(q Question, papers *Papers, protected []int, seed Seed) ContestRes
 	}
 	wanted := sync.OnceValue(func() []bool { return papers.preferredTo(q.Candidates + 1) })
 	valid := papers.ranking(newRace(q, options, protected, seed).continuing)
-	run := func(c course) *stv {
+	run := func(c *course) *stv {
 		s := &stv{race: newRace(q, options, protected, seed), result: newContestResult(q, seed), wanted: wanted, course: c}
 		switch q.Rule {
 		case Meek:
-			countMeek(s, papers)
+			startMeek(s, papers)
 		case ERS97:
-			countERS97(newGregory(s, papers))
+			startERS97(newGregory(s, papers))
 		default:
-			countScottish(newGregory(s, papers))
+			startScottish(newGregory(s, papers))
 		}
+		s.countOn()
 		return s
 	}
 	var s *stv
 	if q.DeclareTies && !q.Older.DrawsTies {
-		s = countEveryCourse(run, mostCounts(valid, q.Options()))
+		s = countEveryCourse(run, papers, cmp.Or(q.effort, effortFor(valid, q.Options())))
 	} else {
 		s = run(nil)
 	}
@@ -54,6 +68,12 @@ func countSTV(q Question, papers *Papers, protected []int, seed Seed) ContestRes
 	s.result.passedOver = papers.Len() - valid
 	s.conclude(&s.result)
 	return s.result
+}
+
+func (s *stv) countOn() {
+	for !s.over {
+		s.method.next()
+	}
 }
 
 // nextStage is the number of the stage that is being counted.

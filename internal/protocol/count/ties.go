@@ -7,8 +7,16 @@ import (
 // This file settles every tie for an exclusion or a surplus. docs/specification/seats.md gives the rules.
 
 // A course says how one count with DeclareTies goes on at each fork, where a lot would be drawn.
-// It returns one of the level candidates, or 0 to stop the count there.
-type course func(stage int, level []int) int
+type course struct {
+	// choices says whom it takes at the first forks. Only a survey takes several at once.
+	choices [][]int
+	// goesOn takes the lowest number at every later fork. Without it, the count stops at the first of them.
+	goesOn bool
+	// isSurvey forks wherever the order of earlier choices could settle a tie.
+	isSurvey bool
+	// forks is the number of choices that have been used.
+	forks int
+}
 
 // A tie is the unguarded candidates who have the lowest total, in rising order. It may hold only one.
 type tie struct {
@@ -47,7 +55,7 @@ func (s *stv) chooseLosers(stage *Stage, t tie) []int {
 	return s.takeOne(stage, level)
 }
 
-// takeOne returns one of some candidates whom no vote tells apart, or nil if the count has stopped at a fork.
+// takeOne chooses among some candidates whom no vote tells apart. It returns nil if the count has stopped at a fork.
 func (s *stv) takeOne(stage *Stage, level []int) []int {
 	switch {
 	case len(level) == 1:
@@ -55,9 +63,11 @@ func (s *stv) takeOne(stage *Stage, level []int) []int {
 	case s.course == nil:
 		stage.Lot = level
 		return s.seed.draw(s.stageOfLot(level), level)[:1]
-	}
-	if taken := s.course(s.nextStage(), level); taken != 0 {
-		return []int{taken}
+	case s.course.forks < len(s.course.choices):
+		s.course.forks++
+		return s.course.choices[s.course.forks-1]
+	case s.course.goesOn:
+		return level[:1]
 	}
 	s.fork = level
 	s.over = true

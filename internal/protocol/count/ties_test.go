@@ -70,7 +70,7 @@ func crowdedPolls() (polls []*drawnPoll) {
 func TestTheWorkOnTiesIsBounded(t *testing.T) {
 	for i, p := range crowdedPolls() {
 		r := p.Count(Seed{}).Contests[0]
-		if got, want := fmt.Sprint(r.Winners, len(r.Tied), r.TooManyTies), []string{"[13 14] 0 true", "[14] 12 true", "[14] 2 true"}[i%3]; got != want {
+		if got, want := fmt.Sprint(r.Winners, len(r.Tied), r.TooManyTies), []string{"[13 14] 0 false", "[14] 12 true", "[14] 2 true"}[i%3]; got != want {
 			t.Errorf("%s: got %s, want %s", r.Rule, got, want)
 		}
 	}
@@ -83,7 +83,7 @@ func TestARecountSeatsNobodyBelowReopenNominations(t *testing.T) {
 			{by(7, 1), by(7, 3), by(3, 4), by(2, 2)},
 		} {
 			q := Question{Contest: Contest{ID: "c", Rule: rule, Seats: 3, Candidates: 3, Reopen: true}, Older: Older{DrawsTies: true}}
-			vacancies, _, err := pollOf(q, piles...).FillVacancies(0, Seed{}, []int{1}, nil)
+			vacancies, _, err := pollOf(q, piles...).FillVacancies(0, Seed{}, Departures(0, 1))
 			// Meek and ERS97 lower the votes that a seat needs, until two of the second poll's last five are enough.
 			if isEnough := len(piles) == 4 && rule != ScottishSTV; err != nil || vacancies[0].Replacement != 0 && !isEnough {
 				t.Errorf("%s: %+v, %v", rule, vacancies, err)
@@ -97,21 +97,25 @@ func TestARecountDeclaresItsTieAndCanGoOnFromIt(t *testing.T) {
 		q := withTies(rule, 4, 2, false)
 		q.Older.DrawsTies = true
 		p := pollOf(q, by(5, 1, 3), by(5, 1, 4), by(8, 2), by(5, 3, 2), by(5, 4, 2))
-		for _, c := range []struct{ departed, chosen, want []int }{
-			{[]int{1}, nil, []int{2}},
-			{[]int{1, 3}, nil, []int{2, 4}},
-			{[]int{1}, []int{3}, []int{2, 3}},
-			{[]int{1, 2}, []int{4}, []int{3, 4}},
+		for _, c := range []struct {
+			events []Event
+			want   []int
+		}{
+			{[]Event{left(1)}, []int{2}},
+			{[]Event{left(1), left(3)}, []int{2, 4}},
+			{[]Event{left(1), won(3)}, []int{2, 3}},
+			{[]Event{left(1), won(4), left(2)}, []int{3, 4}},
+			{[]Event{left(1), left(2), won(4)}, []int{3, 4}},
 		} {
-			if _, sitting, err := p.FillVacancies(0, Seed{}, c.departed, c.chosen); err != nil || !slices.Equal(sitting, c.want) {
+			if _, sitting, err := p.FillVacancies(0, Seed{}, c.events); err != nil || !slices.Equal(sitting, c.want) {
 				t.Errorf("%s, %v: %v sit: %v", rule, c, sitting, err)
 			}
 		}
-		if _, _, err := p.FillVacancies(0, Seed{}, []int{1, 2}, nil); !errors.Is(err, ErrUnsettledTie) {
+		if _, _, err := p.FillVacancies(0, Seed{}, Departures(0, 1, 2)); !errors.Is(err, ErrUnsettledTie) {
 			t.Errorf("%s: a member leaves during a tie: %v", rule, err)
 		}
-		for _, chosen := range [][]int{{2}, {5}, {3, 4}} {
-			if _, _, err := p.FillVacancies(0, Seed{}, []int{1}, chosen); err == nil {
+		for _, chosen := range [][]Event{{won(2)}, {won(5)}, {won(3), won(4)}} {
+			if _, _, err := p.FillVacancies(0, Seed{}, append(Departures(0, 1), chosen...)); err == nil {
 				t.Errorf("%s: %v won the tie", rule, chosen)
 			}
 		}

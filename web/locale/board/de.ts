@@ -209,7 +209,7 @@ export const de: BoardMessages = {
   limitLost: "Wegen der Vorgaben verloren: {names}.",
   stageInOrder: "Es wurde nicht gelost. Die Auszählung folgt der Reihenfolge in der Liste dieser Wahl.",
   tooManyTies:
-    "So viele lagen gleichauf, dass nicht jede Auflösung der Gleichstände geprüft werden konnte. Das Ergebnis beruht auf einer festen Stichprobe davon.",
+    "So viele lagen gleichauf, dass nicht jede Auflösung der Gleichstände geprüft werden konnte. Als gewählt gilt nur, wer sicher gewinnt. Als gleichauf gelten alle, deren Sieg sich nicht ausschließen ließ.",
   resultHuge:
     "Dieses Ergebnis kann für einen Browser zu groß sein. Falls es nicht erscheint, zeigt es der Befehl „hustings verify“.",
   limitElected: "Gewählte aus „{tag}“: {n}.",

@@ -195,7 +195,7 @@ export const en = {
   limitLost: "Lost because of the limits: {names}.",
   stageInOrder: "No lot was drawn, and the count takes them in the order of the election’s own list.",
   tooManyTies:
-    "So many candidates were level that not every way of settling their ties could be tried. The outcome is that of a fixed sample of those ways.",
+    "So many candidates were level that not every way of settling their ties could be tried. Only those who are certain to win are declared, and the tied are all who could not be ruled out.",
   resultHuge:
     "This result may be too large for a browser. If it does not appear, the command “hustings verify” shows it.",
   limitElected: "Winners from “{tag}”: {n}.",

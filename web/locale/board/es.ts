@@ -202,7 +202,7 @@ export const es: BoardMessages = {
   limitLost: "Perdieron por los límites: {names}.",
   stageInOrder: "No hubo sorteo, y el recuento sigue el orden de la lista de la elección.",
   tooManyTies:
-    "Había tantos empates que no se pudieron probar todas las formas de resolverlos. El resultado es el de una muestra fija de esas formas.",
+    "Había tantos empates que no se pudieron probar todas las formas de resolverlos. Solo se proclama a quienes ganan con certeza, y figuran en el empate todos los que no se pudieron descartar.",
   resultHuge:
     "Este resultado puede ser demasiado grande para un navegador. Si no aparece, lo muestra el comando «hustings verify».",
   limitElected: "Con puesto de «{tag}»: {n}.",

@@ -208,7 +208,7 @@ export const fr: BoardMessages = {
   limitLost: "Ont perdu à cause des limites : {names}.",
   stageInOrder: "Il n’y a pas eu de tirage au sort, et le dépouillement suit l’ordre de la liste de l’élection.",
   tooManyTies:
-    "Les égalités étaient trop nombreuses pour essayer toutes les façons de les départager. Le résultat repose sur un échantillon fixe de ces façons.",
+    "Les égalités étaient trop nombreuses pour essayer toutes les façons de les départager. Seules les victoires certaines sont proclamées, et l’égalité réunit tous ceux qui n’ont pas pu être écartés.",
   resultHuge:
     "Ce résultat peut être trop volumineux pour un navigateur. S’il ne s’affiche pas, la commande « hustings verify » le montre.",
   limitElected: "Élus de « {tag} » : {n}.",

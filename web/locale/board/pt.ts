@@ -201,7 +201,7 @@ export const pt: BoardMessages = {
   limitLost: "Perderam por causa dos limites: {names}.",
   stageInOrder: "Não houve sorteio, e a apuração segue a ordem da lista da eleição.",
   tooManyTies:
-    "Havia tantos empates que não foi possível testar todas as formas de resolvê-los. O resultado é o de uma amostra fixa dessas formas.",
+    "Havia tantos empates que não foi possível testar todas as formas de resolvê-los. Só são declaradas as vitórias certas, e o empate inclui todos os que não puderam ser descartados.",
   resultHuge:
     "Este resultado pode ser grande demais para um navegador. Se não aparecer, o comando “hustings verify” o mostra.",
   limitElected: "Eleitos de “{tag}”: {n}.",
