@@ -35,18 +35,6 @@ func withRepair(cmd *cobra.Command, question string, repair func(*registrar.Book
 	})
 }
 
-// acceptSnapshot is for a copy that agrees with its key folder. If both went back together, so did the count of envelopes.
-func acceptSnapshot(cmd *cobra.Command, p party, confirm func(string) error) error {
-	if err := confirm("This folder has every change that the key folder counts. May both have gone back together, as in a snapshot of the machine?"); err != nil {
-		return err
-	}
-	if err := registrar.ForgetEnvelopeCount(p.files.KeyDir, p.Election); err != nil {
-		return err
-	}
-	fmt.Fprintln(cmd.ErrOrStderr(), "The copy may lack envelopes. Find the highest number that this desk has written on one, and give that, or 0, to 'hustings paper numbered'.")
-	return nil
-}
-
 func envelopeNumbers(args []string) (numbers []int, err error) {
 	for _, arg := range args {
 		number, err := strconv.Atoi(arg)

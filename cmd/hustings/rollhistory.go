@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -92,28 +93,41 @@ func newRollAcceptCopyCommand() *cobra.Command {
 		Use:   "accept-copy",
 		Short: "Go on with a data folder that may lack its latest changes",
 		Long: "The key folder counts the changes to the data folder, so that an old copy, or one that was damaged in a crash,\n" +
-			"is refused. If you have no later copy, this makes the one at hand the latest.",
+			"is refused. If you have no later copy, this makes the one at hand the latest. Run it after going back to a snapshot too.",
 	}
 	dir, confirm := rollFolderFlag(cmd), yesFlag(cmd)
 	return asParty(cmd, election.Registrar, func(p party) error {
 		accepted, err := registrar.AcceptCopy(*dir, p.files.KeyDir, p.Identity, func() error {
 			return confirm("This folder may lack later lists, corrections and records of what was sent. Go on with it?")
 		})
-		switch {
-		case err != nil:
+		if err == nil && !accepted {
+			err = acceptSnapshot(*dir, p, confirm)
+		}
+		if err != nil {
 			return err
+		}
+		fmt.Fprintln(cmd.ErrOrStderr(), "The copy is accepted. Before you send any code, import the latest list, make the later corrections again, and run 'hustings roll confirm'.")
+		switch {
+		case !p.Election.TakesPaper():
 		case accepted:
-			fmt.Fprintln(cmd.ErrOrStderr(), "The copy is accepted. Before you send any code, import the latest list, make the later corrections again, and run 'hustings roll confirm'.")
-			if p.Election.TakesPaper() {
-				fmt.Fprintln(cmd.ErrOrStderr(), "The desk's page \"Envelopes\" asks for any that the copy lacks, and nothing can be marked without them. Clerks must also key any later papers again.")
-			}
-		case p.Election.TakesPaper():
-			return acceptSnapshot(cmd, p, confirm)
+			fmt.Fprintln(cmd.ErrOrStderr(), "The desk's page \"Envelopes\" asks for any that the copy lacks, and nothing can be marked without them. Clerks must also key any later papers again.")
 		default:
-			fmt.Fprintln(cmd.ErrOrStderr(), "This folder has all its changes, so there is nothing to accept.")
+			fmt.Fprintln(cmd.ErrOrStderr(), "The copy may lack envelopes. Find the highest number that this desk has written on one, and give that, or 0, to 'hustings paper numbered'.")
 		}
 		return nil
 	})
+}
+
+// acceptSnapshot is for a copy that agrees with its key folder.
+func acceptSnapshot(dir string, p party, confirm func(string) error) error {
+	if err := confirm("This folder has every change that the key folder counts. May both have gone back together, as in a snapshot of the machine?"); err != nil {
+		return err
+	}
+	book, err := registrar.Open(dir, p.files.KeyDir, p.Identity)
+	if err != nil {
+		return err
+	}
+	return errors.Join(book.NoteSnapshot(), book.Close())
 }
 
 func newRollConfirmCommand() *cobra.Command {

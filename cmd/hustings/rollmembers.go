@@ -45,6 +45,7 @@ func listFlags(cmd *cobra.Command, o *members.Options) {
 	flags.StringArrayVar(&o.Eligible, "eligible", nil, "a `status` that may vote; can be repeated, and members with any other are left out")
 	flags.StringArrayVar(&o.LeaveOut, "leave-out", nil, "leave out the members whom the column with this `heading` marks as dead or inactive; can be repeated")
 	flags.StringArrayVar(&o.Multiline, "multiline", nil, "allow line breaks in the column with this `heading`; can be repeated, and needs --expect-members")
+	flags.StringArrayVar(&o.Shared, "shared-email", nil, "vouch that this `address` belongs to all the members who have it, though they are more than five; can be repeated")
 	flags.IntVar(&o.Members, "expect-members", 0, "the `number` of members who may vote, by your membership system; a list with any other is refused")
 	flags.StringVar(&o.Sheet, "sheet", "", "the `name` of the sheet to read, in a workbook with several")
 }

@@ -26,14 +26,15 @@ const smtpPasswordVariable = "HUSTINGS_SMTP_PASSWORD"
 // mailFlags says how to reach a mail server.
 type mailFlags struct {
 	mailer.Config
-	passwordFile, caFile string
+	passwordFiles []string
+	caFile        string
 }
 
 func (m *mailFlags) add(cmd *cobra.Command) {
 	flags := cmd.Flags()
 	flags.StringArrayVar(&m.URLs, "smtp", nil, "the mail server's `URL`: smtp://user@host:587 for STARTTLS, or smtps://user@host:465; repeat it to share the mail among several")
 	flags.StringVar(&m.From, "from", "", "the sender's `address`, as in \"Returning Officer <vote@example.org>\"")
-	flags.StringVar(&m.passwordFile, "smtp-password-file", "", "a `file` with the user's password (default: $"+smtpPasswordVariable+")")
+	flags.StringArrayVar(&m.passwordFiles, "smtp-password-file", nil, "a `file` with the user's password; repeat it for several accounts (default: $"+smtpPasswordVariable+")")
 	flags.StringVar(&m.caFile, "smtp-ca", "", "a PEM `file` of the authorities to trust for the mail server (default: the system's)")
 	// --smtp-no-tls reaches a mail server that has no TLS, and is off since each mail holds a code. Turn it on only for a relay on a network that
 	// you trust.
@@ -42,14 +43,30 @@ func (m *mailFlags) add(cmd *cobra.Command) {
 	flags.IntVar(&m.Connections, "connections", mailer.DefaultConnections, "the number of connections to each mail server")
 }
 
+func (m *mailFlags) readPasswords() error {
+	var passwords []string
+	for _, file := range m.passwordFiles {
+		password, err := readSecret(file)
+		if err := cmp.Or(err, checkTyped(file, password)); err != nil {
+			return err
+		}
+		passwords = append(passwords, password)
+	}
+	switch len(passwords) {
+	case 0:
+		m.Password = os.Getenv(smtpPasswordVariable)
+	case 1:
+		m.Password = passwords[0]
+	default:
+		m.Passwords = passwords
+	}
+	return nil
+}
+
 func (m *mailFlags) open(cmd *cobra.Command) (server *mailer.Server, err error) {
 	m.Warn = warner(cmd)
-	m.Password = os.Getenv(smtpPasswordVariable)
-	if m.passwordFile != "" {
-		m.Password, err = readSecret(m.passwordFile)
-		if err = cmp.Or(err, checkTyped(m.passwordFile, m.Password)); err != nil {
-			return nil, err
-		}
+	if err := m.readPasswords(); err != nil {
+		return nil, err
 	}
 	if m.caFile != "" {
 		data, err := record.ReadFile(m.caFile, node.MaxPEMSize)

@@ -97,8 +97,14 @@ func (r *registrarServices) installRollServe(cmd *cobra.Command, systemd *servic
 		return err
 	}
 	// A mistake in the flags is told here, and not in the service's log.
-	if _, err := r.flags.open(cmd, id); err != nil {
+	config, err := r.flags.open(cmd, id)
+	if err != nil {
 		return err
+	}
+	if config.Mail != nil {
+		if err := config.Mail.TryLogins(cmd.Context()); err != nil {
+			warner(cmd)(err)
+		}
 	}
 	secrets := map[string]string{smtpPasswordVariable: os.Getenv(smtpPasswordVariable), clientSecretVariable: os.Getenv(clientSecretVariable)}
 	unit, err := systemd.InstallRoll(cmd.Context(), r.serveArguments(), secrets)

@@ -80,6 +80,14 @@ func AcceptCopy(dir, keyDir string, id *node.Identity, confirm func() error) (bo
 	return true, store.Accept(b.path(databaseFile), b.owner(), b.countsDir(), note)
 }
 
+// NoteSnapshot records that the book may have gone back together with its key folder, which no count shows.
+func (b *Book) NoteSnapshot() error {
+	if err := b.record(forgot, noSlot, math.MaxInt32, ""); err != nil {
+		return err
+	}
+	return ForgetEnvelopeCount(b.keyDir, b.id.Election)
+}
+
 // ErrNotConfirmed is the error of a mailing from a book that may have lost a correction.
 var ErrNotConfirmed = errors.New("this folder was restored, and may have an address that was since found to be wrong: " +
 	"import the latest list, make again any correction that it lacks, and then run 'hustings roll confirm'")

@@ -77,6 +77,7 @@ func (b *Book) planCorrection(ctx context.Context, id string, typed Edit) (*edit
 	if err != nil {
 		return nil, member{}, err
 	}
+	e.vouched = changes{email: true, address: true}
 	m, history, err := b.find(id)
 	if err != nil {
 		return nil, m, err

@@ -27,6 +27,8 @@ func (b *Book) CorrectAll(ctx context.Context, list *members.List, c Confirmer) 
 	if err != nil {
 		return nil, err
 	}
+	hasName := list.Has(members.Name) || list.Has(members.FirstName) || list.Has(members.LastName)
+	e.vouched = changes{hasName, list.Has(members.Email), list.Has(members.Address)}
 	err = list.Each(func(listed members.Listed) error {
 		m, history, err := b.find(listed.ID())
 		if errors.Is(err, ErrNoMember) {

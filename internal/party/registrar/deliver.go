@@ -95,7 +95,7 @@ func (b *Book) letterTo(m member, form *letter.Form) letter.Letter {
 	l := form.Letter(m.Member(), code)
 	l.ReturnCode = b.returnCode(code)
 	l.EarlierPaper = m.sent.notice.with(m.version)
-	if m.missedReplacement() && b.id.Election.TakesPaper() {
+	if (m.missedReplacement() || m.sent.hasMissed) && b.id.Election.TakesPaper() {
 		l.EarlierPaper = max(l.EarlierPaper, letter.Undecided)
 	}
 	l.Reissued = l.Reissued || l.EarlierPaper != letter.Kept

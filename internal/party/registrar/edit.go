@@ -19,7 +19,9 @@ type edit struct {
 	book   *Book
 	source source
 	papers PaperChoice
-	change store.Change
+	// vouched holds the details that a person has given as right, whether or not they change.
+	vouched changes
+	change  store.Change
 	// The edit goes by these, as they were when it began.
 	facts  store.Facts
 	view   *boardView
@@ -134,14 +136,16 @@ func wasDecided(history []store.Event, detail string) bool {
 // update gives a slot's member other details. It reports whether that replaces their code.
 func (e *edit) update(was store.Entry, now members.Row, history []store.Event) bool {
 	e.rewrite(was, now)
-	moves := differences(was.Member(), now.Member()).any()
-	if moves {
+	changed := differences(was.Member(), now.Member())
+	if changed.any() {
 		e.watched[was.Slot] = true
 	}
-	exposed := e.exposure(was, now, history)
-	if sumUp(history).isUnconfirmed && (moves || e.source == byCorrection) {
-		exposed = e.confirm(was, now, history)
+	exposed, unknown := e.exposure(was, now, history), e.unknownExposure(was, now)
+	if sumUp(history).isUnconfirmed && e.settlesDoubt(changed.or(e.vouched), now, history) {
+		unknown = e.confirm(was, now, history)
 	}
+	exposed.code = exposed.code || unknown.code
+	exposed.mayHavePaper = unknown.mayHavePaper && exposed.papers <= e.view.Versions[was.Slot]
 	if !exposed.any() {
 		e.countChange(lineChanged, was.Row, now)
 		return false
@@ -174,7 +178,7 @@ func (e *edit) settlePapers(m member, exposed exposure) {
 	case exposed.papers == 0 && !exposed.mayHavePaper:
 		return
 	case e.papers == KeepPapers:
-		record(paperKept, m.version+1)
+		record(paperSpared, m.version+1)
 		return
 	case e.papers == CancelPapers:
 		exposed = exposure{papers: m.version + 1}

@@ -16,6 +16,10 @@ func differences(was, now members.Member) changes {
 	return changes{!members.SameWords(was.Name, now.Name), !members.SameEmail(was.Email, now.Email), !members.SameWords(was.Address, now.Address)}
 }
 
+func (c changes) or(other changes) changes {
+	return changes{c.name || other.name, c.email || other.email, c.address || other.address}
+}
+
 func (c changes) any() bool { return c != changes{} }
 
 func (c changes) and(other changes) changes {
@@ -94,7 +98,7 @@ func (e *edit) exposure(was store.Entry, now members.Row, history []store.Event)
 	if e.gaps.hasUnnotedMail(was.Slot, history) {
 		to := members.Member{Name: was.Member().Name, Email: was.Member().Mailbox()}
 		if to.Email != "" {
-			known = append(known, dispatch{m.version, to, len(known) == 0})
+			known = append(known, dispatch{m.version, to, len(known) == 0 && was.Slot >= e.gaps.forgotten})
 		}
 	}
 	for _, d := range known {
@@ -106,11 +110,14 @@ func (e *edit) exposure(was store.Entry, now members.Row, history []store.Event)
 			x.papers = max(x.papers, d.version+1)
 		}
 	}
-	if was.Slot < e.gaps.forgotten {
-		unknown := dispatch{m.version, was.Member(), true}
-		strayed := unknown.strayed(now.Member())
-		x.code = x.code || strayed.any()
-		x.mayHavePaper = x.papers <= m.version && e.book.givesAwayPaper(unknown, strayed)
-	}
 	return x
+}
+
+// unknownExposure is exposure for what a lost folder may have sent, also to a kind of address that the book lacks.
+func (e *edit) unknownExposure(was store.Entry, now members.Row) exposure {
+	if was.Slot >= e.gaps.forgotten || !e.view.hasLiveCode(was.Slot) {
+		return exposure{}
+	}
+	changed := differences(was.Member(), now.Member())
+	return exposure{code: changed.any(), mayHavePaper: e.book.givesAwayPaper(dispatch{hasReturnCode: true}, changed)}
 }

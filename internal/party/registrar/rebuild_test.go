@@ -4,6 +4,7 @@ import (
 	"strings"
 	"testing"
 
+	"hustings/internal/party/registrar"
 	"hustings/internal/party/registrar/members"
 )
 
@@ -55,5 +56,67 @@ func TestARebuiltBookMakesAPendingReplacement(t *testing.T) {
 	o.send(only("m0", "m1"))
 	if o.code("m0").Version != 1 || o.code("m1").Version != 1 {
 		t.Errorf("the codes have the versions %d and %d", o.code("m0").Version, o.code("m1").Version)
+	}
+}
+
+func TestKeepingPapersRevivesNoneThatALostFolderCancelled(t *testing.T) {
+	p := newPostalPoll(t)
+	o, stolen := p.first, p.slips("m0")
+	restore := o.backUp()
+	must(o.CancelPaper(t.Context(), []string{"m0"}))
+	restore()
+	keeping := confirmed(nil).Confirmer
+	keeping.Papers = registrar.KeepPapers
+	must(o.CorrectAll(t.Context(), must(members.Read(strings.NewReader("id,address\nm0,1 Quay Street EH6\n"), members.Options{Corrections: true})), keeping))
+	check(o.Settle(t.Context()))
+	p.Open().Close()
+	_, err := o.CheckEnvelopes(t.Context(), p.bureauFile(stolen))
+	wantError(t, err, "paper decide")
+}
+
+func TestAnOldCopyReplacesACodeAtAnAddressThatItNeverHad(t *testing.T) {
+	o := newPoll(t, "m0,Member 0,\n").first
+	restore := o.backUp()
+	o.correct("id,email\nm0,stranger@example.org\n")
+	o.send(everyone)
+	restore()
+	if got := o.correct("id,email\nm0,m0@example.org\n"); got.Replace != 1 {
+		t.Errorf("the stranger keeps the code: %+v", got)
+	}
+}
+
+func TestOnlyTheDetailInDoubtConfirmsAMember(t *testing.T) {
+	p := newPoll(t, numbered(0, 1))
+	o, options := newOffice(t, p.first.id), confirmed(p.first.slotFile())
+	options.OwnSlots = true
+	must(o.Import(list("m0,Member 0,stranger@example.org\n"), options))
+	o.vouch()
+	o.correct("id,address\nm0,1 Quay Street\n")
+	wantTally(t, o.send(everyone), 0, 0)
+	o.correct("id,email\nm0,m0@example.org\n")
+	wantTally(t, o.send(everyone), 1, 0)
+}
+
+func TestADoubtAboutAPaperOutlastsTheFirstMail(t *testing.T) {
+	o := newPostalPoll(t).first
+	restore := o.backUp()
+	must(o.CancelPaper(t.Context(), []string{"m0"}))
+	restore()
+	o.send(only("m0"))
+	next, _ := o.letterFor("m0")
+	wantText(t, next, "may not count")
+}
+
+func TestAnUpgradedCopyCancelsNoPaperOnAGuess(t *testing.T) {
+	p := newPostalPoll(t)
+	o := p.first
+	restore := o.backUp()
+	_, code := o.letterFor("m0")
+	restore()
+	check(o.NoteUpgrade())
+	o.correct("id,email\nm0,zero@example.org\n")
+	check(o.DecidePaper(t.Context(), []string{"m0"}, false))
+	if !p.counts(code) {
+		t.Error("the paper is cancelled")
 	}
 }

@@ -19,6 +19,8 @@ const (
 	paperCancelled State = "paper-cancelled"
 	// paperKept says that a person has kept those that the book does not show as cancelled.
 	paperKept State = "paper-kept"
+	// paperSpared says that a person lets that one replacement cancel none. It says nothing of an earlier one.
+	paperSpared State = "paper-spared"
 	// paperUndecided leaves them to a person. So does a replacement that the book has missed.
 	paperUndecided State = "paper-undecided"
 )
@@ -104,7 +106,8 @@ func undecided(history []store.Event, from, to int) (versions []int) {
 		}
 	}
 	for version := from + 1; version <= to; version++ {
-		if hasEvent(history, paperUndecided, version) || !hasEvent(history, reissueTaken, version) {
+		isExplained := hasEvent(history, reissueTaken, version) || hasEvent(history, paperSpared, version)
+		if hasEvent(history, paperUndecided, version) || !isExplained {
 			versions = append(versions, version)
 		}
 	}

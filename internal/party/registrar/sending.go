@@ -15,8 +15,10 @@ type sending struct {
 	state, version, round uint8
 	// known is the last version of the code up to which the book has missed nothing that matters: it has
 	// itself got the receipt for each replacement since it last gave a code out.
-	known   uint8
-	mailbox mailbox
+	known uint8
+	// hasMissed says that a code went out after a replacement that the book had missed, and nobody has kept the earlier papers since.
+	hasMissed bool
+	mailbox   mailbox
 	// asked is the last version of the code that the board was asked for.
 	asked uint8
 	// deferrals counts the mailings in a row in which the mail server did not take the code.
@@ -86,6 +88,7 @@ func (s *sending) apply(e store.Event) {
 	kind, number := State(e.Kind), uint8(e.Number)
 	switch kind {
 	case Mailed, Printed, Exported:
+		s.hasMissed = s.hasMissed || number > s.known
 		s.known = max(s.known, number)
 		s.enter(kind, e)
 	case Failed, bounced, delayed:
@@ -107,6 +110,8 @@ func (s *sending) apply(e store.Event) {
 		s.wants = inFile
 	case paperCancelled:
 		s.cancelled = max(s.cancelled, number)
+	case paperKept:
+		s.hasMissed = false
 	case returned:
 		s.hasEnvelope = true
 		s.returned = max(s.returned, number)

@@ -15,7 +15,7 @@ const (
 	confirmed   State = "confirmed"
 )
 
-const whyUnconfirmed = "the list from which this folder was rebuilt has another name or address for them than the lost folder had: give the right ones to 'hustings roll correct'"
+const whyUnconfirmed = "the list from which this folder was rebuilt has another name or address for them than the lost folder had: give their right name and addresses to 'hustings roll correct'"
 
 // A stranger is a member who has other details than their codes went to.
 type stranger struct {
@@ -58,16 +58,38 @@ func (c *comparison) leaveUnconfirmed(s stranger) {
 	c.note(lineStranger, s.Row, "")
 }
 
+func lostMarks(history []store.Event) (marks, postal string) {
+	for _, event := range history {
+		if State(event.Kind) == unconfirmed {
+			marks, postal, _ = strings.Cut(event.Detail, " ")
+		}
+	}
+	return marks, postal
+}
+
+// settlesDoubt reports whether an edit gives each detail that differs from the lost one.
+func (e *edit) settlesDoubt(given changes, now members.Row, history []store.Event) bool {
+	text, postalText := lostMarks(history)
+	lost, _ := members.ParseMarks(text) // The book wrote both.
+	lostPostal, _ := members.ParseMarks(postalText)
+	m, marks := now.Member(), e.book.marksOf(now)
+	givesFirstAddress := given.email || m.Email == "" && given.address
+	m.Email = ""
+	switch {
+	case lost == members.Marks{}:
+	case lost[0] != marks[0] && !given.name, lost[1] != marks[1] && !givesFirstAddress:
+		return false
+	case postalText != "" && lostPostal[1] != e.book.marksOf(m.Row())[1] && !given.address:
+		return false
+	}
+	return given.any()
+}
+
 // confirm takes some details for an unconfirmed member's right ones, and returns what may have gone to others.
 func (e *edit) confirm(was store.Entry, now members.Row, history []store.Event) exposure {
 	e.change.Events = append(e.change.Events, e.book.event(confirmed, was.Slot, int(e.source), ""))
 	e.Confirmed++
-	var lost, lostPostal string
-	for _, event := range history {
-		if State(event.Kind) == unconfirmed {
-			lost, lostPostal, _ = strings.Cut(event.Detail, " ")
-		}
-	}
+	lost, lostPostal := lostMarks(history)
 	// The marks of a member with an email address leave out their postal one.
 	mayHaveMoved := now.Member().Email != "" && was.Member().Address != "" && differences(was.Member(), now.Member()).address
 	if lostPostal != "" {

@@ -72,6 +72,10 @@ func checkCorrections(book *registrar.Book, backup string) error {
 	if err := book.CheckConfirmed(); !errors.Is(err, registrar.ErrNotConfirmed) {
 		return err
 	}
+	// A file that cannot be read shows nothing. The book cannot compare the corrections of members whom it lacks.
+	if held, err := backedUpSlots(book.Identity(), backup).Count(); err == nil && held > book.Len() {
+		return fmt.Errorf("this folder lacks %d of the slots that were saved beside its backup, so import the latest list first", held-book.Len())
+	}
 	file, err := backedUpCorrections(book.Identity(), backup)
 	if err != nil {
 		return err

@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -44,7 +45,8 @@ type attendant struct {
 	// warnings maps each job to the *rate.Sometimes of its warnings, since strangers can cause any number.
 	warnings sync.Map
 	// unmailed has as its keys the ids of the members whose lost code did not go at the first try.
-	unmailed sync.Map
+	unmailed    sync.Map
+	cannotLogIn atomic.Bool
 }
 
 // Run attends until ctx ends or, without a portal, until the election has its result. It fails only at its start: any later failure is reported, and tried again.
@@ -64,6 +66,7 @@ func Run(ctx context.Context, config Config) error {
 	jobs.Go(func() { a.Book.AttestHeld(ctx) })
 	if a.Mail != nil {
 		jobs.Go(func() { a.remind(ctx) })
+		jobs.Go(func() { a.watchLogins(ctx) })
 	}
 	switch {
 	case a.Page == nil:

@@ -19,7 +19,7 @@ const maxBacklog = 100_000
 func (a *attendant) serveForm(ctx context.Context, backlog chan<- string) {
 	offer := func() (codepage.Offer, bool) {
 		stage := a.Book.Stage()
-		return codepage.Offer{Closed: stage.Closed}, stage.Over
+		return codepage.Offer{Closed: stage.Closed, Contact: a.Letter.Contact, Trouble: a.mailTrouble()}, stage.Over
 	}
 	a.collect(ctx, offer, func(request codepage.Request) {
 		select {

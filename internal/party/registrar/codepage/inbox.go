@@ -24,6 +24,8 @@ type Offer struct {
 	// AuthURL is the portal's authorization endpoint, and ClientID the registrar's name there.
 	AuthURL  string `json:"auth_url,omitempty"`
 	ClientID string `json:"client_id,omitempty"`
+	// Contact is the line that tells members where to turn for help.
+	Contact string `json:"contact,omitempty"`
 	// Trouble says why the registrar is failing members. Anyone may read it.
 	Trouble string `json:"trouble,omitempty"`
 }

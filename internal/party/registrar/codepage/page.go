@@ -96,10 +96,10 @@ var (
 // view is a screen in one language, for the layout.
 type view struct {
 	*wording
-	Title, TitleLanguage, Start string
-	HasForm, CanRetry, Mistyped bool
-	screen                      screen
-	blanks                      *strings.Replacer
+	Title, TitleLanguage, Start, Contact string
+	HasForm, CanRetry, Mistyped          bool
+	screen                               screen
+	blanks                               *strings.Replacer
 }
 
 // Say returns a text with its blanks filled in.
@@ -122,6 +122,7 @@ func (p *Page) show(w http.ResponseWriter, r *http.Request, arrival url.Values, 
 		v.TitleLanguage = v.Tag
 	}
 	v.Start = p.address.Path + "/?" + url.Values{"l": {cmp.Or(arrival.Get("l"), v.Tag)}, "from": arrival["from"]}.Encode()
+	v.Contact = p.offer().Contact
 	v.HasForm = s.hasForm
 	v.CanRetry = s.canRetry
 	v.Mistyped = s == mistyped

@@ -57,13 +57,21 @@ func (c *connection) offer(ctx context.Context, m Mail) (stage, error) {
 	return at, err
 }
 
-func (c *connection) offerOnce(ctx context.Context, m Mail) (stage, error) {
-	if c.socket == nil {
-		conn, err := (&net.Dialer{Timeout: cmp.Or(c.patience, dialTimeout)}).DialContext(ctx, "tcp", c.address)
-		if err != nil {
-			return opening, err
-		}
+// dial does nothing if there is a socket.
+func (c *connection) dial(ctx context.Context) error {
+	if c.socket != nil {
+		return nil
+	}
+	conn, err := (&net.Dialer{Timeout: cmp.Or(c.patience, dialTimeout)}).DialContext(ctx, "tcp", c.address)
+	if err == nil {
 		c.socket = &socket{Conn: conn}
+	}
+	return err
+}
+
+func (c *connection) offerOnce(ctx context.Context, m Mail) (stage, error) {
+	if err := c.dial(ctx); err != nil {
+		return opening, err
 	}
 	open := c.socket
 	defer context.AfterFunc(ctx, func() { time.AfterFunc(finishTime, func() { _ = open.Close() }) })()

@@ -1,12 +1,74 @@
 package mailer
 
 import (
+	"context"
 	"encoding/base64"
+	"errors"
 	"fmt"
+	"net"
 	"net/textproto"
 	"slices"
 	"strings"
+
+	"golang.org/x/net/publicsuffix"
 )
+
+// sharePasswords gives no relay the password of another account.
+func (s *Server) sharePasswords(c Config) error {
+	logins := slices.DeleteFunc(slices.Clone(s.relays), func(r *relay) bool { return r.user == "" })
+	if c.Passwords != nil && len(c.Passwords) != len(logins) {
+		return fmt.Errorf("there are %d passwords, and %d mail servers with a user", len(c.Passwords), len(logins))
+	}
+	for i, r := range logins {
+		r.password = c.Password
+		if c.Passwords != nil {
+			r.password = c.Passwords[i]
+		} else if first := logins[0]; r.user != first.user || r.provider() != first.provider() {
+			return fmt.Errorf("%s would be sent the password for %s: give a --smtp-password-file for each, in the same order", r.address, first.address)
+		}
+		if r.password == "" {
+			return fmt.Errorf("there is no password for the mail user %q", r.user)
+		}
+	}
+	return nil
+}
+
+// provider is the domain that the relay's owner has registered, or else its host.
+func (r *relay) provider() string {
+	host := strings.ToLower(r.tls.ServerName)
+	if registered, err := publicsuffix.EffectiveTLDPlusOne(host); err == nil && net.ParseIP(host) == nil {
+		return registered
+	}
+	return host
+}
+
+// TryLogins logs in at each relay that has a user, and sends nothing.
+func (s *Server) TryLogins(ctx context.Context) error {
+	var failures []error
+	for _, r := range s.relays {
+		if r.user == "" {
+			continue
+		}
+		c := &connection{relay: r, patience: s.patience}
+		if err := c.tryLogin(ctx); err != nil {
+			failures = append(failures, fmt.Errorf("the mail server %s: %w", r.address, err))
+		}
+		c.quit()
+	}
+	return errors.Join(failures...)
+}
+
+func (c *connection) tryLogin(ctx context.Context) error {
+	if err := c.dial(ctx); err != nil {
+		return err
+	}
+	open := c.socket
+	defer context.AfterFunc(ctx, func() { _ = open.Close() })()
+	if err := c.allowCommand(); err != nil {
+		return err
+	}
+	return c.greet()
+}
 
 // logIn uses PLAIN, or LOGIN where that is all that the server offers. Servers word their prompts as they like,
 // so it answers them in order and reads none.

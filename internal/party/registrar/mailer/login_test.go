@@ -48,3 +48,17 @@ func TestLoginNeedsAPasswordMethod(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestNoRelayGetsAnothersPassword(t *testing.T) {
+	for second, isShared := range map[string]bool{"ann@b.example.org": true, "b.example.com": true, "ann@b.example.com": false, "bo@a.example.org": false} {
+		c := Config{URLs: []string{"smtp://ann@a.example.org", "smtp://" + second}, From: "vote@example.org", Password: "secret"}
+		if _, err := New(c); (err == nil) != isShared {
+			t.Errorf("beside %s: %v", second, err)
+		}
+	}
+	urls := []string{"smtp://ann@a.example.org", "smtp://localhost", "smtp://bo@b.example.com"}
+	s, err := New(Config{URLs: urls, From: "vote@example.org", Passwords: []string{"one", "two"}})
+	if err != nil || s.relays[0].password != "one" || s.relays[2].password != "two" {
+		t.Errorf("the passwords are not the relays' own: %v", err)
+	}
+}

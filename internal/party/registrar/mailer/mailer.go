@@ -38,8 +38,10 @@ const (
 // Config says how to reach a mail server. Only a URL and From are needed.
 type Config struct {
 	// URLs names the relays that share the mail. Each is smtp://[user@]host[:587] for STARTTLS, or smtps://[user@]host[:465].
-	URLs     []string
-	Password string
+	URLs []string
+	// Password is that of the one account, and Passwords, if not nil, holds one for each URL that names a user.
+	Password  string
+	Passwords []string
 	// From is the sender, as in "Returning Officer <vote@example.org>".
 	From string
 	// Roots, if not nil, replaces the system's certificate authorities.
@@ -115,6 +117,9 @@ func New(c Config) (*Server, error) {
 		}
 		s.relays = append(s.relays, r)
 	}
+	if err := s.sharePasswords(c); err != nil {
+		return nil, err
+	}
 	return s, nil
 }
 
@@ -130,7 +135,6 @@ func newRelay(address string, c Config) (*relay, error) {
 		security: startTLS,
 		tls:      &tls.Config{ServerName: u.Hostname(), RootCAs: c.Roots, MinVersion: tls.VersionTLS12},
 		user:     u.User.Username(),
-		password: c.Password,
 		limiter:  rate.NewLimiter(rate.Limit(cmp.Or(c.Rate, DefaultRate)), 1),
 	}
 	local := u.Hostname() == "localhost" || net.ParseIP(u.Hostname()).IsLoopback()
@@ -144,8 +148,6 @@ func newRelay(address string, c Config) (*relay, error) {
 	switch {
 	case inURL:
 		return nil, errors.New("the mail server's URL must not hold the password, since others can see a command line")
-	case r.user != "" && r.password == "":
-		return nil, fmt.Errorf("there is no password for the mail user %q", r.user)
 	case r.user != "" && r.security == plain && !local:
 		return nil, errors.New("a password is never sent to another machine without TLS")
 	}

@@ -107,9 +107,22 @@ func TestAddressesThatMayBeStrangers(t *testing.T) {
 	for i := range 7 {
 		shared += fmt.Sprintf("%d,Member %[1]d,none@none.com\n", i)
 	}
-	for text, want := range map[string]string{shared: "gets all their codes", "id,name,email\n1,Bo,b@example.co": "cut short"} {
-		if got := readWith(t, text, Options{}).Warnings; len(got) != 1 || !strings.Contains(got[0].Message, want) {
-			t.Errorf("%q has the warnings %v", text, got)
+	if l := readWith(t, shared, Options{}); !l.Partial || !strings.Contains(l.Problems.Error(), "gets all their codes") {
+		t.Errorf("got the problems %v", l.Problems)
+	}
+	if l := readWith(t, shared, Options{Shared: []string{"none@None.com"}}); l.Err() != nil {
+		t.Error(l.Err())
+	}
+}
+
+func TestAListThatIsCutOffIsRefused(t *testing.T) {
+	const above = "id,name,email\n1,Ann,a@example.com\n"
+	for last, isCut := range map[string]bool{
+		"2,Bo,b@example.co": true, "2,B": true,
+		"2,Bo,b@example.co\n": false, "2,Bo,b@example.com": false, "2,Bo,b@other.co": false, "2,Bo,": false, "2,Bo\n3,Cy": false,
+	} {
+		if l := readWith(t, above+last, Options{}); l.Partial != isCut {
+			t.Errorf("%q has the problems %v", last, l.Problems)
 		}
 	}
 }

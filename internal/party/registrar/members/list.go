@@ -211,9 +211,9 @@ type List struct {
 	refused map[int]bool
 	// likenesses holds those of the rows, until the duplicates have been found.
 	likenesses *spill.Sorter
-	// mailboxes and lastLine are needed only while the file is read.
+	// mailboxes and ends are needed only while the file is read.
 	mailboxes *spill.Sorter
-	lastLine  int
+	ends      rowEnds
 	scratch   string
 	firstLine int
 	// classes holds what SpellClass was given.

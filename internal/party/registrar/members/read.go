@@ -61,6 +61,8 @@ type Options struct {
 	// Multiline names the columns whose cells may have line breaks. It needs Members, the number of members that the list must have.
 	Multiline []string
 	Members   int
+	// Shared holds the email addresses that any number of members may have.
+	Shared []string
 	// Corrections reads a list of corrections, which gives nobody a vote. It may be a listing of the roll.
 	Corrections bool
 	// Lenient loads a member whose only fault is in how to reach them, with a warning
@@ -146,11 +148,11 @@ func (l *List) readCSV(r io.Reader, stored map[int][]storedCell, o *Options) (*L
 	} else if err != nil {
 		return nil, err
 	}
-	if err := l.warnOfSharedMailboxes(); err != nil {
+	if err := l.refuseSharedMailboxes(); err != nil {
 		return nil, err
 	}
-	if source.last != '\n' && l.lastLine > 0 && !o.Corrections {
-		l.Warnings.Add(l.lastLine, "the file ends with no line break: make sure that it was not cut short in this row")
+	if source.last != '\n' {
+		l.judgeEnd()
 	}
 	slices.SortStableFunc(l.Warnings, func(a, b Problem) int { return cmp.Compare(a.Line, b.Line) })
 	l.judgeStrayEmails()
@@ -362,7 +364,7 @@ func (h *header) parse(r *parsedRow) {
 }
 
 func (l *List) addRow(r *parsedRow) error {
-	l.lastLine = r.line
+	l.ends.note(l.header, r)
 	switch {
 	case errors.Is(r.problem, errLeftOut):
 		l.notVoting.add(l.header.cell(r.cells, Status))
