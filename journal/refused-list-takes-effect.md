@@ -6,6 +6,10 @@ A tester of the registrar's fixes, a model, found this.
 
 **Cause.** A list that added nobody was stored, with its duties, before it was compared.
 
-**The fix.** If such a list strikes, readmits or renames anyone, `join` first fetches the first registrar's slot file, and imports once, with that. The first registrar still stores its own list before the others compare it, since its slot file is written from its book. Its `join` with an unchanged list can also still end on an earlier answer. The second then waits, with nothing stored, until the first joins again.
+**The fix.** A list that strikes, readmits or renames anyone is first only proposed, as the slot file that the book would have with it. The first registrar stores it once every other has accepted it under a fresh challenge, and they store it after that. A first fix held back only the other registrars, so the first's refused list still took effect.
 
-**Test.** `TestARefusedListLeavesNothingBehind`. `TestTheFirstRegistrarsListWaitsForTheOthers` shows what is still open.
+**What stays.** The first registrar's `join` with an unchanged list ends on the others' earlier answer, and now says so. To demand a fresh one would make every repeated `join` wait for all of them. Another registrar who then comes with a different list waits, with nothing stored.
+
+**Cost.** Such a list takes the first registrar up to three more passes over its roll.
+
+**Test.** `TestARefusedListLeavesNothingBehind`, `TestTheFirstRegistrarsListWaitsForTheOthers` and `TestNoRegistrarStoresAListThatAThirdRefuses`.

@@ -8,8 +8,6 @@ import (
 	"syscall"
 	"testing"
 	"time"
-
-	"hustings/internal/testkit/bugtest"
 )
 
 func inviteTwoRegistrars(t *testing.T) *invited { return inviteRegistrars(t, "east") }
@@ -380,7 +378,6 @@ func TestANameIsCorrectedWhileTheFirstRegistrarWaits(t *testing.T) {
 }
 
 func TestTheFirstRegistrarsListWaitsForTheOthers(t *testing.T) {
-	bugtest.Expect(t, "journal/refused-list-takes-effect.md", "before any other registrar has seen the list")
 	const first = "east/registrar"
 	v := inviteTwoRegistrars(t)
 	v.publishes(3)
@@ -390,4 +387,49 @@ func TestTheFirstRegistrarsListWaitsForTheOthers(t *testing.T) {
 	if strings.Contains(v.run(first, "hustings roll export --yes --out merge; cat merge/*.csv"), "Robin Other") {
 		t.Error("a code goes to another person before any other registrar has seen the list")
 	}
+}
+
+// Two lists add a member and give an id to another person. The third only adds the member.
+func TestNoRegistrarStoresAListThatAThirdRefuses(t *testing.T) {
+	all := []string{"east/registrar", "west/registrar", "north/registrar"}
+	v := inviteRegistrars(t, "east", "west")
+	joinAll := func(lists ...string) {
+		for i, party := range all {
+			v.write(party+"/members.csv", lists[i])
+			v.again(party)
+		}
+	}
+	joinAll(memberList(3), memberList(3), memberList(3))
+	for _, party := range all {
+		v.ends(party)
+	}
+	renamed := strings.Replace(memberList(4), "Member 1;", "Robin Other;", 1)
+	joinAll(renamed, renamed, memberList(4))
+	v.says(all[1], "Waiting for every registrar|Members added")
+	if v.running[all[2]].wait() == nil {
+		t.Fatal("the third registrar was not stopped")
+	}
+	for _, party := range all {
+		if strings.Contains(v.run(party, "hustings roll list"), "Robin Other") {
+			t.Fatalf("%s has stored the list", party)
+		}
+	}
+	v.write(all[2]+"/members.csv", renamed)
+	v.again(all[2])
+	for _, party := range all {
+		v.ends(party)
+		v.contains(v.run(party, "hustings roll list"), "Robin Other", "Member 3")
+	}
+}
+
+// The snapshot lacks the fourth member, and so their correction too.
+func TestAnAcceptedSnapshotMustCatchUp(t *testing.T) {
+	const first = "east/registrar"
+	v := inviteTwoRegistrars(t)
+	v.publishes(3)
+	v.run(first, "tar cf snapshot.tar keys roll")
+	v.publishes(4)
+	v.write(first+"/fix.csv", "id,email\n00003,right@members.example\n")
+	v.run(first, "hustings roll correct fix.csv --yes; rm -r keys roll; tar xf snapshot.tar; hustings roll accept-copy --yes")
+	v.refused(first, "hustings roll confirm --yes", "import the latest list first")
 }

@@ -147,7 +147,7 @@ func (im *importer) addFlags(cmd *cobra.Command) {
 	// --trust-slots restores a roll from an early slot file, and is off since another draw would mail members one another's codes. Turn it on only
 	// if that file's draw is known to be the published one. See journal/slot-file-of-another-draw.md.
 	cmd.Flags().BoolVar(&im.TrustSlots, "trust-slots", false, "vouch that a slot file which was written before the roll was published has the published order; if not, members get one another's codes")
-	im.Decide = numberFlags(cmd, "strike", "replace", "readmit", "claimed", "undo", "differ", "doubt")
+	im.Decide = numberFlags(cmd, "strike", "replace", "readmit", "claimed", "undo", "differ", "doubt", "namesakes")
 	im.papers = papersFlag(cmd)
 	listFlags(cmd, &im.reading)
 	skipFlag(cmd, &im.reading)

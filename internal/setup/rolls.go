@@ -30,6 +30,9 @@ import (
 //
 // The word also has a digest of the first registrar's list, since a later one may change names and strike members without a new slot.
 // Another registrar repeats the word only if its own list has that digest, or it has compared the two.
+//
+// A list that strikes, readmits or renames anyone is first only proposed. The first registrar stores it once all have repeated that word,
+// and the others once its next word has the same list.
 
 const (
 	maxSealedWord = 128 + node.ChannelOverhead
@@ -45,6 +48,7 @@ type rollWord struct {
 	List      election.Hash
 	// WantsSlots says that the other registrar needs the slot file, to compare the lists.
 	WantsSlots bool
+	Proposed   bool
 }
 
 // Offer is the roll that the first registrar shows the others.
@@ -81,6 +85,21 @@ func (c *Client) ShowRoll(ctx context.Context, id *node.Identity, o Offer, publi
 // AgreeOnList waits, for the first registrar, until every other one has accepted a list whose slots all of them have published.
 func (c *Client) AgreeOnList(ctx context.Context, id *node.Identity, o Offer) error {
 	return c.awaitAnswers(ctx, id, rollWord{Digest: o.Slots, List: o.List, Published: true}, o.File)
+}
+
+// Propose waits, for the first registrar, until every other one has accepted a list that none has stored. If that adds members, they all get its file.
+func (c *Client) Propose(ctx context.Context, id *node.Identity, o Offer, adds bool) error {
+	word := rollWord{Digest: o.Slots, List: o.List, Proposed: true}
+	rand.Read(word.Challenge[:])
+	if adds {
+		if err := c.leaveWord(ctx, id, word); err != nil {
+			return err
+		}
+		if err := c.SendSlots(ctx, id, o.File); err != nil {
+			return err
+		}
+	}
+	return c.awaitAnswers(ctx, id, word, o.File)
 }
 
 // AgreeOnRoll waits, for the first registrar, until every other one is running and has the same digest.
@@ -143,13 +162,13 @@ func (c *Client) AnswerOnRoll(ctx context.Context, id *node.Identity, digest ele
 	return word.Published, c.answer(ctx, id, word, lists)
 }
 
-// AnswerOnList is AnswerOnRoll for a registrar who has published all its slots, as the first has.
-func (c *Client) AnswerOnList(ctx context.Context, id *node.Identity, lists ...election.Hash) error {
+// AnswerOnList is AnswerOnRoll for the list alone, and reports whether the first registrar has stored it.
+func (c *Client) AnswerOnList(ctx context.Context, id *node.Identity, lists ...election.Hash) (stored bool, err error) {
 	word, err := c.readWord(ctx, id, firstRegistrar)
 	if err != nil {
-		return err
+		return false, err
 	}
-	return c.answer(ctx, id, word, lists)
+	return !word.Proposed, c.answer(ctx, id, word, lists)
 }
 
 // AskForSlots asks the first registrar for the slot file of the list that it last showed.

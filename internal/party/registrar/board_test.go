@@ -59,7 +59,7 @@ func TestAMemberWhoseClassIsDisputedCanBeAddedAgain(t *testing.T) {
 		check(o.Publish(t.Context()))
 		slots = p.first.slotFile()
 	}
-	if must(p.first.SlotsDigest()) != must(p.second.SlotsDigest()) {
+	if must(p.first.Order().Digest()) != must(p.second.Order().Digest()) {
 		t.Error("the registrars can never agree on a later list in 'hustings join'")
 	}
 	p.Amend()

@@ -24,6 +24,7 @@ type comparison struct {
 	// usurped holds the id of each published slot that the slot file gives to another.
 	usurped    map[int]string
 	nameChecks []nameCheck
+	unmatched  []unmatched
 	// needsSlot says which of the list's members have no slot that they can keep.
 	needsSlot []bool
 	// seats holds their new slots, or noSlot, by the same index.

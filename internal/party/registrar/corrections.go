@@ -50,7 +50,7 @@ func (b *Book) CorrectAll(ctx context.Context, list *members.List, c Confirmer) 
 	if err := e.problems.Err(); err != nil {
 		return nil, err
 	}
-	return &e.Difference, e.apply(ctx, c)
+	return &e.Difference, e.apply(ctx, c, nil)
 }
 
 // corrections returns the events for a change to a member's details. Each holds the member as they were before it.

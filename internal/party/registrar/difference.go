@@ -23,7 +23,7 @@ type Counts struct {
 	// Confirmed counts the members whose details are no longer in doubt.
 	Confirmed int
 	// Each of these is a Decision.
-	Strike, Replace, Readmit, Claimed, Undo, Differ, Doubt int
+	Strike, Replace, Readmit, Claimed, Undo, Differ, Doubt, Namesakes int
 }
 
 // Difference is what a list does to the book, member by member.
@@ -42,8 +42,8 @@ type Difference struct {
 
 	lines []line
 	list  *members.List
-	// isAdded says which of the list's members have a new id.
-	isAdded []bool
+	// isAdded says which of the list's members have a new id, and isNamesake which Namesakes counts.
+	isAdded, isNamesake []bool
 	// unshown is why Lines ended early.
 	unshown error
 }
@@ -83,6 +83,7 @@ func (c Counts) AllDecisions() []Decision {
 		{"claimed", c.Claimed, "members who have used their code, and are missing or changed", "They keep that vote. Make sure that none is on the list under another id, and that no other person now has their id."},
 		{"undo", c.Undo, "members whose corrections the list undoes", "It has their old details under another name. If one is the same person, put the correction on the list, or their code goes to the old address."},
 		{"differ", c.Differ, "members who have another name or a namesake's address on the first registrar's list, or whom only one of the two lists strikes", "Make sure that each id is the same person on both lists, or they cannot vote."},
+		{"namesakes", c.Namesakes, "members who share their name with another, and no address with the first registrar's list", "Nothing shows that the lists have not swapped their ids. Make sure that each address is that of the member with the id, or they cannot vote."},
 		{"doubt", c.Doubt, "members with another name or address than the lost folder had", "Either may be the later. They keep their codes and are sent nothing, until you give each one's right details to 'hustings roll correct', which replaces a code that went elsewhere."},
 	}
 }
@@ -191,6 +192,10 @@ func (d *Difference) Lines() iter.Seq[string] {
 				return
 			}
 		}
+		if err := d.yieldListed("namesake", d.isNamesake, yield); err != nil {
+			d.unshown = unlessEnough(err)
+			return
+		}
 		for _, sentence := range d.summary() {
 			if !yield(sentence) {
 				return
@@ -203,8 +208,16 @@ func (d *Difference) yieldAdded(yield func(string) bool) error {
 	if d.Earlier == 0 || d.Added == 0 {
 		return nil
 	}
-	return d.list.SomeInFileOrder(func(i int) bool { return d.isAdded[i] }, func(m members.Listed) error {
-		if !yield(fmt.Sprintf("add      %q (%s)", m.ID(), details(m.Row))) {
+	return d.yieldListed("add", d.isAdded, yield)
+}
+
+// yieldListed yields a line for each of the list's members who is chosen, by their index.
+func (d *Difference) yieldListed(word string, isChosen []bool, yield func(string) bool) error {
+	if isChosen == nil {
+		return nil
+	}
+	return d.list.SomeInFileOrder(func(i int) bool { return isChosen[i] }, func(m members.Listed) error {
+		if !yield(fmt.Sprintf("%-8s %q (%s)", word, m.ID(), details(m.Row))) {
 			return errEnough
 		}
 		return nil

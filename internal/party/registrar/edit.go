@@ -29,13 +29,15 @@ type edit struct {
 	gaps   gaps
 	// watched holds the slots for which it goes by where their codes had gone.
 	watched map[int]bool
+	// rewritten holds the new details of the slots that are in the book.
+	rewritten map[int]members.Row
 	// renames says that it changes a name which registrars compare.
 	renames  bool
 	problems members.Problems
 }
 
 func (b *Book) beginEdit(ctx context.Context, from source, papers PaperChoice) (*edit, error) {
-	e := &edit{book: b, source: from, papers: papers, view: &boardView{}, duties: map[int][]store.Duty{}, watched: map[int]bool{}}
+	e := &edit{book: b, source: from, papers: papers, view: &boardView{}, duties: map[int][]store.Duty{}, watched: map[int]bool{}, rewritten: map[int]members.Row{}}
 	if err := e.watch(); err != nil {
 		return nil, err
 	}
@@ -210,19 +212,30 @@ func (e *edit) holder(present store.Entry, history []store.Event) members.Row {
 func (e *edit) rewrite(was store.Entry, now members.Row) {
 	if now != was.Row {
 		e.renames = e.renames || e.book.marksOf(was.Row).Name() != e.book.marksOf(now).Name()
+		e.rewritten[was.Slot] = now
 		e.change.Updated = append(e.change.Updated, now)
 		e.change.Expected = append(e.change.Expected, was.Row)
 		e.change.Events = append(e.change.Events, e.book.corrections(was.Slot, was.Row, now, e.source)...)
 	}
 }
 
-// apply has the edit confirmed, and stores it.
-func (e *edit) apply(ctx context.Context, c Confirmer) error {
+// changesWho reports whether the edit strikes, readmits or renames anyone on a published roll.
+func (e *edit) changesWho() bool {
+	return e.facts.Owned > 0 && (e.renames || e.Strike+e.Readmit+e.Resumed > 0)
+}
+
+// apply has the edit confirmed and agreed, and stores it. agree may be nil.
+func (e *edit) apply(ctx context.Context, c Confirmer, agree func(Order) error) error {
 	if err := e.checkInTime(); err != nil {
 		return err
 	}
 	if err := c.confirm(&e.Difference); err != nil {
 		return err
+	}
+	if agree != nil && e.changesWho() {
+		if err := agree(Order{e.book, &e.change, e.rewritten}); err != nil {
+			return err
+		}
 	}
 	if err := e.checkCurrent(ctx); err != nil {
 		return err
@@ -291,5 +304,5 @@ func (e *edit) checkCurrent(ctx context.Context) error {
 	if overtaken {
 		return errOvertaken
 	}
-	return nil
+	return e.checkInTime()
 }

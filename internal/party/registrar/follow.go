@@ -60,7 +60,7 @@ func (c *comparison) checkSlot(p pair, filings []filing) error {
 		if err != nil {
 			return err
 		}
-		c.checkName(row, f, filings)
+		c.checkName(nameCheck{row: row, index: p.listed.Index, isNew: row != p.Row}, f, filings)
 	}
 	return nil
 }
@@ -116,6 +116,7 @@ func (c *comparison) follow(ctx context.Context) error {
 		return err
 	}
 	c.runNameChecks()
+	c.findNamesakes()
 	if err := c.checkFit(); err != nil {
 		return err
 	}
@@ -185,7 +186,7 @@ func (c *comparison) takeSlot(listed members.Listed, f filing, filings []filing,
 		c.differ(otherClass, f.id, f.class, own)
 	}
 	if !c.file.isOwn {
-		c.checkName(e.Row, f, filings)
+		c.checkName(nameCheck{row: e.Row, index: listed.Index, isNew: true}, f, filings)
 	}
 	if !c.file.isOwn && !wasCorrected {
 		return e

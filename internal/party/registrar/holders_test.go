@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/csv"
 	"errors"
+	"flag"
 	"fmt"
 	"math/rand/v2"
 	"regexp"
@@ -22,29 +23,42 @@ import (
 	"hustings/internal/testkit/electiontest"
 )
 
-// The first registrar takes random steps, and then does what it is advised to. The test goes by the mails and files that really left, and by the log.
-// Every address that a member no longer has is a stranger's.
+var seasonSeeds = flag.Uint64("season-seeds", 4, "the number of seeds that TestOnlyMembersHoldCodes tries")
+
+// Both registrars take random steps, and then do what they are advised to. The test goes by the mails and files that really left, and by the log.
+// Every address that a member no longer has is a stranger's. Each member then claims with the codes that have reached them.
 func TestOnlyMembersHoldCodes(t *testing.T) {
 	t.Parallel()
-	for seed := range uint64(4) {
+	for seed := range *seasonSeeds {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
-			s := newSeason(t, seed)
-			steps := []func(){
-				s.correctOne, s.correctOne, s.correctAtDesk, s.changeByList, s.readmit, s.reissue, s.mail, s.mail, s.mailAndCorrect, s.mailAndDie,
-				s.print, s.export, s.bounce, s.bounce, s.takeBackups, s.putCopyBack, s.rebuild,
-			}
+			both := newSeasons(t, seed)
 			for range 50 {
-				step := s.IntN(len(steps))
-				t.Log("step", step)
-				steps[step]()
-				s.collectMail()
+				both[0].step()
+				both[1].step()
 			}
-			s.finish()
-			s.checkVotingCodes()
-			s.checkPapers()
+			var held []map[string]election.Code
+			for _, s := range both {
+				s.finish()
+				held = append(held, s.checkVotingCodes())
+				s.checkPapers()
+			}
+			for id, code := range held[0] {
+				check(both[0].claim(code, held[1][id]))
+			}
 		})
 	}
+}
+
+func (s *season) step() {
+	steps := []func(){
+		s.correctOne, s.correctOne, s.correctAtDesk, s.changeByList, s.readmit, s.reissue, s.mail, s.mail, s.mailAndCorrect, s.mailAndDie,
+		s.print, s.export, s.bounce, s.bounce, s.takeBackups, s.putCopyBack, s.rebuild,
+	}
+	step := s.IntN(len(steps))
+	s.t.Log(s.own.id.Self, "takes step", step)
+	steps[step]()
+	s.collectMail()
 }
 
 // A delivery is a code that has reached an address.
@@ -60,6 +74,9 @@ type delivery struct {
 type season struct {
 	*poll
 	*rand.Rand
+	own *office
+	// both holds the first registrar's season, and the second's.
+	both []*season
 	// truth has the members' right details, and listed those that the membership system has.
 	truth, listed []members.Member
 	moves         int
@@ -71,10 +88,18 @@ type season struct {
 	slots, corrections bytes.Buffer
 }
 
-func newSeason(t *testing.T, seed uint64) *season {
+func newSeasons(t *testing.T, seed uint64) []*season {
 	const size = 8
-	s := &season{poll: editedPoll(t, numbered(0, size), electiontest.TakePaper), Rand: rand.New(rand.NewPCG(seed, 0))}
-	s.first.smtp = smtptest.Start(t, smtptest.Options{Screen: func(m smtptest.Message) error {
+	p, both := editedPoll(t, numbered(0, size), electiontest.TakePaper), make([]*season, 2)
+	for i, o := range []*office{p.first, p.second} {
+		both[i] = &season{poll: p, Rand: rand.New(rand.NewPCG(seed, uint64(i))), own: o, both: both}
+		both[i].begin(size)
+	}
+	return both
+}
+
+func (s *season) begin(size int) {
+	s.own.smtp = smtptest.Start(s.t, smtptest.Options{Screen: func(m smtptest.Message) error {
 		if m.Code() == "" {
 			return nil
 		}
@@ -87,9 +112,8 @@ func newSeason(t *testing.T, seed uint64) *season {
 		s.truth = append(s.truth, members.Member{ID: fmt.Sprint("m", i), Name: fmt.Sprint("Member ", i), Email: fmt.Sprintf("m%d@example.org", i), Address: fmt.Sprint(i+1, " Quay Street")})
 	}
 	s.listed = slices.Clone(s.truth)
-	s.importList()
+	s.importList(nil)
 	s.takeBackups()
-	return s
 }
 
 func csvOf(list ...members.Member) string {
@@ -114,55 +138,54 @@ func (s *season) move() int {
 	return i
 }
 
-func (s *season) correctOne() { s.first.correct(csvOf(s.truth[s.move()])) }
+func (s *season) correctOne() { s.own.correct(csvOf(s.truth[s.move()])) }
 
 func (s *season) correctAtDesk() {
 	before := slices.Clone(s.truth)
 	i := s.move()
 	edit := registrar.Edit{Shown: registrar.Addresses{Email: before[i].Email, Postal: before[i].Address}, Typed: registrar.Addresses{Email: s.truth[i].Email, Postal: s.truth[i].Address}}
-	check(s.first.As("Ann").Correct(s.t.Context(), s.first.server(), before[i].ID, edit, letter.Options{}))
+	check(s.own.As("Ann").Correct(s.t.Context(), s.own.server(), before[i].ID, edit, letter.Options{}))
 }
 
-func (s *season) importList() {
-	must(s.first.Import(listOf(csvOf(s.listed...)), confirmed(nil)))
-	check(s.first.Publish(s.t.Context()))
+func (s *season) importList(slots []byte) {
+	must(s.own.Import(listOf(csvOf(s.listed...)), confirmed(slots)))
+	check(s.own.Publish(s.t.Context()))
 	s.slots.Reset()
-	check(s.first.WritePublishedSlots(&s.slots))
+	check(s.own.WritePublishedSlots(&s.slots))
 	s.saveCorrections()
 }
 
 func (s *season) changeByList() {
 	i := s.move()
 	s.listed[i] = s.truth[i]
-	s.importList()
+	s.importList(nil)
 }
 
 func (s *season) readmit() {
-	must(s.first.Strike(s.t.Context(), s.anyID()))
-	s.importList()
-	must(s.second.Import(listOf(csvOf(s.listed...)), confirmed(s.slots.Bytes())))
-	check(s.second.Publish(s.t.Context()))
+	must(s.own.Strike(s.t.Context(), s.anyID()))
+	s.both[0].importList(nil)
+	s.both[1].importList(s.both[0].slots.Bytes())
 }
 
 func (s *season) reissue() {
 	if s.IntN(2) == 0 {
-		must(s.first.Reissue(s.t.Context(), s.anyID()))
+		must(s.own.Reissue(s.t.Context(), s.anyID()))
 	} else {
-		must(s.first.CancelPaper(s.t.Context(), s.anyID()))
+		must(s.own.CancelPaper(s.t.Context(), s.anyID()))
 	}
 }
 
-func (s *season) mail() { s.first.send(registrar.Selection{Limit: s.IntN(4)}) }
+func (s *season) mail() { s.own.send(registrar.Selection{Limit: s.IntN(4)}) }
 
 func (s *season) mailAndCorrect() {
-	other, fix := s.first.another(), csvOf(s.truth[s.move()])
+	other, fix := s.own.another(), csvOf(s.truth[s.move()])
 	s.onMail.Store(new(func() {
 		list := must(members.Read(strings.NewReader(fix), members.Options{Corrections: true}))
 		if _, err := other.CorrectAll(s.t.Context(), list, confirmed(nil).Confirmer); !errors.Is(err, store.ErrChanged) {
 			check(err)
 		}
 	}))
-	s.first.send(everyone)
+	s.own.send(everyone)
 	s.onMail.Store(nil)
 	other.correct(fix)
 	check(other.Settle(s.t.Context()))
@@ -170,7 +193,7 @@ func (s *season) mailAndCorrect() {
 
 // mailAndDie takes the database from under a mailing, so that it records nothing more.
 func (s *season) mailAndDie() {
-	doomed := s.first.another()
+	doomed := s.own.another()
 	s.onMail.Store(new(func() { check(doomed.Close()) }))
 	_, err := doomed.Send(s.t.Context(), doomed.server(), everyone, letter.Options{})
 	if s.onMail.Swap(nil) != nil {
@@ -179,7 +202,7 @@ func (s *season) mailAndDie() {
 }
 
 func (s *season) collectMail() {
-	all := s.first.smtp.Messages()
+	all := s.own.smtp.Messages()
 	for _, m := range all[s.mailsSeen:] {
 		if m.Code() != "" {
 			s.deliver(m.To, m.Body, mailedReturnCode).mail = &m
@@ -205,7 +228,7 @@ func (s *season) deliver(to, text string, returnCode *regexp.Regexp) *delivery {
 func (s *season) print() { s.printFor(registrar.Selection{All: s.IntN(2) == 0}) }
 
 func (s *season) printFor(selection registrar.Selection) {
-	files, _, err := s.first.Letters(s.t.Context(), s.t.TempDir(), selection, letter.Options{})
+	files, _, err := s.own.Letters(s.t.Context(), s.t.TempDir(), selection, letter.Options{})
 	check(err)
 	for _, file := range files {
 		for _, text := range strings.Split(read(file), "<header></header>\n<address>")[1:] {
@@ -216,7 +239,7 @@ func (s *season) printFor(selection registrar.Selection) {
 
 // export gives each row to a firm that both mails and posts it.
 func (s *season) export() {
-	for _, row := range s.first.exported(everyone) {
+	for _, row := range s.own.exported(everyone) {
 		for _, to := range []string{row["email"], row["address"]} {
 			s.delivered = append(s.delivered, delivery{id: row["id"], to: to, code: must(s.ParseCode(row["code"])), returnCode: row["return_code"], warns: strings.Contains(row["notice"], "vote again")})
 		}
@@ -247,7 +270,7 @@ func (s *season) bounce() {
 		return
 	}
 	action := []string{"failed", "delayed"}[s.IntN(2)]
-	s.first.readBounces(reportOn(*s.delivered[last].mail, action, s.IntN(2) == 0))
+	s.own.readBounces(reportOn(*s.delivered[last].mail, action, s.IntN(2) == 0))
 	if action == "failed" {
 		s.delivered = s.delivered[:last]
 	}
@@ -255,11 +278,11 @@ func (s *season) bounce() {
 
 func (s *season) saveCorrections() {
 	s.corrections.Reset()
-	check(s.first.WriteCorrections(&s.corrections))
+	check(s.own.WriteCorrections(&s.corrections))
 }
 
 func (s *season) takeBackups() {
-	s.putBack = s.first.backUp()
+	s.putBack = s.own.backUp()
 	s.saveCorrections()
 }
 
@@ -270,9 +293,9 @@ func (s *season) putCopyBack() {
 
 // rebuild loses the whole machine. The saved corrections lack any since they were last written.
 func (s *season) rebuild() {
-	mailServer := s.first.smtp
-	s.first = newOffice(s.t, s.first.id)
-	s.first.smtp = mailServer
+	mailServer := s.own.smtp
+	s.own = newOffice(s.t, s.own.id)
+	s.own.smtp = mailServer
 	s.catchUp()
 }
 
@@ -281,18 +304,18 @@ func (s *season) catchUp() {
 	options := confirmed(s.slots.Bytes())
 	options.OwnSlots = true
 	options.Corrections = s.corrections.Bytes()
-	must(s.first.Import(listOf(csvOf(s.listed...)), options))
-	check(s.first.Publish(s.t.Context()))
-	s.first.correct(csvOf(s.truth...))
-	s.first.vouch()
+	must(s.own.Import(listOf(csvOf(s.listed...)), options))
+	check(s.own.Publish(s.t.Context()))
+	s.own.correct(csvOf(s.truth...))
+	s.own.vouch()
 	s.takeBackups()
 }
 
 func (s *season) finish() {
-	s.first.send(everyone)
+	s.own.send(everyone)
 	s.collectMail()
 	s.printFor(everyone)
-	for _, m := range s.first.listed(registrar.State.Undelivered) {
+	for _, m := range s.own.listed(registrar.State.Undelivered) {
 		wantText(s.t.(*testing.T), m.Reason, "--member")
 		s.printFor(registrar.Selection{Members: []string{m.ID}})
 	}
@@ -302,14 +325,16 @@ func (s *season) isMembers(d delivery) bool {
 	return slices.ContainsFunc(s.truth, func(m members.Member) bool { return m.ID == d.id && (m.Email == d.to || m.Address == d.to) })
 }
 
-func (s *season) checkVotingCodes() {
+func (s *season) checkVotingCodes() map[string]election.Code {
 	versions, struck := map[int]int{}, map[int]bool{}
-	for _, entry := range must(s.first.id.Board.AllEntries(s.t.Context(), election.KindReissue, election.KindStrike)) {
+	for _, entry := range must(s.own.id.Board.AllEntries(s.t.Context(), election.KindReissue, election.KindStrike)) {
 		switch x := entry.(type) {
 		case *election.Strike:
 			struck[x.Slot] = true
 		case *election.Reissue:
-			versions[x.Slot] = x.Version
+			if x.Registrar == s.own.id.Self.Index {
+				versions[x.Slot] = x.Version
+			}
 		}
 	}
 	held := map[string]election.Code{}
@@ -327,13 +352,16 @@ func (s *season) checkVotingCodes() {
 	if len(held) != len(s.truth) {
 		s.t.Errorf("only these members have a code that works: %v", held)
 	}
+	return held
 }
 
 // counts reports whether the first registrar's desk takes an envelope with one of its return codes.
-func (p *poll) counts(returnCode string) bool {
-	e := p.first.id.Election
+func (p *poll) counts(returnCode string) bool { return p.first.takes(returnCode) }
+
+func (o *office) takes(returnCode string) bool {
+	e := o.id.Election
 	own := must(paper.ParseCode(e, returnCode))
-	err := p.first.recordEnvelope(returnCode, paper.Code{Slot: own.Slot, Registrar: 1}.Format(e))
+	err := o.recordEnvelope(returnCode, paper.Code{Slot: own.Slot, Registrar: 1 - own.Registrar}.Format(e))
 	if !errors.As(err, new(*registrar.RefusedEnvelope)) {
 		check(err)
 	}
@@ -342,17 +370,19 @@ func (p *poll) counts(returnCode string) bool {
 
 // checkPapers has a person cancel each stranger's paper that the desk would take, which they can only if it is undecided.
 func (s *season) checkPapers() {
-	check(s.first.CountEnvelopes(0))
+	check(s.own.CountEnvelopes(0))
 	for _, d := range s.delivered {
-		for d.returnCode != "" && !s.isMembers(d) && s.counts(d.returnCode) {
-			if err := s.first.DecidePaper(s.t.Context(), []string{d.id}, true); err != nil {
+		// A mailbox alone never has the first registrar's return code, so the second's may stay good there.
+		isHarmless := d.code.Registrar > 0 && strings.Contains(d.to, "@")
+		for d.returnCode != "" && !isHarmless && !s.isMembers(d) && s.own.takes(d.returnCode) {
+			if err := s.own.DecidePaper(s.t.Context(), []string{d.id}, true); err != nil {
 				s.t.Fatalf("the paper of %s counts from %s: %v", d.id, d.to, err)
 			}
 		}
 	}
 	for i, d := range s.delivered {
 		tells := func(later delivery) bool { return later.id == d.id && s.isMembers(later) && later.warns }
-		if d.returnCode != "" && s.isMembers(d) && !s.counts(d.returnCode) && !slices.ContainsFunc(s.delivered[i+1:], tells) {
+		if d.returnCode != "" && s.isMembers(d) && !s.own.takes(d.returnCode) && !slices.ContainsFunc(s.delivered[i+1:], tells) {
 			s.t.Errorf("%s was not told that their paper at %s is cancelled", d.id, d.to)
 		}
 	}

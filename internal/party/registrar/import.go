@@ -36,6 +36,8 @@ type ImportOptions struct {
 	Slots SlotFile
 	// MustCompare refuses a list that changes who is on a published roll, unless there is a slot file to compare it with.
 	MustCompare bool
+	// Agree, if not nil, is called once such a list is confirmed, and before it is stored. Its error stops that.
+	Agree func(Order) error
 	// OwnSlots says that this registrar wrote the slot file, so that its marks show where the codes have gone.
 	OwnSlots bool
 	// Corrections is what WriteCorrections wrote for a book that is lost, if anything.
@@ -126,13 +128,13 @@ func (b *Book) Import(ctx context.Context, list *members.List, o ImportOptions) 
 	if err := c.countLanguages(letter.NewLanguages(b.id.Election)); err != nil {
 		return nil, err
 	}
-	if o.MustCompare && file == nil && c.facts.Owned > 0 && (c.renames || c.Strike+c.Readmit+c.Resumed > 0) {
+	if o.MustCompare && file == nil && c.changesWho() {
 		return nil, ErrNeedsComparison
 	}
 	if o.DryRun {
 		return &c.Difference, nil
 	}
-	return &c.Difference, c.apply(ctx, o.Confirmer)
+	return &c.Difference, c.apply(ctx, o.Confirmer, o.Agree)
 }
 
 // place gives slots to the members who need them.

@@ -182,12 +182,29 @@ func TestANewDrawLosesNoCorrectionThatIsMadeWhileItAsks(t *testing.T) {
 
 // The second list gives the father's id to the son's house, and has no email address by which to tell.
 func TestNamesakesAreNotSwappedBetweenListsThatShareNoAddress(t *testing.T) {
-	bugtest.Expect(t, "journal/what-no-list-shows.md", "the swapped namesakes were taken")
 	p := electiontest.New(t, electiontest.Config{})
 	first, second := newOffice(t, offlineIdentity(p, 0)), newOffice(t, offlineIdentity(p, 1))
-	must(first.Import(list("3,Cy Diaz,son@example.org\n4,Cy Diaz,dad@example.org\n"), registrar.ImportOptions{}))
-	_, err := second.Import(listOf("id,name,address\n4,Cy Diaz,1 Son Street\n3,Cy Diaz,2 Dad Road\n"), registrar.ImportOptions{Slots: first.WriteSlots})
-	if err == nil {
-		t.Error("the swapped namesakes were taken")
+	must(first.Import(list("3,Cy Diaz,son@example.org\n4,Cy Diaz,dad@example.org\n5,Di Eze,di@example.org\n"), registrar.ImportOptions{}))
+	swapped, shown := listOf("id,name,address\n4,Cy Diaz,1 Son Street\n3,Cy Diaz,2 Dad Road\n5,Di Eze,3 Quay Street\n"), ""
+	options := registrar.ImportOptions{Slots: first.WriteSlots}
+	options.Show = func(d *registrar.Difference) { shown = fmt.Sprint(slices.Collect(d.Lines())) }
+	_, err := second.Import(swapped, options)
+	wantError(t, err, "--namesakes 2")
+	wantText(t, shown, `namesake "3"`, `namesake "4"`)
+
+	// With the postal addresses on both lists, only the swapped one is stopped.
+	right := listOf("id,name,address\n3,Cy Diaz,1 Son Street\n4,Cy Diaz,2 Dad Road\n5,Di Eze,3 Quay Street\n")
+	must(first.Import(right, registrar.ImportOptions{}))
+	_, err = second.Import(swapped, options)
+	wantError(t, err, "--namesakes 2")
+	must(second.Import(right, options))
+}
+
+// Ann Lee has married and moved, and the membership system has her twice.
+func TestOnePersonInTwoRowsHasOneVote(t *testing.T) {
+	bugtest.Expect(t, "journal/what-no-list-shows.md", "one person has two slots")
+	o, _ := offline(t)
+	if _, err := o.Import(list("1,Ann Lee,ann@example.org\n2,Ann Shaw,shaw@example.com\n"), registrar.ImportOptions{}); err == nil {
+		t.Error("one person has two slots")
 	}
 }

@@ -142,7 +142,7 @@ func TestARebuiltFolderKeepsAVotersClass(t *testing.T) {
 	p.relist(annInB)
 	rebuilt := newOffice(t, p.first.id)
 	must(rebuilt.Import(listOf(annInB), confirmed(p.first.slotFile())))
-	if must(rebuilt.SlotsDigest()) != must(p.first.SlotsDigest()) {
+	if must(rebuilt.Order().Digest()) != must(p.first.Order().Digest()) {
 		t.Errorf("the rebuilt folder has the slots %s", rebuilt.slotFile())
 	}
 }

@@ -1,6 +1,7 @@
 package registrar
 
 import (
+	"cmp"
 	"slices"
 
 	"hustings/internal/party/registrar/members"
@@ -9,16 +10,23 @@ import (
 
 // A nameCheck compares a member with the marks that a slot file has for their slot.
 type nameCheck struct {
-	row   members.Row
-	marks members.Marks
+	row members.Row
+	// index is the member's in the list. isNew says that the book lacks these details.
+	index       int
+	isNew       bool
+	marks       members.Marks
+	postalMarks string
 	// earlier holds the persons at the other slots of the same id.
 	earlier []members.Person
 	differs bool
+	// name is the mark of the member's name if nothing else ties their addresses to the slot, and otherwise 0.
+	name uint64
 }
 
 // checkName queues such a check, since hashing the names of millions needs all cores.
-func (c *comparison) checkName(row members.Row, own filing, filings []filing) {
-	check := nameCheck{row: row, marks: own.marks}
+func (c *comparison) checkName(check nameCheck, own filing, filings []filing) {
+	check.marks = own.marks
+	check.postalMarks = own.postalMarks
 	for _, f := range filings {
 		if f.slot != own.slot {
 			check.earlier = append(check.earlier, f.marks.Person())
@@ -37,6 +45,9 @@ func (c *comparison) runNameChecks() {
 			check := &c.nameChecks[i]
 			m := check.row.Member()
 			check.differs = !m.Fits(salt, check.marks) || c.file.isNamesake(m, salt, check)
+			if !check.differs && check.sharesNoAddress(m, salt) {
+				check.name = check.marks[0]
+			}
 		}
 	})
 	for _, check := range c.nameChecks {
@@ -44,8 +55,38 @@ func (c *comparison) runNameChecks() {
 			c.Differ++
 			c.note(lineDiffers, check.row, "")
 		}
+		if check.name != 0 {
+			c.unmatched = append(c.unmatched, unmatched{check.name, int32(check.index), check.isNew})
+		}
 	}
 	c.nameChecks = c.nameChecks[:0]
+}
+
+// sharesNoAddress reports whether a member has addresses, and the slot file has none of them for the slot.
+func (check *nameCheck) sharesNoAddress(m members.Member, salt []byte) bool {
+	postal, _ := members.ParseMarks(check.postalMarks) // A damaged mark matches nobody.
+	persons := slices.Collect(m.Persons(salt))
+	return len(persons) > 0 && !slices.Contains(persons, check.marks.Person()) && !slices.Contains(persons, postal.Person())
+}
+
+// unmatched is a member whom only their name ties to their slot.
+type unmatched struct {
+	name  uint64
+	index int32
+	isNew bool
+}
+
+// findNamesakes puts to a person, once, the members whose ids the two lists could have swapped with no sign of it.
+func (c *comparison) findNamesakes() {
+	slices.SortFunc(c.unmatched, func(a, b unmatched) int { return cmp.Compare(a.name, b.name) })
+	c.isNamesake = make([]bool, c.list.Len())
+	for i, m := range c.unmatched {
+		isShared := i > 0 && c.unmatched[i-1].name == m.name || i+1 < len(c.unmatched) && c.unmatched[i+1].name == m.name
+		if isShared && m.isNew {
+			c.isNamesake[m.index] = true
+			c.Namesakes++
+		}
+	}
 }
 
 // isNamesake reports whether a member has the name and address of another id's slot, and not those in the marks of their own.

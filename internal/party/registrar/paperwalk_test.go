@@ -8,20 +8,24 @@ import (
 	"maps"
 	"math/rand/v2"
 	"net/url"
+	"reflect"
 	"regexp"
 	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
 
+	"hustings/audit"
+	"hustings/internal/party/mixer"
 	"hustings/internal/party/registrar/paper"
+	"hustings/internal/protocol/count"
 	"hustings/internal/protocol/election"
 )
 
 var paperSeeds = flag.Int("paper-seeds", 6, "the number of seeds that TestEveryPaperIsCountedOnce tries")
 
 // TestEveryPaperIsCountedOnce takes clerks' and signers' steps at random, with old files, repeated forms, slips, kills and late envelopes.
-// Whenever papers are published, they are one for each member with a good envelope. If none are, doing as the refusals say publishes them.
+// Whenever papers are published, they are one for each member with a good envelope, and the verified result has their votes. If none are, doing as the refusals say publishes them.
 func TestEveryPaperIsCountedOnce(t *testing.T) {
 	t.Parallel()
 	for seed := range *paperSeeds {
@@ -361,6 +365,18 @@ func (w *countingRoom) fault(piles []election.Pile) error {
 func (w *countingRoom) checkCount() {
 	if err := w.fault(w.Cluster().Await(1, election.KindPapers)[0].(*election.Papers).Piles); err != nil {
 		w.t.Fatalf("in the published papers, %v", err)
+	}
+	for i := range w.Mixers {
+		w.Cluster().StartNode(election.Party{Role: election.Mixer, Index: i}, mixer.Run)
+	}
+	report := must(audit.Verify(w.t.Context(), w.URL(election.Board, 0), audit.Options{Follow: true, AllowInsecure: true}))
+	got := report.Result.Contests[0].Paper
+	want := count.SetResult{Papers: len(w.votes), Votes: make([]int64, 4)}
+	for _, vote := range w.votes {
+		want.Votes[vote-1]++
+	}
+	if len(w.votes) > 0 && !reflect.DeepEqual(got.Attested, want) || report.Result.OnPaper != len(w.opened) {
+		w.t.Errorf("the verified result has %+v of %d envelopes, and the room %+v of %d", got, report.Result.OnPaper, want, len(w.opened))
 	}
 	w.t.Logf("%d envelopes gave %d papers", len(w.arrived), len(w.votes))
 }

@@ -2,6 +2,9 @@ package registrar_test
 
 import (
 	"context"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -14,6 +17,7 @@ import (
 	"hustings/internal/party/registrar/attend"
 	"hustings/internal/party/registrar/codepage"
 	"hustings/internal/party/registrar/letter"
+	"hustings/internal/party/registrar/mailer"
 	"hustings/internal/party/registrar/smtptest"
 	"hustings/internal/protocol/election"
 	"hustings/internal/testkit/votertest"
@@ -186,4 +190,20 @@ func TestAMemberWhoHasReservedCanBeSentTheSameCode(t *testing.T) {
 	if got := p.first.printed(only("m0")); !slices.Equal(got, []election.Code{p.first.code("m0")}) {
 		t.Errorf("the letter holds %v", got)
 	}
+}
+
+func TestTheFormTellsOfAWrongMailPasswordAndGivesTheContact(t *testing.T) {
+	o := newPoll(t, numbered(0, 1)).first
+	relay := smtptest.Start(t, smtptest.Options{User: "desk", Password: "right"})
+	mail := must(mailer.New(mailer.Config{URLs: []string{relay.URL}, Password: "wrong", NoTLS: true, From: "vote@example.org"}))
+	page := must(codepage.New(o.id.Election, election.CodePage{Address: "https://codes.example.org"}))
+	o.attend(attend.Config{Page: page, Mail: mail, Letter: letter.Options{Contact: "Ring <0131>"}})
+	for deadline := time.Now().Add(time.Minute); !strings.Contains(fmt.Sprint(page.Health()), "cannot log in"); time.Sleep(10 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("the page's health is %v", page.Health())
+		}
+	}
+	shown := httptest.NewRecorder()
+	page.ServeHTTP(shown, httptest.NewRequestWithContext(t.Context(), http.MethodGet, "/", nil))
+	wantText(t, shown.Body.String(), "Ring &lt;0131&gt;")
 }

@@ -1,30 +1,23 @@
 package registrar
 
 import (
-	"bufio"
 	"bytes"
 	"crypto/sha256"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
-	"maps"
 	"os"
-	"slices"
 	"strconv"
 	"strings"
 
 	"hustings/internal/party/registrar/members"
-	"hustings/internal/party/registrar/store"
 	"hustings/internal/protocol/election"
-	"hustings/internal/util/parallel"
-	"hustings/internal/util/spill"
 )
 
 // A SlotFile writes out a slot file, which may be larger than the memory. That has a heading, which ends in the number of slots that
 // its writer has published and the name of their draw, and then a line for each slot: the member's id, their class if the election has classes,
 // their marks, and hasLeft if the writer has struck the slot or means to, with tabs between them. Version 3 lacks the last, and earlier ones the marks too.
-// In a registrar's own backup, a member who has both kinds of address has a fifth field, with their postal marks.
+// A member who has both kinds of address has a fifth field, with their postal marks.
 // It lets nobody vote, but with the board it shows who has claimed.
 type SlotFile func(io.Writer) error
 
@@ -106,118 +99,6 @@ func AsPublished(file []byte) []byte {
 // MaxSlotsSize is more than the size of any slot file of an election, with the longest ids and classes, even when it is sealed.
 func MaxSlotsSize(m *election.Manifest) int64 { return 512 * int64(m.MaxSlots()+1) }
 
-// WriteSlots is the book's SlotFile, for the other registrars.
-func (b *Book) WriteSlots(w io.Writer) error { return b.writeSlots(w, false) }
-
-// WritePublishedSlots is WriteSlots for this registrar's backup. It lacks the slots that may yet be drawn again.
-func (b *Book) WritePublishedSlots(w io.Writer) error { return b.writeSlots(w, true) }
-
-func (b *Book) writeSlots(w io.Writer, isBackup bool) error {
-	facts, err := b.facts()
-	if err != nil {
-		return err
-	}
-	slots := facts.Size
-	if isBackup {
-		slots = min(slots, facts.Owned)
-	}
-	draw, err := b.drawOf(slots)
-	if err != nil {
-		return err
-	}
-	leavers, err := b.leavers()
-	if err != nil {
-		return err
-	}
-	out := bufio.NewWriterSize(w, 1<<20)
-	fmt.Fprintf(out, "%s %d", b.slotsHeading(), facts.Owned)
-	if draw != (election.Draw{}) {
-		fmt.Fprintf(out, " %x", draw)
-	}
-	fmt.Fprintln(out)
-	err = b.writeBySlot(out, slots, func(e store.Entry) string {
-		line := e.ID() + "\t" + b.slotClass(e.Row) + "\t" + b.marksOf(e.Row).String() + "\t"
-		if leavers[e.Slot] {
-			line += hasLeft
-		}
-		if isBackup {
-			line += "\t" + b.postalMarksOf(e.Row)
-		}
-		return strings.TrimRight(line, "\t") + "\n"
-	})
-	if err != nil {
-		return err
-	}
-	return out.Flush()
-}
-
-// leavers returns the slots that are struck, or that this registrar means to strike, by the last reading of the board.
-func (b *Book) leavers() (map[int]bool, error) {
-	v := b.view()
-	slots := maps.Clone(v.Struck)
-	for slot := range v.Removals {
-		if slots[slot] {
-			continue
-		}
-		history, err := b.eventsOf(slot)
-		if err != nil {
-			return nil, err
-		}
-		slots[slot] = v.isStriking(slot, sumUp(history)) && !v.claimed(slot)
-	}
-	duties, err := b.db.Duties()
-	for _, d := range duties {
-		if d.Version == 0 && !v.claimed(d.Slot) {
-			slots[d.Slot] = true
-		}
-	}
-	return slots, err
-}
-
-// writeBySlot writes a text for each of the book's first slots, in their order. It calls describe on all cores.
-func (b *Book) writeBySlot(w io.Writer, slots int, describe func(store.Entry) string) error {
-	const slotSize = 4
-	records := spill.NewSorter(b.dir)
-	defer records.Drop()
-	var record []byte
-	add := func(batch []store.Entry) error {
-		batch = slices.DeleteFunc(batch, func(e store.Entry) bool { return e.Slot >= slots })
-		texts := make([]string, len(batch))
-		parallel.Do(len(batch), 1<<9, func(lo, hi int) {
-			for i := lo; i < hi; i++ {
-				texts[i] = describe(batch[i])
-			}
-		})
-		for i, e := range batch {
-			record = binary.BigEndian.AppendUint32(record[:0], uint32(e.Slot))
-			record = append(record, texts[i]...)
-			if err := records.Add(record); err != nil {
-				return err
-			}
-		}
-		return nil
-	}
-	before, errBefore := b.drawOf(slots)
-	superseded, err := b.db.Superseded()
-	if err := errors.Join(errBefore, err); err != nil {
-		return err
-	}
-	if err := errors.Join(add(superseded), b.db.MembersInBatches(add)); err != nil {
-		return err
-	}
-	after, err := b.drawOf(slots)
-	if err != nil {
-		return err
-	}
-	if records.Len() != slots || after != before {
-		return errors.New("a list was imported while the slots were read: try again")
-	}
-	return records.Each(func(record []byte) error {
-		_, err := w.Write(record[slotSize:])
-		return err
-	})
-}
-
 // Contradicts reports whether a slot file gives any of the book's slots to another member.
 func (b *Book) Contradicts(file SlotFile) (differs bool, err error) {
 	if b.db == nil {
@@ -236,24 +117,6 @@ func (b *Book) Contradicts(file SlotFile) (differs bool, err error) {
 		return nil
 	})
 	return differs, err
-}
-
-// SlotsDigest is the same at two registrars who give every member the same slot and class.
-// It leaves out the classes that the last reading of the board found disputed.
-func (b *Book) SlotsDigest() (election.Hash, error) {
-	facts, err := b.facts()
-	if err != nil {
-		return election.Hash{}, err
-	}
-	sum, disputed := sha256.New(), b.view().Disputed
-	err = b.writeBySlot(sum, facts.Size, func(e store.Entry) string {
-		key, class := members.KeyOf(e.ID()), b.slotClass(e.Row)
-		if disputed[e.Slot] {
-			class = ""
-		}
-		return string(key[:]) + class + "\n"
-	})
-	return election.Hash(sum.Sum(nil)), err
 }
 
 // ListDigest is the same for two slot files that have the same ids, classes and names in the slots which have not left.

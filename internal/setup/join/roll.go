@@ -21,7 +21,7 @@ import (
 //
 // A published slot cannot be taken back. So the first registrar publishes only while each other one shows the digest
 // of the same slots, and they publish only on its word that it has. Until then, any of them can begin again with another list.
-// A list that adds nobody is compared too, and the others store none of its strikes and names before that.
+// A list that adds nobody is compared too. No registrar stores a list's strikes and names before all have accepted them.
 func (j *joining) publishRoll(ctx context.Context, id *node.Identity) (err error) {
 	// The roll may yet be published by hand.
 	if err := j.progress.noteBackup(j.Backup); err != nil {
@@ -62,12 +62,15 @@ type rolling struct {
 	book *registrar.Book
 	// dropped says that the run has dropped slots that the digest at the set-up server may include.
 	dropped bool
+	// slots is the number that the book has with the list.
+	slots int
 }
 
-// importList asks before the list changes anything.
-func (r *rolling) importList(ctx context.Context, slots registrar.SlotFile) error {
-	o := registrar.ImportOptions{Slots: slots, MustCompare: r.id.Self.Index > 0}
+// importList asks before the list changes anything. agree may be nil.
+func (r *rolling) importList(ctx context.Context, slots registrar.SlotFile, agree func(registrar.Order) error) error {
+	o := registrar.ImportOptions{Slots: slots, MustCompare: r.id.Self.Index > 0, Agree: agree}
 	o.Approve = func(d *registrar.Difference) error {
+		r.slots = d.Slots
 		r.dropped = r.dropped || d.Redraws
 		if d.Redraws && r.id.Self.Index == 0 {
 			if published, err := r.published(ctx); err != nil {
@@ -94,7 +97,7 @@ func (r *rolling) published(ctx context.Context) ([]int, error) {
 
 // lead is the first registrar's part.
 func (r *rolling) lead(ctx context.Context) error {
-	if err := r.importList(ctx, r.Slots); err != nil {
+	if err := r.importList(ctx, r.Slots, func(order registrar.Order) error { return r.propose(ctx, order) }); err != nil {
 		return err
 	}
 	return r.offerRoll(ctx)
@@ -110,7 +113,7 @@ func (r *rolling) offerRoll(ctx context.Context) error {
 			return err
 		}
 	}
-	roll, err := r.ownRoll()
+	roll, err := r.offerOf(r.book.Order())
 	if err != nil {
 		return err
 	}
@@ -151,15 +154,15 @@ func (r *rolling) offerRoll(ctx context.Context) error {
 	return errors.Join(r.noteAgreement(roll.List, roll.List), r.client.ShowRoll(ctx, r.id, roll, true))
 }
 
-func (r *rolling) ownRoll() (roll setup.Offer, err error) {
-	roll.Slots, err = r.book.SlotsDigest()
+func (r *rolling) offerOf(order registrar.Order) (roll setup.Offer, err error) {
+	roll.Slots, err = order.Digest()
 	if err != nil {
 		return roll, err
 	}
-	roll.List, err = r.book.ListDigest(r.book.WriteSlots)
+	roll.List, err = r.book.ListDigest(order.Write)
 	// The others discard a file that has another digest.
 	roll.File = func(w io.Writer) error {
-		written, err := r.book.ListDigest(func(digest io.Writer) error { return r.book.WriteSlots(io.MultiWriter(w, digest)) })
+		written, err := r.book.ListDigest(func(digest io.Writer) error { return order.Write(io.MultiWriter(w, digest)) })
 		if err == nil && written != roll.List {
 			return errOutdatedOffer
 		}
@@ -170,6 +173,9 @@ func (r *rolling) ownRoll() (roll setup.Offer, err error) {
 
 // leadWithoutAdding ends the first registrar's part if every registrar has published all the slots.
 func (r *rolling) leadWithoutAdding(ctx context.Context, roll setup.Offer) error {
+	if roll.List == r.progress.OwnList && len(r.id.Election.Registrars) > 1 {
+		defer r.say("This list is unchanged since the registrars last agreed on it. If another now has a different one, its 'hustings join' waits until you run yours again.")
+	}
 	if r.mustCompare(ctx, roll) {
 		if err := r.client.AgreeOnList(ctx, r.id, roll); err != nil {
 			return err
@@ -190,8 +196,8 @@ func (r *rolling) noteAgreement(own, firsts election.Hash) error {
 }
 
 // compareWith imports the list with the first registrar's slot file, and so has a person confirm how they differ.
-func (r *rolling) compareWith(ctx context.Context, slots registrar.SlotFile) error {
-	if err := r.importList(ctx, slots); err != nil || slots == nil {
+func (r *rolling) compareWith(ctx context.Context, slots registrar.SlotFile, agree func(registrar.Order) error) error {
+	if err := r.importList(ctx, slots, agree); err != nil || slots == nil {
 		return err
 	}
 	own, errOwn := r.book.ListDigest(r.book.WriteSlots)
@@ -204,14 +210,14 @@ func (r *rolling) compareWith(ctx context.Context, slots registrar.SlotFile) err
 
 // follow is each other registrar's part.
 func (r *rolling) follow(ctx context.Context) error {
-	err := r.compareWith(ctx, r.Slots)
+	err := r.compareWith(ctx, r.Slots, nil)
 	if errors.Is(err, registrar.ErrNeedsComparison) {
 		err = r.awaitComparison(ctx)
 	}
 	needsSlots := errors.Is(err, registrar.ErrNeedsSlots)
 	if needsSlots && r.book.Owned() < r.book.Len() {
 		// The server no longer has the slot file that this book took, so its differences from the list are shown from the book.
-		if err := r.importList(ctx, r.book.WriteSlots); err != nil {
+		if err := r.importList(ctx, r.book.WriteSlots, nil); err != nil {
 			r.say("This list does not fit the slots that the first registrar sent before, so it must join again with the same members: %v", err)
 		}
 	}
@@ -256,11 +262,11 @@ func (r *rolling) awaitComparison(ctx context.Context) error {
 
 func (r *rolling) receiveSlots(ctx context.Context) (err error) {
 	for imported := false; !imported && err == nil; {
-		err = r.client.ReceiveSlots(ctx, r.id, func(slots registrar.SlotFile, count int) error {
+		err = r.client.ReceiveSlots(ctx, r.id, func(slots registrar.SlotFile, count int) (err error) {
 			// A file that adds nothing was sent twice for an earlier list.
-			imported = count > r.book.Owned()
-			if imported {
-				return r.compareWith(ctx, slots)
+			if count > r.book.Owned() {
+				imported, err = r.acceptSent(ctx, slots)
+				return err
 			}
 			if differs, err := r.book.Contradicts(slots); err != nil || !differs {
 				return err
@@ -283,7 +289,7 @@ func (r *rolling) awaitFirst(ctx context.Context) error {
 	case lengths[0] > r.book.Len(): // Even the slots of a wrong list must be taken, once they are published.
 		return setup.ErrOtherSlots
 	}
-	roll, err := r.ownRoll()
+	roll, err := r.offerOf(r.book.Order())
 	if err != nil {
 		return err
 	}
@@ -322,7 +328,7 @@ func (r *rolling) answer(ctx context.Context, roll setup.Offer, isSettled bool) 
 		compared = r.progress.FirstsList
 	}
 	if isSettled {
-		published, err = true, r.client.AnswerOnList(ctx, r.id, roll.List, compared)
+		published, err = r.client.AnswerOnList(ctx, r.id, roll.List, compared)
 	} else {
 		published, err = r.client.AnswerOnRoll(ctx, r.id, roll.Slots, roll.List, compared)
 	}
@@ -340,8 +346,8 @@ func (r *rolling) compareIfSent(ctx context.Context) (compared bool, err error) 
 		if err := errors.Join(errSent, err); err != nil || sent != present {
 			return true, err // An earlier list's file is of no more use.
 		}
-		compared = true
-		return true, r.compareWith(ctx, slots)
+		compared, err = r.acceptSent(ctx, slots)
+		return true, err
 	})
 	return compared, err
 }

@@ -1,0 +1,11 @@
+# An accepted snapshot mailed a stranger
+
+**Found by.** A tester of the registrar's office, a model.
+
+**How it showed.** Keys and roll went back together. `roll accept-copy` and `roll confirm` both passed, and a live code went to an address that had been corrected.
+
+**Cause.** For a snapshot, `accept-copy` forgot only the count of envelopes.
+
+**Fix.** It treats a snapshot as any other old copy, in every election.
+
+**Test.** `TestAnAcceptedSnapshotMustCatchUp`.
