@@ -69,9 +69,15 @@ func newOffice(t testing.TB, id *node.Identity) *office {
 	return o
 }
 
-// Import is the book's, in the test's context.
+// Import is the book's, in the test's context. It checks that a list is stored as it would be proposed.
 func (o *office) Import(list *members.List, options registrar.ImportOptions) (*registrar.Difference, error) {
-	return o.Book.Import(o.t.Context(), list, options)
+	var proposed bytes.Buffer
+	options.Agree = func(order registrar.Order) error { return order.Write(&proposed) }
+	d, err := o.Book.Import(o.t.Context(), list, options)
+	if err == nil && proposed.Len() > 0 && !bytes.Equal(proposed.Bytes(), o.slotFile()) {
+		o.t.Errorf("the slots were proposed as\n%s\nand stored as\n%s", &proposed, o.slotFile())
+	}
+	return d, err
 }
 
 // confirmed returns the options of a registrar who confirms every number.

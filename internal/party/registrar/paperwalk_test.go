@@ -371,7 +371,7 @@ func (w *countingRoom) checkCount() {
 	}
 	report := must(audit.Verify(w.t.Context(), w.URL(election.Board, 0), audit.Options{Follow: true, AllowInsecure: true}))
 	got := report.Result.Contests[0].Paper
-	want := count.SetResult{Papers: len(w.votes), Votes: make([]int64, 4)}
+	want := count.SetResult{Papers: len(w.votes), Votes: make([]int, 4)}
 	for _, vote := range w.votes {
 		want.Votes[vote-1]++
 	}
