@@ -104,6 +104,27 @@ func TestFollowingChecksEachStepAsItLandsAndOutlivesItsServer(t *testing.T) {
 	wantResult(t, <-f.report, p)
 }
 
+func TestAFollowerGoesWithAReplicaThatMoves(t *testing.T) {
+	t.Parallel()
+	p := openPoll(t, electiontest.Config{}, 2)
+	m := &mirror{files: p.Files()}
+	replica, key, url := election.Party{Role: election.Board}, p.Key(election.Board, 0).Signing(), serve(t, m).URL
+	book := addressbook.Network{Version: addressbook.NetworkVersion, Nodes: map[election.Party]addressbook.Address{replica: {Public: url}}}
+	book.Sign(replica, key)
+	m.publish(files{"network": book.Bytes()})
+	f := follow(t, url)
+	f.await(t, "the log (voting, 2 ballots)")
+
+	p.Close()
+	p.Finish()
+	moved, err := book.Move(p.Election, replica, key, addressbook.Address{Public: serve(t, p.Files()).URL}, time.Now())
+	if err != nil {
+		t.Fatal(err)
+	}
+	m.publish(files{"network": moved.Bytes()})
+	wantResult(t, <-f.report, p)
+}
+
 func TestAMirrorsAddressBookLeadsOnlyToAddressesThatAreSigned(t *testing.T) {
 	p := openPoll(t, electiontest.Config{}, 2)
 	p.Close()

@@ -48,6 +48,7 @@ type online struct {
 	// peers is every server that may have chunks, of which the first logCopies have the log.
 	peers     []remote.Peer
 	logCopies int
+	moves     *moves
 	*relay.Swarm
 }
 
@@ -88,23 +89,22 @@ func (r *online) Manifest(ctx context.Context, parse checker.ManifestParser) (*e
 }
 
 func (r *online) Open(ctx context.Context, e *election.Election) (*record.Log, chunk.Source) {
-	peers := slices.Clone(r.servers)
 	asking, stop := context.WithTimeout(ctx, bookWait)
 	defer stop()
 	network, err := download(asking, r.servers, "network", addressbook.MaxNetworkSize, bookRetries, addressbook.ParseNetwork)
 	if err != nil {
 		network = new(addressbook.Network) // A mirror has none.
 	}
-	guard := remote.Guard{Listed: signedURLs(e, network, election.Board)}
-	guard.Listed = append(guard.Listed, slices.DeleteFunc(signedURLs(e, network, election.Mixer), func(url string) bool { return url == "" })...)
+	client := r.clientFor(e, network)
+	r.moves = &moves{e: e, first: network}
+	var peers []remote.Peer
 	for _, named := range r.servers {
-		guard.Approved = append(guard.Approved, named.URL)
+		peers = append(peers, r.moves.following(named))
 	}
-	client := cmp.Or(r.client, newClient(guard))
 	add := func(role election.Role) {
 		for _, url := range signedURLs(e, network, role) {
 			if r.mayAsk(url) && !slices.ContainsFunc(peers, func(p remote.Peer) bool { return p.URL == url }) {
-				peers = append(peers, remote.Peer{URL: url, Client: client, Mixer: role == election.Mixer})
+				peers = append(peers, r.moves.following(remote.Peer{URL: url, Client: client, Mixer: role == election.Mixer}))
 			}
 		}
 	}
@@ -115,6 +115,27 @@ func (r *online) Open(ctx context.Context, e *election.Election) (*record.Log, c
 	add(election.Mixer)
 	r.peers, r.Swarm = peers, relay.NewSwarm(r.scratch, peers)
 	return log.Log, r
+}
+
+// clientFor returns the client for the parties in an address book.
+func (r *online) clientFor(e *election.Election, network *addressbook.Network) *http.Client {
+	guard := remote.Guard{Listed: signedURLs(e, network, election.Board)}
+	guard.Listed = append(guard.Listed, slices.DeleteFunc(signedURLs(e, network, election.Mixer), func(url string) bool { return url == "" })...)
+	for _, named := range r.servers {
+		guard.Approved = append(guard.Approved, named.URL)
+	}
+	return cmp.Or(r.client, newClient(guard))
+}
+
+func (r *online) Run(ctx context.Context) error {
+	var watching sync.WaitGroup
+	defer watching.Wait()
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	if r.follow {
+		watching.Go(func() { r.watchMoves(ctx) })
+	}
+	return r.Swarm.Run(ctx)
 }
 
 // signedURLs returns the public URL of each party of a role, or an empty one if the party has not signed it.

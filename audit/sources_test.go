@@ -77,3 +77,16 @@ func TestAFailedDownloadIsTriedElsewhereAndIsNoFailedCheck(t *testing.T) {
 		})
 	}
 }
+
+func TestAChunkThatTheServerSaysItLacksIsNotWaitedFor(t *testing.T) {
+	t.Parallel()
+	p := openPoll(t, electiontest.Config{}, 2)
+	before := p.Files()
+	p.Close()
+	p.Finish()
+	lacking := p.Files()
+	maps.DeleteFunc(lacking, func(path string, _ []byte) bool { return strings.HasPrefix(path, "chunk/") && before[path] == nil })
+	if r := verifyAt(t, serve(t, lacking).URL, audit.Options{}); r.Verdict != audit.Unfinished || !strings.Contains(r.Error, "says that it lacks") {
+		t.Errorf("the verdict is %s: %s", r.Verdict, r.Error)
+	}
+}

@@ -6,8 +6,6 @@
 
 **The cause.** The result had the size limit of a status report.
 
-**The fix.** The limit comes from the manifest, up to 500 MiB. If the contests could pass that, the page names `hustings verify` while it waits. A Meek contest of 1,000 candidates, at 23.5 MB, showed in 7 s.
+**The fix.** The limit comes from the manifest. A first fix stopped at 500 MiB, the longest text that a browser can hold. The page now cuts the answer into contests, and parses and hashes one at a time. Beyond 32 MiB it keeps only each further contest's winners, and draws its count when the reader asks.
 
-**Test.** "the page reads the result of the largest contest" in `web/board/signed.test.ts` checks the bound against a real count.
-
-**A limit.** Some twenty contests of that size together are more than the page can show.
+**Tests.** "the page reads the result of the largest contest" in `web/board/signed.test.ts` checks the bound against a real count, and was seen to fail with the old limit. `web/board/fuzz.test.ts` checks the reading in pieces.

@@ -46,12 +46,12 @@ in just that way 6 times under Go 1.26.8, and never under 1.27.3, which has the 
 
 ## What is left
 
-- `verify` gives up on a stalled server after 15 to 30 s, but waits 2 minutes for a chunk, even if the server says that it has
-  none. With `--follow` it waits for a checkpoint without end, by design.
+- `verify` gives up on a stalled server after 15 to 30 s, and on a stalled chunk after 2 minutes. A chunk that every server says it lacks
+  now takes 5 s (`TestAChunkThatTheServerSaysItLacksIsNotWaitedFor`). With `--follow` it waits for a checkpoint without end, by design.
 - A registrar may publish a roll of up to 10⁹ slots before the opening, and replicas and checkers keep 32 bytes for each. A roll
   that repeats one chunk is small on disk. This was seen in the code, and not tried.
-- Each unknown setting in an election file costs the TOML decoder a pass over the file: 200,000 of them take over 20 s.
-- Over 1 MiB of empty lines in a member CSV is refused as one long row.
+- 200,000 unknown settings in an election file took over 20 s, which has [since been fixed](unknown-settings.md).
+- Over 1 MiB of empty lines in a member CSV was refused as one long row, which has [since been fixed](member-list-formula-and-empty-lines.md).
 
 ## Targets
 

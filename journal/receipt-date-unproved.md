@@ -8,4 +8,4 @@
 
 **The fix.** The page and `hustings receipt` say that the date is not checked.
 
-**Test.** `web/test/check.test.ts` looks for that sentence.
+**Test.** `web/test/check.test.ts` looks for that sentence, and was seen to fail without it.

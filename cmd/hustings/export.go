@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
+	"os"
 	"path/filepath"
 	"strings"
 
@@ -57,6 +59,11 @@ func exportRecord(cmd *cobra.Command, source, dir string, allowInsecure bool) er
 	if err != nil {
 		return err
 	}
+	lock, err := durable.LockBare(dir)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
 	fresh, err := copyRecord(cmd, e, from, dir)
 	if err != nil {
 		return err
@@ -84,6 +91,11 @@ func exportVerified(cmd *cobra.Command, verified *audit.Report, dir string) erro
 		return err
 	}
 	guard := remote.Guard{Listed: verified.Servers, Approved: verified.Servers[:min(1, len(verified.Servers))]} // The user named the first.
+	lock, err := durable.LockBare(dir)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
 	if _, err := copyRecord(cmd, e, export.Source{Servers: remote.Servers(guard.Mirrored(), verified.Servers...), Reach: &checkpoint}, dir); err != nil {
 		return err
 	}
@@ -96,7 +108,7 @@ func exportVerified(cmd *cobra.Command, verified *audit.Report, dir string) erro
 	return writeIndex(cmd, dir, report)
 }
 
-// copyRecord reports false if an earlier run had made the whole copy, and was stopped before it wrote the index page.
+// copyRecord reports false if an earlier run had made the whole copy.
 func copyRecord(cmd *cobra.Command, e *election.Election, from export.Source, dir string) (fresh bool, err error) {
 	c, err := export.Write(cmd.Context(), e, from, dir)
 	if errors.Is(err, export.ErrCopied) {
@@ -111,6 +123,10 @@ func copyRecord(cmd *cobra.Command, e *election.Election, from export.Source, di
 func writeIndex(cmd *cobra.Command, dir string, report *audit.Report) error {
 	for _, caveat := range report.MixCaveats() {
 		fmt.Fprintln(cmd.ErrOrStderr(), "warning:", caveat)
+	}
+	// The page of an earlier run may hold times and risks that the nodes have since forgotten.
+	if _, err := os.Stat(filepath.Join(dir, record.IndexFile)); !errors.Is(err, fs.ErrNotExist) {
+		return err
 	}
 	return results.WriteIndex(dir, report)
 }

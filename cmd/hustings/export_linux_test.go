@@ -64,7 +64,8 @@ func TestAnExportThatIsKilledInItsCheckGoesOn(t *testing.T) {
 	w := unpack(t, 3)
 	export := "hustings export " + w.serve(func(*http.Request) string { return "plain" }) + " copy"
 	w.run("records", export)
-	w.refused("records", export, "is not empty")
+	w.run("records", "echo kept >>copy/index.html && "+export+" && grep -qx kept copy/index.html")
+	w.refused("records", "flock copy "+export, "in use by another process")
 	for _, unwritten := range []string{"copy/index.html", "copy/index.html copy/checkpoint"} {
 		w.run("records", "rm "+unwritten+" && touch copy/.tmp-1 && "+export+" && hustings verify copy && test -s copy/index.html")
 	}

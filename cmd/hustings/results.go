@@ -96,6 +96,8 @@ func askNodes(cmd *cobra.Command, source string, report *audit.Report) {
 	}
 	if err != nil {
 		warner(cmd)(fmt.Errorf("the time at which the poll closed is left out, and so may be a risk that the log lacks, since only the nodes can give those: %w", err))
+	} else if report.Closing.ClosedAt == 0 {
+		warner(cmd)(errors.New("the time at which the poll closed is left out, since the record holds no times, and no replica that answered saw the close"))
 	}
 }
 

@@ -1,9 +1,9 @@
 /** The result: its totals, and each contest with the reasons for its outcome. Every figure here is signed. */
-import { useLayoutEffect, useMemo } from "preact/hooks";
+import { useLayoutEffect, useMemo, useState } from "preact/hooks";
 import type { Board } from "../client/board.ts";
 import { at, sum } from "../protocol/lists.ts";
 import type { Election } from "../protocol/manifest.ts";
-import { margins, type Margin } from "../protocol/margin.ts";
+import { marginOf, type Margin } from "../protocol/margin.ts";
 import { isStv } from "../protocol/marks.ts";
 import { wasInLot, orderOfElection, voted, type Result } from "../protocol/result.ts";
 import { Bar, Busy, Disclosure, Fact, Icon, Notice } from "../ui/parts.tsx";
@@ -15,8 +15,9 @@ import type { ContestProps } from "./figures.ts";
 import { Panel } from "./panel.tsx";
 import { PaperNote } from "./paper.tsx";
 import { turnoutShare } from "./percent.ts";
+import type { Pieces } from "./pieces.ts";
 import { explainContest } from "./reasons.ts";
-import { largestResult, MAX_RESULT_SIZE, readResult } from "./signed.ts";
+import { readResult } from "./signed.ts";
 import { Stages } from "./stages.tsx";
 import { Totals } from "./totals.tsx";
 import { Finding, type Checking } from "./verify.tsx";
@@ -124,6 +125,42 @@ function ContestPanel({ election, margin, unfinished, ...props }: ContestProps &
   );
 }
 
+/** Of the contests that were too large to draw at once, it shows the winners, and one whole count at a time. */
+function Contests({ election, result, unabridged }: Pieces & { election: Election }) {
+  const { t } = useText();
+  const [opened, setOpened] = useState<number>();
+  const panels = useMemo(
+    () =>
+      election.manifest.contests.map((contest, i) => {
+        const isAbridged = unabridged.has(i) && i !== opened;
+        const own = (i === opened ? unabridged.get(i)?.() : undefined) ?? at(result.contests, i);
+        return {
+          contest,
+          result: own,
+          isAbridged,
+          margin: isAbridged ? undefined : marginOf(election, result, own, i),
+        };
+      }),
+    [result, opened],
+  );
+  return (
+    <>
+      {panels.map(({ isAbridged, ...props }, i) =>
+        isAbridged ? (
+          <Panel key={i} title={<Wording contest={props.contest} />}>
+            {props.contest.rule === "motion" ? <MotionOutcome {...props} /> : <Winners {...props} />}
+            <button class="button" onClick={() => setOpened(i)}>
+              {t("showCount")}
+            </button>
+          </Panel>
+        ) : (
+          <ContestPanel key={i} election={election} unfinished={unfinishedIn(election, result, i)} {...props} />
+        ),
+      )}
+    </>
+  );
+}
+
 function ClassTurnout({ election, result }: { election: Election; result: Result }) {
   const { t, locale } = useText();
   if (!election.manifest.classes) return null;
@@ -174,11 +211,11 @@ function MiddleLists({ ballots, checking: { news, start } }: { ballots: number; 
 export function ResultPanels({ board, checking }: { board: Board; checking: Checking }) {
   const { t, number } = useText();
   const { election } = board;
-  const { value: result } = useWatch(
+  const { value: pieces } = useWatch(
     (signal) => readResult(board, signal),
     () => undefined,
   );
-  const closest = useMemo(() => result && new Map(Object.entries(margins(election, result))), [result]);
+  const result = pieces?.result;
   if (result?.classes?.some(({ claims, ballots }) => ballots > claims)) {
     return (
       <Notice tone="bad" title={t("forgedTitle")}>
@@ -214,23 +251,10 @@ export function ResultPanels({ board, checking }: { board: Board; checking: Chec
             <ClassTurnout election={election} result={result} />
           </>
         ) : (
-          <>
-            <Busy label="replicasAsking" />
-            {largestResult(election.shapes) > MAX_RESULT_SIZE && <p class="muted">{t("resultHuge")}</p>}
-          </>
+          <Busy label="replicasAsking" />
         )}
       </Panel>
-      {result &&
-        election.manifest.contests.map((contest, i) => (
-          <ContestPanel
-            key={contest.id}
-            election={election}
-            contest={contest}
-            result={at(result.contests, i)}
-            margin={closest?.get(contest.id)}
-            unfinished={unfinishedIn(election, result, i)}
-          />
-        ))}
+      {pieces && <Contests election={election} {...pieces} />}
     </>
   );
 }

@@ -2,11 +2,13 @@
 import { formatTotals, formatUnits, VOTE } from "../checker/totals.ts";
 import type { Board } from "../client/board.ts";
 import { parseJson } from "../client/nodes.ts";
-import { equalBytes } from "../protocol/bytes.ts";
+import { send } from "../client/route.ts";
+import { equalBytes, join } from "../protocol/bytes.ts";
 import { parseEntry, type Entry } from "../protocol/entry.ts";
 import { at, generate } from "../protocol/lists.ts";
 import { isStv, type Shape } from "../protocol/marks.ts";
 import { resultDigest, type ContestResult, type Result, type Stage } from "../protocol/result.ts";
+import { readPieces, type Pieces } from "./pieces.ts";
 import { MAX_REPORT_SIZE } from "./status.ts";
 
 /** Each stage's totals, in units of 0.00001, with option 1 first. */
@@ -95,8 +97,8 @@ export function fromSignedNumbers(shapes: readonly Shape[], result: Result): Res
   return { ballots: count(result.ballots), blank: count(result.blank), spoiled: count(result.spoiled), contests };
 }
 
-/** A browser cannot hold a text that is much longer. */
-export const MAX_RESULT_SIZE = 500 * 2 ** 20;
+/** The page draws contests at once until their text passes this size, and the others when the reader asks. */
+const DRAWN_AT_ONCE = 32 * 2 ** 20;
 
 /** Returns a number of bytes that the result of some contests cannot pass. Each stage has a total for every option. */
 export function largestResult(shapes: readonly Shape[]): number {
@@ -108,17 +110,31 @@ export function largestResult(shapes: readonly Shape[]): number {
   }, MAX_REPORT_SIZE);
 }
 
+function readVersion1(shapes: readonly Shape[], parts: Uint8Array[]): Pieces {
+  const result = fromSignedNumbers(shapes, parseJson(join(parts)) as Result);
+  return { result, unabridged: new Map(), digest: resultDigest(result) };
+}
+
 /** Returns the result whose digest is in the log's result entry. */
-export async function readResult(board: Board, signal: AbortSignal): Promise<Result> {
+export async function readResult(board: Board, signal: AbortSignal): Promise<Pieces> {
   const { election } = board;
   const resultEntry = (all: Uint8Array[]) => parseEntry(election, at(all, 0)) as Entry<"result">;
   const signed = await board.entries(["result"], resultEntry, signal);
-  function read(body: Uint8Array) {
-    const given = parseJson(body) as Result;
-    const result = election.rules.resultForm === 1 ? fromSignedNumbers(election.shapes, given) : given;
-    if ((result.version ?? 1) !== election.rules.resultForm) throw new RangeError("a result of another version");
-    if (!equalBytes(resultDigest(result), signed.count)) throw new RangeError("not the result that was signed");
-    return result;
+  const { resultForm } = election.rules;
+  function read(parts: Uint8Array[]) {
+    const pieces = resultForm === 1 ? readVersion1(election.shapes, parts) : readPieces(parts, DRAWN_AT_ONCE);
+    if ((pieces.result.version ?? 1) !== resultForm) throw new RangeError("a result of another version");
+    if (!equalBytes(pieces.digest, signed.count)) throw new RangeError("not the result that was signed");
+    return pieces;
   }
-  return board.get("/result", Math.min(largestResult(election.shapes), MAX_RESULT_SIZE), read, signal);
+  // The parts of a success go round `get`, which would join them.
+  let pieces: Pieces | undefined;
+  const inParts: typeof send = async (request, life) => {
+    const answer = await send(request, life);
+    if (answer.status !== 200 || !answer.parts) return answer;
+    pieces ??= read(answer.parts);
+    return { ...answer, parts: [] };
+  };
+  const taken = (body: Uint8Array) => pieces ?? read([body]);
+  return board.get("/result", largestResult(election.shapes), taken, signal, "board", inParts);
 }

@@ -86,7 +86,10 @@ export async function readStatus(board: Board, signal: AbortSignal): Promise<Sta
     ];
     const texts = [...mixers.map(({ stage }) => stage), ...(waiting_for ?? []).map(({ party }) => party)];
     const sound = numbers.every(Number.isSafeInteger) && texts.every((text) => typeof text === "string");
-    if (!status.joined || !sound || !Array.isArray(outage) || !PHASES.includes(status.phase))
+    const drawable = mixers.every(
+      ({ rejected = [], progress = 0 }) => Array.isArray(rejected) && Number.isFinite(progress),
+    );
+    if (!status.joined || !sound || !drawable || !Array.isArray(outage) || !PHASES.includes(status.phase))
       throw new RangeError("no status to show");
     if (!outage.includes("board") && (status.leader !== 0 || status.phase === "final")) return status;
     cutOff = status;

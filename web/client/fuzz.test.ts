@@ -2,7 +2,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { verifyAddresses, type AddressBook } from "../protocol/addresses.ts";
-import { fromUtf8, hex, utf8 } from "../protocol/bytes.ts";
+import { fromUtf8, hex, join, uint, utf8 } from "../protocol/bytes.ts";
 import { verifyReceipt } from "../protocol/checkpoint.ts";
 import { SpellingError } from "../protocol/code.ts";
 import { at } from "../protocol/lists.ts";
@@ -12,6 +12,8 @@ import { mutations, readVectors, verdict, type LogVectors } from "../protocol/te
 import { parseCheckCode, spellCheckCode } from "./check.ts";
 import { publicFragment, readIdentity, readLink, readUrl } from "./link.ts";
 import { isAsSaved } from "./receipt.ts";
+import { parseRecoveryCode, recoveryCode } from "./secret.ts";
+import { readStart } from "./start.ts";
 
 const log = readVectors("v2/log") as LogVectors;
 const election = loadElection(utf8(log.manifest));
@@ -81,5 +83,32 @@ test("fuzz: a changed address book is refused, or gives the same addresses", () 
       // The page takes any error here as a refusal.
     }
     assert.deepEqual(found, want);
+  }
+});
+
+test("fuzz: a changed recovery code is the same code, or none", () => {
+  const secret = Uint8Array.from({ length: 18 }, (_, i) => 11 * i);
+  const text = recoveryCode(election, secret);
+  assert.deepEqual(parseRecoveryCode(election, text), secret);
+  for (const [bytes] of mutations([utf8(text)], 300)) {
+    try {
+      assert.deepEqual(parseRecoveryCode(election, fromUtf8(bytes)), secret);
+    } catch (error) {
+      if (!(error instanceof SpellingError)) throw error;
+    }
+  }
+});
+
+test("fuzz: a changed start is refused, or is cut where its lengths say", async (t) => {
+  const framed = (parts: (Uint8Array | undefined)[]) =>
+    join(parts.flatMap((part = utf8("")) => [uint(4, part.length), part]));
+  let body = framed(["manifest", "", "keys", "poll", '{"0":3}'].map(utf8));
+  const server = t.mock.method(globalThis, "fetch", () => Promise.resolve(new Response(body.slice())));
+  const read = () => readStart("https://front.example", {}, new AbortController().signal).catch(() => undefined);
+  assert.deepEqual((await read())?.fewBallots, { 0: 3 });
+  for ([body] of mutations([body], 300)) {
+    const start = await read();
+    if (start) assert.ok(hex(body).startsWith(hex(framed([start.manifest, start.network, start.keys, start.poll]))));
+    server.mock.resetCalls();
   }
 });

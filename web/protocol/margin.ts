@@ -145,12 +145,21 @@ function marginAmong(contest: ContestResult, electorate: readonly Voters[]): Mar
  * A published result of version 1 lacks the turnout, and so has none.
  */
 export function margins(election: Pick<Election, "classes">, result: Result): Record<string, Margin> {
-  const { classes: turnout = [], contests } = result;
-  const found = contests.flatMap((contest, index) => {
-    const classes = turnout.map((each, i) => ({ ...at(election.classes, i), ...each }));
-    const electorate = classes.filter((each) => each.contests.includes(index));
-    const margin = electorate.length > 0 && marginAmong(contest, electorate);
+  const found = result.contests.flatMap((contest, index) => {
+    const margin = marginOf(election, result, contest, index);
     return margin ? [[contest.id, margin] as const] : [];
   });
   return Object.fromEntries(found);
+}
+
+/** Returns the margin of the contest at an index, if it has one. */
+export function marginOf(
+  election: Pick<Election, "classes">,
+  { classes: turnout = [] }: Result,
+  contest: ContestResult,
+  index: number,
+): Margin | undefined {
+  const classes = turnout.map((each, i) => ({ ...at(election.classes, i), ...each }));
+  const electorate = classes.filter((each) => each.contests.includes(index));
+  return electorate.length > 0 ? marginAmong(contest, electorate) : undefined;
 }

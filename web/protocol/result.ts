@@ -129,9 +129,11 @@ export function orderOfElection({ rule, stages, winners }: ContestResult): numbe
   });
 }
 
+export const DIGEST_LABEL = "hustings/v2/result";
+
 /** Returns the digest that a result entry holds. From version 2 on it covers every field, in the order of the object's keys. */
 export function resultDigest(result: Result): Uint8Array {
-  if (result.version) return sha256(utf8(`hustings/v2/result${JSON.stringify(result)}`));
+  if (result.version) return sha256(utf8(DIGEST_LABEL + JSON.stringify(result)));
   const { ballots, blank, spoiled, contests } = result;
   const units = (stage: Stage) => Object.values(stage.votes).map((total) => Number(total.replace(".", "")));
   const numbers = [ballots, blank, spoiled, contests.length].concat(

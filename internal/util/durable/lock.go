@@ -28,6 +28,23 @@ func LockJob(dir, job string) (io.Closer, error) {
 	return lock(dir, lockFile+"-"+job, (*flock.Flock).TryLock)
 }
 
+// LockBare is Lock for a public folder that may hold no further file. It keeps nobody out
+// where a folder itself cannot be locked, as on Windows or NFS, so nothing may depend on it.
+func LockBare(dir string) (io.Closer, error) {
+	if err := MkdirAll(dir, 0o755); err != nil {
+		return nil, err
+	}
+	lock := flock.New(dir, flock.SetFlag(os.O_RDONLY))
+	if ok, err := lock.TryLock(); !ok && err == nil {
+		return nil, inUse(dir)
+	}
+	return lock, nil
+}
+
+func inUse(dir string) error {
+	return fmt.Errorf("the folder %s %w: stop that one, or wait for it to end", dir, ErrLocked)
+}
+
 // ForgetJob removes the file of a job that has been closed, and that can never run again.
 func ForgetJob(dir, job string) error { return os.Remove(filepath.Join(dir, lockFile+"-"+job)) }
 
@@ -43,7 +60,7 @@ func lock(dir, name string, try func(*flock.Flock) (bool, error)) (io.Closer, er
 	if ok, err := try(lock); err != nil {
 		return nil, fmt.Errorf("lock %s: %w", dir, err)
 	} else if !ok {
-		return nil, fmt.Errorf("the folder %s %w: stop that one, or wait for it to end", dir, ErrLocked)
+		return nil, inUse(dir)
 	}
 	if err := Settle(dir); err != nil {
 		return nil, errors.Join(err, lock.Close())

@@ -210,8 +210,7 @@ export const de: BoardMessages = {
   stageInOrder: "Es wurde nicht gelost. Die Auszählung folgt der Reihenfolge in der Liste dieser Wahl.",
   tooManyTies:
     "So viele lagen gleichauf, dass nicht jede Auflösung der Gleichstände geprüft werden konnte. Als gewählt gilt nur, wer sicher gewinnt. Als gleichauf gelten alle, deren Sieg sich nicht ausschließen ließ.",
-  resultHuge:
-    "Dieses Ergebnis kann für einen Browser zu groß sein. Falls es nicht erscheint, zeigt es der Befehl „hustings verify“.",
+  showCount: "Ganze Auszählung anzeigen",
   limitElected: "Gewählte aus „{tag}“: {n}.",
   limitWaived: "Aus „{tag}“ konnten zu wenige gewählt werden. Reservierte Sitze, die für andere geöffnet wurden: {n}.",
   limitsDecided: "Die Vorgaben für die Sitze haben das Ergebnis geändert. Ohne sie hätten gewonnen: {names}.",

@@ -196,8 +196,7 @@ export const en = {
   stageInOrder: "No lot was drawn, and the count takes them in the order of the election’s own list.",
   tooManyTies:
     "So many candidates were level that not every way of settling their ties could be tried. Only those who are certain to win are declared, and the tied are all who could not be ruled out.",
-  resultHuge:
-    "This result may be too large for a browser. If it does not appear, the command “hustings verify” shows it.",
+  showCount: "Show the whole count",
   limitElected: "Winners from “{tag}”: {n}.",
   limitWaived: "Too few candidates from “{tag}” could be elected. Reserved seats that were opened to others: {n}.",
   limitsDecided: "The limits changed the result. Without them, the winners would have been {names}.",

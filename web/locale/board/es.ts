@@ -203,8 +203,7 @@ export const es: BoardMessages = {
   stageInOrder: "No hubo sorteo, y el recuento sigue el orden de la lista de la elección.",
   tooManyTies:
     "Había tantos empates que no se pudieron probar todas las formas de resolverlos. Solo se proclama a quienes ganan con certeza, y figuran en el empate todos los que no se pudieron descartar.",
-  resultHuge:
-    "Este resultado puede ser demasiado grande para un navegador. Si no aparece, lo muestra el comando «hustings verify».",
+  showCount: "Mostrar el recuento completo",
   limitElected: "Con puesto de «{tag}»: {n}.",
   limitWaived: "No había bastantes candidaturas elegibles de «{tag}». Puestos reservados que se abrieron a otras: {n}.",
   limitsDecided: "Los límites cambiaron el resultado. Sin ellos habrían ganado: {names}.",

@@ -209,8 +209,7 @@ export const fr: BoardMessages = {
   stageInOrder: "Il n’y a pas eu de tirage au sort, et le dépouillement suit l’ordre de la liste de l’élection.",
   tooManyTies:
     "Les égalités étaient trop nombreuses pour essayer toutes les façons de les départager. Seules les victoires certaines sont proclamées, et l’égalité réunit tous ceux qui n’ont pas pu être écartés.",
-  resultHuge:
-    "Ce résultat peut être trop volumineux pour un navigateur. S’il ne s’affiche pas, la commande « hustings verify » le montre.",
+  showCount: "Afficher tout le dépouillement",
   limitElected: "Élus de « {tag} » : {n}.",
   limitWaived:
     "Trop peu de candidats de « {tag} » pouvaient être élus. Sièges réservés qui ont été ouverts à d’autres : {n}.",

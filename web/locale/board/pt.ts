@@ -202,8 +202,7 @@ export const pt: BoardMessages = {
   stageInOrder: "Não houve sorteio, e a apuração segue a ordem da lista da eleição.",
   tooManyTies:
     "Havia tantos empates que não foi possível testar todas as formas de resolvê-los. Só são declaradas as vitórias certas, e o empate inclui todos os que não puderam ser descartados.",
-  resultHuge:
-    "Este resultado pode ser grande demais para um navegador. Se não aparecer, o comando “hustings verify” o mostra.",
+  showCount: "Mostrar a contagem completa",
   limitElected: "Eleitos de “{tag}”: {n}.",
   limitWaived:
     "Não havia candidatos elegíveis suficientes de “{tag}”. Vagas reservadas que foram abertas a outros: {n}.",

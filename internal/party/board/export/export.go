@@ -23,6 +23,7 @@ import (
 	"hustings/internal/transport/remote"
 	"hustings/internal/util/durable"
 	"hustings/internal/util/parallel"
+	"hustings/internal/util/wait"
 )
 
 const (
@@ -48,7 +49,7 @@ type Source struct {
 	Reach *record.Checkpoint
 }
 
-// ErrCopied says that a folder holds a whole copy of the election's record, which has no index page.
+// ErrCopied says that a folder holds a whole copy of the election's record.
 var ErrCopied = errors.New("it already holds a copy of this election's record")
 
 // Write puts the record, as far as its latest checkpoint, into the folder dir, as static
@@ -105,8 +106,8 @@ type exporter struct {
 
 // resume returns nil if an export of e can go on in a folder, and deletes the temporary files that a kill left there.
 func resume(e *election.Election, dir string, held []os.DirEntry) error {
-	if !unfinished(e, dir, held) {
-		return fmt.Errorf("%s is not empty, and holds no unfinished export of this election", dir)
+	if !isExport(e, dir, held) {
+		return fmt.Errorf("%s is not empty, and holds no export of this election", dir)
 	}
 	var errs []error
 	for _, file := range held {
@@ -120,13 +121,13 @@ func resume(e *election.Election, dir string, held []os.DirEntry) error {
 	return fmt.Errorf("%s is not empty: %w", dir, ErrCopied)
 }
 
-// unfinished reports whether a folder holds only what an interrupted export of e leaves.
+// isExport reports whether a folder holds only what an export of e leaves.
 // A replica's data folder has other files too.
-func unfinished(e *election.Election, dir string, held []os.DirEntry) bool {
+func isExport(e *election.Election, dir string, held []os.DirEntry) bool {
 	manifest, err := durable.ReadFile(filepath.Join(dir, record.ManifestFile), election.MaxManifestSize)
 	cutShort := len(held) == 1 && bytes.HasPrefix(e.Bytes, manifest) // It is written first, and a full disk can end that.
 	return err == nil && (cutShort || bytes.Equal(manifest, e.Bytes)) && !slices.ContainsFunc(held, func(file os.DirEntry) bool {
-		return !slices.Contains([]string{record.ManifestFile, record.CheckpointFile, "tile", "chunk"}, file.Name()) && !durable.IsTemp(file.Name())
+		return !slices.Contains([]string{record.ManifestFile, record.CheckpointFile, record.IndexFile, "tile", "chunk"}, file.Name()) && !durable.IsTemp(file.Name())
 	})
 }
 
@@ -146,7 +147,7 @@ func (x *exporter) dropOtherTiles(size int64) error {
 
 func (x *exporter) copyLog(ctx context.Context, reuse bool) (c record.Checkpoint, err error) {
 	if len(x.from.Servers) == 0 {
-		c, err = x.readFolder(ctx)
+		c, err = x.awaitFolder(ctx)
 	} else {
 		c, err = x.readServers(ctx, reuse)
 	}
@@ -172,9 +173,22 @@ func (x *exporter) readServers(ctx context.Context, reuse bool) (record.Checkpoi
 	return c, log.Read(ctx, c, 0, func(_ int64, entries [][]byte) error { return x.add(entries) })
 }
 
-func (x *exporter) readFolder(ctx context.Context) (record.Checkpoint, error) {
+// errUnsaved says that a data folder's log has the result, and its checkpoint does not.
+var errUnsaved = errors.New("this data folder has the result, but not yet the checkpoint that proves it: start its replica, or export from another")
+
+// awaitFolder gives a running replica time to save the checkpoint of the result.
+func (x *exporter) awaitFolder(ctx context.Context) (record.Checkpoint, error) {
+	const tries, pause = 20, 250 * time.Millisecond
+	for try := 1; ; try++ {
+		c, err := x.readFolder(ctx, x.from.Folders[0])
+		if !errors.Is(err, errUnsaved) || try == tries || !wait.Sleep(ctx, pause) {
+			return c, err
+		}
+	}
+}
+
+func (x *exporter) readFolder(ctx context.Context, folder string) (record.Checkpoint, error) {
 	// The checkpoint is read first, so that the log of a running replica covers it.
-	folder := x.from.Folders[0]
 	note, err := durable.ReadFile(filepath.Join(folder, record.CheckpointFile), record.MaxCheckpointSize)
 	if err != nil {
 		return record.Checkpoint{}, err
@@ -187,6 +201,15 @@ func (x *exporter) readFolder(ctx context.Context) (record.Checkpoint, error) {
 	c, err := store.OpenCheckpoint(x.e, note)
 	if err != nil {
 		return record.Checkpoint{}, err
+	}
+	if size := store.Committed().N; size > c.N {
+		last, err := store.Entries(size-1, size)
+		if err != nil {
+			return record.Checkpoint{}, err
+		}
+		if bytes.HasPrefix(last[0], []byte{byte(election.KindResult)}) {
+			return record.Checkpoint{}, errUnsaved
+		}
 	}
 	for lo := int64(0); lo < c.N && err == nil; lo += readStep {
 		var entries [][]byte

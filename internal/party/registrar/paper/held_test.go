@@ -3,6 +3,7 @@ package paper
 import (
 	"context"
 	"fmt"
+	"os"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -44,6 +45,31 @@ func TestOnlyTheLastPapersAreSignedForAKilledCommand(t *testing.T) {
 		}
 		if got := <-signed; got != "[2] 1" {
 			t.Errorf("the papers that are signed for are %s", got)
+		}
+	})
+}
+
+func FuzzHeld(f *testing.F) {
+	e, dir := *electiontest.New(f, electiontest.Config{}).Election, f.TempDir()
+	e.ReturnAddress = "1 Quay Street"
+	e.HeldUntil = 4_000_000_000
+	b := NewBatch(&e)
+	b.add(0, 0, []int{2, 1}, 3)
+	intended := b.unreconciled()
+	if err := intended.Intend(dir); err != nil {
+		f.Fatal(err)
+	}
+	saved, err := os.ReadFile(heldPath(&e, dir))
+	if err != nil {
+		f.Fatal(err)
+	}
+	f.Add(saved)
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if err := os.WriteFile(heldPath(&e, dir), data, 0o600); err != nil {
+			t.Fatal(err)
+		}
+		if r, err := readHeld(&e, dir); err == nil && fmt.Sprint(r.batch.Piles()) != fmt.Sprint(b.Piles()) {
+			t.Errorf("other papers than the intended ones are held: %v", r.batch.Piles())
 		}
 	})
 }
