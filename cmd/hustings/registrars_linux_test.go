@@ -433,3 +433,15 @@ func TestAnAcceptedSnapshotMustCatchUp(t *testing.T) {
 	v.run(first, "hustings roll correct fix.csv --yes; rm -r keys roll; tar xf snapshot.tar; hustings roll accept-copy --yes")
 	v.refused(first, "hustings roll confirm --yes", "import the latest list first")
 }
+
+// Release 5.0.0 left only the slots beside the backup.
+func TestTheFirstCommandAfterAnUpgradeSavesTheCorrections(t *testing.T) {
+	v := inviteTwoRegistrars(t)
+	v.publishes(3)
+	saved := v.run("", "find . -name '*.corrections' -print -delete | sort")
+	v.run("east/registrar", "hustings roll status")
+	v.run("north/registrar", "hustings roll status")
+	if again := v.run("", "find . -name '*.corrections' | sort"); again != saved || saved == "" {
+		t.Errorf("got %q, want %q", again, saved)
+	}
+}

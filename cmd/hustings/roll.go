@@ -57,6 +57,9 @@ func withBook(cmd *cobra.Command, run func(*registrar.Book, []string) error) *co
 		}
 		book.Warn = warner(cmd)
 		book.AdoptClerks(p.files.KeyDir)
+		if err := join.BackUpOldCorrections(book); err != nil {
+			book.Warn(err)
+		}
 		return errors.Join(run(book, cmd.Flags().Args()), book.Close())
 	})
 }

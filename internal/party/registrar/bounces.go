@@ -112,6 +112,10 @@ func (b *Book) ReadBounces(ctx context.Context, paths []string) (*Bounces, error
 	if err != nil {
 		return nil, err
 	}
+	g, err := b.gaps()
+	if err != nil {
+		return nil, err
+	}
 	var events []store.Event
 	var exposed []string
 	for _, m := range named {
@@ -120,11 +124,12 @@ func (b *Book) ReadBounces(ctx context.Context, paths []string) (*Bounces, error
 			return nil, err
 		}
 		sightings := bySeal[b.sealOf(m)]
-		result.Unclear = append(result.Unclear, unclearFor(m, history, sightings)...)
+		wentOnce := !wentOutTwice(m, history) && !g.mayHaveSent(m.Slot, history)
+		result.Unclear = append(result.Unclear, unclearFor(m, wentOnce, sightings)...)
 		if !m.state.canVote() {
 			continue
 		}
-		news, isExposed := b.judgeReports(m, history, sightings, result)
+		news, isExposed := b.judgeReports(m, history, wentOnce, sightings, result)
 		events = append(events, news...)
 		if isExposed {
 			exposed = append(exposed, m.ID())
@@ -176,12 +181,12 @@ func (r *Bounces) note(bySeal map[string][]sighting, file string, mail []byte) {
 }
 
 // unclearFor returns a line for each sighting that only a person can act on.
-func unclearFor(m member, history []store.Event, sightings []sighting) (lines []string) {
+func unclearFor(m member, wentOnce bool, sightings []sighting) (lines []string) {
 	for _, seen := range sightings {
 		switch {
 		case !seen.isReport && m.state == Mailed:
 			lines = append(lines, fmt.Sprintf("%s answers the mail to member %q, and is no standard report", seen.file, m.ID()))
-		case seen.isLost(m) && m.state == Claimed && !wentOutTwice(m, history):
+		case seen.isLost(m) && m.state == Claimed && wentOnce:
 			lines = append(lines, fmt.Sprintf("%s reports that the only mail to member %q failed, and yet their code was used: ask them whether they voted", seen.file, m.ID()))
 		}
 	}
@@ -189,7 +194,7 @@ func unclearFor(m member, history []store.Event, sightings []sighting) (lines []
 }
 
 // judgeReports returns the events that a member's reports call for, and whether their code is to be replaced at once.
-func (b *Book) judgeReports(m member, history []store.Event, sightings []sighting, result *Bounces) (events []store.Event, isExposed bool) {
+func (b *Book) judgeReports(m member, history []store.Event, wentOnce bool, sightings []sighting, result *Bounces) (events []store.Event, isExposed bool) {
 	events = b.bounceEvents(m, history, sightings)
 	if len(events) > 0 && m.state != Failed {
 		result.Bounced++
@@ -201,7 +206,7 @@ func (b *Book) judgeReports(m member, history []store.Event, sightings []sightin
 		if seen.quotes(code) && (!seen.isLost(m) || mailsWith(m, history) > 1) {
 			shown = &seen
 		}
-		if seen.quotes(code) && !seen.isDelay || seen.isLost(m) && !wentOutTwice(m, history) {
+		if seen.quotes(code) && !seen.isDelay || seen.isLost(m) && wentOnce {
 			isExposed = true
 		}
 	}

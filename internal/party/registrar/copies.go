@@ -51,7 +51,16 @@ func (b *Book) gaps() (g gaps, err error) {
 
 // hasUnnotedMail reports whether an earlier release may have mailed a slot's present code, whatever its history shows.
 func (g gaps) hasUnnotedMail(slot int, history []store.Event) bool {
-	return slot < g.unnoted && !slices.ContainsFunc(history, func(e store.Event) bool { return State(e.Kind) == reissueTaken && e.N > g.upgrade })
+	return slot < g.unnoted && !wasReplacedAfter(history, g.upgrade)
+}
+
+// mayHaveSent reports whether a folder that is lost may have sent a slot's present code.
+func (g gaps) mayHaveSent(slot int, history []store.Event) bool {
+	return slot < g.forgotten && !wasReplacedAfter(history, g.restored)
+}
+
+func wasReplacedAfter(history []store.Event, event int64) bool {
+	return slices.ContainsFunc(history, func(e store.Event) bool { return State(e.Kind) == reissueTaken && e.N > event })
 }
 
 // countsIn is where a book's commits and envelopes are counted: outside its folder, so that an old copy of that is noticed.

@@ -83,7 +83,7 @@ func (c Counts) AllDecisions() []Decision {
 		{"claimed", c.Claimed, "members who have used their code, and are missing or changed", "They keep that vote. Make sure that none is on the list under another id, and that no other person now has their id."},
 		{"undo", c.Undo, "members whose corrections the list undoes", "It has their old details under another name. If one is the same person, put the correction on the list, or their code goes to the old address."},
 		{"differ", c.Differ, "members who have another name or a namesake's address on the first registrar's list, or whom only one of the two lists strikes", "Make sure that each id is the same person on both lists, or they cannot vote."},
-		{"namesakes", c.Namesakes, "members who share their name with another, and no address with the first registrar's list", "Nothing shows that the lists have not swapped their ids. Make sure that each address is that of the member with the id, or they cannot vote."},
+		{"namesakes", c.Namesakes, "namesakes whose ids may be swapped", "No address shows that the registrars' lists give them the same ids. Make sure that each address is that of the member with the id, or they cannot vote."},
 		{"doubt", c.Doubt, "members with another name or address than the lost folder had", "Either may be the later. They keep their codes and are sent nothing, until you give each one's right details to 'hustings roll correct', which replaces a code that went elsewhere."},
 	}
 }
@@ -127,6 +127,7 @@ const (
 	lineUndone
 	lineStranger
 	lineDiffers
+	lineExchanged
 	lineOnlyOurs
 	lineOnlyTheirs
 	lineResumed
@@ -153,6 +154,7 @@ var lineFormats = [...]string{
 	lineStranger:      "doubt    %q (%s) had another name or address in the lost folder%s",
 	lineVoterStranger: "claimed  %q (%s) has used their code, and had another name or address%s",
 	lineDiffers:       "differs  %q (%s) from the first registrar's member%s",
+	lineExchanged:     "namesake %q (%s) gets an address that another of that name had%s",
 	lineOnlyOurs:      "differs  %q (%s) is on your list, and not on the first registrar's%s",
 	lineOnlyTheirs:    "differs  %q (%s) is on the first registrar's list, and not on yours%s",
 	lineResumed:       "readmit  %q (%s), whom you have asked to strike%s",

@@ -148,6 +148,9 @@ func (e *edit) update(was store.Entry, now members.Row, history []store.Event) b
 	}
 	exposed.code = exposed.code || unknown.code
 	exposed.mayHavePaper = unknown.mayHavePaper && exposed.papers <= e.view.Versions[was.Slot]
+	if e.papers == CancelPapers && e.book.id.Election.TakesPaper() && e.view.hasLiveCode(was.Slot) {
+		exposed = exposure{papers: e.view.Versions[was.Slot] + 1}
+	}
 	if !exposed.any() {
 		e.countChange(lineChanged, was.Row, now)
 		return false
@@ -182,8 +185,6 @@ func (e *edit) settlePapers(m member, exposed exposure) {
 	case e.papers == KeepPapers:
 		record(paperSpared, m.version+1)
 		return
-	case e.papers == CancelPapers:
-		exposed = exposure{papers: m.version + 1}
 	}
 	if exposed.papers > 0 {
 		record(paperCancelled, exposed.papers)
@@ -233,7 +234,7 @@ func (e *edit) apply(ctx context.Context, c Confirmer, agree func(Order) error) 
 		return err
 	}
 	if agree != nil && e.changesWho() {
-		if err := agree(Order{e.book, &e.change, e.rewritten}); err != nil {
+		if err := agree(Order{book: e.book, pending: &e.change, rewritten: e.rewritten}); err != nil {
 			return err
 		}
 	}

@@ -243,3 +243,12 @@ func TestEachFileOfLettersHasThePresentBallotPaper(t *testing.T) {
 		t.Error("only the second file should have the corrected text")
 	}
 }
+
+func TestAClerkCancelsAPaperWithAnyCorrection(t *testing.T) {
+	p := newPostalPoll(t)
+	_, stolen := p.first.letterFor("m0")
+	p.first.signIn(p.first.openDesk(), "Ann").act("m0", "correct", "email", "zero@example.org", "paper", "cancel")
+	if p.counts(stolen) {
+		t.Error("the stolen paper counts")
+	}
+}

@@ -131,6 +131,9 @@ func (b *Book) Import(ctx context.Context, list *members.List, o ImportOptions) 
 	if o.MustCompare && file == nil && c.changesWho() {
 		return nil, ErrNeedsComparison
 	}
+	if file == nil && c.facts.Owned > 0 && len(b.id.Election.Registrars) > 1 {
+		c.findExchanges()
+	}
 	if o.DryRun {
 		return &c.Difference, nil
 	}

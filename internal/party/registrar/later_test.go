@@ -302,3 +302,9 @@ func TestNobodyIsAddedAfterTheClose(t *testing.T) {
 		t.Error("the status would advise a mailing")
 	}
 }
+
+func TestALaterListExchangesNoNamesakesUnasked(t *testing.T) {
+	p := newPoll(t, "3,Cy Diaz,son@example.org\n4,Cy Diaz,dad@example.org\n")
+	_, err := p.second.Import(list("4,Cy Diaz,son@example.org\n3,Cy Diaz,dad@example.org\n"), registrar.ImportOptions{})
+	wantError(t, err, "--namesakes 2")
+}

@@ -89,6 +89,29 @@ func (c *comparison) findNamesakes() {
 	}
 }
 
+// findExchanges puts to a person the members who get a namesake's address from a list that no slot file checks.
+func (c *comparison) findExchanges() {
+	salt, owners := c.book.id.Election.ID[:], map[members.Person]string{}
+	for _, was := range c.change.Expected {
+		for person := range was.Member().Persons(salt) {
+			if _, isShared := owners[person]; isShared {
+				owners[person] = ""
+			} else {
+				owners[person] = was.ID()
+			}
+		}
+	}
+	for _, now := range c.change.Updated {
+		isAnothers := func(person members.Person) bool {
+			return owners[person] != "" && members.KeyOf(owners[person]) != members.KeyOf(now.ID())
+		}
+		if slices.ContainsFunc(slices.Collect(now.Member().Persons(salt)), isAnothers) {
+			c.Namesakes++
+			c.note(lineExchanged, now, "")
+		}
+	}
+}
+
 // isNamesake reports whether a member has the name and address of another id's slot, and not those in the marks of their own.
 // Registrars may hold different addresses for a member, so an address that is nobody's proves nothing.
 func (x *slotIndex) isNamesake(m members.Member, salt []byte, check *nameCheck) bool {

@@ -120,3 +120,26 @@ func TestAnUpgradedCopyCancelsNoPaperOnAGuess(t *testing.T) {
 		t.Error("the paper is cancelled")
 	}
 }
+
+func TestAnOldBounceVoidsNoLetterAfterARestore(t *testing.T) {
+	o := newPoll(t, numbered(0, 1)).first
+	o.send(everyone)
+	mails, restore := o.smtp.Messages(), o.backUp()
+	o.exported(only("m0"))
+	restore()
+	if got := o.readBounces(reportOn(mails[len(mails)-1], "failed", false)); got.Replaced != 0 || got.Bounced != 1 {
+		t.Errorf("got %+v", got)
+	}
+}
+
+func TestARebuiltBookDoubtsANearAddress(t *testing.T) {
+	const rows = "id,name,email,address\nm0,Member 0,sam.ames@example.org,\nm1,Member 1,,Flat 2 14 Quay Street\n"
+	p := newPoll(t, numbered(0, 2))
+	must(p.first.Import(listOf(rows), confirmed(nil)))
+	o, options := newOffice(t, p.first.id), confirmed(nil)
+	options.Slots = p.first.WritePublishedSlots
+	options.OwnSlots = true
+	if d := must(o.Import(listOf(strings.NewReplacer("m.a", "m_a", "2 14", "14 2").Replace(rows)), options)); d.Doubt != 2 {
+		t.Errorf("got %+v", d.Counts)
+	}
+}

@@ -30,21 +30,23 @@ type slotIndex struct {
 
 // A filing is a line of a slot file.
 type filing struct {
-	slot      int
-	id, class string
-	marks     members.Marks
-	hasLeft   bool
-	// postalMarks is empty outside a backup.
+	slot        int
+	id, class   string
+	marks       members.Marks
+	hasLeft     bool
 	postalMarks string
+	// prints is empty outside a backup.
+	prints string
 }
 
 func parseFiling(slot int, line string) (f filing, err error) {
 	id, rest, _ := strings.Cut(line, "\t")
 	class, rest, _ := strings.Cut(rest, "\t")
 	marked, rest, _ := strings.Cut(rest, "\t")
-	note, postal, _ := strings.Cut(rest, "\t")
+	note, rest, _ := strings.Cut(rest, "\t")
+	postal, prints, _ := strings.Cut(rest, "\t")
 	marks, err := members.ParseMarks(marked)
-	return filing{slot, id, class, marks, strings.TrimSpace(note) == hasLeft, strings.TrimSpace(postal)}, err
+	return filing{slot, id, class, marks, strings.TrimSpace(note) == hasLeft, strings.TrimSpace(postal), strings.TrimSpace(prints)}, err
 }
 
 // eachFiling gives use each of a slot file's slots, with its line, and returns the heading.

@@ -25,6 +25,7 @@ type Order struct {
 	// pending is nil, or else a change that is not stored yet. rewritten holds its new details, by slot.
 	pending   *store.Change
 	rewritten map[int]members.Row
+	isBackup  bool
 }
 
 // Order returns the slots as they stand.
@@ -39,7 +40,7 @@ func (b *Book) WritePublishedSlots(w io.Writer) error {
 	if err != nil {
 		return err
 	}
-	return b.Order().write(w, min(facts.Size, facts.Owned), facts.Owned)
+	return Order{book: b, isBackup: true}.write(w, min(facts.Size, facts.Owned), facts.Owned)
 }
 
 func (o Order) facts() (store.Facts, error) {
@@ -81,7 +82,11 @@ func (o Order) write(w io.Writer, slots, published int) error {
 		if leavers[e.Slot] {
 			line += hasLeft
 		}
-		return strings.TrimRight(line+"\t"+b.postalMarksOf(e.Row), "\t") + "\n"
+		line += "\t" + b.postalMarksOf(e.Row)
+		if o.isBackup {
+			line += "\t" + b.printsOf(e.Row)
+		}
+		return strings.TrimRight(line, "\t") + "\n"
 	})
 	if err != nil {
 		return err

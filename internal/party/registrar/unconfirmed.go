@@ -10,7 +10,7 @@ import (
 // A book that is built again may be given a list with other details for a member than the lost one had. Either may be the later.
 // So the member keeps their code, and is sent nothing, until a person or a further change says which details are right.
 const (
-	// unconfirmed has, as its detail, the marks of the details that were lost, a space, and their postal marks if those are known.
+	// unconfirmed has, as its detail, the marks of the details that were lost, a space, and their prints if those are known.
 	unconfirmed State = "unconfirmed"
 	confirmed   State = "confirmed"
 )
@@ -20,10 +20,16 @@ const whyUnconfirmed = "the list from which this folder was rebuilt has another 
 // A stranger is a member who has other details than their codes went to.
 type stranger struct {
 	store.Entry
-	// lost is zero if marks cannot tell the two apart.
-	lost       members.Marks
-	lostPostal string
+	lost lostDetails
 }
+
+// lostDetails is what is known of those. The backup of an earlier release has no prints.
+type lostDetails struct {
+	marks  members.Marks
+	prints string
+}
+
+func (b *Book) printsOf(row members.Row) string { return row.Member().Prints(b.id.Election.ID[:]) }
 
 func (b *Book) marksOf(row members.Row) members.Marks { return row.Member().Marks(b.id.Election.ID[:]) }
 
@@ -37,65 +43,61 @@ func (b *Book) postalMarksOf(row members.Row) string {
 	return m.Marks(b.id.Election.ID[:]).String()
 }
 
+// doubts says which of a member's details are not the lost ones.
+func (b *Book) doubts(lost lostDetails, row members.Row) changes {
+	if was, now := strings.Split(lost.prints, ","), strings.Split(b.printsOf(row), ","); len(was) == len(now) {
+		return changes{was[0] != now[0], was[1] != now[1], was[2] != now[2]}
+	}
+	if lost.marks == (members.Marks{}) {
+		return changes{}
+	}
+	marks, hasEmail := b.marksOf(row), row.Member().Email != ""
+	hasMoved := lost.marks[1] != marks[1]
+	return changes{lost.marks[0] != marks[0], hasMoved && hasEmail, hasMoved && !hasEmail}
+}
+
 // findStranger compares a member who is new to the book with what this registrar has saved of them.
 func (c *comparison) findStranger(e store.Entry, f filing) (s stranger, found bool) {
+	s = stranger{e, lostDetails{f.marks, f.prints}}
 	if saved, wasCorrected := c.saved[members.KeyOf(e.ID())]; wasCorrected {
-		s = stranger{e, c.book.marksOf(saved.Row), c.book.postalMarksOf(saved.Row)}
-		if s.lost != c.book.marksOf(e.Row) || s.lostPostal != c.book.postalMarksOf(e.Row) {
-			return s, true
-		}
-		return stranger{Entry: e}, differences(saved.Row.Member(), e.Member()).any()
+		s.lost = lostDetails{c.book.marksOf(saved.Row), c.book.printsOf(saved.Row)}
 	}
-	hasMoved := f.postalMarks != "" && f.postalMarks != c.book.postalMarksOf(e.Row)
-	return stranger{e, f.marks, f.postalMarks}, f.marks != (members.Marks{}) && f.marks != c.book.marksOf(e.Row) || hasMoved
+	return s, c.book.doubts(s.lost, e.Row).any()
 }
 
 func (c *comparison) leaveUnconfirmed(s stranger) {
-	event := c.book.event(unconfirmed, s.Slot, int(byCorrection), s.lost.String()+" "+s.lostPostal)
+	event := c.book.event(unconfirmed, s.Slot, int(byCorrection), s.lost.marks.String()+" "+s.lost.prints)
 	event.Was = s.Row
 	c.change.Events = append(c.change.Events, event)
 	c.Doubt++
 	c.note(lineStranger, s.Row, "")
 }
 
-func lostMarks(history []store.Event) (marks, postal string) {
+func lostIn(history []store.Event) (lost lostDetails) {
 	for _, event := range history {
 		if State(event.Kind) == unconfirmed {
-			marks, postal, _ = strings.Cut(event.Detail, " ")
+			marks, prints, _ := strings.Cut(event.Detail, " ")
+			lost.marks, _ = members.ParseMarks(marks) // The book wrote them.
+			lost.prints = prints
 		}
 	}
-	return marks, postal
+	return lost
 }
 
 // settlesDoubt reports whether an edit gives each detail that differs from the lost one.
 func (e *edit) settlesDoubt(given changes, now members.Row, history []store.Event) bool {
-	text, postalText := lostMarks(history)
-	lost, _ := members.ParseMarks(text) // The book wrote both.
-	lostPostal, _ := members.ParseMarks(postalText)
-	m, marks := now.Member(), e.book.marksOf(now)
-	givesFirstAddress := given.email || m.Email == "" && given.address
-	m.Email = ""
-	switch {
-	case lost == members.Marks{}:
-	case lost[0] != marks[0] && !given.name, lost[1] != marks[1] && !givesFirstAddress:
-		return false
-	case postalText != "" && lostPostal[1] != e.book.marksOf(m.Row())[1] && !given.address:
-		return false
-	}
-	return given.any()
+	doubts := e.book.doubts(lostIn(history), now)
+	return given.any() && doubts.and(given) == doubts
 }
 
 // confirm takes some details for an unconfirmed member's right ones, and returns what may have gone to others.
 func (e *edit) confirm(was store.Entry, now members.Row, history []store.Event) exposure {
 	e.change.Events = append(e.change.Events, e.book.event(confirmed, was.Slot, int(e.source), ""))
 	e.Confirmed++
-	lost, lostPostal := lostMarks(history)
+	lost := lostIn(history)
 	// The marks of a member with an email address leave out their postal one.
-	mayHaveMoved := now.Member().Email != "" && was.Member().Address != "" && differences(was.Member(), now.Member()).address
-	if lostPostal != "" {
-		mayHaveMoved = lostPostal != e.book.postalMarksOf(now)
-	}
-	if !e.view.hasLiveCode(was.Slot) || lost == e.book.marksOf(now).String() && !mayHaveMoved {
+	mayHaveMoved := lost.prints == "" && now.Member().Email != "" && was.Member().Address != "" && differences(was.Member(), now.Member()).address
+	if !e.view.hasLiveCode(was.Slot) || !e.book.doubts(lost, now).any() && !mayHaveMoved {
 		return exposure{}
 	}
 	return exposure{code: true, mayHavePaper: e.book.id.Election.TakesPaper()}

@@ -6,7 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/gofrs/flock"
@@ -24,6 +26,20 @@ func correctionsPath(id *node.Identity, backup string) string {
 // BackUpCorrections is BackUpSlots for the corrections alone, which takes little time however large the roll is.
 func BackUpCorrections(book *registrar.Book) error {
 	return besideEachBackup(book, func(backup string, own node.Channel) error { return writeCorrections(book, backup, own) })
+}
+
+// BackUpOldCorrections saves them beside each attached backup of an earlier release, which saved only the slots.
+func BackUpOldCorrections(book *registrar.Book) error {
+	steps, err := ReadSteps(".")
+	lacksThem := func(backup string) bool {
+		_, errSlots := os.Stat(slotsPath(book.Identity(), backup))
+		_, err := os.Stat(correctionsPath(book.Identity(), backup))
+		return errSlots == nil && errors.Is(err, fs.ErrNotExist)
+	}
+	if err != nil || book.Owned() == 0 || !slices.ContainsFunc(steps.Backups, lacksThem) {
+		return err
+	}
+	return BackUpCorrections(book)
 }
 
 // KeepCorrections backs them up within a second of each, and once more when ctx ends. No clerk waits for it.

@@ -1,6 +1,7 @@
 package members
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -63,6 +64,26 @@ func (h *header) checkNoOldListing(cells []string) error {
 		if strings.EqualFold(h.columns[i].Heading, "state") && slices.Contains(codeStates, cell(cells, i)) {
 			return fmt.Errorf("the column \"state\" holds the states of codes, so this is a listing of a roll, and no member list: %s, with that heading changed to %s", useCorrect, codeStateHeading)
 		}
+	}
+	return nil
+}
+
+// checkWholeDetails refuses corrections with only part of a name or address, since each replaces the whole of it.
+func (h *header) checkWholeDetails() error {
+	// group is 0 for a whole address, and -1 for a heading that only the options name.
+	group := func(i int) int {
+		return slices.IndexFunc(headings[Address], func(names string) bool { return slices.Contains(strings.Fields(names), simplify(h.columns[i].Heading)) })
+	}
+	const lastStreet, firstTown = 2, 7
+	isWhole := slices.ContainsFunc(h.fields[Address], func(i int) bool { return group(i) <= 0 })
+	hasStreet := slices.ContainsFunc(h.fields[Address], func(i int) bool { return group(i) <= lastStreet })
+	hasTown := slices.ContainsFunc(h.fields[Address], func(i int) bool { return group(i) >= firstTown })
+	switch {
+	case !h.options.Corrections:
+	case h.has(Address) && !isWhole && (!hasStreet || !hasTown):
+		return errors.New(`a correction replaces the whole postal address, so give all its columns, or all of it in one that is headed "address"`)
+	case !h.has(Name) && h.has(FirstName) != h.has(LastName):
+		return errors.New(`a correction replaces the whole name, so give both its parts, or all of it in one column that is headed "name"`)
 	}
 	return nil
 }

@@ -54,7 +54,7 @@ func parseHeader(text string, separator rune, o *Options) *header {
 	for _, cell := range cells {
 		h.columns = append(h.columns, Column{Heading: oneLine(cell)})
 	}
-	h.doubt = cmp.Or(h.assignColumns(o), h.checkLineBreaks(cells), h.checkNoListing())
+	h.doubt = cmp.Or(h.assignColumns(o), h.checkLineBreaks(cells), h.checkNoListing(), h.checkWholeDetails())
 	return h
 }
 

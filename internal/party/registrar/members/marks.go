@@ -1,12 +1,14 @@
 package members
 
 import (
+	"bytes"
 	"cmp"
 	"crypto/sha256"
 	"encoding/base64"
 	"encoding/binary"
 	"errors"
 	"iter"
+	"slices"
 	"strings"
 )
 
@@ -76,4 +78,15 @@ func ParseMarks(text string) (Marks, error) {
 	default:
 		return Marks{binary.BigEndian.Uint64(raw), binary.BigEndian.Uint64(raw[8:])}, nil
 	}
+}
+
+// Prints returns short hashes of a member's name, email address and postal address, with commas between them.
+// Unlike Marks, each differs wherever SameWords or SameEmail finds a difference.
+func (m Member) Prints(salt []byte) string {
+	var prints []string
+	for _, text := range [][]byte{bytes.Join(wordsOf(m.Name), []byte(" ")), []byte(m.texts()[1]), bytes.Join(wordsOf(m.Address), []byte(" "))} {
+		sum := sha256.Sum256(slices.Concat(salt, text))
+		prints = append(prints, base64.RawURLEncoding.EncodeToString(sum[:6]))
+	}
+	return strings.Join(prints, ",")
 }
