@@ -158,6 +158,9 @@ func (c *comparison) followID(listed members.Listed, filings []filing, a *arriva
 			c.differ("%.80q is on the first registrar's list, and not on yours", f.id)
 		default:
 			e := store.Entry{Slot: f.slot, Row: members.Member{ID: f.id, Class: f.class}.Row()}
+			if isPresent {
+				e.Row = c.recallLeaver(e)
+			}
 			c.change.Added.Count++
 			c.leavers = append(c.leavers, e)
 			a.listedLeavers[e.Slot] = isListed

@@ -1,6 +1,7 @@
 package registrar_test
 
 import (
+	"bytes"
 	"strings"
 	"testing"
 
@@ -141,5 +142,36 @@ func TestARebuiltBookDoubtsANearAddress(t *testing.T) {
 	options.OwnSlots = true
 	if d := must(o.Import(listOf(strings.NewReplacer("m.a", "m_a", "2 14", "14 2").Replace(rows)), options)); d.Doubt != 2 {
 		t.Errorf("got %+v", d.Counts)
+	}
+}
+
+// rebuilt returns the office that 'restore' makes from this one's backup and a list.
+func (o *office) rebuilt(rows string) *office {
+	var saved bytes.Buffer
+	check(o.WriteCorrections(&saved))
+	next, options := newOffice(o.t, o.id), confirmed(nil)
+	options.Slots = o.WritePublishedSlots
+	options.OwnSlots = true
+	options.Corrections = saved.Bytes()
+	must(next.Import(list(rows), options))
+	return next
+}
+
+func TestASecondRestoreRemembersWhereTheCodeWent(t *testing.T) {
+	p := newPoll(t, "m0,Member 0,stranger@example.org\n")
+	o := p.first.rebuilt(numbered(0, 1)).rebuilt(p.rows)
+	if got := o.correct("id,email\nm0,m0@example.org\n"); got.Replace != 1 {
+		t.Errorf("the stranger keeps the code: %+v", got)
+	}
+}
+
+func TestARestoreKeepsALeaversCorrection(t *testing.T) {
+	p := newPoll(t, numbered(0, 2))
+	p.first.correct("id,email\nm0,zero@example.org\n")
+	must(p.first.Strike(t.Context(), []string{"m0"}))
+	o := p.first.rebuilt(numbered(1, 2))
+	must(o.Import(list(p.rows), confirmed(nil)))
+	if got := must(o.Members([]string{"m0"}))[0].Email; got != "zero@example.org" {
+		t.Errorf("the member is back at %s", got)
 	}
 }

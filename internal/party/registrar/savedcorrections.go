@@ -140,6 +140,21 @@ func (c *comparison) correctAgain(listed members.Listed, saved savedMember) {
 	c.rows[listed.Index] = c.withCorrections(listed, saved.Row, saved.history())
 }
 
+// recallLeaver returns the saved details of a member whom the list lacks, and keeps their corrections for their return.
+func (c *comparison) recallLeaver(e store.Entry) members.Row {
+	saved, wasCorrected := c.saved[members.KeyOf(e.ID())]
+	if !wasCorrected {
+		return e.Row
+	}
+	for _, event := range saved.history() {
+		event.Slot = e.Slot
+		c.change.Events = append(c.change.Events, event)
+	}
+	m := saved.Row.Member()
+	m.Class = e.Class()
+	return m.Row()
+}
+
 // recallAgain owes the replacement that a saved correction called for, if the lost folder never made it.
 func (c *comparison) recallAgain(e store.Entry, saved savedMember) {
 	version := c.view.Versions[e.Slot] + 1

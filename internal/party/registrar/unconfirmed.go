@@ -59,7 +59,11 @@ func (b *Book) doubts(lost lostDetails, row members.Row) changes {
 // findStranger compares a member who is new to the book with what this registrar has saved of them.
 func (c *comparison) findStranger(e store.Entry, f filing) (s stranger, found bool) {
 	s = stranger{e, lostDetails{f.marks, f.prints}}
-	if saved, wasCorrected := c.saved[members.KeyOf(e.ID())]; wasCorrected {
+	saved, wasCorrected := c.saved[members.KeyOf(e.ID())]
+	if history := saved.history(); sumUp(history).isUnconfirmed { // The lost folder was itself in doubt.
+		return stranger{e, lostIn(history)}, true
+	}
+	if wasCorrected {
 		s.lost = lostDetails{c.book.marksOf(saved.Row), c.book.printsOf(saved.Row)}
 	}
 	return s, c.book.doubts(s.lost, e.Row).any()
