@@ -218,9 +218,6 @@ func StoredLog(dataDir string, e *election.Election) tlog.Tree {
 // openLog opens the log. One that is damaged is set aside until the replica has
 // fetched it again from the others.
 func (r *replica) openLog() (err error) {
-	if err := removeIfThere(r.path(ledger.NextFile)); err != nil {
-		return err
-	}
 	r.lastWritten = max(ledger.LastWritten(r.path(logFile), r.e), ledger.LastWritten(r.path(damagedLogFile), r.e))
 	r.store, err = r.openIndexedLog()
 	if errors.Is(err, logstore.ErrDamaged) {

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"os"
@@ -72,6 +73,10 @@ func (l *Ledger) Install(ctx context.Context, log core.Point, keep tlog.Tree) er
 	if !extends {
 		return l.replace(ctx, peers, log, keep)
 	}
+	err = os.RemoveAll(filepath.Join(l.cfg.Dir, NextFile))
+	if err != nil {
+		return err
+	}
 	err = l.run(ctx, l.cfg.State, trustVoters, func(ctx context.Context, add func([][]byte) error) error {
 		return download(peers, log.Tree, l.cfg.Store)(ctx, func(entries [][]byte) error {
 			err := l.noteFetched(own.N, log.Tree.N)
@@ -103,7 +108,7 @@ func (l *Ledger) noteFetched(from, want int64) error {
 	return l.cfg.Store.Commit(commitOf(core.Point{Tree: tree}, l.Unchecked()))
 }
 
-// replace writes NextFile.
+// replace writes NextFile. Each commit marks its entries as unchecked, since a log falls back on the commit before its last.
 func (l *Ledger) replace(ctx context.Context, peers catchup.Peers, log core.Point, keep tlog.Tree) error {
 	keeps, err := peers.Extends(ctx, log.Tree, keep)
 	if err != nil {
@@ -112,20 +117,42 @@ func (l *Ledger) replace(ctx context.Context, peers catchup.Peers, log core.Poin
 	if !keeps {
 		return ErrFork
 	}
-	path := filepath.Join(l.cfg.Dir, NextFile)
-	store, err := logstore.Open(path, l.e.ID)
+	store, err := l.openNext(ctx, peers, log.Tree)
 	if err != nil {
 		return err
 	}
-	err = download(peers, log.Tree, store)(ctx, func([][]byte) error { return nil })
+	err = download(peers, log.Tree, store)(ctx, func([][]byte) error {
+		if store.Size() < store.Committed().N+keepEvery {
+			return nil
+		}
+		part := core.Point{Tree: store.Append(nil)}
+		return store.Commit(commitOf(part, Range{0, part.Tree.N}))
+	})
 	if err == nil {
 		err = store.Commit(commitOf(log, l.Unchecked().with(Range{keep.N, log.Tree.N})))
 	}
-	err = errors.Join(err, store.Close())
+	return cmp.Or(errors.Join(err, store.Close()), ErrReplaced)
+}
+
+// openNext opens NextFile with whatever an earlier start has fetched of a log.
+func (l *Ledger) openNext(ctx context.Context, peers catchup.Peers, log tlog.Tree) (*logstore.Store, error) {
+	path := filepath.Join(l.cfg.Dir, NextFile)
+	begun, err := peers.Extends(ctx, log, logstore.LastCommit(path, l.e.ID).Tree)
 	if err != nil {
-		return errors.Join(err, os.Remove(path))
+		return nil, err
 	}
-	return ErrReplaced
+	if begun {
+		store, err := logstore.Open(path, l.e.ID)
+		if err == nil {
+			return store, nil
+		}
+		peers.Logger.Warn("cannot read what it has fetched of the adopted log, so it fetches that again", "error", err)
+	}
+	err = os.RemoveAll(path)
+	if err != nil {
+		return nil, err
+	}
+	return logstore.Open(path, l.e.ID)
 }
 
 // IsFinal implements hotstuff.Board.

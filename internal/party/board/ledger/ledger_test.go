@@ -224,3 +224,58 @@ func TestInstallResumes(t *testing.T) {
 		t.Errorf("it has %v, of which %v are unchecked", l.Stored(), l.Unchecked())
 	}
 }
+
+func TestAReplicaOnAnotherBranchKeepsItsDownloadThroughAStop(t *testing.T) {
+	t.Parallel()
+	p, setUp := openPoll(t, electiontest.Config{}, 2)
+	// Nothing is applied before the replica starts again, so the adopted log may repeat one entry.
+	own, adopted := p.Entries[:setUp+1], slices.Concat(p.Entries[:setUp], slices.Repeat(p.Entries[setUp+2:][:1], 34_000))
+	dir, want := t.TempDir(), core.Point{Epoch: 1, Tree: treeOf(adopted)}
+	next := filepath.Join(dir, ledger.NextFile)
+	writeOldLog(t, p, dir, own)
+	store, err := logstore.Open(filepath.Join(dir, logstore.FileName), p.ID)
+	check(t, err)
+	source, err := logstore.Open(filepath.Join(t.TempDir(), logstore.FileName), p.ID)
+	check(t, err)
+	defer func() { check(t, store.Close(), source.Close()) }()
+	source.Append(adopted)
+	install := func(serves func(index int64, stop func()) bool) error {
+		ctx, stop := context.WithTimeout(t.Context(), patience)
+		defer stop()
+		cfg := ledgerConfig(p.Election, p.Chunks, dir, store)
+		cfg.Peers.Replicas = []int{1}
+		cfg.Peers.Get = func(_ context.Context, _ int, log tlog.Tree, index int64) ([]byte, error) {
+			if !serves(index, stop) {
+				return nil, catchup.ErrNoRange
+			}
+			return catchup.Serve(source, log.N, index)
+		}
+		return ledger.New(cfg).Install(ctx, want, tlog.Tree{})
+	}
+
+	check(t, os.WriteFile(next, []byte("damaged"), 0o600))
+	err = install(func(index int64, stop func()) bool {
+		if logstore.LastCommit(next, p.ID).N > 0 {
+			stop()
+		}
+		return index < want.Tree.N/256
+	})
+	if !errors.Is(err, context.Canceled) {
+		t.Fatalf("it synced nothing: %v", err)
+	}
+	err = install(func(index int64, _ func()) bool {
+		if index == 1 {
+			t.Error("it fetches the log from its start")
+		}
+		return true
+	})
+	if !errors.Is(err, ledger.ErrReplaced) || logstore.LastCommit(next, p.ID).Tree != want.Tree {
+		t.Errorf("the second start gave %v", err)
+	}
+
+	want.Tree = treeOf(adopted[:setUp+2])
+	err = install(func(int64, func()) bool { return true })
+	if !errors.Is(err, ledger.ErrReplaced) || logstore.LastCommit(next, p.ID).Tree != want.Tree {
+		t.Errorf("a log that does not extend the download gave %v", err)
+	}
+}
