@@ -48,18 +48,22 @@ func TestSlicesWaitForTheProofsOfOtherBoxes(t *testing.T) {
 	}
 }
 
+// holdingProofs makes a mixer finish no proof until held ends.
+func holdingProofs(held context.Context) mixer.Options {
+	return mixer.Options{Progress: func(_ int, stage mixer.Stage, _ float64) {
+		if stage == mixer.Proof {
+			<-held.Done()
+		}
+	}}
+}
+
 // The first mixer's proof is ready a moment after the board is back, when more than its deadline has passed.
 func TestAnOutageOfTheBoardCostsNoMixerItsTurn(t *testing.T) {
 	t.Parallel()
 	const deadline = 20
 	held, release := context.WithCancel(t.Context())
 	defer release()
-	proving := mixer.Options{Progress: func(_ int, stage mixer.Stage, _ float64) {
-		if stage == mixer.Proof {
-			<-held.Done()
-		}
-	}}
-	c := mixtest.New(t, mixtest.Config{Ballots: 3, DeadlineSeconds: deadline, Options: map[int]mixer.Options{0: proving}})
+	c := mixtest.New(t, mixtest.Config{Ballots: 3, DeadlineSeconds: deadline, Options: map[int]mixer.Options{0: holdingProofs(held)}})
 	c.StopPoll()
 	c.Await(3, election.KindAttempt)
 	c.StopNode(election.Party{Role: election.Board})

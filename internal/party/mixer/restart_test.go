@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"os"
 	"path/filepath"
 	"sync"
@@ -16,6 +17,7 @@ import (
 	"hustings/internal/protocol/chunk"
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
+	"hustings/internal/protocol/verifier"
 	"hustings/internal/server/keyholder"
 	"hustings/internal/server/keyholder/shuffling"
 	"hustings/internal/server/node"
@@ -210,6 +212,54 @@ func TestAMixerKilledInItsProofDoesNotShuffleAgain(t *testing.T) {
 		}
 	}})
 	c.VerifyEveryLink()
+}
+
+// lateBoard is a link to the board that carries nothing before a time.
+type lateBoard struct {
+	http.RoundTripper
+	from time.Time
+}
+
+func (l lateBoard) RoundTrip(r *http.Request) (*http.Response, error) {
+	wait.Sleep(r.Context(), time.Until(l.from))
+	return l.RoundTripper.RoundTrip(r)
+}
+
+// The restarted mixer has read its attempt, and gets the rest of the log only a second later.
+func TestAMixerThatRestartsDoesNotRepeatAFinishedShuffle(t *testing.T) {
+	t.Parallel()
+	held, release := context.WithCancel(t.Context())
+	defer release()
+	c := mixtest.New(t, mixtest.Config{Ballots: 3, Options: map[int]mixer.Options{0: holdingProofs(held)}})
+	c.Stop(1)
+	c.StopPoll()
+	c.Await(1, election.KindAttempt)
+	log := remote.NewLog(c.Election, c.Officer.Peers(election.Board))
+	begun, err := log.Latest(c.Ctx)
+	c.Check(err)
+	release()
+	c.Await(1, election.KindCompletion)
+	c.Stop(0)
+	_, data := c.Folders(mixtest.Mixer(0))
+	c.Check(os.RemoveAll(filepath.Join(data, "steps"))) // It does so itself a moment after the completion.
+	readPartly := func(honest mixer.Prover) mixer.Prover {
+		reader := verifier.Reader{Log: log.Log, Verifier: honest.(shuffling.Prover).Verifier}
+		if err := reader.Read(c.Ctx, begun); err != nil {
+			t.Error(err)
+		}
+		return honest
+	}
+	c.StartNode(mixtest.Mixer(0), func(ctx context.Context, n *node.Node) error {
+		client := n.Peer(election.Party{Role: election.Board}).Client
+		client.Transport = lateBoard{client.Transport, time.Now().Add(time.Second)}
+		return mixer.RunWith(ctx, n, mixer.Options{Wrap: readPartly, Progress: func(_ int, stage mixer.Stage, _ float64) {
+			if stage == mixer.Shuffle {
+				t.Error("it shuffles again")
+			}
+		}})
+	})
+	c.Start(1, mixer.Options{})
+	c.Verify()
 }
 
 // A restart forgets that the first mixer's first shuffle was wrong, and so that shuffle seems to give this mixer's input.
