@@ -18,6 +18,12 @@ import (
 	"hustings/internal/transport/remote"
 )
 
+// maxWordAge is how far behind the board a replica may be when it gives its word. Otherwise one liar could
+// bring the words of two that are cut off. With no allowance, a board that is merely slow would give no word in time.
+const maxWordAge = 30 * time.Second
+
+var errMayLag = remote.Problemf(remote.Busy, "this replica cannot tell whether its log is up to date")
+
 // words gives this replica's word on how the poll stands, and gathers the others'. Package boardapi says what those are for.
 type words struct {
 	*replica
@@ -42,9 +48,12 @@ func (w *words) serveDevice(out http.ResponseWriter, req *http.Request) error {
 	return node.ReplyJSON(out, req, latest)
 }
 
-func (w *words) own(_ context.Context, challenge []byte) (boardapi.Word, error) {
+func (w *words) own(ctx context.Context, challenge []byte) (boardapi.Word, error) {
 	if !w.joined.Load() {
 		return boardapi.Word{}, reading.ErrNotJoined
+	}
+	if !w.pending.CurrentWithin(ctx, maxWordAge) {
+		return boardapi.Word{}, errMayLag
 	}
 	return boardapi.NewWord(w.e, w.self, w.key, challenge, w.reads.PollEntries()), nil
 }

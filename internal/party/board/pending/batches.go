@@ -25,7 +25,10 @@ const (
 )
 
 // A flight is the tickets of one of the replica's own batches: one for each entry, in order, and any barriers.
-type flight struct{ entries, barriers []*ticket }
+type flight struct {
+	entries, barriers []*ticket
+	launched          time.Time
+}
 
 func (f flight) all() []*ticket { return slices.Concat(f.entries, f.barriers) }
 
@@ -159,6 +162,7 @@ func (q *Queue) send(ctx context.Context, batch []byte, f flight) {
 func (q *Queue) launch(batch []byte, f flight) bool {
 	q.mu.Lock()
 	defer q.mu.Unlock()
+	f.launched = q.Now()
 	ref, taken := q.Agreement.Submit(batch)
 	if taken {
 		q.flights[ref] = f
@@ -171,6 +175,9 @@ func (q *Queue) Decided(batch core.Ref, outcomes []election.Outcome) {
 	q.mu.Lock()
 	f, own := q.flights[batch]
 	delete(q.flights, batch)
+	if f.launched.After(q.currentAt) {
+		q.currentAt = f.launched
+	}
 	q.mu.Unlock()
 	switch {
 	case !own:
