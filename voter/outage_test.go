@@ -23,6 +23,8 @@ type cut struct {
 	links            [][2]int
 	// replicas is set if members reach none.
 	replicas bool
+	// deadReplicas and mixers are stopped, as the issuers and intakes are.
+	deadReplicas, mixers []int
 }
 
 func randomCut(random *rand.Rand, e *election.Election) (c cut) {
@@ -40,8 +42,12 @@ func randomCut(random *rand.Rand, e *election.Election) (c cut) {
 	return c
 }
 
-// allowsAVote says what is promised: one intake node, and one issuer that serves members and reaches a threshold.
+// allowsAVote says what is promised: the board's quorum, one intake node, and one issuer that serves members and reaches a threshold.
 func (c cut) allowsAVote(e *election.Election) bool {
+	// Three replicas are a quorum, and so are two with both mixers.
+	if len(c.deadReplicas) > 1 || len(c.deadReplicas) == 1 && len(c.mixers) > 0 {
+		return false
+	}
 	for from := range e.Issuers {
 		shares := 0
 		for to := range e.Issuers {
@@ -88,6 +94,21 @@ func TestCanVoteAgreesWithWhatANewAndAReservedMemberGet(t *testing.T) {
 				tryCut(t, b, c)
 			}
 		})
+		t.Run(fmt.Sprint(groups, " serve members, and replicas stop"), func(t *testing.T) {
+			t.Parallel()
+			b := newSession(t, votertest.Start(t, election.TestSmall, serving(groups)).Open())
+			b.StartWitnesses()
+			random := rand.New(rand.NewPCG(uint64(groups), 1))
+			for _, down := range []struct{ replicas, mixers int }{{1, 0}, {1, 1}, {1, 0}, {2, 0}, {0, 2}} {
+				c := randomCut(random, b.Poll.Election)
+				for !c.allowsAVote(b.Poll.Election) {
+					c = randomCut(random, b.Poll.Election)
+				}
+				c.deadReplicas = random.Perm(len(b.Replicas))[:down.replicas]
+				c.mixers = random.Perm(len(b.Mixers))[:down.mixers]
+				tryCut(t, b, c)
+			}
+		})
 	}
 }
 
@@ -106,6 +127,12 @@ func tryCut(t *testing.T, b session, c cut) {
 	}
 	for _, i := range c.intakes {
 		defer b.Stop(election.Intake, i)()
+	}
+	for _, i := range c.deadReplicas {
+		defer b.Stop(election.Board, i)()
+	}
+	for _, i := range c.mixers {
+		defer b.Stop(election.Mixer, i)()
 	}
 	b.CutIssuers(c.links)
 	defer b.CutIssuers(nil)
@@ -127,9 +154,12 @@ func tryCut(t *testing.T, b session, c cut) {
 	})
 }
 
-// awaitCanVote waits until every replica gives the right answer for a cut, although nobody has tried to vote under it.
+// awaitCanVote waits until every running replica gives the right answer for a cut, although nobody has tried to vote under it.
 func awaitCanVote(t *testing.T, b session, c cut) {
 	for i := range b.Replicas {
+		if slices.Contains(c.deadReplicas, i) {
+			continue
+		}
 		_, err := hedge.Retry(b.ctx, func() (int, error) {
 			_, refusal := remote.Call(b.ctx, http.DefaultClient, b.URL(election.Board, i)+"/can-vote", nil, 1<<10, time.Minute)
 			if (refusal == nil) != c.allowsAVote(b.Poll.Election) {

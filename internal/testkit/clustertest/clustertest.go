@@ -165,20 +165,25 @@ func (c *Cluster) StartBoard() {
 			c.Network.Sign(p, c.Key(p.Role, p.Index).Signing())
 		}
 	}
-	acceptRisk := c.AcceptRisk
 	for i := range c.Replicas {
-		c.StartNode(election.Party{Role: election.Board, Index: i}, func(ctx context.Context, n *node.Node) error {
-			return board.Run(ctx, n, board.Options{AcceptRisk: acceptRisk, AskCondition: func(ctx context.Context, p election.Party) (condition node.Condition, err error) {
-				if _, ok := c.started.Load(p.Role); !ok {
-					return condition, nil // The test does without this role, so the poll must not wait for it.
-				}
-				// It asks the node itself, since a test may put a liar at the public URL.
-				itself := remote.Peer{Client: http.DefaultClient, URL: "http://" + c.public[p].Addr().String()}
-				err = remote.CallJSON(ctx, itself, node.ConditionPath, 4<<10, patience, &condition)
-				return condition, err
-			}})
-		})
+		c.StartReplica(i)
 	}
+}
+
+// StartReplica runs the replica at an index.
+func (c *Cluster) StartReplica(i int) {
+	acceptRisk := c.AcceptRisk
+	c.StartNode(election.Party{Role: election.Board, Index: i}, func(ctx context.Context, n *node.Node) error {
+		return board.Run(ctx, n, board.Options{AcceptRisk: acceptRisk, AskCondition: func(ctx context.Context, p election.Party) (condition node.Condition, err error) {
+			if _, ok := c.started.Load(p.Role); !ok {
+				return condition, nil // The test does without this role, so the poll must not wait for it.
+			}
+			// It asks the node itself, since a test may put a liar at the public URL.
+			itself := remote.Peer{Client: http.DefaultClient, URL: "http://" + c.public[p].Addr().String()}
+			err = remote.CallJSON(ctx, itself, node.ConditionPath, 4<<10, patience, &condition)
+			return condition, err
+		}})
+	})
 }
 
 // Submit puts a signed entry on the board.
