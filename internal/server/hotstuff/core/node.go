@@ -105,6 +105,7 @@ func New(cfg Config, disk Disk, now time.Duration) *Node {
 		n.nonces[n.Self] = n.Nonce
 		n.loadBatches(disk.Save)
 		n.loadLog(disk)
+		n.cover()
 	} else {
 		n.joined = true // A mixer that forgets a vote counts as bad.
 		n.heads = []tlog.Tree{disk.Head}

@@ -123,3 +123,11 @@ func TestWaitForLocks(t *testing.T) {
 		t.Fatal("it does not propose after the wait")
 	}
 }
+
+func TestAReplicaReportsNoForkBeforeItsFirstStep(t *testing.T) {
+	memory := firstMemory(1, Memory{Standing: certify(Claim{Kind: Checkpoint, Number: 3, Hash: tree(3).Hash}, nil)})
+	disk := Disk{Save: Save{Memory: memory}, Log: Point{Epoch: 1, Count: 1, Tree: tree(3)}}
+	if New(Config{Quorum: strict, Crypto: fakeKeys(0), Log: oneLog{}, Nonce: 1}, disk, time.Second).State().Forked {
+		t.Error("it says that its own checkpoint contradicts its log")
+	}
+}

@@ -1,0 +1,11 @@
+# A starting replica could report a fork for a moment
+
+**Who found it.** A tester of the core, a model, by reading. It was not seen on a running node.
+
+**How it showed.** Between reading its votes and taking its first step, a replica's state said that the board had forked. If the monitor looked just then, it would log that the election must be held again.
+
+**Cause.** The state calls a checkpoint a fork if it lies within the log and has not been matched with it, and the first step did the matching. Reading the file `checkpoint` usually took that step at once.
+
+**Fix.** The core matches them as it is made.
+
+**Test.** `TestAReplicaReportsNoForkBeforeItsFirstStep`.
