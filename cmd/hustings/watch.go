@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"net/mail"
 	"os"
 	"os/exec"
@@ -16,6 +17,7 @@ import (
 	"hustings/internal/party/registrar/mailer"
 	"hustings/internal/protocol/election"
 	"hustings/internal/server/checklist"
+	"hustings/internal/server/node"
 	"hustings/internal/util/durable"
 	"hustings/internal/util/wait"
 )
@@ -56,9 +58,13 @@ func (w *nightWatch) run(cmd *cobra.Command, replicas func() (boardView, error))
 			return err
 		}
 	}
-	if _, err := replicas(); err != nil {
+	view, err := replicas()
+	if err != nil {
 		return err
 	}
+	following, stop := context.WithCancel(ctx)
+	defer stop()
+	go view.followMoves(following, warner(cmd))
 	// A mistake in the command or the mail server must show now, and not in the night.
 	if err := w.tell(cmd, checklist.Alert{Name: "watch", Began: true, Message: "The watch has begun, and its alerts will come like this one."}); err != nil {
 		return err
@@ -85,6 +91,23 @@ func (w *nightWatch) run(cmd *cobra.Command, replicas func() (boardView, error))
 		}
 	}
 	return nil
+}
+
+// followMoves keeps the address book of a folder up to date, unless a node does that. It needs the folder's key.
+func (v boardView) followMoves(ctx context.Context, warn func(error)) {
+	if v.election == (election.Hash{}) {
+		return
+	}
+	id, err := v.files.Load("")
+	if errors.Is(err, fs.ErrNotExist) || err == nil && node.IsOnline(id.Self.Role) {
+		return
+	}
+	for err == nil && wait.Sleep(ctx, lookEvery) {
+		err = id.LearnMoves(ctx)
+	}
+	if err != nil {
+		warn(fmt.Errorf("the watch will not follow a replica that moves: %w", err))
+	}
 }
 
 func lookAtElection(ctx context.Context, replicas func() (boardView, error)) (look checklist.Look) {

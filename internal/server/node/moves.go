@@ -1,6 +1,7 @@
 package node
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"crypto/ed25519"
@@ -56,7 +57,11 @@ func (id *Identity) storeBook() error {
 	if id.book.file == "" {
 		return nil
 	}
-	return durable.WriteFile(id.book.file, id.Addresses().Bytes(), 0o644)
+	book := id.Addresses().Bytes()
+	if stored, err := durable.ReadFile(id.book.file, addressbook.MaxNetworkSize); err == nil && bytes.Equal(stored, book) {
+		return nil // A node that has once moved must still start on a full disk.
+	}
+	return durable.WriteFile(id.book.file, book, 0o644)
 }
 
 // hear takes in the good moves in a message. It fails only if it cannot store them.
@@ -85,9 +90,12 @@ func (id *Identity) SwapMoves(ctx context.Context) error {
 		return nil
 	}
 	defer id.book.swapping.Store(false)
-	known := id.Addresses().Moves().Bytes()
-	_, errs := parallel.Map(id.Peers(election.Board), func(replica remote.Peer) (none struct{}, _ error) {
-		if theirs, err := askBook(ctx, replica, movesPath, known); err == nil {
+	return id.hearFrom(ctx, id.Peers(election.Board), movesPath, id.Addresses().Moves().Bytes())
+}
+
+func (id *Identity) hearFrom(ctx context.Context, replicas []remote.Peer, path string, body []byte) error {
+	_, errs := parallel.Map(replicas, func(replica remote.Peer) (none struct{}, _ error) {
+		if theirs, err := askBook(ctx, replica, path, body); err == nil {
 			return none, id.hear(theirs)
 		}
 		return none, nil
@@ -165,6 +173,19 @@ func bookRequest(e *election.Election) []byte {
 	return []byte("hustings/v3/address-book\x00" + e.ID.String())
 }
 
+func bookProof(e *election.Election, key *partykey.Key) []byte {
+	signing := key.Card().SigningKey
+	return append(signing[:], ed25519.Sign(key.Signing(), bookRequest(e))...)
+}
+
+// LearnMoves is SwapMoves by way of the replicas' public URLs, for a party whose machine may reach no peer address.
+func (id *Identity) LearnMoves(ctx context.Context) error {
+	book := id.Addresses()
+	client := OperatorClient(book.Guard())
+	defer client.CloseIdleConnections()
+	return id.hearFrom(ctx, remote.Servers(client, book.URLs(id.Election, election.Board)...), bookPath, bookProof(id.Election, id.Key))
+}
+
 // serveBook gives the whole address book to a party that has only its key and a replica's public URL.
 func (n *Node) serveBook(w http.ResponseWriter, r *http.Request) error {
 	var key election.PublicKey
@@ -180,8 +201,7 @@ func (n *Node) serveBook(w http.ResponseWriter, r *http.Request) error {
 // FetchAddresses returns the address book, for a party that has only its key and one replica's public URL.
 // Only a move signs a peer address, so that replica's word is checked against the others'.
 func FetchAddresses(ctx context.Context, e *election.Election, key *partykey.Key, url string) (*addressbook.Network, error) {
-	signing := key.Card().SigningKey
-	proof := append(signing[:], ed25519.Sign(key.Signing(), bookRequest(e))...)
+	proof := bookProof(e, key)
 	ask := func(replica remote.Peer) (*addressbook.Network, error) {
 		network, err := askBook(ctx, replica, bookPath, proof)
 		if err != nil {

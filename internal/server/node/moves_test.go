@@ -8,7 +8,10 @@ import (
 	"maps"
 	"net/http"
 	"net/http/httptest"
+	"os"
+	"path/filepath"
 	"testing"
+	"time"
 
 	"hustings/internal/protocol/election"
 	"hustings/internal/testkit/electiontest"
@@ -70,5 +73,27 @@ func TestOnlyAPartyGetsThePeerAddresses(t *testing.T) {
 		if bytes.Contains(answer.Body.Bytes(), []byte("true.invalid")) != want {
 			t.Errorf("got %d %.80s", answer.Code, answer.Body)
 		}
+	}
+}
+
+func TestAPartyWithoutANodeLearnsOfMovesAtPublicURLs(t *testing.T) {
+	p, network := books(t, func(*addressbook.Network) {})
+	officer := must(NewIdentity(p.Election, must(addressbook.ParseNetwork(network.Bytes())), p.Key(election.Officer, 0), election.Officer))
+	officer.book.file = filepath.Join(t.TempDir(), "network.json")
+	mover := election.Party{Role: election.Board, Index: 2}
+	to := addressbook.Address{Public: network.Nodes[mover].Public + "-moved"}
+	*network = *must(network.Move(p.Election, mover, p.Key(election.Board, 2).Signing(), to, time.Now()))
+	if err := officer.LearnMoves(t.Context()); err != nil || must(addressbook.ReadNetwork(officer.book.file)).Nodes[mover].Public != to.Public {
+		t.Errorf("the move is not stored: %v", err)
+	}
+}
+
+func TestABookThatIsStoredIsNotWrittenAgain(t *testing.T) {
+	p, network := books(t, nil)
+	id := must(NewIdentity(p.Election, network, p.Key(election.Intake, 0), election.Intake))
+	id.book.file = filepath.Join(t.TempDir(), "network.json")
+	store := func() os.FileInfo { return must(os.Stat(must(id.book.file, id.storeBook()))) }
+	if first, second := store(), store(); !os.SameFile(first, second) {
+		t.Error("it is, so a full disk would stop the node")
 	}
 }
