@@ -72,4 +72,7 @@ func (s *Swarm) note(p *peer, last **Trouble, err error) {
 	fresh := *last == nil || (*last).Cause != cause
 	*last = &Trouble{p.name(), cause, err.Error()}
 	s.report(**last, fresh)
+	if cause == NoAnswer && p.Name != "" { // Troubles are public, and the error names the party's peer address.
+		(*last).Message = "the connection failed or timed out"
+	}
 }

@@ -2,10 +2,15 @@ package relay
 
 import (
 	"context"
+	"errors"
 	"net/http"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"hustings/internal/protocol/chunk"
+	"hustings/internal/transport/remote"
 )
 
 func TestAFailingPeerIsNamedWithItsCauseUntilItRecovers(t *testing.T) {
@@ -48,5 +53,16 @@ func TestAFailingPeerIsNamedWithItsCauseUntilItRecovers(t *testing.T) {
 				t.Errorf("after a good transfer: %v", reader.Troubles())
 			}
 		})
+	}
+}
+
+func TestAPartysTroubleNamesNoAddress(t *testing.T) {
+	const address = "10.0.0.1:7443"
+	var logged Trouble
+	s := NewSwarm(must(chunk.OpenStore(t.TempDir())), []remote.Peer{{Name: "mixer:1", URL: "https://" + address}})
+	s.OnTrouble(func(trouble Trouble, _ bool) { logged = trouble })
+	s.note(s.peers[0], &s.peers[0].feedTrouble, errors.New("dial tcp "+address+": connection refused"))
+	if public := s.Troubles(); len(public) != 1 || strings.Contains(public[0].String(), address) || !strings.Contains(logged.Message, address) {
+		t.Errorf("the status gets %v, and the log %v", public, logged)
 	}
 }
