@@ -61,7 +61,6 @@ import (
 	"hustings/internal/server/hotstuff/upgrade"
 	"hustings/internal/server/node"
 	"hustings/internal/server/node/savedlog"
-	"hustings/internal/server/risk"
 	"hustings/internal/server/site"
 	"hustings/internal/util/durable"
 	"hustings/internal/util/wait"
@@ -158,6 +157,7 @@ type replica struct {
 
 	lastWritten int64 // the size of the log's last commit before this start, even if its entries are cut short
 	replayed    atomic.Bool
+	risksLogged atomic.Bool
 	surveyed    [election.MaxParties]atomic.Bool // by issuer
 	fetched     atomic.Int64                     // ranges that other replicas have supplied
 	submitting  atomic.Int64                     // bytes of the submissions in progress
@@ -178,8 +178,7 @@ func Run(ctx context.Context, n *node.Node, options Options) error {
 }
 
 func (r *replica) serve(ctx context.Context) error {
-	logRisks := func(ctx context.Context) error { return risk.In(r.node.KeyDir, r.e).Log(ctx, r.node) }
-	return r.closeLog(r.node.Serve(ctx, r.run, logRisks))
+	return r.closeLog(r.node.Serve(ctx, r.run, r.logRisks))
 }
 
 func open(n *node.Node, options Options) (*replica, error) {
@@ -266,7 +265,8 @@ func (r *replica) openRest(options Options) error {
 	}
 	r.endorser = &endorsing.Endorser{
 		Election: r.e, Self: r.self, Key: r.key, Log: r.log, Now: r.now, State: r.state, Mesh: r.mesh, Pending: r.pending, Counter: r.counter,
-		Services: r.services, Chart: r.chart, Health: r.health, Wake: wakeEndorser, Unchecked: r.uncheckedSize, Paused: options.Paused,
+		Services: r.services, Chart: r.chart, Health: r.health, Wake: wakeEndorser,
+		RisksLogged: r.risksLogged.Load, Unchecked: r.uncheckedSize, Paused: options.Paused,
 	}
 	r.reporter = &reporting.Reporter{
 		Monitor: r.health, Node: r.node, Now: r.now, Swarm: r.blobs.Swarm, Counter: r.counter, Chart: r.chart,
