@@ -14,4 +14,5 @@ These changes were read again just before version 5. The reading found no fault.
 | Fronts | One replica cannot declare an outage, and the rate of newcomers grows with time alone once the line is empty. |
 | Paper | A claimed slot is still refused, and a registrar lists a slot once. |
 
-One gap stays. `TestARestartAmongManyBoxesRepeatsNothing` also passes if a mixer resumes an attempt before it has read the log, so it does not guard that wait.
+One gap stays. `TestARestartAmongManyBoxesRepeatsNothing` also passes if a mixer resumes an attempt before it has read the log, so it does not guard that wait. The sixth release added `TestAMixerThatRestartsDoesNotRepeatAFinishedShuffle`, which fails without it. A first form held back one bundle of the log, and passed either way, since a reader fetches many bundles as one.
+The page's test "the claim goes to the line that called" was also seen to fail without its fix.
