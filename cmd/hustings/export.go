@@ -68,7 +68,20 @@ func exportRecord(cmd *cobra.Command, source, dir string, allowInsecure bool) er
 	if err != nil {
 		return err
 	}
-	report, err := runChecker(cmd, dir, audit.Options{Election: e.ID.String(), AllowInsecure: allowInsecure})
+	options := audit.Options{Election: e.ID.String(), AllowInsecure: allowInsecure}
+	report, err := runChecker(cmd, dir, options)
+	if err != nil && from.Servers != nil && report.Verdict == audit.Unfinished {
+		// The replica may lag, or the copy may be an early one. The checker asks the other replicas too.
+		copied, unread := durable.ReadFile(filepath.Join(dir, record.CheckpointFile), record.MaxCheckpointSize)
+		if unread != nil {
+			return unread
+		}
+		options.Seen = [][]byte{copied}
+		if report, err = runChecker(cmd, source, options); err == nil {
+			askNodes(cmd, source, report)
+			return copyVerified(cmd, report, dir, true)
+		}
+	}
 	if err != nil && !fresh {
 		return cli.WithHint(fmt.Errorf("%s holds an earlier copy, which has no verified result: %w", dir, err), "give a new folder")
 	} else if err != nil {
@@ -82,6 +95,16 @@ func exportRecord(cmd *cobra.Command, source, dir string, allowInsecure bool) er
 
 // exportVerified saves the very record of a report, from any server that the check used. It fails unless the copy verifies.
 func exportVerified(cmd *cobra.Command, verified *audit.Report, dir string) error {
+	lock, err := durable.LockBare(dir)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	return copyVerified(cmd, verified, dir, false)
+}
+
+// copyVerified is exportVerified for a locked folder. extends says that the record is known to extend the copy there.
+func copyVerified(cmd *cobra.Command, verified *audit.Report, dir string, extends bool) error {
 	e, err := election.New(*verified.Manifest)
 	if err != nil {
 		return err
@@ -91,12 +114,8 @@ func exportVerified(cmd *cobra.Command, verified *audit.Report, dir string) erro
 		return err
 	}
 	guard := remote.Guard{Listed: verified.Servers, Approved: verified.Servers[:min(1, len(verified.Servers))]} // The user named the first.
-	lock, err := durable.LockBare(dir)
-	if err != nil {
-		return err
-	}
-	defer lock.Close()
-	if _, err := copyRecord(cmd, e, export.Source{Servers: remote.Servers(guard.Mirrored(), verified.Servers...), Reach: &checkpoint}, dir); err != nil {
+	from := export.Source{Servers: remote.Servers(guard.Mirrored(), verified.Servers...), Reach: &checkpoint, Extends: extends}
+	if _, err := copyRecord(cmd, e, from, dir); err != nil {
 		return err
 	}
 	report, err := runChecker(cmd, dir, audit.Options{Election: e.ID.String(), AllowInsecure: verified.Insecure, Seen: [][]byte{checkpoint.Note}})

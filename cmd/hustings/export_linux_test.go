@@ -34,6 +34,10 @@ func TestResultsExportsTheRecordThatItVerifiedPastAReplicaThatLags(t *testing.T)
 	lagging := w.serve(func(*http.Request) string { return "lagging" })
 	w.run("records", "hustings results "+lagging+" --follow --manifest plain/manifest --export copy")
 	w.run("records", "hustings verify copy --seen plain/checkpoint && test -s copy/index.html")
+	w.run("records", "hustings export ../voting/board-1/data early")
+	for _, folder := range []string{"new", "early"} {
+		w.run("records", "hustings export "+lagging+" "+folder+" && hustings verify "+folder)
+	}
 }
 
 func TestResultsExportsNoOtherElectionThanItVerified(t *testing.T) {

@@ -47,6 +47,8 @@ type Source struct {
 	Folders []string
 	// Reach, if set, is a checkpoint that the log from Servers must extend. A server that lags behind it is passed over.
 	Reach *record.Checkpoint
+	// Extends lets the log replace a whole copy in the folder. The caller has checked that Reach extends that copy.
+	Extends bool
 }
 
 // ErrCopied says that a folder holds a whole copy of the election's record.
@@ -60,7 +62,7 @@ func Write(ctx context.Context, e *election.Election, from Source, dir string) (
 	held, _ := os.ReadDir(dir) // A folder that is missing is made.
 	resumed := len(held) > 0
 	if resumed {
-		if err := resume(e, dir, held); err != nil {
+		if err := resume(e, dir, held); err != nil && (!from.Extends || !errors.Is(err, ErrCopied)) {
 			return record.Checkpoint{}, err
 		}
 	}
