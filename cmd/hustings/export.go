@@ -89,6 +89,10 @@ func exportRecord(cmd *cobra.Command, source, dir string, allowInsecure bool) er
 		fmt.Fprintf(cmd.ErrOrStderr(), "the copy has no index page, since it has no verified result: %.500s\n", record.Printable(err.Error()))
 		return context.Cause(cmd.Context())
 	}
+	// The page of an earlier run may hold times and risks that the nodes have since forgotten.
+	if _, err := os.Stat(filepath.Join(dir, record.IndexFile)); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
 	askNodes(cmd, source, report)
 	return writeIndex(cmd, dir, report)
 }
@@ -123,6 +127,7 @@ func copyVerified(cmd *cobra.Command, verified *audit.Report, dir string, extend
 		return fmt.Errorf("the copy in %s does not verify: %w", dir, err)
 	}
 	report.Closing = verified.Closing
+	report.VotedThenLeft = verified.VotedThenLeft
 	report.AddRisks(verified.Risks)
 	return writeIndex(cmd, dir, report)
 }
@@ -142,10 +147,6 @@ func copyRecord(cmd *cobra.Command, e *election.Election, from export.Source, di
 func writeIndex(cmd *cobra.Command, dir string, report *audit.Report) error {
 	for _, caveat := range report.MixCaveats() {
 		fmt.Fprintln(cmd.ErrOrStderr(), "warning:", caveat)
-	}
-	// The page of an earlier run may hold times and risks that the nodes have since forgotten.
-	if _, err := os.Stat(filepath.Join(dir, record.IndexFile)); !errors.Is(err, fs.ErrNotExist) {
-		return err
 	}
 	return results.WriteIndex(dir, report)
 }

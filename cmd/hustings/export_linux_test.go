@@ -76,3 +76,10 @@ func TestAnExportThatIsKilledInItsCheckGoesOn(t *testing.T) {
 	w.run("records", "hustings export ../voting/board-1/data early")
 	w.refused("records", "hustings export ../voting/board-1/data early", "give a new folder")
 }
+
+func TestThePublishedPageTellsOfThoseWhoVotedAndLeft(t *testing.T) {
+	w := unpack(t, 3)
+	results := "hustings results " + w.serve(func(*http.Request) string { return "plain" }) + " --manifest plain/manifest --export copy"
+	w.run("records", results+" && cp copy/index.html before && "+results+" && cmp copy/index.html before")
+	w.run("records", results+" --voted-then-left 1 && ! cmp copy/index.html before")
+}

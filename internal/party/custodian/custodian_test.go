@@ -76,6 +76,21 @@ func TestCountSurvivesAsManyLostKeysAsPromised(t *testing.T) {
 	c.Check(standIn(c.Ctx, c, 1, 1)()) // The third comes after the result.
 }
 
+func TestACustodianWhoNamesOneMixerMoreStillShuffles(t *testing.T) {
+	t.Parallel()
+	c := mixtest.New(t, mixtest.Config{Config: electiontest.Config{Mixers: 7, Custodians: 3}, Ballots: 2})
+	c.Stop(1)
+	c.StopPoll()
+	var g errgroup.Group
+	both := newStandIn(c, 0, 1)
+	both.Mixers = []int{1, 4}
+	c.Await(1, election.KindClose)
+	g.Go(func() error { return both.Run(c.Ctx) })
+	g.Go(standIn(c.Ctx, c, 2, 1))
+	c.Check(g.Wait())
+	c.Verify()
+}
+
 // withholder shuffles, and never decrypts.
 type withholder struct{ mixer.Prover }
 

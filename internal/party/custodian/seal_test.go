@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"hustings/internal/party/custodian"
 	"hustings/internal/party/mixer"
 	"hustings/internal/party/officer"
 	"hustings/internal/protocol/election"
@@ -58,6 +59,28 @@ func TestStandInUnderTheSeal(t *testing.T) {
 	if report := c.Verify(); report.OnPaper != 1 {
 		t.Errorf("%d voted on paper", report.OnPaper)
 	}
+}
+
+func TestAStandInDecryptsIfTheBallotsAreUnsealedWhileItRuns(t *testing.T) {
+	t.Parallel()
+	c := mixtest.New(t, mixtest.Config{Config: electiontest.Config{Mixers: 4, Custodians: 1, Edit: electiontest.TakePaper}, Ballots: 2})
+	c.Stop(3)
+	c.StopPoll()
+	c.Await(3, election.KindCompletion)
+	run := newStandIn(c, 0, 3)
+	run.Approve = func(custodian.Poll) error {
+		c.Close()
+		closed := len(c.Entries)
+		c.Mark(2)
+		c.PostPapers(electiontest.Pile(0, 1, 3))
+		for _, raw := range c.Entries[closed:] {
+			c.Submit(raw)
+		}
+		c.Await(1, election.KindUnseal)
+		return nil
+	}
+	c.Check(run.Run(c.Ctx))
+	c.Verify()
 }
 
 func TestACheatCannotKeepTheCustodiansOutUnderTheSeal(t *testing.T) {

@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"path/filepath"
 	"regexp"
+	"slices"
 
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
@@ -40,6 +41,9 @@ func ReadRisks(dir string) (risks []election.Risk, err error) {
 	data, err := hex.DecodeString(string(found[1]))
 	if err == nil {
 		err = json.Unmarshal(data, &risks)
+	}
+	if err == nil && slices.ContainsFunc(risks, func(risk election.Risk) bool { return risk.Party.Role == "" }) {
+		err = errors.New("a risk names no party")
 	}
 	if err != nil {
 		return nil, fmt.Errorf("%s tells of risks that operators accepted, and is damaged there: %w", path, err)

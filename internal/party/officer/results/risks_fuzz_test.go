@@ -20,6 +20,7 @@ func FuzzKeptRisks(f *testing.F) {
 		f.Fatal(err)
 	}
 	f.Add(seed)
+	f.Add([]byte(`[{"kind":"copy"}]`))
 	dir := f.TempDir()
 	f.Fuzz(func(t *testing.T, data []byte) {
 		read := func(kept string) ([]election.Risk, error) {
