@@ -1,13 +1,29 @@
-# A federation that gives up a claim is void
+# A federation that gave up a claim was void
 
-Suspected by a tester of the operator's tools, a model, and then shown on the real programs. It is still open.
+Suspected by a tester of the operator's tools, a model, and then shown on the real programs. One case is still open.
 
-**How it shows.** Every replica and mixer goes back to a copy, and the replicas start with `--accept-risk`. A member whose claim was lost casts their ballot, and the election can have no result.
+**How it showed.** Every replica and mixer went back to a copy, and the replicas started with `--accept-risk` while the issuers were down. A member whose claim was lost cast their ballot, and the election could have no result.
 
-**Cause.** It is that of [a club](credential-outlives-its-claim.md): the credential outlives its claim. By the code, `--new-epoch` cannot cause it, since it gives up only entries under no checkpoint, and an issuer signs only under one. That was not run.
+**Cause.** It is that of [a club](credential-outlives-its-claim.md): the credential outlives its claim. The issuers knew of the claim, but the flag ended the wait for them, and a replica that had joined never asked them again.
 
-**Why neither of the club's fixes will do.** A second credential key lets a forked board give one voter a key of their own, and so recognise their ballot. Declining excess ballots hides the evidence of forged credentials, leaves the double vote, and fails when two replicas each admit one.
+**Fix.** The flag no longer covers members' entries. Such a replica serves, closes and counts, but proposes no claim or ballot until so many issuers have answered that one of them signed for any credential. If its log does not extend their heads, it stops. Meanwhile it tells the others, so that none joins on its word and takes the ballot in its place. No entry is needed, so this holds for polls of every version. The cost is that members who have reserved cannot cast until the issuers are back.
 
-**What changed.** The runbook told the issuers to forget their checkpoints and go on. It now says to hold the election again.
+On the real programs, a board that had lost nothing then went on. One that had lost a claim could still be ended, and its record verified and declared the risk. It cannot take further votes: with the issuers started it stopped, and the election must be held again.
 
-**Test.** `TestAFederationThatGivesUpAClaimStaysValid`, which is expected to fail.
+**`--new-epoch`** was tried on the real programs too. With a lost claim, the replicas did not go on. With a lost batch under no checkpoint they did, a reserved ballot counted, and no code worked twice.
+
+**Tests.** `TestABoardThatGivesUpAClaimTakesNoBallot` and `TestMembersWaitForTheIssuersWhoeverAcceptsTheRisk`.
+
+## What is open
+
+If the issuers lose their checkpoints as well, no server knows of the claim. That needs no flag, and is more than [three lost disks](three-lost-disks.md). `TestAClaimThatEveryServerHasForgottenVoidsNothing` is expected to fail.
+
+No rule can mend that under the same key. Let Ann reserve before the copy, and Bo after it. The signatures are blind, so the servers' view of Bo's ballot is just that of Ann's. They must take Ann's, so they take Bo's. They must also take a claim for Bo's slot, which looks unused. Bo then has two ballots, and Ann's either voids the election or is refused.
+
+| what lost | why |
+| --- | --- |
+| A second credential key, as in a club | It lets a forked board give one voter a key of their own, and so recognise their ballot. Devices would also have to keep their secrets until the result. |
+| Declining excess ballots | It hides the evidence of forged credentials, leaves the double vote, and fails when two replicas each admit one. |
+| Issuers that hand lost claims back | A member whose ballot was lost too has erased their secret, and could then never vote. Handing back the ballots as well makes each issuer a replica. |
+| The issuer's saved log as a second memory | It is sealed late and never synced, and is in the same folder by default. |
+| Making the whole board wait for the issuers | Three lost issuers would then keep a whole log from being counted. |

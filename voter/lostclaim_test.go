@@ -1,6 +1,7 @@
 package voter_test
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"strconv"
@@ -12,8 +13,8 @@ import (
 	"hustings/voter"
 )
 
-// Every replica goes back to a copy from before a member's claim, and its operator accepts the risk.
-func TestAFederationThatGivesUpAClaimStaysValid(t *testing.T) {
+// Every replica goes back to a copy from before a member's claim, and every issuer to the backup of its key.
+func TestAClaimThatEveryServerHasForgottenVoidsNothing(t *testing.T) {
 	bugtest.Expect(t, "journal/a-federation-gives-up-a-claim.md", "can have no result")
 	b := newSession(t, votertest.Start(t, election.TestSmall).Open())
 	c, copies := b.Cluster(), t.TempDir()
@@ -27,16 +28,21 @@ func TestAFederationThatGivesUpAClaimStaysValid(t *testing.T) {
 		}
 		c.StartBoard()
 	}
-	c.AcceptRisk = true
+	c.AcceptRisk = true // No mixer runs.
 	restartBoard(func(data, spare string) error { return os.CopyFS(spare, os.DirFS(data)) })
 	credential := must(must(b.Wallet(t.TempDir(), b.NextMember())).Claim(b.ctx))
+	var starts []func()
 	for i := range c.Issuers {
-		b.Stop(election.Issuer, i)
+		starts = append(starts, b.Stop(election.Issuer, i))
+		keys, _ := c.Folders(election.Party{Role: election.Issuer, Index: i})
+		c.Check(os.RemoveAll(keys))
 	}
 	restartBoard(func(data, spare string) error {
-		c.Check(os.RemoveAll(data))
-		return os.CopyFS(data, os.DirFS(spare))
+		return errors.Join(os.RemoveAll(data), os.CopyFS(data, os.DirFS(spare)))
 	})
+	for _, start := range starts {
+		start()
+	}
 	_, err := b.Cast(b.ctx, b.Seal(credential, must(b.Encrypt(someMarks))), voter.AnyNode)
 	wantRefusal(t, err, voter.Forged)
 }

@@ -47,7 +47,7 @@ func newBoardCommand() *cobra.Command {
 		"fetches what it lacks from the others, so a new machine needs only the key folder.\n\n" +
 		"When most replicas start at once, they wait until the mixers and issuers have shown that no\n" +
 		"entry is lost. If those cannot be started, stop the replica, and give --accept-risk the name\n" +
-		"of its log, which is in its last line.\n" +
+		"of its log, which is in its last line. Members can vote only once the issuers have answered.\n" +
 		"If the board waits for replicas that are gone for good, start each of the others with\n" +
 		"--without and their numbers. If it says that entries are lost, and no disk that holds them\n" +
 		"can be found, start each replica with --new-epoch."

@@ -36,6 +36,9 @@ func (r *replica) runPublisher(ctx context.Context) error {
 		for ; err == nil && state.Serving && compared < len(known) && known[compared].N <= state.Standing.Tree().N; compared++ {
 			err = r.checkExtends(known[compared].Tree)
 		}
+		if err == nil && state.IssuersAnswered && compared == len(known) {
+			r.vouched.Store(true)
+		}
 		if err == nil && state.Serving && state.Standing != served {
 			served = state.Standing
 			err = r.publish(hotstuff.Checkpoint(r.e, served))

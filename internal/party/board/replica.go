@@ -107,7 +107,8 @@ type Options struct {
 
 // UnvouchedRisk is what to tell an operator who sets Options.AcceptRisk.
 const UnvouchedRisk = "if most replicas have lost or rolled back their data, a restart without the mixers and issuers " +
-	"loses ballots that have receipts, and the board signs a log that contradicts an earlier one"
+	"loses ballots that have receipts, and the board signs a log that contradicts an earlier one; " +
+	"nobody can vote until enough issuers have shown that no claim is lost"
 
 // WithoutRisk is what to tell an operator who sets Options.Without.
 const WithoutRisk = "going on without a replica gives up whatever it alone still holds: " +
@@ -159,6 +160,7 @@ type replica struct {
 	replayed    atomic.Bool
 	risksLogged atomic.Bool
 	surveyed    [election.MaxParties]atomic.Bool // by issuer
+	vouched     atomic.Bool                      // the log extends the heads of enough issuers
 	fetched     atomic.Int64                     // ranges that other replicas have supplied
 	submitting  atomic.Int64                     // bytes of the submissions in progress
 

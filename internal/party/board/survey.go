@@ -80,7 +80,7 @@ func (r *replica) askAllOnce(ctx context.Context) {
 	asking.Wait()
 }
 
-// surveyIssuers asks each issuer until it answers or the replica serves. A credential takes a threshold of issuers,
+// surveyIssuers asks each issuer until it answers, or the replica serves and needs no answer. A credential takes a threshold of issuers,
 // each of which has read its claim, so the answers are enough once fewer than that are silent.
 func (r *replica) surveyIssuers(ctx context.Context) error {
 	var answers atomic.Int64
@@ -96,6 +96,11 @@ func (r *replica) surveyIssuers(ctx context.Context) error {
 	}
 	asking.Wait()
 	return nil
+}
+
+// mayLackClaims reports whether the replica has gone on without the issuers, who may have signed for claims that its log lacks.
+func (r *replica) mayLackClaims() bool {
+	return r.options.AcceptRisk && !r.vouched.Load() && r.state.Summary().Phase < election.Mixing
 }
 
 // silentIssuers lists those that the survey has not heard.
@@ -115,7 +120,7 @@ func (r *replica) awaitIssuer(ctx context.Context, issuer election.Party) bool {
 			return true
 		}
 		r.log.Debug("an issuer has not given its last checkpoint", "party", issuer, "error", err)
-		if r.joined.Load() || !wait.Sleep(ctx, surveyGap) {
+		if r.joined.Load() && !r.mayLackClaims() || !wait.Sleep(ctx, surveyGap) {
 			return false
 		}
 	}

@@ -35,7 +35,7 @@ func (r *Reporter) boardWaits() (string, []election.Owed) {
 	case awaited.Differing != nil && !r.Commits():
 		return "The board is choosing the log that it goes on from, and some members hold one that this replica's does not include.",
 			append(r.owedBy(awaited.Differing, "hold a log that the others can take on"), absent...)
-	case !r.Joined() && !r.Commits() && (absent != nil || awaited.Issuers):
+	case !r.Joined() && !r.Commits() && (absent != nil || awaited.Issuers), awaited.Issuers && awaited.Unvouched:
 		return "Replicas have restarted, and may have lost data. They wait for the others to show that they have not.", append(absent, r.owedByIssuers(awaited)...)
 	case !r.Joined() && r.Commits() || r.CatchingUp():
 		return "This replica is catching up with the others.", r.owedBy(self, "catch up")

@@ -99,14 +99,17 @@ func (n *Node) hearing() bool {
 		}
 	}
 	return n.fresh(&n.peers[n.Self]) && slices.ContainsFunc(sets, func(set []int) bool {
-		joined := 0
+		joined, sure := 0, 0
 		for _, i := range set {
 			if n.peers[i].Joined {
 				joined++
 			}
+			if n.peers[i].Joined && !n.peers[i].Unvouched {
+				sure++
+			}
 		}
 		t := Tally{n.withGone(set), mixers}
-		return n.Hears(t, joined) && (joined > n.Replicas-n.Signers || n.vouched(t))
+		return n.Hears(t, joined) && (sure > n.Replicas-n.Signers || n.vouched(t))
 	})
 }
 

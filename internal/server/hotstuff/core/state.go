@@ -10,6 +10,8 @@ type State struct {
 	Joined    bool
 	// Serving says that Standing covers every receipt that was given before the replica's start.
 	Serving bool
+	// IssuersAnswered says that [Node.IssuersAnswered] has been called.
+	IssuersAnswered bool
 	// Lost says that the replica's log and the certified order do not meet. If that lasts on every replica, data is lost.
 	Lost bool
 	// Forked says that Longest contradicts the log that the replica has committed.
@@ -23,7 +25,7 @@ type State struct {
 // State returns the member's state.
 func (n *Node) State() State {
 	return State{
-		Epoch: n.mem.Epoch, View: n.mem.View, Committed: n.mem.Commit.Number, Joined: n.joined, Serving: n.serving(),
+		Epoch: n.mem.Epoch, View: n.mem.View, Committed: n.mem.Commit.Number, Joined: n.joined, Serving: n.serving(), IssuersAnswered: n.issuersAnswered,
 		Lost: n.isReplica() && n.lost(), Standing: n.covered, Longest: n.mem.Standing, Head: n.stored.Head,
 		Forked: n.isReplica() && n.adopted() && n.covered != n.mem.Standing && n.mem.Standing.Tree().N <= n.applied().Tree.N,
 	}
@@ -43,6 +45,8 @@ type Awaited struct {
 	Members []int
 	// Issuers says that it is rejoining in the poll, and too few of them have answered.
 	Issuers bool
+	// Unvouched says that another replica serves without their answers.
+	Unvouched bool
 	// Differing members name a log that this replica's does not extend, while none has been adopted.
 	Differing []int
 }
@@ -54,6 +58,7 @@ func (n *Node) Awaited() (a Awaited) {
 	}
 	a.Issuers = !n.joined && n.phase == Poll && !n.issuersAnswered
 	for i := range n.peers {
+		a.Unvouched = a.Unvouched || n.peers[i].Unvouched
 		switch p := &n.peers[i]; {
 		case !p.heard || n.now-p.heardAt > mixerBeat+n.patience() || p.Epoch != n.mem.Epoch || p.Nonces[n.Self] != n.Nonce:
 			a.Members = append(a.Members, i)

@@ -34,6 +34,8 @@ type Summary struct {
 	Nonces [MaxReplicas]uint64
 	// A Ready replica can lead. One that is Fetching a long log needs its link for that. One that is Urgent needs the mixers.
 	Joined, Ready, Fetching, Urgent, Finished bool
+	// An Unvouched replica has joined a poll on its operator's word, and has yet to hear the issuers. No other joins on its word.
+	Unvouched bool
 	// Log is a replica's synced log until an epoch has adopted one, or a mixer's head.
 	Log tlog.Tree
 	// Ask is a checkpoint that the sender wants signed. From is the head that it last heard from a mixer.

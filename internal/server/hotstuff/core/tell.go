@@ -37,6 +37,7 @@ func (n *Node) summary() Summary {
 	}
 	if n.isReplica() {
 		s.Ready = n.ready()
+		s.Unvouched = n.joined && n.AcceptRisk && n.phase == Poll && !n.issuersAnswered
 		s.Fetching = n.fetching()
 		s.Finished = n.finished()
 		s.Urgent = n.now < n.urgentUntil

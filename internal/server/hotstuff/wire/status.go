@@ -69,8 +69,25 @@ func (c *codec) summary(s *core.Summary) {
 			s.Nonces[i] = binary.BigEndian.Uint64(nonce[:])
 		}
 	}
-	c.flags(&s.Joined, &s.Ready, &s.Fetching, &s.Urgent, &s.Finished)
+	c.joining(s)
+	c.flags(&s.Ready, &s.Fetching, &s.Urgent, &s.Finished)
 	c.tree(&s.Log)
 	c.tree(&s.Ask)
 	c.tree(&s.From)
+}
+
+// joining takes Joined and Unvouched as one number, since the second implies the first.
+func (c *codec) joining(s *core.Summary) {
+	const joined, unvouched = 1, 2
+	var state byte
+	if s.Unvouched {
+		state = unvouched
+	} else if s.Joined {
+		state = joined
+	}
+	number(c, &state, unvouched)
+	if c.reading {
+		s.Joined = state >= joined
+		s.Unvouched = state == unvouched
+	}
 }

@@ -33,7 +33,7 @@ func sample(length int) *core.Status {
 			Has: core.Has{Epoch: 1, View: 2, High: 3, Commit: 4, Proposal: 5, Standing: 6}, Stored: 7,
 			Votes: [3]core.Signed{{Hash: tlog.Hash{1}, Signature: longest}, {Hash: tlog.Hash{2}, Signature: longest}, {Signature: longest}},
 			Leave: core.Leave{Epoch: 8, Signature: longest}, Nonces: [7]uint64{1, 2, 3, 4, 5, 6, 1<<64 - 1},
-			Joined: true, Ready: true, Fetching: true, Urgent: true, Finished: true, Log: tree, Ask: tree, From: tree,
+			Joined: true, Unvouched: true, Ready: true, Fetching: true, Urgent: true, Finished: true, Log: tree, Ask: tree, From: tree,
 		},
 		Trees: slices.Repeat([]core.SignedTree{{Tree: tree, Signature: longest}}, min(length, core.MaxTrees)),
 		Proof: make(tlog.TreeProof, min(length, core.MaxProof)),
