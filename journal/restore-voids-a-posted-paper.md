@@ -1,11 +1,17 @@
-# A restore voided a posted paper, and nobody was told
+# A restore voided a posted paper
 
-A tester of the club's fixes, a model, found this.
+A tester of the club's fixes, a model, found this. Release 5.0.0 opened the envelope, though perhaps for the wrong member.
 
-**How it showed.** A member got a new letter after the copy, and voted by post. The restore voided its return code. Yet `roll reissue` said that the paper still counted, and the next letter did not mention it.
+**How it showed.** A member got a new letter after the copy, and voted by post. After the restore, `paper mark` set the envelope aside.
 
-**Cause.** The fix that salts later codes also salts their return codes, and no text knew of that.
+**Cause.** The fix that salts later codes also salts their return codes.
 
-**The fix.** After a copy, a letter with a salted code says that an earlier paper may not count, and `roll reissue` says which. A plain move also adds a salt, but loses nothing, so its letters do not say so. The paper stays void, since the copy cannot know whose it was, or whether it was cancelled.
+**First attempt.** The next letter told the member that their paper might not count. That lost the vote of anyone who did not act on it.
 
-**Test.** `TestAClubsCopyDoubtsWhereItsLettersWent`. `TestAPaperFromAfterTheCopyCounts` shows what is still open.
+**Fix.** A return code that has the copy's salt, and that the copy had not published, is taken for the oldest code that its member can have had since. So any cancellation that the operator repeats ends it, and the member is told to vote again. Comparing version numbers would not do, since the operator need not repeat the steps in their order.
+
+A late member's slot says nothing after a restore. So three bytes of their code's tag are now a keyed label of their details. A label of the id alone would let a paper count that went to a wrong address. It costs strength: in a club, a guessed return code now passes once in 2³² envelopes, and not once in 2⁵⁶.
+
+**What is left.** A paper is still set aside if its late member's details have changed, if they were late in a club before version 6, or if it was made after a move or restore that the copy lacks. The next letter therefore keeps its warning.
+
+**Tests.** `TestAPaperFromAfterTheCopyCounts` and `TestAClubsCopyDoubtsWhereItsLettersWent`.

@@ -1,11 +1,10 @@
 package main
 
 import (
+	"fmt"
 	"regexp"
 	"strings"
 	"testing"
-
-	"hustings/internal/testkit/bugtest"
 )
 
 // The copy cannot know whether the lost machine printed a letter for the old address, or gave the member another paper.
@@ -24,20 +23,49 @@ func TestAClubsCopyDoubtsWhereItsLettersWent(t *testing.T) {
 	c.await("the corrected member's new code", func() bool { return len(c.mail.Messages()) == 4 })
 }
 
+// After the copy, members get new codes or are added, and each envelope holds a paper from then. The restore deals the slots anew.
 func TestAPaperFromAfterTheCopyCounts(t *testing.T) {
-	bugtest.Expect(t, "journal/restore-voids-a-posted-paper.md", "never gave out that return code")
 	c := newPlainClub(t, 3, true)
 	c.write("election.toml", c.read("election.toml")+"\n[paper]\nreturn_address = \"1 Quay Street\"\n")
 	c.restart("Leave this running")
 	c.keepCopy()
-	const reissue = "hustings roll reissue 00001 --keys keys/registrar --yes"
-	merge := c.run("club", reissue+"; hustings roll export --yes --member 00001 --keys keys/registrar --out ../merge; cat ../merge/*.csv")
-	c.write("in.csv", "envelope,code_1\n1,"+regexp.MustCompile(`,(\w{4}(?:-\w{4}){5})[,\r]`).FindStringSubmatch(merge)[1]+"\n")
+	roll := func(words string) { c.run("club", "hustings roll "+words+" --keys keys/registrar --yes") }
+	first := c.read("members.csv")
+	enrol := func(ids ...string) {
+		for _, id := range ids {
+			c.write("members.csv", c.read("members.csv")+fmt.Sprintf("%s,Late %[1]s,%[1]s@members.example\n", id))
+			roll("import ../members.csv")
+		}
+	}
+	envelopes, posted := "envelope,code_1\n", 0
+	post := func(id string) {
+		posted++
+		roll(fmt.Sprintf("export --member %s --out merge%d", id, posted))
+		merge := c.run("club", fmt.Sprintf("cat merge%d/*.csv", posted))
+		envelopes += fmt.Sprintf("%d,%s\n", posted, regexp.MustCompile(`,(\w{4}(?:-\w{4}){5})[,\r]`).FindStringSubmatch(merge)[1])
+	}
+	roll("reissue 00001 00002")
+	enrol("twice", "online", "strayed", "once")
+	for _, id := range []string{"00001", "00002", "twice", "online", "strayed", "once"} {
+		post(id)
+	}
+
+	c.write("members.csv", first+"strayed,Late strayed,right@members.example\n")
 	c.pauseOnCopy()
-	c.run("club", reissue)
+	roll("reissue 00001")
+	roll("reissue 00002 --cancel-paper")
+	enrol("once", "online", "twice")
+	post("twice")
 	c.resume()
+	c.run("", c.voting("phone", c.replacementFor("online"), "--mark rules=for"))
 	c.run("club", "hustings officer stop --keys keys/officer --yes")
 	c.await("the close", func() bool { return strings.Contains(c.get(c.url()+"/status"), `"mixing"`) })
+	c.write("in.csv", envelopes)
 	c.run("club", "hustings paper numbered 0 --keys keys/registrar --yes")
-	c.contains(c.run("club", "hustings paper mark ../in.csv --out ../out.csv --keys keys/registrar --yes; cat ../out.csv"), "1,open")
+	marked := c.run("club", "hustings paper mark ../in.csv --out ../out.csv --counted 7 --keys keys/registrar --yes; cat ../out.csv")
+	for _, want := range []string{"1,open", "2,set aside.*cancelled", "3,open", "4,set aside.*online", "5,set aside.*never gave out", "6,open", "7,set aside: second"} {
+		if !regexp.MustCompile("(?m)^" + want).MatchString(marked) {
+			t.Errorf("no row is %q:\n%s", want, marked)
+		}
+	}
 }

@@ -165,7 +165,7 @@ func tellOfEarlierPapers(cmd *cobra.Command, book *registrar.Book) error {
 	}
 	fate := "A ballot paper from an earlier letter still counts"
 	if voided {
-		fate += ", unless the lost machine made that letter's code after the copy"
+		fate += ", though the desk may not recognise one that the lost machine made after the copy"
 	}
 	fmt.Fprintln(cmd.ErrOrStderr(), fate+". If someone else may have that letter, run this again with --cancel-paper.")
 	return nil

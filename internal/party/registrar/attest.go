@@ -30,7 +30,7 @@ func (b *Book) Reconcile(ctx context.Context, batch *paper.Batch) (*paper.Return
 	if !b.id.Election.TakesPaper() {
 		return nil, paper.ErrNoPaper
 	}
-	envelopes, err := b.allEnvelopes(nil)
+	envelopes, err := b.allEnvelopes(ctx, nil)
 	if err != nil {
 		return nil, err
 	}

@@ -93,7 +93,7 @@ func (b *Book) prepare(ctx context.Context, o letter.Options) (*letter.Form, err
 func (b *Book) letterTo(m member, form *letter.Form) letter.Letter {
 	code := b.code(m.Slot, m.Row, m.version)
 	l := form.Letter(m.Member(), code)
-	l.ReturnCode = b.returnCode(code)
+	l.ReturnCode = b.returnCode(code, m.Row)
 	l.EarlierPaper = m.sent.notice.with(m.version)
 	if (m.missedReplacement() || m.sent.hasMissed) && b.id.Election.TakesPaper() {
 		l.EarlierPaper = max(l.EarlierPaper, letter.Undecided)

@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	"hustings/internal/party/registrar/letter"
+	"hustings/internal/party/registrar/members"
 	"hustings/internal/party/registrar/paper"
 	"hustings/internal/party/registrar/store"
 	"hustings/internal/protocol/election"
@@ -44,17 +45,25 @@ func (b *Book) withPaper(ctx context.Context, form *letter.Form) error {
 }
 
 // returnCode is the one that goes with a voting code, or is empty if the election takes no paper.
-func (b *Book) returnCode(c election.Code) string {
+func (b *Book) returnCode(c election.Code, to members.Row) string {
 	if !b.id.Election.TakesPaper() {
 		return ""
 	}
-	return paper.NewSaltedCode(b.id, c.Slot, c.Version, c.Class, b.salt(c.Slot, c.Version)).Format(b.id.Election)
+	code := paper.NewSaltedCode(b.id, c.Slot, c.Version, c.Class, b.salt(c.Slot, c.Version))
+	if b.isLate(c.Slot) {
+		code = code.WithLabel(b.label(to))
+	}
+	return code.Format(b.id.Election)
 }
 
 // RecordEnvelope notes a returned envelope, and returns the number to write on it. If one with the same codes has come before,
 // it returns that one's, and calls it new only if it came in the same form.
 func (b *Book) RecordEnvelope(ctx context.Context, typed []string, form string) (number int, isNew bool, err error) {
 	if err := b.HasAllEnvelopes(); err != nil {
+		return 0, false, err
+	}
+	typed, err = b.presentCodes(typed)
+	if err != nil {
 		return 0, false, err
 	}
 	// If a replacement is unexplained, the registrar decides before it marks.

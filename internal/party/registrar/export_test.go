@@ -33,7 +33,7 @@ var LongestLog = longestLog
 func (b *Book) NoteUpgrade() error { return b.record(store.Upgraded, noSlot, b.Owned(), "") }
 
 // ReturnCodeOf returns the one that goes with a voting code.
-func (b *Book) ReturnCodeOf(code election.Code) string { return b.returnCode(code) }
+func (b *Book) ReturnCodeOf(code election.Code) string { return b.returnCode(code, "") }
 
 // CancelPaperAndDie does as much of CancelPaper as needs no answer from the board.
 func (b *Book) CancelPaperAndDie(id string) error {

@@ -54,6 +54,10 @@ func ForgetEnvelopeCount(keyDir string, e *election.Election) error {
 
 // RecordEnvelopeAgain is RecordEnvelope for one whose number the book lacks. It takes it even if it can no longer count.
 func (b *Book) RecordEnvelopeAgain(number int, typed []string, form string) (stored int, isNew bool, err error) {
+	typed, err = b.presentCodes(typed)
+	if err != nil {
+		return 0, false, err
+	}
 	return b.addEnvelope(store.Envelope{N: number, Form: form}, typed, func() error { return b.checkLacking([]int{number}) })
 }
 

@@ -26,7 +26,11 @@ func (b *Book) Envelopes() (envelopes []paper.Envelope, err error) {
 }
 
 // allEnvelopes returns all the envelopes of the book's register, its desk and a file.
-func (b *Book) allEnvelopes(filed []paper.Envelope) ([]paper.Envelope, error) {
+func (b *Book) allEnvelopes(ctx context.Context, filed []paper.Envelope) ([]paper.Envelope, error) {
+	filed, err := b.withPresentCodes(ctx, filed)
+	if err != nil {
+		return nil, err
+	}
 	recorded, err := b.Envelopes()
 	if err != nil {
 		return nil, err
@@ -66,7 +70,7 @@ func (b *Book) saveRegister(envelopes []paper.Envelope) error {
 
 // CheckEnvelopes checks a file's envelopes, with all that the book knows of, against the log of a closed poll. It changes nothing.
 func (b *Book) CheckEnvelopes(ctx context.Context, filed []paper.Envelope) (*paper.Marking, error) {
-	envelopes, err := b.allEnvelopes(filed)
+	envelopes, err := b.allEnvelopes(ctx, filed)
 	if err != nil {
 		return nil, err
 	}
@@ -106,7 +110,7 @@ func (b *Book) MarkEnvelopes(ctx context.Context, filed []paper.Envelope) (*pape
 		return nil, err
 	}
 	defer turn.Close()
-	envelopes, err := b.allEnvelopes(filed)
+	envelopes, err := b.allEnvelopes(ctx, filed)
 	if err != nil {
 		return nil, err
 	}

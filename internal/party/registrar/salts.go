@@ -28,6 +28,8 @@ type restore struct {
 	Versions map[int]int   `json:"versions"`
 }
 
+func (r restore) lacks(slot, version int) bool { return slot >= r.Slots || version > r.Versions[slot] }
+
 func (v *boardView) noteRestore(x *election.Restore) {
 	v.Restores = append(slices.Clip(v.Restores), restore{x.Salt, v.Lengths[v.self], maps.Clone(v.Versions)})
 }
@@ -39,7 +41,7 @@ func (b *Book) restores() []restore {
 	return b.unlogged
 }
 
-// MayHaveVoidedPapers reports whether a lost machine may have given out return codes that a salt has voided, by the last reading of the board.
+// MayHaveVoidedPapers reports whether a lost machine may have given out return codes that this book cannot recognise, by the last reading of the board.
 func (b *Book) MayHaveVoidedPapers() (bool, error) {
 	if !b.id.Election.TakesPaper() || len(b.restores()) == 0 {
 		return false, nil
@@ -51,7 +53,7 @@ func (b *Book) MayHaveVoidedPapers() (bool, error) {
 // salt returns that of a code which is published, or is about to be. It is zero for a code from before any restore.
 func (b *Book) salt(slot, version int) election.Salt {
 	for _, r := range slices.Backward(b.restores()) {
-		if slot >= r.Slots || version > r.Versions[slot] {
+		if r.lacks(slot, version) {
 			return r.Salt
 		}
 	}

@@ -57,6 +57,16 @@ func NewSaltedCode(registrar *node.Identity, slot, version, class int, salt elec
 	return c
 }
 
+// IsFrom reports whether a registrar made the code, with a salt.
+func (c Code) IsFrom(registrar *node.Identity, salt election.Salt) bool {
+	plain := NewSaltedCode(registrar, c.Slot, c.Version, c.Class, salt)
+	if hmac.Equal(c.tag[:], plain.tag[:]) {
+		return true
+	}
+	labelled := plain.WithLabel(c.Label())
+	return registrar.Election.Has(election.KindRestore) && hmac.Equal(c.tag[:], labelled.tag[:])
+}
+
 // Format spells a code as a slip prints it: six groups of four.
 func (c Code) Format(e *election.Election) string {
 	body := append(c.heading(), c.tag[:]...)
@@ -131,8 +141,7 @@ func CheckGenuine(registrar *node.Identity, salt func(slot, version int) electio
 		return nil, err
 	}
 	own := codes[registrar.Self.Index]
-	genuine := NewSaltedCode(registrar, own.Slot, own.Version, own.Class, salt(own.Slot, own.Version))
-	if !hmac.Equal(own.tag[:], genuine.tag[:]) {
+	if !own.IsFrom(registrar, salt(own.Slot, own.Version)) {
 		return nil, fmt.Errorf("%s never gave out that return code", registrar.Self)
 	}
 	return codes, nil
