@@ -15,6 +15,6 @@ Found by a tester of the operator's tools and a tester of the clients, both mode
 | Signing a message that names the restore, under the old key | The copy's claims could not be signed again, so reservations would be lost. |
 | Claiming again before every cast | It saves the result, leaves the double vote, and lets claim and cast be matched by time. |
 
-**Earlier versions** have no such entry. Their lone replica declines a ballot beyond the claims before it is ordered, which saves the result. An orphaned credential can still use up another member's claim, so the command advises a new election.
+**Earlier versions** have no such entry. Their lone replica declines a ballot beyond the claims before it is ordered, which saves the result. An orphaned credential can still use up another member's claim, so the command advises a new election. Nothing safer fits that format: the credential is blind, so refusing it means refusing every reserved ballot, and a new code for its member would be a second vote too. `TestReleasedClubCountsNobodyTwice` shows that, and is expected to fail.
 
 **Tests.** `TestNoCredentialOutlivesItsClaim`, `TestAClubFromAnyCopyCountsEachMemberOnce`, `TestTwoRestoresOfOneCopyShareNothing`, `TestReleasedClubFinishes`, and `restore.test.ts`.

@@ -3,13 +3,18 @@ package voter
 import (
 	"bytes"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
+	"strconv"
 
 	"hustings/internal/protocol/election"
 	"hustings/internal/transport/boardapi"
+	"hustings/internal/transport/hedge"
+	"hustings/internal/transport/remote"
 	"hustings/internal/util/durable"
 )
 
@@ -33,6 +38,9 @@ func (w *Wallet) Recheck(ctx context.Context) (lost bool, err error) {
 	found, err := w.client.FindReceipt(ctx, ballot.Credential)
 	switch {
 	case errors.Is(err, boardapi.ErrNone):
+		if err := w.client.handIn(ctx, kept); err != nil {
+			return false, fmt.Errorf("the club has lost this device's ballot, and takes no other yet: %w", err)
+		}
 		return true, errors.Join(os.Rename(w.ReceiptPath(), filepath.Join(w.dir, lostFile)), durable.SyncDir(w.dir))
 	case err != nil:
 		return false, fmt.Errorf("this device has a receipt, and cannot ask whether the club still holds its ballot: %w", err)
@@ -42,6 +50,27 @@ func (w *Wallet) Recheck(ctx context.Context) (lost bool, err error) {
 		return false, w.erase(secretFile)
 	}
 	return false, nil
+}
+
+// handIn shows a club a receipt whose ballot it lacks, since it may not know that it has gone back.
+func (c *Client) handIn(ctx context.Context, receipt *Receipt) error {
+	if !c.e.Has(election.KindRestore) {
+		return nil
+	}
+	_, err := remote.Call(ctx, c.intakes.http, c.intakes.urls[0]+boardapi.LostReceiptPath, receipt.Text(), 1<<10, hedge.SilenceTime)
+	return err
+}
+
+// walletFolder returns the folder, below dir, for the member with some codes. A club that goes on from a copy can give a slot
+// to another member, so there the folder is for those very codes.
+func (c *Client) walletFolder(dir string, codes []Code) string {
+	name := strconv.Itoa(codes[0].Slot)
+	if c.e.Has(election.KindRestore) {
+		first := slices.MinFunc(codes, func(a, b Code) int { return a.Registrar - b.Registrar })
+		sum := sha256.Sum256([]byte(c.e.FormatCode(first)))
+		name += fmt.Sprintf("-%x", sum[:3])
+	}
+	return filepath.Join(dir, c.e.Fingerprint(), name)
 }
 
 // underCurrentKey takes a step. If a club refuses its claim or ballot as forged, it takes the step once more, with the club's present key.

@@ -44,7 +44,8 @@ func TestClubRefusesAnOlderCopy(t *testing.T) {
 	c.contains(said, "may lack ballots", "does not reach")
 
 	c.flags = " --accept-risk " + logName.FindStringSubmatch(said)[1]
-	c.restart("Leave this running")
+	c.restart("The club is paused")
+	c.resume()
 	c.vote(2)
 	c.stop()
 	c.run("", "mv club latest; cp -a older club")
@@ -122,13 +123,15 @@ func TestClubRemembersARisk(t *testing.T) {
 	flag := " --accept-risk " + logName.FindStringSubmatch(c.refusal(""))[1]
 	c.run("", "cp -a club refused")
 	c.flags = flag
-	c.restart("Leave this running")
+	c.restart("The club is paused")
+	c.resume()
 	c.stop()
 
 	c.run("", "rm -r club; cp -a older club")
 	c.flags = ""
 	c.flags = " --accept-risk " + logName.FindStringSubmatch(c.refusal(""))[1]
-	c.restart("Leave this running")
+	c.restart("The club is paused")
+	c.resume()
 	c.vote(2)
 	c.run("club", "hustings officer stop --keys keys/officer --yes")
 	c.await("the result", func() bool { return strings.Contains(c.read("said"), "Publish ") })

@@ -41,7 +41,6 @@ func newClubCommand() *cobra.Command {
 					return err
 				}
 			}
-			config.Yes = cmd.Flag("yes").Value.String() == "true"
 			config.Page = pageHash(cmd)
 			config.Say = func(format string, args ...any) { fmt.Fprintf(cmd.ErrOrStderr(), format+"\n", args...) }
 			config.Declare = func(r *audit.Report) error { return writeResults(cmd, filepath.Join(config.Dir, "results"), r) }
@@ -50,7 +49,7 @@ func newClubCommand() *cobra.Command {
 	}
 	flags := cmd.Flags()
 	flags.StringVar(&config.Public, "public", "", "the `URL` at which members reach this machine")
-	flags.StringVar(&config.Backup, "backup", "", "a `folder` on other storage for a copy of the keys")
+	flags.StringVar(&config.Backup, "backup", "", "a `folder` on other storage for a copy of the keys and of the anchor")
 	flags.StringVar(&config.Dir, "dir", "club", "the election's `folder`")
 	anchorFlag(cmd, &config.Anchor)
 	acceptRiskFlag(cmd, &config.AcceptRisk, "go on from a copy of the folder that may not be the latest")

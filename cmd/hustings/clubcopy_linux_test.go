@@ -191,23 +191,23 @@ func (c *plainClub) keepCopy() {
 	c.restart("Leave this running")
 }
 
-// acceptCopy kills the club, and starts the copy on a new machine.
-func (c *plainClub) acceptCopy(words string) {
+// pauseOnCopy kills the club, and starts the copy on a new machine.
+func (c *plainClub) pauseOnCopy() {
 	c.kill()
 	c.run("", "rm -r club state; cp -a copy club")
 	c.flags = ""
 	c.flags = " --accept-risk " + logName.FindStringSubmatch(c.refusal(""))[1]
-	c.restart(words)
-}
-
-func (c *plainClub) pauseOnCopy() {
-	c.unconfirmed = true
-	c.acceptCopy("The club is paused")
+	c.restart("The club is paused")
 }
 
 func (c *plainClub) resume() {
+	const pause = "The club is paused"
+	c.await("the pause", func() bool { return strings.Contains(c.read("said"), pause) })
 	c.run("club", "hustings club resume --keys keys/officer --yes")
-	c.await("the codes", func() bool { return strings.Contains(c.read("said"), "Leave this running") })
+	c.await("the codes", func() bool {
+		_, since, _ := strings.Cut(c.read("said"), pause)
+		return strings.Contains(since, "Leave this running")
+	})
 }
 
 func (c *plainClub) finish() {
@@ -215,14 +215,12 @@ func (c *plainClub) finish() {
 	c.await("the result", func() bool { return strings.Contains(c.read("said"), "Publish ") })
 }
 
-// The copy's closing time is too near for --yes. The pause outlasts a restart, and meanwhile nobody votes and no mail goes.
+// The usual --yes ends no pause. That outlasts a restart, and meanwhile nobody votes and no mail goes.
 func TestARestoredClubWaitsForItsOperator(t *testing.T) {
-	c := newPlainClub(t, 3, true)
-	c.run("", `sed -i "s/^closes = .*/closes = \"$(date -u -d '+9 min' '+%F %H:%M') UTC\"/" election.toml`)
-	c.restart("Leave this running")
+	c := startPlainClub(t, 3, true, "Leave this running")
 	c.keepCopy()
 	c.run("", "echo 4,Late Comer,late@members.example >>members.csv")
-	c.acceptCopy("The club is paused")
+	c.pauseOnCopy()
 	c.restart("The club is paused")
 	c.run("", "! "+c.voting("early", c.mail.Messages()[0].Code(), "--claim-only --timeout 1s"))
 	c.contains(c.run("club", "hustings status || true"), "4 members, 0 claims")
@@ -234,14 +232,6 @@ func TestARestoredClubWaitsForItsOperator(t *testing.T) {
 	c.vote(3)
 }
 
-func TestAUsualYesDoesNotEndAPause(t *testing.T) {
-	c := startPlainClub(t, 3, true, "Leave this running")
-	c.keepCopy()
-	c.pauseOnCopy()
-	c.unconfirmed = false
-	c.restart("The club is paused")
-}
-
 // One copy is restored twice. The credential and the return code that the first restore gave out are void after the second.
 func TestTwoRestoresOfOneCopyShareNothing(t *testing.T) {
 	c := newPlainClub(t, 3, true)
@@ -251,7 +241,8 @@ func TestTwoRestoresOfOneCopyShareNothing(t *testing.T) {
 	c.run("", "echo 4,Late Comer,late@members.example >>members.csv")
 	var seen []string
 	for round := range 2 {
-		c.acceptCopy("Leave this running")
+		c.pauseOnCopy()
+		c.resume()
 		c.run("", c.voting("phone", c.mail.Messages()[0].Code(), "--claim-only"))
 		letter := c.run("club", fmt.Sprintf("hustings roll export --yes --member 4 --keys keys/registrar --out ../merge%d; cat ../merge%[1]d/*.csv", round))
 		seen = append(seen, c.run("", "cat phone/*/*/signature"), c.mail.Messages()[3+round].Code(), regexp.MustCompile(`,\w{4}(-\w{4}){5}[,\r]`).FindString(letter))
@@ -283,8 +274,26 @@ func TestALostBallotCanBeCastAgain(t *testing.T) {
 	c.run("", vote("--claim-only"))
 	c.keepCopy()
 	c.run("", vote("--mark rules=for"))
-	c.acceptCopy("Leave this running")
+	c.pauseOnCopy()
+	c.resume()
 	c.contains(c.run("", vote("--mark rules=against 2>&1")), "has lost the ballot", "Your ballot is saved")
 	c.refused("", vote("--mark rules=for"), "already voted")
 	c.contains(c.run("club", "hustings status || true"), "1 claim", "1 ballot")
+}
+
+// A late member's slot goes to another after the restore. The two share a device, on which the first tries their old code.
+func TestAWalletShowsNoOtherMembersReceipt(t *testing.T) {
+	c := startPlainClub(t, 3, true, "Leave this running")
+	c.keepCopy()
+	first := c.read("members.csv")
+	c.write("members.csv", first+"4,Late Comer,late@members.example\n")
+	c.restart("Leave this running")
+	c.write("members.csv", first+"5,Later Comer,later@members.example\n")
+	c.pauseOnCopy()
+	c.resume()
+	c.run("", c.voting("shared", c.mail.Messages()[4].Code(), "--mark rules=for"))
+	said := c.run("", "! "+c.voting("shared", c.mail.Messages()[3].Code(), "--mark rules=for 2>&1"))
+	if strings.Contains(said, "already voted") {
+		t.Errorf("the first member is shown the receipt of the second:\n%s", said)
+	}
 }

@@ -5,7 +5,10 @@ import (
 	"path/filepath"
 	"regexp"
 	"strings"
+	"sync"
 	"testing"
+
+	"hustings/internal/testkit/bugtest"
 )
 
 // Each release's club is upgraded, takes an old wallet's ballot, and then goes on from a copy that lacks a member's claim.
@@ -14,16 +17,45 @@ func TestReleasedClubFinishes(t *testing.T) {
 	t.Parallel()
 	for version := 1; version <= lastReleased; version++ {
 		t.Run(fmt.Sprint("version", version), func(t *testing.T) {
-			c := newPlainClub(t, 0, true)
-			c.public = fmt.Sprint("http://127.0.0.1:2140", version)
-			archive, err := filepath.Abs(fmt.Sprintf("testdata/released/club%d.tar.gz", version))
-			c.check(err)
-			c.run("", "tar --touch --no-same-owner -xzf '"+archive+"'")
-			c.unconfirmed = version >= 5 // With --touch the anchor is as an upgrade finds it, which leaves nothing to ask.
-			c.restart("Leave this running")
-			c.finishOldClub(strings.Fields(c.read("codes.txt")))
+			withReleasedClub(t, version, (*plainClub).finishOldClub)
 		})
 	}
+}
+
+// A released club's manifest fixes its port.
+var releasedPorts [lastReleased + 1]sync.Mutex
+
+func withReleasedClub(t *testing.T, version int, use func(c *plainClub, codes []string)) {
+	c := newPlainClub(t, 0, true)
+	releasedPorts[version].Lock()
+	defer releasedPorts[version].Unlock()
+	defer c.stop()
+	c.public = fmt.Sprint("http://127.0.0.1:2140", version)
+	archive, err := filepath.Abs(fmt.Sprintf("testdata/released/club%d.tar.gz", version))
+	c.check(err)
+	c.run("", "tar --touch --no-same-owner -xzf '"+archive+"'")
+	c.unconfirmed = version >= 5 // With --touch the anchor is as an upgrade finds it, which leaves nothing to ask.
+	c.restart("Leave this running")
+	use(c, strings.Fields(c.read("codes.txt")))
+}
+
+// The copy holds the second member's unused claim, and the third member's lost credential takes its place.
+func TestReleasedClubCountsNobodyTwice(t *testing.T) {
+	bugtest.Expect(t, "journal/credential-outlives-its-claim.md", "has two ballots")
+	withReleasedClub(t, 5, func(c *plainClub, codes []string) {
+		c.keepCopy()
+		c.run("", c.voting("voter-3", codes[2], "--claim-only"))
+		c.pauseOnCopy()
+		c.resume()
+		c.run("", c.voting("voter-3", codes[2], "--mark rules=for"))
+		if _, err := c.try("", c.voting("other-device", codes[2], "--mark rules=for")); err != nil {
+			return
+		}
+		c.refused("", c.voting("voter-2", codes[1], "--mark rules=for"), "no claim left")
+		c.finish()
+		c.contains(c.read("club/results/report.html"), "may be missing")
+		t.Error("one member has two ballots")
+	})
 }
 
 func (c *plainClub) finishOldClub(codes []string) {

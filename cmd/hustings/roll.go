@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"hustings/cmd/cli"
+	"hustings/internal/club"
 	"hustings/internal/party/registrar"
 	"hustings/internal/protocol/election"
 	"hustings/internal/setup/join"
@@ -54,6 +55,9 @@ func withBook(cmd *cobra.Command, run func(*registrar.Book, []string) error) *co
 		book, err := registrar.Open(*dir, p.files.KeyDir, p.Identity)
 		if err != nil {
 			return err
+		}
+		if err := club.CheckNotMoved(p.files.KeyDir, p.Election); err != nil {
+			return errors.Join(err, book.Close())
 		}
 		book.Warn = warner(cmd)
 		book.AdoptClerks(p.files.KeyDir)

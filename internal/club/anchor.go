@@ -6,9 +6,11 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 	"time"
 
 	"hustings/internal/protocol/election"
@@ -22,8 +24,6 @@ import (
 const (
 	custodyVersion       = 1
 	anchorFile, markFile = "anchor.json", "custody.json"
-	// declaredFile is an empty file beside an anchor, which says that the election has a result.
-	declaredFile = "declared"
 	// maxCustodySize has room for a checkpoint and thousands of risks.
 	maxCustodySize = 1 << 20
 )
@@ -46,6 +46,8 @@ type custody struct {
 	Note string `json:"checkpoint,omitempty"`
 	// Risks, in an anchor, lists the risks that were accepted. A copy of the folder from before them has no word of them.
 	Risks []election.Risk `json:"risks,omitempty"`
+	// Commits, in an anchor, counts the changes to the registrar's book, many of which the log does not show.
+	Commits map[string]int64 `json:"commits,omitempty"`
 	// Born, in an anchor, is the time of birth of the very file that was written.
 	Born time.Time `json:"born,omitzero"`
 
@@ -94,7 +96,9 @@ func (c custody) write(path string) error {
 
 // anchor is an election's anchor, which no other process can open until it is closed.
 type anchor struct {
-	io.Closer
+	lock io.Closer
+	// mu guards the rest while the nodes run.
+	mu sync.Mutex
 	custody
 	path string
 	// damage is why the file counts as absent, if it exists.
@@ -117,7 +121,7 @@ func openAnchor(dir, chosen string, e *election.Election) (*anchor, error) {
 	var failures error
 	for _, place := range places {
 		a := &anchor{path: filepath.Join(place, e.ID.String(), anchorFile)}
-		a.Closer, err = durable.Lock(filepath.Dir(a.path))
+		a.lock, err = durable.Lock(filepath.Dir(a.path))
 		if errors.Is(err, durable.ErrLocked) {
 			return nil, errors.New("this election is running from another copy of its folder: stop that one, and go on from it")
 		}
@@ -132,6 +136,9 @@ func openAnchor(dir, chosen string, e *election.Election) (*anchor, error) {
 	}
 	return nil, errors.Join(fmt.Errorf("a club keeps its anchor outside %s: name a folder that it can write to with --anchor", dir), failures)
 }
+
+// Close lets another process open the anchor.
+func (a *anchor) Close() error { return a.lock.Close() }
 
 // read loads the anchor. In a place that the operator has not chosen, a copy of an anchor shows nothing: it
 // may have gone back with the club's folder, as in a copy of a home folder or of a container's volume.
@@ -206,7 +213,10 @@ func within(dir, path string) bool {
 }
 
 func (a *anchor) set(state custodyState, c record.Checkpoint) error {
-	next := custody{Version: custodyVersion, State: state, Note: string(c.Note), Risks: a.Risks}
+	next := custody{Version: custodyVersion, State: state, Note: string(c.Note), Risks: a.Risks, Commits: a.Commits}
+	if err := a.regainFolder(); err != nil {
+		return err
+	}
 	err := durable.WriteStream(a.path, 0o600, func(file io.Writer) (err error) {
 		next.Born, err = birthOf(file.(*os.File).Name())
 		return errors.Join(err, json.NewEncoder(file).Encode(next))
@@ -219,27 +229,39 @@ func (a *anchor) set(state custodyState, c record.Checkpoint) error {
 	return nil
 }
 
+// regainFolder makes and locks the anchor's folder again, if it was deleted. A club that runs knows that it is the latest.
+func (a *anchor) regainFolder() error {
+	dir := filepath.Dir(a.path)
+	if _, err := os.Stat(dir); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	lock, err := durable.Lock(dir)
+	if err != nil {
+		return err
+	}
+	lost := a.lock
+	a.lock = lock
+	return lost.Close()
+}
+
+// refresh notes the book's commits, and writes the anchor again if it was deleted. It returns what the anchor holds.
+func (a *anchor) refresh(commits map[string]int64) (custody, error) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	_, err := os.Stat(a.path)
+	if err != nil || !maps.Equal(a.Commits, commits) {
+		a.Commits = commits
+		err = a.set(held, a.checkpoint)
+	}
+	return custody{State: held, Note: string(a.checkpoint.Note), Risks: a.Risks, Commits: a.Commits}, err
+}
+
 // advance makes a checkpoint durable in the anchor, unless that covers it already.
 func (a *anchor) advance(c record.Checkpoint) error {
+	a.mu.Lock()
+	defer a.mu.Unlock()
 	if c.N <= a.checkpoint.N {
 		return nil
 	}
 	return a.set(held, c)
-}
-
-func (a *anchor) declaredPath() string { return filepath.Join(filepath.Dir(a.path), declaredFile) }
-
-func (a *anchor) noteResult() error { return durable.WriteFile(a.declaredPath(), nil, 0o600) }
-
-// checkNoResult keeps a copy from decrypting a second list of ballots.
-func (a *anchor) checkNoResult() error {
-	_, err := os.Stat(a.declaredPath())
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	}
-	if err != nil {
-		return err
-	}
-	return errors.New("this election already has a result, and a second one would show how the ballots that this copy lacks were marked: " +
-		"go by the first record, or hold a new election if that is lost")
 }

@@ -16,6 +16,7 @@ package club
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -50,7 +51,9 @@ import (
 	"hustings/internal/server/partykey"
 	"hustings/internal/server/sizing"
 	"hustings/internal/transport/addressbook"
+	"hustings/internal/transport/boardapi"
 	"hustings/internal/util/durable"
+	"hustings/internal/util/wait"
 )
 
 // Trust is what a club gives up by holding every key on one machine.
@@ -84,8 +87,6 @@ type Config struct {
 	Say func(format string, args ...any)
 	// Confirm asks the officer a question, and fails unless the answer is yes.
 	Confirm func(question string) error
-	// Yes says that Confirm answers every question itself.
-	Yes bool
 	// Decide fails unless the officer gives the numbers that a change to the roll needs.
 	Decide func([]registrar.Decision) error
 	// Declare is given the verified result.
@@ -130,8 +131,10 @@ type club struct {
 	anchor *anchor
 	// paused says that only the replica runs, as restore.go explains.
 	paused bool
-	// waivesPause says that this very start has accepted a copy with --yes. A later start's usual --yes says nothing of the pause.
-	waivesPause bool
+	// run names this start at random, and twin says if the public URL leads to another.
+	run         string
+	twin        wait.Value[error]
+	lostReceipt wait.Value[*record.Receipt]
 	// codePage is nil unless members can ask for their code again.
 	codePage *codepage.Page
 	// front is the node whose public listener members reach.
@@ -143,7 +146,7 @@ type club struct {
 
 // Run holds the election, and then serves its result until ctx ends.
 func Run(ctx context.Context, config Config) error {
-	c := &club{Config: config, keys: map[election.Role]*partykey.Key{}, ids: map[election.Role]*node.Identity{}}
+	c := &club{Config: config, run: rand.Text(), keys: map[election.Role]*partykey.Key{}, ids: map[election.Role]*node.Identity{}}
 	if err := c.load(); err != nil {
 		return err
 	}
@@ -157,6 +160,9 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	defer c.anchor.Close()
+	if err := c.findTwin(ctx); err != nil {
+		return err
+	}
 	if err := c.takeCustody(); err != nil {
 		return err
 	}
@@ -171,6 +177,9 @@ func Run(ctx context.Context, config Config) error {
 	err = node.ErrRestart
 	for errors.Is(err, node.ErrRestart) { // A pause has ended, or a replica that has lost its votes begins a new epoch.
 		err = c.serve(ctx, slog.New(slog.NewJSONHandler(log, nil)))
+		if errors.Is(err, errShownLoss) {
+			err = c.admitLoss()
+		}
 	}
 	if errors.Is(err, board.ErrLost) || errors.Is(err, ledger.ErrFork) {
 		return c.explainLoss(err)
@@ -212,6 +221,9 @@ func (c *club) serve(ctx context.Context, log *slog.Logger) error {
 		}
 		return nil
 	})
+	group.Go(func() error { return c.leaveTraces(running) })
+	group.Go(func() error { return c.watchForTwin(running) })
+	group.Go(func() error { return c.awaitLostReceipt(running) })
 	return group.Wait()
 }
 
@@ -366,11 +378,15 @@ func (c *club) openNodes(log *slog.Logger) (nodes map[election.Role]*node.Node, 
 	}
 	front := nodes[election.Board]
 	for _, pattern := range []string{"GET /start", "GET /ready", "POST /claim"} {
-		front.Public.Handle(pattern, c.passTo(nodes[election.Issuer]))
+		front.Public.Handle(pattern, c.unlessPaused(front, nodes[election.Issuer].Public))
 	}
 	for _, pattern := range []string{"POST /ballot", "GET /changes"} {
-		front.Public.Handle(pattern, c.passTo(nodes[election.Intake]))
+		front.Public.Handle(pattern, c.unlessPaused(front, nodes[election.Intake].Public))
 	}
+	if c.e.Has(election.KindRestore) {
+		front.Public.Handle("POST "+boardapi.LostReceiptPath, c.unlessPaused(front, front.Answer(c.serveLostReceipt)))
+	}
+	front.Public.HandleFunc("GET "+runPath, front.Answer(c.serveRun))
 	front.Public.HandleFunc("GET "+visitPath, c.serveVisit)
 	if err := c.addCodePage(front); err != nil {
 		return nodes, err
@@ -381,10 +397,10 @@ func (c *club) openNodes(log *slog.Logger) (nodes map[election.Role]*node.Node, 
 	return nodes, durable.WriteFile(c.path("network.json"), network.Bytes(), 0o644)
 }
 
-// passTo returns the handler for members' requests to a node. A paused club has them try again later.
-func (c *club) passTo(n *node.Node) http.Handler {
+// unlessPaused returns a handler for members' requests. A paused club has them try again later.
+func (c *club) unlessPaused(front *node.Node, usual http.Handler) http.Handler {
 	if c.paused {
-		return n.Answer(func(http.ResponseWriter, *http.Request) error { return errPaused })
+		return front.Answer(func(http.ResponseWriter, *http.Request) error { return errPaused })
 	}
-	return n.Public
+	return usual
 }

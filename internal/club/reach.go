@@ -23,6 +23,9 @@ const (
 
 // reach says why members cannot reach the club, as far as this machine can tell.
 func (c *club) reach(ctx context.Context) error {
+	if err := c.twin.Load(); err != nil {
+		return err
+	}
 	if visited, err := os.ReadFile(c.path(visitedFile)); err == nil && string(visited) == c.Public {
 		return nil
 	}

@@ -26,8 +26,6 @@ import (
 const (
 	dutiesVersion = 1
 	dutiesFile    = "restore.json"
-	// leastTimeLeft is how far off the closing time must be for --yes to end a pause.
-	leastTimeLeft = 10 * time.Minute
 )
 
 // duties is what a club owes before it may go on.
@@ -83,7 +81,7 @@ func (c *club) settle(ctx context.Context, owed duties) error {
 			"and tell the members that any earlier codes are void", c.Dir)
 	}
 	if poll.Phase < election.Final {
-		if err := c.anchor.checkNoResult(); err != nil {
+		if err := c.checkNoResult(); err != nil {
 			return err
 		}
 	}
@@ -127,9 +125,10 @@ func (c *club) replaceKeys(ctx context.Context, phase election.Phase) (err error
 
 // awaitOperator returns once the operator has said that the log is up to date.
 func (c *club) awaitOperator(ctx context.Context, poll election.Summary) error {
-	followsList := poll.Phase > election.Voting || c.followList(ctx, poll.Phase)
-	closesSoon := awaitsDeadline(poll) && time.Until(time.Unix(poll.Deadline, 0)) < leastTimeLeft
-	if poll.Phase == election.Final || c.waivesPause && followsList && !closesSoon {
+	if err := c.updateRoll(ctx, poll.Phase); err != nil {
+		return err
+	}
+	if poll.Phase == election.Final {
 		return changeDuties(c.Dir, func(d *duties) { d.Settlement = false })
 	}
 	c.Say("The club is paused: nobody can vote, no code goes out, and the poll does not close.\n%s\n"+

@@ -47,21 +47,13 @@ func (c *club) updateRoll(ctx context.Context, phase election.Phase) error {
 	if phase == election.Setup {
 		return c.enrol(ctx, phase)
 	}
-	c.followList(ctx, phase)
-	return nil
-}
-
-// followList is updateRoll for an approved roll. It reports whether that now equals the list.
-func (c *club) followList(ctx context.Context, phase election.Phase) bool {
-	unread := c.enrol(ctx, phase)
-	if unread != nil {
+	if unread := c.enrol(ctx, phase); unread != nil {
 		c.Say("warning: the roll does not follow %s: %v", c.MembersFile, unread)
 	}
-	unfinished := c.finishChanges(ctx)
-	if unfinished != nil {
+	if unfinished := c.finishChanges(ctx); unfinished != nil {
 		c.Say("warning: changes that were imported are not on the roll, so some members have no code: %v", unfinished)
 	}
-	return unread == nil && unfinished == nil
+	return nil
 }
 
 func (c *club) enrol(ctx context.Context, phase election.Phase) error {

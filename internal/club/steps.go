@@ -121,7 +121,7 @@ func (c *club) checkTimeLeft(ctx context.Context) error {
 
 // backUp copies the keys, and shows that the copy restores the mixer's.
 func (c *club) backUp(ctx context.Context) error {
-	folder := filepath.Join(c.Backup, c.e.Fingerprint())
+	folder := c.backupFolder()
 	for role, key := range c.keys {
 		dir := filepath.Join(folder, "keys", string(role))
 		if err := durable.MkdirAll(dir, 0o700); err != nil {
@@ -146,7 +146,7 @@ func (c *club) backUp(ctx context.Context) error {
 	if err := mixer.ShowBackup(ctx, restored); err != nil && !errors.As(err, new(*boardapi.TakenError)) {
 		return err
 	}
-	c.Say("The keys are backed up, unencrypted, in %s. Lock it away.", folder)
+	c.Say("The keys are backed up, unencrypted, in %s. Let nobody else read it.", folder)
 	return nil
 }
 
@@ -215,7 +215,7 @@ func (c *club) declare(ctx context.Context) error {
 	if _, err := hedge.Retry(ctx, func() ([]*record.Receipt, error) { return self.Board.Entries(ctx, 0, 1, election.KindResult) }); err != nil {
 		return err
 	}
-	if err := c.anchor.noteResult(); err != nil {
+	if err := c.noteResult(); err != nil {
 		return err
 	}
 	folder := c.path("record")

@@ -49,7 +49,9 @@ const risk: Rule<Risk> = {
   phases: [...UNTIL_CLOSE, "mixing"],
   uniqueKey: (e) => [e.party, e.cause, e.at, e.entries],
   apply({ risks }, entry) {
-    const own = risks.filter(({ role, party }) => role === entry.role && party === entry.party);
+    const own = risks.filter(
+      ({ role, party, cause }) => role === entry.role && party === entry.party && cause === entry.cause,
+    );
     demand(own.length < 64, "L34", "the node has logged too many risks");
     risks.push(entry);
   },

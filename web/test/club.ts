@@ -79,12 +79,19 @@ export async function startClub(
       }
     },
     /** Goes on with --accept-risk from the copy that `putBack` leaves in the club's place. */
-    restore(putBack: () => void) {
-      return this.restart(async () => {
+    async restore(putBack: () => void) {
+      await this.restart(async () => {
         putBack();
         await once(start().child, "close");
         args.push("--accept-risk", /--accept-risk (\d+-\w+)/.exec(said)?.[1] ?? assert.fail(said));
-      });
+      }, "The club is paused");
+      await this.resume();
+    },
+    async resume() {
+      await says("The club is paused");
+      said = "";
+      await as("officer", "club")("resume");
+      await says("Leave this running");
     },
     async stop() {
       await halt();

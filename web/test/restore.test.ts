@@ -54,6 +54,29 @@ test("a page that has seen a withdrawal which the copy lacks can still vote", as
   await cast(page);
 });
 
+test("a page shows a club that it has gone back unawares", async (t) => {
+  const files = { "election.toml": ELECTION, "members.csv": "id,name\na,Ann\nb,Bo\nc,Cy\n" };
+  const unaware = await startClub(files, ["--yes", "--anchor", "anchor"]);
+  t.after(() => unaware.stop());
+  const disk = ["club", "anchor", "backup"].map((name) => unaware.path(`../${name}`));
+  const link = await unaware.link("a");
+  await unaware.restart(async () => {
+    for (const folder of disk) await cp(folder, `${folder}.snapshot`, { recursive: true });
+  });
+  const page = await mark(await (await device(browser)).open(link));
+  await cast(page);
+  await unaware.restart(async () => {
+    for (const folder of disk) {
+      rmSync(folder, { recursive: true });
+      await cp(`${folder}.snapshot`, folder, { recursive: true });
+    }
+  });
+  await comeBack(page);
+  await shows(page, "lostTitle");
+  await unaware.resume();
+  await cast(await mark(page));
+});
+
 test("after a restore, each member's page ends with exactly one counted ballot", async () => {
   const links = [await club.link("a"), await club.link("b"), await club.link("c")] as const;
   const open = async (link: string) => mark(await (await device(browser)).open(link));

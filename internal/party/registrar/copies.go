@@ -68,6 +68,11 @@ func countsIn(keyDir string, e *election.Election) string {
 	return filepath.Join(keyDir, e.ID.String()+".roll")
 }
 
+// Commits returns how many changes a key folder has counted, for each book that it has served.
+func Commits(keyDir string, e *election.Election) (map[string]int64, error) {
+	return store.Commits(countsIn(keyDir, e))
+}
+
 func (b *Book) countsDir() string { return countsIn(b.keyDir, b.id.Election) }
 
 // AcceptCopy lets a book open again that may lack its latest changes, and reports whether it was one.

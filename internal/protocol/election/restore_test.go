@@ -65,6 +65,9 @@ func (s *story) tellRisks() {
 	s.refuse("L2 the same risk again", election.Taken, risk(election.Board, 0))
 	s.refuse("L34 one risk too many", election.TooLarge, risk(election.Board, 64))
 	s.Post(risk(election.Issuer, 0))
+	otherCause := risk(election.Board, 64)
+	otherCause.Cause = election.RiskStated
+	s.Post(otherCause)
 }
 
 func TestNoCredentialOutlivesItsClaim(t *testing.T) { tellRestore(t, election.TestSmall) }

@@ -41,8 +41,15 @@ func (c RiskCause) Words() string {
 	}[c]
 }
 
-// maxRisks is the most that one node may log.
+// maxRisks is the most that one node may log for one cause. So no number of a club's moves keeps a loss off the record.
 const maxRisks = 64
+
+type riskSource struct {
+	party Party
+	cause RiskCause
+}
+
+func (x *Risk) source() riskSource { return riskSource{x.Party, x.Cause} }
 
 // Kind implements Entry.
 func (x *Risk) Kind() Kind {
@@ -74,10 +81,10 @@ func (x *Risk) key() uniqueKey {
 }
 
 func (x *Risk) check(s *State) *Refusal {
-	if s.risks[x.Party] >= maxRisks {
-		return refuse(TooLarge, "a node can log at most %d risks", maxRisks)
+	if s.risks[x.source()] >= maxRisks {
+		return refuse(TooLarge, "a node can log at most %d risks of one cause", maxRisks)
 	}
 	return nil
 }
 
-func (x *Risk) apply(s *State) { s.risks[x.Party]++ }
+func (x *Risk) apply(s *State) { s.risks[x.source()]++ }

@@ -12,6 +12,9 @@ import (
 	"hustings/internal/transport/remote"
 )
 
+// LostReceiptPath is where a club takes the receipt of a ballot that its log lacks.
+const LostReceiptPath = "/lost-receipt"
+
 // Keys returns the joint keys of every class, checked against the parties' own
 // signatures and against the log. It fails while the board lacks any.
 func (c *Client) Keys(ctx context.Context) (*election.Keys, error) {

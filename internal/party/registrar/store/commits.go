@@ -43,6 +43,28 @@ func (f countFile) read() (count int64, err error) {
 	return count, nil
 }
 
+// Commits returns the counts in a folder, by their databases' names. It leaves out any that is damaged, which Open reports.
+func Commits(dir string) (map[string]int64, error) {
+	files, err := os.ReadDir(dir)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	counts := map[string]int64{}
+	for _, file := range files {
+		name := file.Name()
+		if name == EnvelopeCountFile || name == attestationCountFile || durable.IsTemp(name) || filepath.Ext(name) == ".lock" {
+			continue
+		}
+		count, err := countFile(filepath.Join(dir, name)).read()
+		if err == nil {
+			counts[name] = count
+		} else if !errors.Is(err, errSum) && !errors.Is(err, fs.ErrNotExist) {
+			return nil, err
+		}
+	}
+	return counts, nil
+}
+
 func countText(count int64) []byte { return fmt.Appendf(nil, countFormat, count, checksum(count)) }
 
 // locked calls use while no other process or goroutine uses the file.

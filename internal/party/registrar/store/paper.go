@@ -81,9 +81,11 @@ func (d *DB) SaveRegister(rows []string) error {
 	})
 }
 
+const attestationCountFile = "attestations"
+
 // attestationCount is beside the count of commits, so that an old copy of the database does not take it back.
 func (d *DB) attestationCount() countFile {
-	return countFile(filepath.Join(filepath.Dir(string(d.count)), "attestations"))
+	return countFile(filepath.Join(filepath.Dir(string(d.count)), attestationCountFile))
 }
 
 // Attestations returns the number that CountAttestations was last given, or 0.
