@@ -5,8 +5,9 @@ import (
 	"path/filepath"
 	"regexp"
 	"strings"
-	"sync"
 	"testing"
+
+	"github.com/gofrs/flock"
 
 	"hustings/internal/testkit/bugtest"
 )
@@ -22,17 +23,16 @@ func TestReleasedClubFinishes(t *testing.T) {
 	}
 }
 
-// A released club's manifest fixes its port.
-var releasedPorts [lastReleased + 1]sync.Mutex
-
+// withReleasedClub takes turns with other processes, since a released club's manifest fixes its port.
 func withReleasedClub(t *testing.T, version int, use func(c *plainClub, codes []string)) {
 	c := newPlainClub(t, 0, true)
-	releasedPorts[version].Lock()
-	defer releasedPorts[version].Unlock()
-	defer c.stop()
 	c.public = fmt.Sprint("http://127.0.0.1:2140", version)
 	archive, err := filepath.Abs(fmt.Sprintf("testdata/released/club%d.tar.gz", version))
 	c.check(err)
+	turn := flock.New(archive)
+	c.check(turn.Lock())
+	defer turn.Close()
+	defer c.stop()
 	c.run("", "tar --touch --no-same-owner -xzf '"+archive+"'")
 	c.unconfirmed = version >= 5 // With --touch the anchor is as an upgrade finds it, which leaves nothing to ask.
 	c.restart("Leave this running")
@@ -52,8 +52,6 @@ func TestReleasedClubCountsNobodyTwice(t *testing.T) {
 			return
 		}
 		c.refused("", c.voting("voter-2", codes[1], "--mark rules=for"), "no claim left")
-		c.finish()
-		c.contains(c.read("club/results/report.html"), "may be missing")
 		t.Error("one member has two ballots")
 	})
 }

@@ -27,7 +27,9 @@ export async function startClub(
   let said = "";
   function start() {
     const child = spawn(PROGRAM, args, { cwd: dir, env: { ...process.env, XDG_STATE_HOME: join(dir, "state") } });
-    process.once("exit", () => child.kill());
+    const kill = () => child.kill();
+    process.once("exit", kill);
+    child.once("exit", () => process.off("exit", kill));
     for (const stream of [child.stdout, child.stderr]) stream.on("data", (text) => (said += String(text)));
     return { child, exited: once(child, "exit") };
   }
