@@ -27,9 +27,13 @@ func (c *club) reach(ctx context.Context) error {
 		return err
 	}
 	if visited, err := os.ReadFile(c.path(visitedFile)); err == nil && string(visited) == c.Public {
-		return nil
+		return c.front.CheckCertificate(ctx)
 	}
-	return c.ids[election.Officer].AskHealth(ctx, election.Party{Role: election.Board})
+	asker, replica := c.ids[election.Officer], election.Party{Role: election.Board}
+	if _, err := asker.AskCondition(ctx, replica); err != nil { // Only this makes new connections, as members do.
+		return err
+	}
+	return asker.AskHealth(ctx, replica)
 }
 
 // askCondition returns a node's condition. Every node runs in this process, behind the replica's public listener.

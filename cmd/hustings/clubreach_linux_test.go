@@ -1,0 +1,50 @@
+package main
+
+import (
+	"net"
+	"net/http"
+	"net/http/httputil"
+	"net/url"
+	"strings"
+	"testing"
+
+	"hustings/internal/server/node/selfsigned"
+)
+
+func (c *plainClub) awaitUnreached() {
+	c.await("the warning", func() bool { return strings.Contains(c.read("said"), "the poll will not close until") })
+}
+
+// The proxy keeps its connections, and takes no new one. An expired certificate has that effect too.
+func TestAClubNoticesThatNoMemberCanConnect(t *testing.T) {
+	c := newPlainClub(t, 3, true)
+	own := net.JoinHostPort(c.hosts["club"], "18080")
+	listener, err := net.Listen("tcp", net.JoinHostPort(c.hosts["club"], "0"))
+	c.check(err)
+	proxy := &http.Server{Handler: httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: own})}
+	go proxy.Serve(listener) //nolint:errcheck // It ends when the test closes the listener.
+	defer proxy.Close()
+	c.public = "http://" + listener.Addr().String()
+	c.flags = " --listen " + own
+	c.restart("Leave this running")
+	c.awaitOpening()
+	c.check(listener.Close())
+	c.awaitUnreached()
+}
+
+// A visitor has shown that the URL works, so the club does not ask there.
+func TestAVisitedClubWatchesItsCertificate(t *testing.T) {
+	c := newPlainClub(t, 3, true)
+	certify := func(host string) {
+		pem, err := selfsigned.New(host)
+		c.check(err)
+		c.write("own.pem", string(pem))
+	}
+	certify(c.hosts["club"])
+	c.public = "https://" + net.JoinHostPort(c.hosts["club"], "18080")
+	c.flags = " --tls-cert own.pem --tls-key own.pem"
+	c.restart("Leave this running")
+	c.write("club/visited", c.public)
+	certify("another.example")
+	c.awaitUnreached()
+}
