@@ -123,6 +123,7 @@ func (c *coordinator) judgeFaults(r *report.Report, firings []fault.Firing) {
 				c.expectLies(f, firing)
 			}
 			if firing.PassedOn {
+				line.PassedOnBy = append(line.PassedOnBy, firing.Node.String())
 				continue
 			}
 			if line.Fired {

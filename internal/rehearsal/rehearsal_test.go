@@ -188,6 +188,12 @@ func requireNoBlame(t *testing.T, r *report.Report, o Options) int {
 	if err != nil || logs == nil {
 		t.Fatalf("the nodes have no logs (%v)", err)
 	}
+	var liars []string
+	for _, f := range r.Faults {
+		if f.Do.Dishonest() {
+			liars = slices.Concat(liars, f.PassedOnBy, []string{f.Hit})
+		}
+	}
 	accusation := regexp.MustCompile(`has broken the board's protocol".*"party":"(.*?)"`)
 	count := 0
 	for _, name := range logs {
@@ -197,7 +203,7 @@ func requireNoBlame(t *testing.T, r *report.Report, o Options) int {
 		}
 		for _, accused := range accusation.FindAllSubmatch(log, -1) {
 			count++
-			if !slices.ContainsFunc(r.Faults, func(f report.Fault) bool { return f.Do.Dishonest() && f.Hit == string(accused[1]) }) {
+			if !slices.Contains(liars, string(accused[1])) {
 				t.Errorf("%s accuses %s, which is honest", name, accused[1])
 			}
 		}

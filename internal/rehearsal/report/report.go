@@ -70,6 +70,8 @@ type Fault struct {
 	// Hit and FiredAt say which node it hit, and how long after the start.
 	Hit     string  `json:"hit,omitempty"`
 	FiredAt float64 `json:"fired_at_s,omitempty"`
+	// PassedOnBy names the replicas that had the order before that node, and could not show in time that it took effect.
+	PassedOnBy []string `json:"passed_on_by,omitempty"`
 	// WaitAfter is the p99 wait of the voters who arrived in the next 10 s.
 	WaitAfter float64 `json:"wait_p99_ms_next_10s"`
 }
