@@ -11,12 +11,15 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"hustings/internal/crypto/group"
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
 	"hustings/internal/protocol/verifier"
 	"hustings/internal/server/node/savedlog"
 	"hustings/internal/util/durable"
+	"hustings/internal/util/wait"
 )
 
 const (
@@ -56,32 +59,42 @@ func (v *View) mac(purpose string, data []byte) []byte {
 	return mac.Sum(nil)
 }
 
-// savePoll keeps the note current until the close. The note then takes the place of the saved log.
+// savePoll keeps the note current until the close. A disk that is full for a while must not end a mixer, and its votes with it.
 func (v *View) savePoll(ctx context.Context) error {
-	for size := v.checked; ; {
+	seldom := rate.Sometimes{Interval: time.Minute}
+	for {
 		timed, cancel := context.WithTimeout(ctx, saveGap)
 		status, _ := v.Verifier.Wait(timed, func(s verifier.Status) bool { return s.Closed }) // It fails when the gap has passed.
 		cancel()
 		if ctx.Err() != nil {
 			return ctx.Err()
 		}
-		if status.Closed {
-			poll, _ := v.State.ClosedPoll()
-			if err := v.writePoll(savedPoll{Checkpoint: v.log.Seen().Note, Closed: &poll, Inputs: status.Inputs()}); err != nil {
-				return err
-			}
-			if err := os.RemoveAll(v.Store.Beside(SavedLogFile)); err != nil {
-				v.logger.Warn("the saved log could not be deleted", "error", err)
-			}
+		err := v.notePoll(status)
+		if err != nil {
+			seldom.Do(func() { v.logger.Error("cannot note how far it has checked the poll, and keeps trying", "error", err) })
+			wait.Sleep(ctx, saveGap)
+		} else if status.Closed {
 			return nil
 		}
-		if read := v.read.Load(); read.N > size {
-			if err := v.writePoll(savedPoll{Checkpoint: read.Note}); err != nil {
-				return err
-			}
-			size = read.N
-		}
 	}
+}
+
+// notePoll writes the note if there is news. After the close, the note takes the place of the saved log.
+func (v *View) notePoll(status verifier.Status) error {
+	if !status.Closed {
+		if read := v.read.Load(); read.N > v.noted.Load().checkpoint.N {
+			return v.writePoll(savedPoll{Checkpoint: read.Note, checkpoint: read})
+		}
+		return nil
+	}
+	poll, _ := v.State.ClosedPoll()
+	if err := v.writePoll(savedPoll{Checkpoint: v.log.Seen().Note, Closed: &poll, Inputs: status.Inputs()}); err != nil {
+		return err
+	}
+	if err := os.RemoveAll(v.Store.Beside(SavedLogFile)); err != nil {
+		v.logger.Warn("the saved log could not be deleted", "error", err)
+	}
+	return nil
 }
 
 // writePoll writes the note as its HMAC and its JSON.
