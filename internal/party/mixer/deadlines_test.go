@@ -77,3 +77,12 @@ func TestAnOutageOfTheBoardCostsNoMixerItsTurn(t *testing.T) {
 		t.Errorf("there are %d votes to move a mixer", len(moves))
 	}
 }
+
+// An idle board that needs no mixer's vote tells the mixers little. That must still keep their deadlines running.
+func TestADeadlineRunsOnAnIdleBoard(t *testing.T) {
+	t.Parallel()
+	c := mixtest.New(t, mixtest.Config{Ballots: 3, DeadlineSeconds: 10})
+	c.Stop(0)
+	c.StopPoll()
+	c.Await(2, election.KindMove)
+}

@@ -8,20 +8,21 @@ import (
 	"hustings/internal/util/wait"
 )
 
-// commitLife is how long one commit shows that the board works. A mixer hears of one each second, even from an idle board.
-const commitLife = 3 * time.Second
+// signLife is how long one sign of progress shows that the board works. A mixer gets one each second: a longer
+// checkpoint from a busy board, or a later block from an idle one. It is shown commits only while its votes are needed.
+const signLife = 3 * time.Second
 
-// An uptime adds up the time in which the board has been committing blocks. Each commit has a certificate, so no liar can add to it.
+// An uptime adds up the time in which the board has worked. Each sign has a quorum's certificate, so no liar can make one up.
 type uptime struct {
-	lastCommit time.Time
-	untilThen  time.Duration
+	lastSign  time.Time
+	untilThen time.Duration
 }
 
 func (u uptime) at(now time.Time) time.Duration {
-	return u.untilThen + min(now.Sub(u.lastCommit), commitLife)
+	return u.untilThen + min(now.Sub(u.lastSign), signLife)
 }
 
-// Uptime is a clock that stands still while this mixer hears of no commits. In an election that has no witnesses, it never does.
+// Uptime is a clock that stands still while this mixer sees the board make no progress. In an election that has no witnesses, it never does.
 func (w *Witness) Uptime() time.Duration {
 	if w.streams == nil {
 		return time.Since(w.mounted)
@@ -29,13 +30,13 @@ func (w *Witness) Uptime() time.Duration {
 	return w.uptime.Load().at(time.Now())
 }
 
-// countCommits winds that clock until ctx ends.
-func (w *Witness) countCommits(ctx context.Context, member *hotstuff.Member) {
+// countUptime winds that clock until ctx ends.
+func (w *Witness) countUptime(ctx context.Context, member *hotstuff.Member) {
 	last, changed := member.State()
 	for wait.For(ctx, changed) {
-		before := last.Committed
+		before := last
 		last, changed = member.State()
-		if last.Committed != before {
+		if last.Certified != before.Certified || last.Longest != before.Longest {
 			now := time.Now()
 			w.uptime.Update(func(u uptime) uptime { return uptime{now, u.at(now)} })
 		}

@@ -7,6 +7,8 @@ type State struct {
 	Epoch, View uint64
 	// Committed is the view of the last commit that it knows.
 	Committed uint64
+	// Certified is the view of the highest block for which a mixer has seen a quorum vote. A replica leaves it 0.
+	Certified uint64
 	Joined    bool
 	// Serving says that Standing covers every receipt that was given before the replica's start.
 	Serving bool
@@ -24,11 +26,15 @@ type State struct {
 
 // State returns the member's state.
 func (n *Node) State() State {
-	return State{
+	s := State{
 		Epoch: n.mem.Epoch, View: n.mem.View, Committed: n.mem.Commit.Number, Joined: n.joined, Serving: n.serving(), IssuersAnswered: n.issuersAnswered,
 		Lost: n.isReplica() && n.lost(), Standing: n.covered, Longest: n.mem.Standing, Head: n.stored.Head,
 		Forked: n.isReplica() && n.adopted() && n.covered != n.mem.Standing && n.mem.Standing.Tree().N <= n.applied().Tree.N,
 	}
+	if !n.isReplica() {
+		s.Certified = n.mem.High.Number
+	}
+	return s
 }
 
 // Standings returns the size of the longest standing checkpoint that each replica has said it knows.
