@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"sync/atomic"
+	"time"
 
 	"hustings/internal/crypto/blindsig"
 	"hustings/internal/crypto/group"
@@ -119,6 +120,7 @@ func (c *connection) blindBatch(secrets []Secret) []*Claim {
 // refused as TooLate can never use the slot. If the poll has been extended after a last
 // call, or the ballot paper has changed, Obtain signs the claim again, unless Claim.Expect forbids that.
 func (c *Client) Obtain(ctx context.Context, claim *Claim, first int) (Credential, error) {
+	since := time.Now()
 	for {
 		known := c.news.Load()
 		if claim.shown.differs(c.e, known.entries) {
@@ -134,7 +136,7 @@ func (c *Client) Obtain(ctx context.Context, claim *Claim, first int) (Credentia
 			claim.renewed.Store(&renewed)
 		}
 		credential, err := c.obtain(ctx, claim, &exchange[shares]{
-			nodes: c.issuers, board: c.board, path: "/claim", entry: entry, first: first,
+			nodes: c.issuers, board: c.board, path: "/claim", entry: entry, first: first, since: since,
 			read: c.readShares, proves: c.provesOfClaim(known.terms), good: map[int]shares{}, done: map[int]bool{},
 		})
 		refusal, ok := errors.AsType[*Refusal](err)

@@ -9,6 +9,7 @@ import (
 	"net/http/httptest"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -17,6 +18,7 @@ import (
 	"hustings/internal/protocol/record"
 	"hustings/internal/testkit/votertest"
 	"hustings/internal/transport/boardapi"
+	"hustings/internal/transport/hedge"
 	"hustings/internal/transport/remote"
 	"hustings/voter"
 )
@@ -194,6 +196,32 @@ func TestRequestsCarryNothingButTheEntry(t *testing.T) {
 	must(b.Cast(b.ctx, b.ballot(), 0))
 	if seen.Load() < 2 {
 		t.Errorf("only %d requests were inspected", seen.Load())
+	}
+}
+
+// A ballot's wait would date its claim.
+func TestOnlyAClaimSaysHowLongItHasWaited(t *testing.T) {
+	t.Parallel()
+	b := newSession(t, votertest.Start(t, election.TestSmall).Open())
+	var first, query sync.Map // by path
+	busyAtFirst := func(w http.ResponseWriter, r *http.Request, honest http.Handler) {
+		began, _ := first.LoadOrStore(r.URL.Path, time.Now())
+		if r.URL.Path == "/claim" && !r.URL.Query().Has("waited") || r.URL.Path == "/ballot" && time.Since(began.(time.Time)) < hedge.AnswerTime {
+			boardapi.WriteProblem(w, remote.Problemf(remote.Busy, "not now"))
+			return
+		}
+		query.Store(r.URL.Path, r.URL.RawQuery)
+		honest.ServeHTTP(w, r)
+	}
+	for i := range b.Issuers {
+		b.Replace(t, election.Issuer, i, busyAtFirst)
+	}
+	for i := range b.Intakes {
+		b.Replace(t, election.Intake, i, busyAtFirst)
+	}
+	must(b.Cast(b.ctx, b.ballot(), 0))
+	if said, _ := query.Load("/ballot"); said != "" {
+		t.Errorf("the ballot came with %q", said)
 	}
 }
 

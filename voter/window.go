@@ -5,7 +5,7 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/semaphore"
+	"hustings/internal/util/wait"
 )
 
 const (
@@ -21,24 +21,18 @@ const (
 // behind, the voters wait here. Otherwise their requests would time out and be sent
 // again, until the nodes did nothing else.
 type window struct {
-	// places has mostWindow tokens. Those beyond size are held back as they return.
-	places *semaphore.Weighted
-
 	mu         sync.Mutex
-	size, held int
+	size, used int
+	line       wait.Line
 	cut        time.Time
 }
 
-func newWindow() *window {
-	w := &window{places: semaphore.NewWeighted(mostWindow), size: leastWindow, held: mostWindow - leastWindow}
-	w.places.TryAcquire(int64(w.held))
-	return w
-}
+func newWindow() *window { return &window{size: leastWindow} }
 
-// enter waits for a place, in order of arrival. The caller must call leave.
-func (w *window) enter(ctx context.Context) (leave func(settled bool), err error) {
-	if err := w.places.Acquire(ctx, 1); err != nil {
-		return nil, err
+// enter waits for a place, which goes to the voter who began first. The caller must call leave.
+func (w *window) enter(ctx context.Context, since time.Time) (leave func(settled bool), err error) {
+	if !w.awaitPlace(ctx, since) {
+		return nil, ctx.Err()
 	}
 	began := time.Now()
 	slow := time.AfterFunc(slowRound, func() { w.halve(began) })
@@ -52,12 +46,30 @@ func (w *window) enter(ctx context.Context) (leave func(settled bool), err error
 		if settled && time.Since(began) < quickRound {
 			w.size = min(w.size+1, mostWindow)
 		}
-		w.held++
-		if free := w.held - (mostWindow - w.size); free > 0 {
-			w.held -= free
-			w.places.Release(int64(free))
-		}
+		w.used--
+		w.callNext()
 	}, nil
+}
+
+func (w *window) awaitPlace(ctx context.Context, since time.Time) bool {
+	w.mu.Lock()
+	place := w.line.Join(since)
+	w.callNext()
+	w.mu.Unlock()
+	if wait.For(ctx, place.Called) {
+		return true
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return !w.line.Leave(place)
+}
+
+// callNext needs the lock.
+func (w *window) callNext() {
+	for w.line.Len() > 0 && w.used < w.size {
+		w.line.Call()
+		w.used++
+	}
 }
 
 // halve halves the window because of a round that began at the given time. It ignores a
@@ -69,9 +81,6 @@ func (w *window) halve(began time.Time) {
 	if began.Before(w.cut) {
 		return
 	}
-	for w.held < mostWindow-leastWindow && w.places.TryAcquire(1) {
-		w.held++
-	}
-	w.size = max(min(w.size, mostWindow-w.held)/2, leastWindow)
+	w.size = max(min(w.size, w.used)/2, leastWindow)
 	w.cut = time.Now()
 }

@@ -18,7 +18,7 @@ func TestTheWindowFollowsTheNodes(t *testing.T) {
 			begun, ended := 0, 0
 			for range rounds {
 				all.Go(func() {
-					leave, _ := w.enter(t.Context())
+					leave, _ := w.enter(t.Context(), time.Now())
 					mu.Lock()
 					begun++
 					if begun > rounds/2 {
@@ -49,6 +49,28 @@ func TestTheWindowFollowsTheNodes(t *testing.T) {
 			if got := load(c.takes, c.settled); got != c.want {
 				t.Errorf("with %s nodes, %d rounds ran at once, want %d", c.nodes, got, c.want)
 			}
+		}
+	})
+}
+
+func TestAVoterKeepsTheirPlaceFromRoundToRound(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWindow()
+		var all sync.WaitGroup
+		defer all.Wait()
+		round := func(since time.Time) {
+			leave, _ := w.enter(t.Context(), since)
+			time.Sleep(quickRound)
+			leave(false)
+		}
+		for range 10 * leastWindow {
+			all.Go(func() { round(time.Now()) })
+		}
+		synctest.Wait()
+		back := time.Now()
+		round(back.Add(-time.Minute))
+		if took := time.Since(back); took > 2*quickRound {
+			t.Errorf("the voter who began first waited %v behind the others", took)
 		}
 	})
 }

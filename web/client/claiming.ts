@@ -9,7 +9,7 @@ import type { Election } from "../protocol/manifest.ts";
 import { prove, type Board, type Proved } from "./board.ts";
 import { call, earlierReceipt, gather, MAX_RECEIPT_SIZE, Proven, Refusal, within } from "./nodes.ts";
 import { frameReady, leaveHome } from "./route.ts";
-import { claimHedge } from "./timings.ts";
+import { ANSWER_MS, claimHedge } from "./timings.ts";
 
 const SHARE_SIZE = 48;
 /** The frame comes with the page, so it is there long before a member can claim. */
@@ -71,11 +71,14 @@ export async function obtainSignature(
   const { election } = board;
   await within(FRAME_MS, signal, (): Promise<unknown> => frameReady); // Without it, the slot would be spent in vain.
   const keys = await board.keys(at(codes, 0).class, signal);
+  const since = performance.now();
   const send = async (url: string, signal: AbortSignal): Promise<Uint8Array> => {
     const terms = source.now();
     const entry = makeClaim(election, keys, codes, blinding.blinded, terms);
+    const waited = Math.round(performance.now() - since);
+    const query = waited < ANSWER_MS ? "" : `?waited=${waited}`;
     try {
-      return await call(`${url}/claim`, MAX_RECEIPT_SIZE, signal, entry);
+      return await call(`${url}/claim${query}`, MAX_RECEIPT_SIZE, signal, entry);
     } catch (error) {
       if (!asksForNewTerms(error)) throw error;
       await source.renew(terms, url, signal);

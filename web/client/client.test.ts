@@ -14,6 +14,7 @@ import { readByHash } from "./files.ts";
 import { publicFragment, readLink, readUrl } from "./link.ts";
 import { call, earlierReceipt, first, gather, NoAnswer, persist, Proven, Refusal, sleep } from "./nodes.ts";
 import { derive, parseRecoveryCode, recoveryCode } from "./secret.ts";
+import { BALLOT_HEDGE_MS, SECOND_BALLOT_HEDGE_MS } from "./timings.ts";
 
 const { signal } = new AbortController();
 
@@ -131,6 +132,13 @@ test("a silent node does not make the page ask the busy ones more often than the
   // The busy node's turn may come one hedge into a round.
   const gaps = late.slice(1).map((time, i) => time - at(late, i));
   assert.ok(gaps.length > 5 && gaps.every((gap) => gap >= 28_000 && gap <= 62_000), gaps.join());
+});
+
+test("a ballot goes to a second node only after 2 s, and still to a third after 3 s", async (t) => {
+  const question = failing("silent a", "silent b", "silent c");
+  const waits = { hedgeMs: BALLOT_HEDGE_MS, secondHedgeMs: SECOND_BALLOT_HEDGE_MS };
+  await forTenMinutes(t, (signal) => first({ ...question, ...waits }, signal));
+  assert.deepEqual(question.asked.map(([time]) => time).sort(), [0, 2000, 3000]);
 });
 
 test("a question ends when every node has failed, though silent ones have been asked again", async (t) => {

@@ -1,4 +1,4 @@
-/** A claim in a poll that was extended after a last call. */
+/** A claim that has to be sent again, as in a poll that was extended after a last call. */
 import assert from "node:assert/strict";
 import { once } from "node:events";
 import { createServer } from "node:http";
@@ -21,6 +21,13 @@ const election = loadElection(utf8(manifest));
 const log = steps.filter(({ refusal }) => !refusal).map(({ entry }) => bytes64(entry));
 const ofKinds = (entries: Uint8Array[], kinds: readonly Kind[]) =>
   entries.filter((entry) => kinds.includes(parseEntry(election, entry).kind));
+const codes = election.cards.registrar.map((_, registrar) => ({
+  registrar,
+  class: 0,
+  slot: 1,
+  version: 0,
+  secret: 7n,
+}));
 
 test(
   "a claim is signed again for each reopening, and an earlier last call does not prove it late",
@@ -59,13 +66,6 @@ test(
         }
       },
     });
-    const codes = election.cards.registrar.map((_, registrar) => ({
-      registrar,
-      class: 0,
-      slot: 1,
-      version: 0,
-      secret: 7n,
-    }));
     const { blinding } = derive(election, newSecret());
     const reader = new PollReader(board);
     const source = { now: () => reader.known().terms, renew: reader.catchUp.bind(reader) };
@@ -73,3 +73,27 @@ test(
     assert.deepEqual([[...deadlines], unproved], [[0, first, second], 1]);
   },
 );
+
+test("a claim that was turned away says how long it has waited", async (t) => {
+  let now = 5000;
+  t.mock.method(performance, "now", () => now);
+  const paths: unknown[] = [];
+  const server = createServer((request, response) => {
+    now = 35_000;
+    if (paths.push(request.url) === 1) response.writeHead(503).end();
+    else response.writeHead(403).end(JSON.stringify({ code: "forged" }));
+  }).listen(0, "127.0.0.1");
+  t.after(() => server.close().closeAllConnections());
+  await once(server, "listening");
+  const root = `http://127.0.0.1:${(server.address() as AddressInfo).port}`;
+  const board = Object.assign(Object.create(Board.prototype) as Board, {
+    election,
+    urls: () => new Map(election.cards.issuer.map((_, i) => [i, root])),
+    keys: () => Promise.resolve(jointKeys(election, 0, ofKinds(log, ["confirm", "mixer-key"]))),
+  });
+  const reader = new PollReader(board);
+  const source = { now: () => reader.known().terms, renew: reader.catchUp.bind(reader) };
+  const { blinding } = derive(election, newSecret());
+  await assert.rejects(obtainSignature(board, codes, blinding, source, t.signal), { reason: "forged" });
+  assert.deepEqual(paths.slice(0, 2), ["/claim", "/claim?waited=30000"]);
+});

@@ -9,7 +9,9 @@ export const SILENCE_MS = 12_000;
 export const FIRST_HEDGE_MS = 1000;
 export const LEAST_HEDGE_MS = 300;
 /** If the wait for an intake node followed anything that was measured on the claim side, a front could mark a ballot by it. */
-export const BALLOT_HEDGE_MS = FIRST_HEDGE_MS;
+export const BALLOT_HEDGE_MS = 2000;
+/** The wait after that makes up for the long first one. */
+export const SECOND_BALLOT_HEDGE_MS = 1000;
 /** The wait in one group's line before the device joins another's as well. */
 export const LINE_HEDGE_MS = 3000;
 /** The least time between two questions to one line. */

@@ -72,7 +72,7 @@ test("a new screen does not take a tap that was meant for the old one", async ()
   await doubleTap(page, button(page, en.toReview), button(page, en.cast));
   await heading(page, en.reviewTitle);
 
-  await page.route("**/claim", (route) => route.abort());
+  await page.route("**/claim*", (route) => route.abort());
   await page.evaluate(holdTimers, 5000); // A Cast that has stalled may be left.
   await press(page, "cast");
   await heading(page, en.castingTitle);

@@ -90,7 +90,7 @@ export function holdTimers(length: number): void {
 export function loseReplies(page: Page, path: string): Promise<void> {
   return new Promise((resolve, reject) => {
     setTimeout(() => reject(new Error(`no reply from ${path}`)), PATIENCE_MS).unref();
-    void page.route(`**${path}`, (route) =>
+    void page.route(`**${path}*`, (route) =>
       route
         .fetch()
         .then(() => route.abort())

@@ -12,7 +12,7 @@ await cluster.next();
 const { newLine, stop } = await startLines(cluster);
 after(() => Promise.all([readers.quit(), cluster.stop()]).finally(stop));
 
-const PATHS = { claims: /\/claim$/, ballots: /\/ballot$/, news: /\/(entries|latest)\?/, turns: /\/ready\?/ };
+const PATHS = { claims: /\/claim\b/, ballots: /\/ballot$/, news: /\/(entries|latest)\?/, turns: /\/ready\?/ };
 type Path = keyof typeof PATHS;
 const DIALOG = "[role=alertdialog]";
 const VOTE_AGAINST = ["Change: Buy a second ferry", "Against", en.backToReview];

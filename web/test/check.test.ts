@@ -297,7 +297,7 @@ async function castAndGo(path: string): Promise<Page> {
   const context = await device(browser);
   const page = await context.open(cluster.member().link);
   await mark(page);
-  await context.route(`**${path}`, (route) => route.abort());
+  await context.route(`**${path}*`, (route) => route.abort());
   await Promise.all([context.waitForEvent("requestfailed"), press(page, "cast")]);
   await wakeAfterAMinute(page);
   return page;

@@ -112,7 +112,7 @@ test("a secret that is evicted while its claim is on the way is stored again wit
     const { reopen, press, shows, fact, waitFor } = reader;
     const line = newLine(cluster.member().link);
     await review(reader, line);
-    line.decide = (url) => (url.endsWith("/claim") ? "cut" : "passed");
+    line.decide = (url) => (url.includes("/claim") ? "cut" : "passed");
     await reader.reserve();
     await until("the claim", () => Promise.resolve(line.log.some(({ fate }) => fate === "cut")));
     await evict(reader);
@@ -167,7 +167,7 @@ test("transactions that the browser loses once the claim is made do not hold up 
       let claimed = false;
       window.fetch = async (url, init) => {
         const reply = await ask(url, init);
-        claimed ||= claims.includes(url as string);
+        claimed ||= claims.some((claim) => (url as string).startsWith(claim));
         return reply;
       };
       IDBDatabase.prototype.transaction = function (...args) {

@@ -136,7 +136,7 @@ test("when a member cannot go on", async () => {
   await shows(page, "findWrong");
   await inspect(page, "find");
 
-  await context.route("**/claim", (route) => answer(route, "no share"));
+  await context.route("**/claim*", (route) => answer(route, "no share"));
   const cheated = await context.open(cluster.member().link);
   await mark(cheated);
   await press(cheated, "cast");

@@ -75,7 +75,7 @@ function requestsOf(context: BrowserContext): Request[] {
   return requests;
 }
 
-const posts = (requests: Request[], path: string) => requests.filter((each) => each.url().endsWith(path));
+const posts = (requests: Request[], path: string) => requests.filter((each) => new URL(each.url()).pathname === path);
 const bodyOf = (request: Request) => new Uint8Array(request.postDataBuffer() ?? []);
 const codeFlags = ({ codes }: Member) => codes.flatMap((code) => ["--code", code]);
 
@@ -444,7 +444,7 @@ test("the page refuses shares under any key but the published one", async () => 
   const context = await device(browser);
   const requests = requestsOf(context);
   let liars = cluster.urls("issuer");
-  await context.route("**/claim", (route) => {
+  await context.route("**/claim*", (route) => {
     if (!liars.includes(new URL(route.request().url()).origin)) return route.continue();
     // These shares do combine, into a signature under a key that would tag this one voter.
     const { blinded } = parseEntry(election, bodyOf(route.request())) as Entry<"claim">;

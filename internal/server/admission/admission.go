@@ -5,7 +5,8 @@
 //  1. No more of a body is read than an entry of that kind can hold.
 //  2. At most Limit entries are worked on at once, each for at most hedge.WorkTime. A node
 //     that is behind takes no more than it can finish before their voters ask elsewhere.
-//     The rest are told at once to retry, so memory and waits stay bounded.
+//     Its places go to those who have waited longest. The rest are told to retry within
+//     hedge.PlaceTime, so memory and waits stay bounded.
 //  3. Copies of one entry share one piece of work, and a recent final answer is
 //     repeated from memory, so a retry costs only a hash.
 //  4. Work that has begun goes on if its voter leaves, since a page that is being
@@ -36,6 +37,7 @@ import (
 	"hustings/internal/transport/hedge"
 	"hustings/internal/transport/remote"
 	"hustings/internal/util/recent"
+	"hustings/internal/util/wait"
 )
 
 const (
@@ -71,9 +73,13 @@ type Handler[E election.Entry] struct {
 	running map[election.Hash]*job
 	byAge   list.List // of the running jobs, the oldest first
 	final   recent.Map[election.Hash, *job]
+	// line waits for places, calls counts those who have been given one, and called those of them who have yet to take it.
+	line          wait.Line
+	calls, called int
+	absent        map[election.Hash]absentee[E]
 	// failed is when the node last turned a voter away, or answered one too slowly.
 	failed time.Time
-	// refused is when it last turned one away, and returning holds those voters.
+	// refused is when it last turned one away, and returning holds the voters who may come and are not among the absent.
 	refused   time.Time
 	returning hedge.Returning
 	// answered is when work last ended with an answer, and served when that was a success.
@@ -88,6 +94,7 @@ type Handler[E election.Entry] struct {
 // job is the work on one entry. Its outcome is set when done closes.
 type job struct {
 	id     election.Hash
+	since  time.Time // that of its first arrival
 	began  time.Time
 	place  *list.Element
 	done   chan struct{}
@@ -100,7 +107,8 @@ type job struct {
 func New[E election.Entry](n *node.Node, kind election.Kind, size int, contentType string, work Work[E]) *Handler[E] {
 	h := &Handler[E]{
 		node: n, kind: kind, size: size, contentType: []string{contentType}, work: work,
-		running: map[election.Hash]*job{}, final: recent.Map[election.Hash, *job]{Size: cachedAnswers},
+		running: map[election.Hash]*job{}, absent: map[election.Hash]absentee[E]{},
+		final: recent.Map[election.Hash, *job]{Size: cachedAnswers},
 	}
 	factory := promauto.With(n.Metrics)
 	h.answers = factory.NewCounterVec(prometheus.CounterOpts{
@@ -139,12 +147,24 @@ func (h *Handler[E]) answer(r *http.Request) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	j, mine := h.join(sha256.Sum256(raw))
+	a := arrival[E]{entry: entry, raw: raw, id: sha256.Sum256(raw), since: time.Now()}
+	if h.kind == election.KindClaim {
+		waited, err := Waited(r)
+		if err != nil {
+			return nil, err
+		}
+		a.since = a.since.Add(-waited)
+	}
+	var j *job
+	node.Exempt(r.Context(), func() {
+		var mine bool
+		j, mine = h.join(r.Context(), a)
+		if mine {
+			h.run(context.WithoutCancel(r.Context()), j, a)
+		}
+	})
 	if j == nil {
 		return nil, remote.Problemf(remote.Busy, "this node is at its limit: try another, or again in a moment")
-	}
-	if mine {
-		node.Exempt(r.Context(), func() { h.run(context.WithoutCancel(r.Context()), j, entry, raw) })
 	}
 	select {
 	case <-j.done:
@@ -152,6 +172,12 @@ func (h *Handler[E]) answer(r *http.Request) ([]byte, error) {
 	case <-r.Context().Done():
 		return nil, r.Context().Err()
 	}
+}
+
+// Waited returns how long a request's device says that it has waited, or 0.
+func Waited(r *http.Request) (time.Duration, error) {
+	milliseconds, err := node.Number("waited", cmp.Or(r.URL.Query().Get("waited"), "0"))
+	return time.Duration(milliseconds) * time.Millisecond, err
 }
 
 func (h *Handler[E]) read(r *http.Request) (entry E, raw []byte, err error) {
@@ -172,58 +198,38 @@ func (h *Handler[E]) read(r *http.Request) (entry E, raw []byte, err error) {
 	return entry, raw, err
 }
 
-// join finds the job for an entry, or makes one that the caller must run. It
-// returns nil at the limit.
-func (h *Handler[E]) join(id election.Hash) (j *job, mine bool) {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	j = cmp.Or(h.running[id], h.final.Get(id))
-	if j != nil {
-		return j, false
-	}
-	if len(h.running) >= Limit || h.behind() && len(h.running) >= h.pace.within(hedge.AnswerTime) {
-		h.failed = time.Now()
-		h.refused = h.failed
-		h.returning.NoteStranger()
-		return nil, false
-	}
-	j = &job{id: id, began: time.Now(), done: make(chan struct{}), err: errPanicked}
-	h.running[id], j.place = j, h.byAge.PushBack(j)
-	return j, true
-}
-
 // errPanicked is the outcome of work that never returned.
 var errPanicked = remote.Problemf(remote.Busy, "this node failed on the request: try another")
 
-func (h *Handler[E]) run(ctx context.Context, j *job, entry E, raw []byte) {
-	defer h.finish(j)
+func (h *Handler[E]) run(ctx context.Context, j *job, a arrival[E]) {
+	defer h.finish(j, a)
 	ctx, cancel := context.WithTimeout(ctx, hedge.WorkTime)
 	defer cancel()
-	j.answer, j.err = h.work(ctx, entry, raw)
+	j.answer, j.err = h.work(ctx, a.entry, a.raw)
 }
 
-func (h *Handler[E]) finish(j *job) {
+func (h *Handler[E]) finish(j *job, a arrival[E]) {
 	took := time.Since(j.began)
 	h.seconds.Observe(took.Seconds())
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	delete(h.running, j.id)
 	h.byAge.Remove(j.place)
-	h.noteOutcome(j, took)
+	h.noteOutcome(j, a, took)
 	// Other refusals are not cached, because some, such as "too early", stop being true.
 	if j.err == nil || errors.As(j.err, new(*boardapi.TakenError)) {
 		h.final.Put(j.id, j)
 	}
 	close(j.done)
+	h.callNext()
 }
 
 // noteOutcome needs the lock.
-func (h *Handler[E]) noteOutcome(j *job, took time.Duration) {
+func (h *Handler[E]) noteOutcome(j *job, a arrival[E], took time.Duration) {
 	now := time.Now()
 	if outcome(j.err) == "busy" {
 		h.failed = now
-		h.returning.NoteStranger()
-		h.returning.Note(took, hedge.ReturnTime(took))
+		h.noteAbsent(a)
 		if !h.served.After(j.began) {
 			h.unserved = now
 		}
@@ -250,16 +256,20 @@ func (h *Handler[E]) Full() bool {
 
 // behind reports whether the node is turning voters away or keeping them waiting. The caller holds the lock.
 func (h *Handler[E]) behind() bool {
-	return time.Since(h.failed) < recoveryTime || h.longestWait() > hedge.AnswerTime
+	return h.line.Len() > 0 || time.Since(h.failed) < recoveryTime || h.longestWait() > hedge.AnswerTime
 }
 
 // Crowd says how the voters who come here are faring.
 func (h *Handler[E]) Crowd() node.Crowd {
 	h.mu.Lock()
 	defer h.mu.Unlock()
+	waited := max(h.line.Waited(), h.longestAbsence(), h.returning.Waited())
+	for _, j := range h.running {
+		waited = max(waited, time.Since(j.since))
+	}
 	return node.Crowd{
 		Unserved: time.Since(h.unserved) < unservedTime, Overloaded: time.Since(h.refused) < recoveryTime, Slow: h.behind(),
-		WaitedMS: max(h.longestWait(), h.returning.Waited()).Milliseconds(), Answered: h.answered,
+		WaitedMS: waited.Milliseconds(), Answered: h.answered,
 	}
 }
 

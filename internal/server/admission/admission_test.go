@@ -21,7 +21,6 @@ import (
 	"hustings/internal/protocol/record"
 	"hustings/internal/server/admission"
 	"hustings/internal/server/node"
-	"hustings/internal/testkit/bugtest"
 	"hustings/internal/testkit/electiontest"
 	"hustings/internal/transport/boardapi"
 	"hustings/internal/util/wait"
@@ -208,7 +207,6 @@ func TestANodeUnderACrowdTakesOnlyWhatItCanFinish(t *testing.T) {
 
 // The node serves 200 a second, and 600 newcomers keep coming. Those of one second try once more, half a minute later.
 func TestThoseWhoWereTurnedAwayGoBeforeNewcomers(t *testing.T) {
-	bugtest.Expect(t, "journal/newcomers-overtake.md", "were turned away again")
 	synctest.Test(t, func(t *testing.T) {
 		const limit, crowd = 200, 600
 		board := rate.NewLimiter(limit, 1)

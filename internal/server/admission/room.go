@@ -4,8 +4,6 @@ import (
 	"context"
 	"errors"
 	"math"
-	"slices"
-	"sort"
 	"sync"
 	"time"
 
@@ -41,9 +39,8 @@ type Room struct {
 	window func() Window
 	joined wait.Signal
 
-	mu sync.Mutex
-	// line has the one who began to wait first at its head.
-	line []*waiter
+	mu   sync.Mutex
+	line wait.Line
 	// returning holds those who have left the line, to claim or to rest.
 	returning hedge.Returning
 	// formed is when the line was last empty, and stood when it had last stood for an AnswerTime.
@@ -53,11 +50,6 @@ type Room struct {
 	ampleSize int
 	// haste multiplies the rate of calls, and credit is the part of a call that is left over.
 	haste, credit float64
-}
-
-type waiter struct {
-	since  time.Time
-	called chan struct{}
 }
 
 // NewRoom returns an empty room before a window.
@@ -72,7 +64,7 @@ func NewRoom(metrics prometheus.Registerer, window func() Window) *Room {
 func (r *Room) waiting() int {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return len(r.line)
+	return r.line.Len()
 }
 
 // Full reports whether the room should take no more.
@@ -89,7 +81,7 @@ func (r *Room) Wanted() float64 {
 	defer r.mu.Unlock()
 	growth := math.Exp2(time.Since(r.ample).Seconds() / hedge.AnswerTime.Seconds())
 	wanted := refillRate * growth * served(max(w.Size, r.ampleSize))
-	waiting := len(r.line)
+	waiting := r.line.Len()
 	if waiting > 0 {
 		wanted = min(wanted, served(w.Size)*float64(max(w.Size-waiting, 0))/float64(waiting))
 	}
@@ -107,34 +99,30 @@ func (r *Room) Open() bool {
 
 // Wait holds a member who has already waited for some time, here or elsewhere. It reports whether their turn came before ctx ended.
 func (r *Room) Wait(ctx context.Context, waited time.Duration) bool {
-	w := &waiter{since: time.Now().Add(-waited), called: make(chan struct{})}
-	r.join(w)
-	if wait.For(ctx, w.called) {
+	place := r.join(time.Now().Add(-waited))
+	if wait.For(ctx, place.Called) {
 		return true
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	place := slices.Index(r.line, w)
-	if place < 0 {
+	if !r.line.Leave(place) {
 		return true
 	}
-	r.line = slices.Delete(r.line, place, place+1)
 	if errors.Is(ctx.Err(), context.DeadlineExceeded) { // A device that hangs up has been called elsewhere.
-		r.returning.Note(time.Since(w.since), hedge.ReturnTime(time.Since(w.since)))
+		r.returning.Note(time.Since(place.Since), hedge.ReturnTime(time.Since(place.Since)))
 	}
 	return false
 }
 
-func (r *Room) join(w *waiter) {
+func (r *Room) join(since time.Time) *wait.Place {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if len(r.line) == 0 {
+	if r.line.Len() == 0 {
 		r.formed = time.Now()
 		r.haste = 1
 		r.joined.Raise()
 	}
-	place := sort.Search(len(r.line), func(i int) bool { return r.line[i].since.After(w.since) })
-	r.line = slices.Insert(r.line, place, w)
+	return r.line.Join(since)
 }
 
 // Run calls those who wait, until ctx ends. An empty room costs nothing.
@@ -156,7 +144,7 @@ func (r *Room) call(w Window, elapsed time.Duration) {
 	if time.Since(r.formed) > hedge.AnswerTime {
 		r.stood = time.Now()
 	}
-	if len(r.line) >= w.Size/4 {
+	if r.line.Len() >= w.Size/4 {
 		r.ample = time.Now()
 		r.ampleSize = w.Size
 	}
@@ -172,12 +160,9 @@ func (r *Room) call(w Window, elapsed time.Duration) {
 	r.credit += perSecond * elapsed.Seconds()
 	due := int(r.credit)
 	r.credit -= float64(due)
-	due = min(due, len(r.line))
-	for _, next := range r.line[:due] {
-		r.returning.Note(time.Since(next.since), hedge.RoundTime)
-		close(next.called)
+	for range min(due, r.line.Len()) {
+		r.returning.Note(r.line.Call(), hedge.RoundTime)
 	}
-	r.line = slices.Delete(r.line, 0, due)
 }
 
 // With adds those who wait here to the crowd behind the room.
@@ -185,9 +170,6 @@ func (r *Room) With(c node.Crowd) node.Crowd {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	c.Slow = c.Slow || time.Since(r.stood) < recoveryTime
-	c.WaitedMS = max(c.WaitedMS, r.returning.Waited().Milliseconds())
-	if len(r.line) > 0 {
-		c.WaitedMS = max(c.WaitedMS, time.Since(r.line[0].since).Milliseconds())
-	}
+	c.WaitedMS = max(c.WaitedMS, r.returning.Waited().Milliseconds(), r.line.Waited().Milliseconds())
 	return c
 }

@@ -3,8 +3,8 @@
 //
 // A front holds no signing key, and learns everything from its group's issuer through a Backend.
 //  1. What all visitors share is made into answers once, when it changes.
-//  2. A crowd waits before the claim. A claim itself never waits for a turn, since
-//     it could then be logged after its member has left.
+//  2. A crowd waits before the claim. A claim itself waits only for a moment, and is dropped
+//     if its member leaves meanwhile, since it would then use up their slot for nothing.
 //  3. It takes and answers nothing about a ballot, since it knows its visitors' slots.
 package front
 

@@ -20,7 +20,7 @@ func (f *Front) serveEntries(w http.ResponseWriter, r *http.Request) error {
 	if query.Get("kind") != boardapi.KindList(boardapi.PollKinds) || cmp.Or(query.Get("from"), "0") != "0" {
 		return remote.Problemf(remote.Busy, "a front lists only the first entries about the poll: ask a replica")
 	}
-	known, err := number("known", cmp.Or(query.Get("known"), "0"))
+	known, err := node.Number("known", cmp.Or(query.Get("known"), "0"))
 	if err != nil {
 		return err
 	}
@@ -42,7 +42,7 @@ func (f *Front) serveEntries(w http.ResponseWriter, r *http.Request) error {
 
 // serveLatest answers GET /latest, with the entries that the device lacks.
 func (f *Front) serveLatest(w http.ResponseWriter, r *http.Request) error {
-	known, err := number("known", cmp.Or(r.FormValue("known"), "0"))
+	known, err := node.Number("known", cmp.Or(r.FormValue("known"), "0"))
 	if err != nil {
 		return err
 	}
@@ -62,7 +62,7 @@ func (f *Front) serveLatest(w http.ResponseWriter, r *http.Request) error {
 
 // serveSlot answers GET /slot/N.
 func (f *Front) serveSlot(w http.ResponseWriter, r *http.Request) error {
-	slot, err := number("the slot", r.PathValue("slot"))
+	slot, err := node.Number("the slot", r.PathValue("slot"))
 	if err != nil {
 		return err
 	}

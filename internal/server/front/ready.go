@@ -4,8 +4,8 @@ import (
 	"cmp"
 	"context"
 	"net/http"
-	"time"
 
+	"hustings/internal/protocol/election"
 	"hustings/internal/server/admission"
 	"hustings/internal/server/node"
 	"hustings/internal/transport/frontapi"
@@ -36,6 +36,12 @@ func (f *Front) wanted(devices int) float64 {
 	return f.room.Wanted()
 }
 
+// isClaimed reports whether a claim's slot is known to be used.
+func (f *Front) isClaimed(ctx context.Context, claim *election.Claim) bool {
+	status, err := f.backend.Slot(ctx, claim.Slot, false)
+	return err == nil && status.Claimed
+}
+
 var errUnready = remote.Problemf(remote.Busy, "this front's issuer cannot sign now")
 
 // usableView fails if the fault may be this group's own, which sends a member on to another. The answer
@@ -56,11 +62,11 @@ func (f *Front) usableView() (*view, error) {
 // serveReady answers GET /ready. A device's first question is answered at once, so that it can tell a full front from a dead one.
 func (f *Front) serveReady(w http.ResponseWriter, r *http.Request) error {
 	query := r.URL.Query()
-	known, err := number("known", cmp.Or(query.Get("known"), "0"))
+	known, err := node.Number("known", cmp.Or(query.Get("known"), "0"))
 	if err != nil {
 		return err
 	}
-	waited, err := number("waited", cmp.Or(query.Get("waited"), "0"))
+	waited, err := admission.Waited(r)
 	if err != nil {
 		return err
 	}
@@ -72,7 +78,7 @@ func (f *Front) serveReady(w http.ResponseWriter, r *http.Request) error {
 	if !admitted && query.Has("waited") && v.CanCast {
 		ctx, cancel := context.WithTimeout(r.Context(), hedge.HoldTime)
 		defer cancel()
-		admitted = f.room.Wait(ctx, time.Duration(waited)*time.Millisecond)
+		admitted = f.room.Wait(ctx, waited)
 		v, err = f.usableView()
 		if err != nil {
 			return err

@@ -6,10 +6,8 @@ import (
 	"encoding/json"
 	"maps"
 	"net/http"
-	"strconv"
 	"sync"
 
-	"hustings/internal/protocol/election"
 	"hustings/internal/server/node"
 	"hustings/internal/server/site"
 	"hustings/internal/transport/frontapi"
@@ -48,7 +46,7 @@ func (f *Front) serveStart(w http.ResponseWriter, r *http.Request) error {
 		wanted = 0
 	}
 	if query.Has("slot") {
-		slot, err := number("the slot", query.Get("slot"))
+		slot, err := node.Number("the slot", query.Get("slot"))
 		if err != nil {
 			return err
 		}
@@ -107,13 +105,4 @@ func (f *Front) makeStart(v *view, wanted form, keys []byte) (node.Handler, erro
 		start.FewBallots = few
 	}
 	return site.Prepare(start.Bytes()), nil
-}
-
-// number reads a whole number from a request.
-func number(name, text string) (int, error) {
-	n, err := strconv.ParseUint(text, 10, 31)
-	if err != nil {
-		return 0, remote.Problemf(election.Malformed, "%s must be a whole number below 2^31", name)
-	}
-	return int(n), nil
 }

@@ -78,3 +78,12 @@ func Answering[T any](limit int64, answer func(context.Context, []byte) (T, erro
 		return ReplyJSON(w, r, answered)
 	}
 }
+
+// Number reads a whole number from a request.
+func Number(name, text string) (int, error) {
+	n, err := strconv.ParseUint(text, 10, 31)
+	if err != nil {
+		return 0, remote.Problemf(election.Malformed, "%s must be a whole number below 2^31", name)
+	}
+	return int(n), nil
+}

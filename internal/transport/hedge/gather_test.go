@@ -27,6 +27,7 @@ func TestGather(t *testing.T) {
 		"two dead":    {Plan{Need: 3}, []time.Duration{fails, quick, fails, quick, quick}, []int{1, 3, 4}, quick, quick},
 		"one silent":  {Plan{Need: 3}, []time.Duration{quick, silent, quick, quick, quick}, []int{0, 2, 3}, least + quick, quick},
 		"two silent":  {Plan{Need: 1}, []time.Duration{silent, silent, quick}, []int{2}, 3*least + quick, quick},
+		"own delays":  {Plan{Need: 1, Delay: BallotHedge, SecondDelay: SecondBallotHedge}, []time.Duration{silent, silent, quick}, []int{2}, passTime + quick, quick},
 		"two at most": {Plan{Need: 1, Most: 2}, []time.Duration{silent, silent, quick}, []int{0}, silent, silent},
 		"one skipped": {Plan{Need: 1, Skip: func(n int) bool { return n == 0 }}, []time.Duration{quick, quick}, []int{1}, quick, quick},
 		"too few":     {Plan{Need: 2}, []time.Duration{quick, fails}, []int{0}, quick, quick},
@@ -87,6 +88,15 @@ func TestSlownessOfAllIsNotMultiplied(t *testing.T) {
 		const calls = 10 * maxHedging
 		if counts := load(t, calls, time.Microsecond, 5*time.Second, 5*time.Second); counts[0] != calls || counts[1] != maxHedging {
 			t.Errorf("requests by node: %v", counts)
+		}
+	})
+}
+
+func TestWhatTakesTheUsualTimeIsNotSentTwice(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const calls, takes = 500, 1300 * time.Millisecond
+		if counts := load(t, calls, 200*time.Millisecond, takes, takes, takes); counts[1]+counts[2] > calls/10 {
+			t.Errorf("%d calls made the requests %v", calls, counts)
 		}
 	})
 }

@@ -43,7 +43,8 @@ type Pool struct {
 }
 
 // NewPool returns a pool of n nodes. It waits for three times the usual answer
-// before it asks another node, but no less than least and no more than most.
+// before it asks another node, but no less than least. Beyond most, it waits only for twice the usual answer, up to twice most.
+// With a fixed bound, nodes that a crowd had slowed past it would get every request twice.
 func NewPool(n int, least, most time.Duration) *Pool {
 	return &Pool{least: least, most: most, hedging: make(chan struct{}, maxHedging), shuffle: rand.Shuffle, shunned: make([]time.Time, n)}
 }
@@ -65,6 +66,8 @@ type Plan struct {
 	// Delay, if set, is the wait before one more node is asked, in place of the pool's own. The
 	// waits after it double from the longer of that and FirstHedge.
 	Delay time.Duration
+	// SecondDelay, if set, takes the place of the first of those.
+	SecondDelay time.Duration
 	// Most, if set, is the number of unanswered calls at which slowness brings no further one.
 	Most int
 	// Skip, if set, leaves nodes out.
@@ -83,6 +86,8 @@ func (plan Plan) patience(delay time.Duration, extra int) time.Duration {
 	case plan.Delay == 0:
 	case extra == 0:
 		delay = plan.Delay
+	case extra == 1 && plan.SecondDelay > 0:
+		return plan.SecondDelay
 	default:
 		delay = max(plan.Delay, FirstHedge)
 	}
@@ -113,7 +118,7 @@ func (p *Pool) order(plan Plan) (order []int, delay time.Duration) {
 			last = append(last, node)
 		}
 	}
-	return append(order, last...), min(max(3*p.usual, p.least), p.most)
+	return append(order, last...), max(min(3*p.usual, p.most), 2*p.usual, p.least)
 }
 
 // settle records that the node winner gave the last answer that was needed, after the

@@ -14,8 +14,10 @@ const (
 	// LeastHedge is the shortest first wait of a device that has measured its round trip.
 	LeastHedge = 300 * time.Millisecond
 	// BallotHedge is the first wait for an intake node. If it followed anything that was measured on the claim side, a front could mark
-	// a member's ballot by it. It is longer than a ballot takes on full cores, or a crowd would send most ballots twice.
-	BallotHedge = FirstHedge
+	// a member's ballot by it. It lasts until the nodes themselves count as slow, or a crowd would send most ballots twice.
+	BallotHedge = AnswerTime
+	// SecondBallotHedge is the wait after that, which makes up for the long first one.
+	SecondBallotHedge = passTime - BallotHedge
 	// LineHedge is how long a device stands in one group's line before it joins another's as well. The wait then doubles.
 	LineHedge = 3 * time.Second
 	// LinePace is the least time between two of its questions to one line.

@@ -9,6 +9,8 @@ const (
 	SilenceTime = 12 * time.Second
 	// HoldTime is the longest that a front holds a request in its waiting room.
 	HoldTime = 8 * time.Second
+	// PlaceTime is the longest that a claim or ballot waits for a place at a node that is behind.
+	PlaceTime = 3 * time.Second
 	// WorkTime is the longest that a front or an intake node works on one claim or ballot.
 	WorkTime = 8 * time.Second
 	// SubmitTime is how long such a node waits for one replica to answer a batch.

@@ -10,7 +10,7 @@ import (
 
 func TestTimeoutsAreInOrder(t *testing.T) {
 	for path, outerFirst := range map[string][]time.Duration{
-		"an entry":         {VisitTime, SilenceTime, WorkTime, SubmitTime, OutcomeTime, AnswerTime, FirstHedge, LeastHedge},
+		"an entry":         {VisitTime, SilenceTime, PlaceTime + WorkTime, WorkTime, SubmitTime, OutcomeTime, AnswerTime, FirstHedge, LeastHedge},
 		"the waiting room": {SilenceTime, HoldTime + AnswerTime, LineHedge, LinePace},
 		"news":             {SilenceTime, NewsTime, Heartbeat},
 	} {
@@ -37,7 +37,8 @@ func TestTimingsAreThePages(t *testing.T) {
 	}
 	own := map[string]time.Duration{
 		"SILENCE": SilenceTime, "FIRST_HEDGE": FirstHedge, "LEAST_HEDGE": LeastHedge, "BALLOT_HEDGE": BallotHedge, "LINE_HEDGE": LineHedge,
-		"LINE_PACE": LinePace, "ANSWER": AnswerTime, "SHORTEST_GAP": shortestGap, "LONGEST_GAP": LongestGap, "LAST_CALL": VisitTime,
+		"SECOND_BALLOT_HEDGE": SecondBallotHedge,
+		"LINE_PACE":           LinePace, "ANSWER": AnswerTime, "SHORTEST_GAP": shortestGap, "LONGEST_GAP": LongestGap, "LAST_CALL": VisitTime,
 	}
 	const ms = time.Millisecond
 	if !maps.EqualFunc(own, file.Milliseconds, func(a, b time.Duration) bool { return a == b*ms }) {

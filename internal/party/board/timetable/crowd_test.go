@@ -8,8 +8,8 @@ import (
 )
 
 // closingTimes returns the seconds of the last call and the close, in a poll that is served throughout. tell adds to each second's moment.
-func closingTimes(tell func(now int64, m *Moment)) (times [2]int64) {
-	table := New(&election.Election{Manifest: election.Manifest{GraceSeconds: 100, MaxDelaySeconds: 600}}, time.Unix(0, 0))
+func closingTimes(grace int64, tell func(now int64, m *Moment)) (times [2]int64) {
+	table := New(&election.Election{Manifest: election.Manifest{GraceSeconds: grace, MaxDelaySeconds: 600}}, time.Unix(0, 0))
 	s := election.Summary{Phase: election.Voting, Deadline: 1000}
 	for now := int64(1); now < 20_000 && s.Phase.Polling(); now++ {
 		at := time.Unix(now, 0)
@@ -36,7 +36,7 @@ func TestTheLastCallWaitsForThoseWhoAreWaitingAndNotForNewcomers(t *testing.T) {
 		"a short overload never ends":   {since: func(int64) int64 { return 1020 }, lastCall: 1030 + 100},
 		"a wait that is far overstated": {since: func(int64) int64 { return -1e9 }, lastCall: 1030 + 3600},
 	} {
-		times := closingTimes(func(now int64, m *Moment) {
+		times := closingTimes(100, func(now int64, m *Moment) {
 			if m.Phase == election.Voting {
 				m.Waiting = time.Unix(c.since(now), 0)
 			}
@@ -46,6 +46,37 @@ func TestTheLastCallWaitsForThoseWhoAreWaitingAndNotForNewcomers(t *testing.T) {
 		})
 		if times != [2]int64{c.lastCall, c.lastCall + 101} {
 			t.Errorf("%s: got %v, and the last call is due at %d", name, times, c.lastCall)
+		}
+	}
+}
+
+// Members wait for a minute until the last call in second 1090, and the grace period is 10 s.
+func TestAfterACrowdTheCloseWaitsOnlyForThoseWhoHaveNotCast(t *testing.T) {
+	for name, c := range map[string]struct {
+		allCast int64
+		// intakesWait says that the intake nodes still expect someone whom they turned away.
+		intakesWait bool
+		closes      int64
+	}{
+		"all have cast":                   {allCast: 1095, intakesWait: true, closes: 1101},
+		"one comes back after 40 s":       {allCast: 1130, closes: 1130},
+		"one never comes back":            {allCast: 9999, closes: 1090 + 68},
+		"the intake nodes still wait too": {allCast: 1200, intakesWait: true, closes: 1200},
+	} {
+		times := closingTimes(10, func(now int64, m *Moment) {
+			m.Claims = int(min(now, 1090))
+			m.Ballots = m.Claims - 1
+			if now >= c.allCast {
+				m.Ballots = m.Claims
+			}
+			if m.Phase == election.Voting {
+				m.Waiting = time.Unix(now-60, 0)
+			} else if c.intakesWait {
+				m.Waiting = time.Unix(1000, 0)
+			}
+		})
+		if times != [2]int64{1090, c.closes} {
+			t.Errorf("%s: got %v, and the close is due at %d", name, times, c.closes)
 		}
 	}
 }
@@ -61,7 +92,7 @@ func TestABarredEntrancePutsOffTheCloseByALimitedTime(t *testing.T) {
 		"for ever":            {func(int64) bool { return true }, [2]int64{1030 + 600, 1131 + 600}},
 		"again and again":     {func(now int64) bool { return now%90 < 2 }, [2]int64{1030 + 600, 1131 + 600}},
 	} {
-		if got := closingTimes(func(now int64, m *Moment) { m.Barred = c.barred(now) }); got != c.want {
+		if got := closingTimes(100, func(now int64, m *Moment) { m.Barred = c.barred(now) }); got != c.want {
 			t.Errorf("%s: got %v, want %v", name, got, c.want)
 		}
 	}
