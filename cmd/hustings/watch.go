@@ -18,6 +18,7 @@ import (
 	"hustings/internal/protocol/election"
 	"hustings/internal/server/checklist"
 	"hustings/internal/server/node"
+	"hustings/internal/transport/remote"
 	"hustings/internal/util/durable"
 	"hustings/internal/util/wait"
 )
@@ -119,7 +120,7 @@ func lookAtElection(ctx context.Context, replicas func() (boardView, error)) (lo
 		look.List, err = checklist.Fetch(ctx, view.replicas, view.election)
 	}
 	if err == nil && look.Status.Phase == election.Voting {
-		look.CodePages = checklist.AskCodePages(ctx, view.codePages)
+		look.CodePages = checklist.AskCodePages(ctx, remote.Direct, view.codePages)
 	}
 	look.At = time.Now()
 	look.Err = err

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"hustings/internal/server/checklist"
+	"hustings/internal/transport/remote"
 	"hustings/internal/util/wait"
 )
 
@@ -22,7 +23,7 @@ func (p *portalPoll) answerTokens(handler http.HandlerFunc) (mend func()) {
 // awaitWatch waits until the night watch finds a trouble with some words in it, or none if they are empty.
 func (p *portalPoll) awaitWatch(words string) {
 	for {
-		err := checklist.AskCodePages(p.t.Context(), p.CodePages)[0].Err
+		err := checklist.AskCodePages(p.t.Context(), remote.Direct, p.CodePages)[0].Err
 		if words == "" && err == nil || words != "" && err != nil && strings.Contains(err.Error(), words) {
 			return
 		}

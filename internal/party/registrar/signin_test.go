@@ -150,7 +150,7 @@ func TestPortalCannotMoveTheMailedCode(t *testing.T) {
 // The code page and the portal fail every request from the start, so no member can ever vote.
 // The closing time has passed, and the poll should now wait until members have been served for a grace period.
 func TestAnOutageOfSignInPutsOffTheClose(t *testing.T) {
-	down := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusServiceUnavailable) }))
+	down := httptest.NewTLSServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusServiceUnavailable) }))
 	defer down.Close()
 	p := editedPoll(t, numbered(0, 2), func(m *election.Manifest) {
 		withPortal(down.URL, down.URL+"/portal")(m)

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"hustings/internal/protocol/election"
-	"hustings/internal/transport/remote"
 )
 
 // codePagePatience is how long a code page, or its portal, may take to answer.
@@ -27,26 +26,26 @@ type CodePage struct {
 }
 
 // AskCodePages asks each page, and its portal, from this machine. No replica knows how they are.
-func AskCodePages(ctx context.Context, pages []election.CodePage) []CodePage {
+func AskCodePages(ctx context.Context, client *http.Client, pages []election.CodePage) []CodePage {
 	found := make([]CodePage, len(pages))
 	var asking sync.WaitGroup
 	for i, page := range pages {
-		asking.Go(func() { found[i] = CodePage{page.Address, askCodePage(ctx, page)} })
+		asking.Go(func() { found[i] = CodePage{page.Address, askCodePage(ctx, client, page)} })
 	}
 	asking.Wait()
 	return found
 }
 
 // askCodePage asks for what a member would, since a proxy may pass nothing else on.
-func askCodePage(ctx context.Context, page election.CodePage) error {
-	err := CheckAnswers(ctx, page.Address+"/")
+func askCodePage(ctx context.Context, client *http.Client, page election.CodePage) error {
+	err := CheckAnswers(ctx, client, page.Address+"/")
 	if err != nil {
 		return fmt.Errorf("check that 'hustings code-page' and 'hustings roll serve' both work: %w", err)
 	}
 	if page.Portal == "" {
 		return nil
 	}
-	err = CheckAnswers(ctx, strings.TrimSuffix(page.Portal, "/")+"/.well-known/openid-configuration")
+	err = CheckAnswers(ctx, client, strings.TrimSuffix(page.Portal, "/")+"/.well-known/openid-configuration")
 	if err != nil {
 		return fmt.Errorf("check the portal: %w", err)
 	}
@@ -54,7 +53,7 @@ func askCodePage(ctx context.Context, page election.CodePage) error {
 }
 
 // CheckAnswers says why a browser would get no page at a URL.
-func CheckAnswers(ctx context.Context, url string) error {
+func CheckAnswers(ctx context.Context, client *http.Client, url string) error {
 	ctx, cancel := context.WithTimeout(ctx, codePagePatience)
 	defer cancel()
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
@@ -62,7 +61,7 @@ func CheckAnswers(ctx context.Context, url string) error {
 		return err
 	}
 	request.Close = true // An expired certificate or a firewall would spare a connection that is kept.
-	response, err := remote.Direct.Do(request)
+	response, err := client.Do(request)
 	if err != nil {
 		return err
 	}

@@ -10,6 +10,7 @@ import (
 
 	"hustings/internal/protocol/election"
 	"hustings/internal/transport/boardapi"
+	"hustings/internal/transport/remote"
 )
 
 // Every node is well throughout. The page loses its registrar and gets it back, and then the portal stops.
@@ -29,7 +30,7 @@ func TestTheWatchSeesSignInFail(t *testing.T) {
 		alerts := w.Alerts(Look{
 			Status:    &boardapi.Status{Joined: true, Summary: election.Summary{Phase: election.Voting}},
 			List:      &List{},
-			CodePages: AskCodePages(t.Context(), []election.CodePage{{Address: page.URL, Portal: portal.URL + "/realm/"}}),
+			CodePages: AskCodePages(t.Context(), remote.Direct, []election.CodePage{{Address: page.URL, Portal: portal.URL + "/realm/"}}),
 		})
 		if len(alerts) != 1 || alerts[0].Name != "codes "+page.URL || !strings.Contains(alerts[0].Message, text) {
 			t.Fatalf("got %v, want one alert with %q", alerts, text)
@@ -47,7 +48,7 @@ func TestEachLookAtAPageTakesANewConnection(t *testing.T) {
 	callers := make(chan string, 2)
 	page := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { callers <- r.RemoteAddr }))
 	defer page.Close()
-	if err := errors.Join(CheckAnswers(t.Context(), page.URL), CheckAnswers(t.Context(), page.URL)); err != nil {
+	if err := errors.Join(CheckAnswers(t.Context(), remote.Direct, page.URL), CheckAnswers(t.Context(), remote.Direct, page.URL)); err != nil {
 		t.Fatal(err)
 	}
 	if first, second := <-callers, <-callers; first == second {

@@ -2,14 +2,13 @@ package services
 
 import (
 	"context"
-	"crypto/x509"
-	"errors"
 	"slices"
 	"time"
 
 	"hustings/internal/protocol/election"
 	"hustings/internal/server/checklist"
 	"hustings/internal/server/site"
+	"hustings/internal/transport/remote"
 	"hustings/internal/util/parallel"
 	"hustings/internal/util/wait"
 )
@@ -32,9 +31,11 @@ func (w *Watch) watchEntrance(ctx context.Context) {
 	portals := slices.DeleteFunc(slices.Clone(w.e.CodePages), func(page election.CodePage) bool { return page.Portal == "" })
 	for again := true; again && w.state.Summary().Phase < election.Mixing; again = wait.Sleep(ctx, entrancePoll) {
 		found := new(entrance)
-		found.hostsDown, _ = parallel.Map(w.e.PageAddresses, func(address string) (bool, error) { return isDown(checklist.CheckAnswers(ctx, address)), nil })
-		for i, page := range checklist.AskCodePages(ctx, portals) {
-			if isDown(page.Err) {
+		found.hostsDown, _ = parallel.Map(w.e.PageAddresses, func(address string) (bool, error) {
+			return checklist.CheckAnswers(ctx, remote.Onlooker, address) != nil, nil
+		})
+		for i, page := range checklist.AskCodePages(ctx, remote.Onlooker, portals) {
+			if page.Err != nil {
 				registrar := election.Party{Role: election.Registrar, Index: portals[i].Registrar}
 				found.noSignIn = append(found.noSignIn, election.Owed{Party: registrar, What: "let members sign in"})
 			}
@@ -42,9 +43,6 @@ func (w *Watch) watchEntrance(ctx context.Context) {
 		w.entrance.Set(found)
 	}
 }
-
-// isDown overlooks who issued a certificate, since members' devices may trust an authority that this machine does not.
-func isDown(err error) bool { return err != nil && !errors.As(err, new(x509.UnknownAuthorityError)) }
 
 // NoSignIn returns the registrars whose members cannot sign in.
 func (w *Watch) NoSignIn() []election.Owed {
