@@ -13,3 +13,5 @@
 **A limit.** Some program must run with each signer's key.
 
 **Not chosen.** Signers could leave signed entries with the replicas. But then every replica would know the paper votes before the meeting.
+
+**What the fix broke.** A tester put back a club's folder from before a correction, and it published the old papers by itself. Agreeing to papers now counts as a change of the book, which the club's anchor follows (`TestAClubRefusesACopyWithReplacedPapers`).

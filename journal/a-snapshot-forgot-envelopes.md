@@ -17,3 +17,5 @@ That left out a script that gives `--yes` and no count. So the desk also leaves 
 **A limit.** The note shows nothing if the desk has reached no replica since the snapshot, or in a club whose whole machine went back. Only the hand count does.
 
 **Not chosen.** A count on the log would make the desk need the board. To demand the count of every script would stop each that was written for 5.0.0.
+
+**What a tester then found.** An envelope whose member has since voted online cannot be scanned again, so the true count was refused. The refusal now says to leave those out.

@@ -9,3 +9,5 @@
 **Fix.** Nothing is confirmed or rewritten while the backup has more slots than the book.
 
 **Test.** `TestAnAcceptedSnapshotMustCatchUp`.
+
+**What the first fix missed.** The desk also rewrote the file without a correction of a detail that the copy did not have yet. Until it is confirmed, a book now keeps every saved member whom it has not corrected itself (`TestAnOldCopyDropsNoSavedCorrection`).

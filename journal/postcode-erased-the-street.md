@@ -9,3 +9,5 @@
 **Fix.** A file of corrections with only part of an address or name is refused.
 
 **Test.** `TestACorrectionGivesAWholeNameOrAddress`.
+
+**What the first fix missed.** A column headed `address` may be only the street. So one line with no comma cannot replace an address of several (`TestACorrectedStreetErasesNoTown`).

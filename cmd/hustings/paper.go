@@ -139,7 +139,7 @@ func compareHandCount(typed string, marking *paper.Marking) error {
 		return fmt.Errorf("give the number of envelopes in digits alone, and not as %.40q", typed)
 	case counted > known:
 		return fmt.Errorf("%d envelopes were counted by hand, and the registrars know of only %d: add the rows of every bureau's file to the file that you give. "+
-			"If another registrar's desk has the others, leave them out, or let it mark first. Otherwise a desk has lost records, so have its clerks scan its envelopes again: it numbers those that it lacks", counted, known)
+			"If another registrar's desk has the others, leave them out, or let it mark first. Otherwise a desk has lost records, so have its clerks scan its envelopes again: it numbers those that it lacks. Leave out of the count any that it now tells them to set aside", counted, known)
 	case counted < known:
 		return fmt.Errorf("only %d envelopes were counted by hand, and the registrars know of %d: look for the others. "+
 			"If they cannot be found, give %[2]d, and count any that should be opened under --missing when you sign", counted, known)

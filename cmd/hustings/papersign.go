@@ -164,6 +164,11 @@ func (s *signing) run(question string, p party) (err error) {
 	if err := s.confirm(question); err != nil {
 		return err
 	}
+	if s.book != nil {
+		if err := s.book.NoteAgreement(); err != nil {
+			return err
+		}
+	}
 	keyDirs := s.keyDirs
 	if err := papers.Intend(keyDirs...); err != nil {
 		return err

@@ -87,3 +87,9 @@ func (b *Book) withdraw(ctx context.Context, mustBeSure bool) error {
 func (b *Book) AttestHeld(ctx context.Context) {
 	paper.SignHeld(ctx, b.id.Election, b.keyDir, b.Attest, b.warn)
 }
+
+// papersAgreed says that a person has agreed to some papers. It has no slot.
+const papersAgreed State = "papers-agreed"
+
+// NoteAgreement counts that as a change, so that a copy with earlier papers shows as an old one.
+func (b *Book) NoteAgreement() error { return b.record(papersAgreed, noSlot, 0, "") }

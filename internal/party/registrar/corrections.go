@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strings"
 
 	"hustings/internal/party/registrar/members"
 	"hustings/internal/party/registrar/store"
@@ -40,6 +41,9 @@ func (b *Book) CorrectAll(ctx context.Context, list *members.List, c Confirmer) 
 		row := list.Over(listed.Row, m.Row)
 		if b.slotClass(row) != b.slotClass(m.Row) {
 			e.problems.Add(listed.Line, "member %q is in the class %q, which only 'hustings roll import' can change", m.ID(), m.Member().Class)
+		}
+		if was, now := m.Member().Address, row.Member().Address; strings.Contains(was, "\n") && now != "" && !strings.ContainsAny(now, "\n,") {
+			e.problems.Add(listed.Line, "this would replace all of the address %q by one line: give the whole new one, in several columns or with commas", oneLine(was))
 		}
 		e.update(m.Entry, row, history)
 		return checkDiffering(len(e.lines))

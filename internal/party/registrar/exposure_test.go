@@ -8,6 +8,7 @@ import (
 
 	"hustings/internal/party/registrar"
 	"hustings/internal/party/registrar/letter"
+	"hustings/internal/party/registrar/members"
 	"hustings/internal/party/registrar/smtptest"
 	"hustings/internal/testkit/electiontest"
 )
@@ -251,4 +252,13 @@ func TestAClerkCancelsAPaperWithAnyCorrection(t *testing.T) {
 	if p.counts(stolen) {
 		t.Error("the stolen paper counts")
 	}
+}
+
+func TestACorrectedStreetErasesNoTown(t *testing.T) {
+	o, _ := offline(t)
+	must(o.Import(listOf("id,name,address,town\nm0,Ann,1 Quay Street,Leith\n"), confirmed(nil)))
+	street := must(members.Read(strings.NewReader("id,address\nm0,11 Quay Street\n"), members.Options{Corrections: true}))
+	_, err := o.CorrectAll(t.Context(), street, confirmed(nil).Confirmer)
+	wantError(t, err, "give the whole new one")
+	o.correct("id,address\nm0,\"11 Quay Street, Leith\"\n")
 }

@@ -175,3 +175,17 @@ func TestARestoreKeepsALeaversCorrection(t *testing.T) {
 		t.Errorf("the member is back at %s", got)
 	}
 }
+
+// The copy has not yet had the list with the address that was corrected.
+func TestAnOldCopyDropsNoSavedCorrection(t *testing.T) {
+	o := newPoll(t, "m0,Member 0,\n").first
+	restore, wrong := o.backUp(), "m0,Member 0,stranger@example.org\n"
+	must(o.Import(list(wrong), confirmed(nil)))
+	o.correct("id,email\nm0,m0@example.org\n")
+	var saved, again bytes.Buffer
+	check(o.WriteCorrections(&saved))
+	restore()
+	check(o.RewriteCorrections(&again, saved.Bytes()))
+	must(o.Import(list(wrong), confirmed(nil)))
+	wantError(t, o.CheckCorrections(again.Bytes()), "m0@example.org")
+}

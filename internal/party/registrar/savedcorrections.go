@@ -54,7 +54,7 @@ type correctedIDs struct {
 // catchUp needs the lock.
 func (c *correctedIDs) catchUp(db *store.DB) error {
 	last, err := db.EventsOfKinds(c.last, aboutDetails, func(e store.Event) {
-		if source(e.Number) == byCorrection && e.Was != "" {
+		if isCorrection(e) {
 			c.ids[e.Was.ID()] = true
 			c.changes++
 		}
@@ -81,9 +81,14 @@ func (b *Book) CountCorrections() (int, error) {
 }
 
 // WriteCorrections writes the file for ImportOptions.Corrections.
-func (b *Book) WriteCorrections(w io.Writer) error {
-	ids, err := b.corrected.read(b.db)
-	if err != nil {
+func (b *Book) WriteCorrections(w io.Writer) error { return b.RewriteCorrections(w, nil) }
+
+// RewriteCorrections is WriteCorrections for a restored book. A member stays as an earlier file has them, until the book corrects them.
+func (b *Book) RewriteCorrections(w io.Writer, earlier []byte) error {
+	ids, errIDs := b.corrected.read(b.db)
+	kept, errKept := b.readCorrections(earlier)
+	g, err := b.gaps()
+	if err := errors.Join(errIDs, errKept, err); err != nil {
 		return err
 	}
 	out := bufio.NewWriter(w)
@@ -95,6 +100,11 @@ func (b *Book) WriteCorrections(w io.Writer) error {
 		} else if err != nil {
 			return err
 		}
+		isSince := func(e store.Event) bool { return e.N > g.restored && isCorrection(e) }
+		if _, wasSaved := kept[members.KeyOf(id)]; wasSaved && !slices.ContainsFunc(history, isSince) {
+			continue
+		}
+		delete(kept, members.KeyOf(id))
 		saved := savedMember{Row: m.Row, Slot: m.Slot}
 		for _, e := range history {
 			if State(e.Kind) == recalled {
@@ -108,7 +118,16 @@ func (b *Book) WriteCorrections(w io.Writer) error {
 			return err
 		}
 	}
+	for _, saved := range kept {
+		if err := json.NewEncoder(out).Encode(saved); err != nil {
+			return err
+		}
+	}
 	return out.Flush()
+}
+
+func isCorrection(e store.Event) bool {
+	return slices.Contains(aboutDetails, e.Kind) && source(e.Number) == byCorrection && e.Was != ""
 }
 
 // readCorrections returns the members in such a file, which may be empty.
@@ -200,7 +219,7 @@ func (s savedMember) isLackedBy(m member, history []store.Event, g gaps) bool {
 		case !slices.Contains(aboutDetails, e.Kind):
 		case e.N < g.restored:
 			known++
-		case source(e.Number) == byCorrection && e.Was != "":
+		case isCorrection(e):
 			was := e.Was.Member()
 			keep(&wanted.Name, was.Name != present.Name, present.Name)
 			keep(&wanted.Email, was.Email != present.Email, present.Email)

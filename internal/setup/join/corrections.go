@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -58,7 +59,8 @@ func KeepCorrections(ctx context.Context, book *registrar.Book) {
 }
 
 func writeCorrections(book *registrar.Book, backup string, own node.Channel) error {
-	if err := checkCorrections(book, backup); err != nil {
+	earlier, err := checkCorrections(book, backup)
+	if err != nil {
 		return err
 	}
 	// Without it, a slow writer could replace a later file.
@@ -66,7 +68,7 @@ func writeCorrections(book *registrar.Book, backup string, own node.Channel) err
 	if err := lock.Lock(); err != nil {
 		return err
 	}
-	err := writeSlots(correctionsPath(book.Identity(), backup), own, book.WriteCorrections)
+	err = writeSlots(correctionsPath(book.Identity(), backup), own, func(w io.Writer) error { return book.RewriteCorrections(w, earlier) })
 	if err != nil {
 		err = fmt.Errorf("the corrections were not saved beside the backup, which 'hustings roll publish' tries again: %w", err)
 	}
@@ -78,25 +80,26 @@ func CheckCorrections(book *registrar.Book) error {
 	steps, err := ReadSteps(".")
 	for _, backup := range steps.Backups {
 		if err == nil {
-			err = checkCorrections(book, backup)
+			_, err = checkCorrections(book, backup)
 		}
 	}
 	return err
 }
 
-func checkCorrections(book *registrar.Book, backup string) error {
+// checkCorrections returns the saved ones, unless the book needs no confirming.
+func checkCorrections(book *registrar.Book, backup string) ([]byte, error) {
 	if err := book.CheckConfirmed(); !errors.Is(err, registrar.ErrNotConfirmed) {
-		return err
+		return nil, err
 	}
 	// A file that cannot be read shows nothing. The book cannot compare the corrections of members whom it lacks.
 	if held, err := backedUpSlots(book.Identity(), backup).Count(); err == nil && held > book.Len() {
-		return fmt.Errorf("this folder lacks %d of the slots that were saved beside its backup, so import the latest list first", held-book.Len())
+		return nil, fmt.Errorf("this folder lacks %d of the slots that were saved beside its backup, so import the latest list first", held-book.Len())
 	}
 	file, err := backedUpCorrections(book.Identity(), backup)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	return book.CheckCorrections(file)
+	return file, book.CheckCorrections(file)
 }
 
 // backedUpCorrections returns nothing for the backup of an earlier release.

@@ -8,9 +8,11 @@ import (
 	sheetfile "hustings/internal/util/sheet"
 
 	"golang.org/x/text/encoding/charmap"
+
+	"pgregory.net/rapid"
 )
 
-func readWith(t *testing.T, text string, o Options) *List {
+func readWith(t rapid.TB, text string, o Options) *List {
 	t.Helper()
 	l, err := Read(strings.NewReader(text), o)
 	if err != nil {

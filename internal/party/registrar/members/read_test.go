@@ -205,18 +205,20 @@ func TestWhatACSVWriterSavesIsReadBack(t *testing.T) {
 			_ = w.Write([]string{cells[order[0]], cells[order[1]], cells[order[2]], cells[order[3]]})
 		}
 		write("ID", "Name", "Email", "Notes")
-		var want []Member
+		emails := []string{"", "a@example.org", "o'b+c@example.org"}
+		var want []Row
 		for i := range rapid.IntRange(1, 8).Draw(t, "rows") {
 			m := Member{
 				ID:    fmt.Sprintf("%03d", i),
 				Name:  rapid.StringMatching(`[A-Zé李][a-z ,;"'=<]{0,12}[a-z"]`).Draw(t, "name") + fmt.Sprint(" ", i+1),
-				Email: rapid.SampledFrom([]string{"", "a@example.org", "o'b+c@example.org"}).Draw(t, "email"),
+				Email: rapid.SampledFrom(emails).Draw(t, "email"),
 			}
 			write(m.ID, m.Name, m.Email, rapid.StringMatching("[a-c,;\t\" ]{0,8}").Draw(t, "notes"))
-			want = append(want, m)
+			want = append(want, m.Row())
 		}
 		w.Flush()
-		if l, got := read(t, text.String()); l.Err() != nil || !slices.Equal(got, want) {
+		l := readWith(t, text.String(), Options{Shared: emails})
+		if got := l.inOrder(); l.Err() != nil || !slices.Equal(got, want) {
 			t.Fatalf("%q: got %v, %v", text.String(), got, l.Err())
 		}
 	})
