@@ -20,7 +20,7 @@ func newCodePageCommand() *cobra.Command {
 		Use:   "code-page ADDRESS",
 		Short: "Serve a registrar's public page, at which members sign in or ask for their code again",
 		Long: "Serve the page that has this address in the election file. It needs only the manifest, so run it on another machine\n" +
-			"than the registrar's, or as another user. The registrar collects its requests with 'hustings roll serve'.",
+			"than the registrar's. The registrar collects its requests with 'hustings roll serve'.",
 		Example: "  hustings code-page https://codes.example.org --acme",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {

@@ -44,7 +44,8 @@ func newBoardCommand() *cobra.Command {
 		return consent.run(n, func() error { return board.Run(ctx, n, options) })
 	})
 	cmd.Long = "Run a replica of the public board. A replica with an empty, old or damaged data folder\n" +
-		"fetches what it lacks from the others, so a new machine needs only the key folder.\n\n" +
+		"fetches what it lacks from the others, so a new machine needs only the key folder. If damage\n" +
+		"makes its log look like one of another version or election, it stops until you move that aside.\n\n" +
 		"When most replicas start at once, they wait until the mixers and issuers have shown that no\n" +
 		"entry is lost. If those cannot be started, stop the replica, and give --accept-risk the name\n" +
 		"of its log, which is in its last line. Members can vote only once the issuers have answered.\n" +
@@ -103,5 +104,7 @@ func newIssuerCommand() *cobra.Command {
 }
 
 func newIntakeCommand() *cobra.Command {
-	return cli.NodeCommand(election.Intake, "Run a node that checks ballots and takes them to the board", intake.Run)
+	cmd := cli.NodeCommand(election.Intake, "Run a node that checks ballots and takes them to the board", intake.Run)
+	cmd.Flag("public").Usage = "in an election before version 4, move to this public `URL`; a later manifest fixes it"
+	return cmd
 }

@@ -32,7 +32,8 @@ func newRestoreCommand() *cobra.Command {
 		Long: "In an empty folder, restores a party's key, or a group's keys for the roles that you name, and fetches the manifest\n" +
 			"and the address book from the replica at URL. The nodes then run. With --host, --public or --peer they sign those new\n" +
 			"addresses, and every other node follows within seconds. The old machine stops when it hears of the new one,\n" +
-			"even at the same addresses. A registrar also gives its member list. If it stops, give the same command again.\n" +
+			"even at the same addresses. An intake node keeps its URL.\n" +
+			"A registrar also gives its member list. If it stops, give the same command again.\n" +
 			"With --service, a registrar adds the flags of 'hustings roll serve'. A machine that has only --code-page needs no backup.",
 		Example: `  hustings restore https://board.south.example --backup /media/stick/north.backup --fingerprint FINGERPRINT \
     --roles board,issuer --acme --service`,

@@ -29,7 +29,7 @@ func newRollCommand() *cobra.Command {
 		Short: "Import members, send their codes and keep the roll, as a registrar",
 		Long: "A registrar checks and imports a member list, publishes the roll, and then sends the codes\n" +
 			"by mail or letter. Every command can be repeated, and goes on where it stopped. Only reissue\n" +
-			"acts afresh each time.",
+			"and desk add act afresh each time, with a new code or password.",
 		PersistentPreRun: func(*cobra.Command, []string) { limitRollMemory() },
 	}
 	cmd.AddCommand(
