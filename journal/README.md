@@ -15,7 +15,7 @@ Language models wrote the code and the journal. Every "tester", "review" and "se
 | How the servers take a rush | [Five requests](five-requests.md), [fronts](fronts.md), [the waiting room](waiting-room.md) |
 | How ballots are shuffled and opened | [The shuffle proof](shuffle-proof.md), [the decryption](decryption-proof.md), [the critical path](critical-path.md) |
 | How a member checks their vote | [The check after the cast](check-after-the-cast.md) |
-| What the design cannot do | [Its limits](limits-of-the-design.md) |
+| What the design cannot do | [Its limits](limits-of-the-design.md), [promises that were narrowed](narrowed-promises.md) |
 
 ## Decisions of the fifth release
 
