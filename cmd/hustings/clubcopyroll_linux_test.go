@@ -5,6 +5,8 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+
+	"hustings/internal/testkit/bugtest"
 )
 
 // The copy cannot know whether the lost machine printed a letter for the old address, or gave the member another paper.
@@ -37,12 +39,10 @@ func TestAPaperFromAfterTheCopyCounts(t *testing.T) {
 			roll("import ../members.csv")
 		}
 	}
-	envelopes, posted := "envelope,code_1\n", 0
+	envelopes, posted := "", 0
 	post := func(id string) {
 		posted++
-		roll(fmt.Sprintf("export --member %s --out merge%d", id, posted))
-		merge := c.run("club", fmt.Sprintf("cat merge%d/*.csv", posted))
-		envelopes += fmt.Sprintf("%d,%s\n", posted, regexp.MustCompile(`,(\w{4}(?:-\w{4}){5})[,\r]`).FindStringSubmatch(merge)[1])
+		envelopes += fmt.Sprintf("%d,%s\n", posted, c.returnCodeOf(id))
 	}
 	roll("reissue 00001 00002")
 	enrol("twice", "online", "strayed", "once")
@@ -58,14 +58,38 @@ func TestAPaperFromAfterTheCopyCounts(t *testing.T) {
 	post("twice")
 	c.resume()
 	c.run("", c.voting("phone", c.replacementFor("online"), "--mark rules=for"))
-	c.run("club", "hustings officer stop --keys keys/officer --yes")
-	c.await("the close", func() bool { return strings.Contains(c.get(c.url()+"/status"), `"mixing"`) })
-	c.write("in.csv", envelopes)
-	c.run("club", "hustings paper numbered 0 --keys keys/registrar --yes")
-	marked := c.run("club", "hustings paper mark ../in.csv --out ../out.csv --counted 7 --keys keys/registrar --yes; cat ../out.csv")
+	marked := c.closeAndMark(envelopes)
 	for _, want := range []string{"1,open", "2,set aside.*cancelled", "3,open", "4,set aside.*online", "5,set aside.*never gave out", "6,open", "7,set aside: second"} {
 		if !regexp.MustCompile("(?m)^" + want).MatchString(marked) {
 			t.Errorf("no row is %q:\n%s", want, marked)
 		}
 	}
+}
+
+func TestAPaperFromBetweenTwoRestoresCounts(t *testing.T) {
+	bugtest.Expect(t, "journal/restore-voids-a-posted-paper.md", "never gave out that return code")
+	c := newPlainClub(t, 3, true)
+	c.write("election.toml", c.read("election.toml")+"\n[paper]\nreturn_address = \"1 Quay Street\"\n")
+	c.restart("Leave this running")
+	c.keepCopy()
+	c.pauseOnCopy()
+	c.run("club", "hustings roll reissue 00001 --keys keys/registrar --yes")
+	posted := c.returnCodeOf("00001")
+	c.pauseOnCopy()
+	c.resume()
+	c.contains(c.closeAndMark("1,"+posted+"\n"), "1,open")
+}
+
+func (c *plainClub) returnCodeOf(id string) string {
+	merge := c.run("club", "rm -rf merge; hustings roll export --out merge --keys keys/registrar --yes --member "+id+"; cat merge/*.csv")
+	return regexp.MustCompile(`,(\w{4}(?:-\w{4}){5})[,\r]`).FindStringSubmatch(merge)[1]
+}
+
+// closeAndMark returns the checked envelope file for some rows.
+func (c *plainClub) closeAndMark(rows string) string {
+	c.run("club", "hustings officer stop --keys keys/officer --yes")
+	c.await("the close", func() bool { return strings.Contains(c.get(c.url()+"/status"), `"mixing"`) })
+	c.write("in.csv", "envelope,code_1\n"+rows)
+	c.run("club", "hustings paper numbered 0 --keys keys/registrar --yes")
+	return c.run("club", fmt.Sprintf("hustings paper mark ../in.csv --out ../out.csv --counted %d --keys keys/registrar --yes; cat ../out.csv", strings.Count(rows, "\n")))
 }

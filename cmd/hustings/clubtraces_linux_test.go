@@ -2,8 +2,12 @@ package main
 
 import (
 	"net"
+	"net/http"
 	"strings"
 	"testing"
+
+	"hustings/internal/protocol/record"
+	"hustings/internal/transport/boardapi"
 )
 
 // These tests show what a club learns from its backup, its public URL and its members, where its anchor shows nothing.
@@ -166,6 +170,26 @@ func TestAReceiptAfterTheResultIsDeclaredOnce(t *testing.T) {
 	if told := strings.Count(c.read("club/results/report.html"), "went on from a copy"); told != 1 {
 		t.Errorf("the declaration tells of %d losses", told)
 	}
+}
+
+func TestNothingButALostBallotsReceiptPausesAClub(t *testing.T) {
+	c := startPlainClub(t, 3, true, "Leave this running")
+	c.vote(0)
+	receipt := string(record.FindReceipt([]byte(c.run("", "cat voter-0/*/*/receipt"))))
+	handIn := func() {
+		for text, want := range map[string]int{receipt: http.StatusOK, receipt[:len(receipt)/2]: http.StatusForbidden, "": http.StatusForbidden} {
+			answer, err := http.Post(c.url()+boardapi.LostReceiptPath, "text/plain", strings.NewReader(text))
+			c.check(err)
+			c.check(answer.Body.Close())
+			if answer.StatusCode != want {
+				t.Errorf("%q got the status %d", text, answer.StatusCode)
+			}
+		}
+	}
+	handIn()
+	c.finish()
+	c.restart("Publish ")
+	handIn()
 }
 
 // Only the registrar has worked since the copy, so the log is the same.
