@@ -4,7 +4,7 @@
 
 **Cause.** The seed was only in the memory of the visit.
 
-**Fix.** The tab keeps the check code, encrypted under the voting codes, for five minutes, or for an hour on the member's own device. A lock by hand voids it.
+**Fix.** The tab keeps the check code, encrypted under the voting codes, for five minutes. On the member's own device it is [kept only across a reload](closed-page-kept-the-check-code.md), and the results open in another tab. A lock by hand voids it.
 
 **Still open.** If every code came in a link to a shared device, the next person has all that the member has, so nothing can be kept. The receipt then says to write the code down first.
 

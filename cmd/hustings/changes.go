@@ -177,10 +177,15 @@ func newAmendCommand() *cobra.Command {
 		agreed, _ := change.Entry.(*election.Amend)
 		agreed = cmp.Or(agreed, new(election.Amend))
 		// Either flag says what is expected of both.
-		if err == nil && (cmd.Flags().Changed("add") || cmd.Flags().Changed("strike")) && (agreed.Added != *add || agreed.Struck != *strike) {
-			err = cli.WithHint(fmt.Errorf("the registrars agree on adding %d and striking %d, not %d and %d", agreed.Added, agreed.Struck, *add, *strike),
-				"ask them why; a member who has claimed a credential can no longer be struck")
+		expects := cmd.Flags().Changed("add") || cmd.Flags().Changed("strike")
+		switch {
+		case err != nil || !expects || agreed.Added == *add && agreed.Struck == *strike:
+			return change, err
+		case change.Entry == nil:
+			return change, cli.WithHint(fmt.Errorf("there is nothing to amend. %s", change.Effect),
+				"if an earlier run has made your change, all is well; otherwise ask the registrars")
 		}
-		return change, err
+		return change, cli.WithHint(fmt.Errorf("the registrars agree on adding %d and striking %d, not %d and %d", agreed.Added, agreed.Struck, *add, *strike),
+			"ask them why; a member who has claimed a credential can no longer be struck")
 	})
 }

@@ -309,6 +309,7 @@ func (f *federation) changeRoll() {
 	f.contains(f.run("club", "hustings status"), "officer:1 has yet to amend the roll, to add 1 and strike 1")
 	f.refused("club", "hustings officer amend --yes --add 1 --keys keys/officer", "adding 1 and striking 1")
 	f.contains(f.officer("amend --add 1 --strike 1"), "so that it has 46")
+	f.refused("club", "hustings officer amend --yes --add 1 --strike 1 --keys keys/officer", "The roll has 46 members")
 	f.exportCodes()
 	f.refused("voters", f.ballot("south21", "levy=against"), "struck off")
 }

@@ -141,7 +141,7 @@ func TestVoterCommands(t *testing.T) {
 
 	t.Run("claim at home and vote away", func(t *testing.T) {
 		home := newTerminal(t, poll)
-		recovery := home.find(home.voteByFlags("--claim-only").stdout, `NOT voted yet.\nRecovery code: (\S+)`)
+		recovery := home.find(home.voteByFlags("--claim-only").stdout, `NOT voted yet on this device.\nRecovery code: (\S+)`)
 		home.find(home.voteByFlags("--check").stdout, "Your codes were used")
 		away := home
 		away.dir = t.TempDir()

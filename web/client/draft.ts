@@ -34,7 +34,15 @@ export class Draft {
     this.inherited = sealed ? !(await this.presence.find(sealed)) : this.exposed;
     if (this.loaded) return;
     this.loaded = true;
-    await this.storeAsDue();
+    const plain = sealed ? undefined : this.wallet.get("draft");
+    // Such marks were made before the links were in the history, perhaps by someone else. No tab keeps this key.
+    if (plain && this.exposed) await this.wallet.put(["draft", new Presence("", AbortSignal.abort()).seal(plain)]);
+    else await this.storeAsDue();
+  }
+
+  /** Whether marks are stored that no open tab can read any more. */
+  get gone(): boolean {
+    return !!this.sealed() && !this.packed();
   }
 
   marks(): Marks {

@@ -48,14 +48,11 @@ class Note {
 // A note stays on the disk until a page reads it, however old it is. So the next two notes take only those that
 // came in a link, which the browser's history holds anyway. Each begins with the election that the link named.
 
-/** Carries a member's codes across a reload of one tab. It is written only as the page is left. */
+/** Carries a member's codes, and the key of their `Presence`, across a reload of one tab. It is written only as the page is left. */
 export const acrossReload = new Note(() => sessionStorage, "hustings/v1/reload", AWAY_MS);
 
 /** Carries some of a member's codes, never all, to the tab that the next letter's link opens. */
 export const acrossLetters = new Note(() => localStorage, "hustings/v1/letters", NEXT_LETTER_MS);
-
-/** Carries the key of a `Presence` across a reload of one tab. It is written only as the page is left. */
-export const presenceAcrossReload = new Note(() => sessionStorage, "hustings/v1/presence", AWAY_MS);
 
 /** It has a line once every code of the wallet with a tag has come in a link, and so is in this browser's history. */
 export const cameInLinks = (tag: string) => new Note(() => localStorage, `hustings/v1/linked/${tag}`, MONTH_MS);
@@ -68,7 +65,7 @@ export const ownCodes = new Note(() => sessionStorage, "hustings/v1/own-codes", 
 
 /** The last lock, and then the check code that this tab has had, encrypted under its member's codes. */
 export const keptCheckCode = (own = false) =>
-  new Note(() => sessionStorage, "hustings/v1/check-code", own ? OWN_AWAY_MS : CHECK_CODE_MS);
+  new Note(() => sessionStorage, "hustings/v1/check-code", own ? AWAY_MS : CHECK_CODE_MS);
 
 /** The tag of a visit that this tab has begun and not ended, and how far it has scrolled each screen. */
 export const openVisit = new Note(() => sessionStorage, "hustings/v1/visit", MONTH_MS);

@@ -2,10 +2,10 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { utf8 } from "../protocol/bytes.ts";
 import { parseEntry, type Kind } from "../protocol/entry.ts";
-import { at } from "../protocol/lists.ts";
+import { at, generate } from "../protocol/lists.ts";
 import { loadElection } from "../protocol/manifest.ts";
 import { bytes64, readVectors, type LogVectors } from "../protocol/testing.ts";
-import { Board } from "./board.ts";
+import { Board, MAX_LISTED } from "./board.ts";
 import { PollReader } from "./poll.ts";
 import { demote, leaveHome } from "./route.ts";
 
@@ -46,6 +46,21 @@ test("a member asks the fronts, and a replica only if none answers", async () =>
   assert.equal((await reader.read(signal)).phase, "open");
   [truth, down] = [[open, withdrawal], "issuer"];
   assert.equal((await reader.read(signal)).changes.withdrawals.length, 1);
+});
+
+test("a refused claim hears of a change that lies beyond what fronts list", async () => {
+  const amendment = at(ofKinds("amend"), 0);
+  const listed = [open, ...generate(MAX_LISTED - 1, (i) => ({ ...amendment, index: log.length + i }))];
+  const beyond = [{ ...withdrawal, index: log.length + MAX_LISTED }];
+  function read(url: string, query: string) {
+    if (!query.includes("from=")) return Promise.resolve(listed);
+    return url.startsWith("board") ? Promise.resolve(beyond) : Promise.reject(new Error("ask a replica"));
+  }
+  const board = boardOf(() => []);
+  const rules = { ...election.rules, claimsNameChanges: true };
+  const reader = new PollReader(Object.assign(board, AT_FRONTS, { read, election: { ...election, rules } }));
+  const poll = await reader.catchUp({ changes: 0, deadline: 0 }, "issuer0", signal);
+  assert.equal(poll.changes.withdrawals.length, 1);
 });
 
 test("a replica that lists other entries cannot make the others say that nothing is new", async () => {

@@ -8,7 +8,8 @@ import { xchacha20poly1305 } from "@noble/ciphers/chacha.js";
 import { managedNonce } from "@noble/ciphers/utils.js";
 import { randomBytes } from "@noble/hashes/utils.js";
 import { fromHex, hex } from "../protocol/bytes.ts";
-import { AWAY_MS, lastLock, presenceAcrossReload } from "./memory.ts";
+import { AWAY_MS, lastLock } from "./memory.ts";
+import { takeCarried } from "./reload.ts";
 
 /** A page without HTTPS has none. Its other tabs then start with no marks. */
 const webLocks = () => navigator.locks as LockManager | undefined;
@@ -38,10 +39,10 @@ export class Presence {
     this.prefix = `hustings/v1/presence/${tag}/${lastLock.read().join()}`;
   }
 
-  /** Must be called as the page is left, before the visit ends. */
-  static keepForReload(): void {
+  /** Returns what a reload is to carry. Must be called as the page is left, before the visit ends. */
+  static forReload(): string {
     const { latest } = Presence;
-    if (latest && !latest.signal.aborted) presenceAcrossReload.write([latest.offerUntil(Date.now() + AWAY_MS)]);
+    return latest && !latest.signal.aborted ? latest.offerUntil(Infinity) : takeCarried();
   }
 
   seal(bytes: Uint8Array): Uint8Array {
@@ -57,11 +58,10 @@ export class Presence {
   async find(sealed: Uint8Array): Promise<boolean> {
     if (this.open(sealed)) return true;
     const locks = await webLocks()?.query().catch(console.warn);
-    const offers = [...presenceAcrossReload.read(), ...(locks?.held ?? []).map(({ name = "" }) => name)];
+    const offers = [takeCarried(), ...(locks?.held ?? []).map(({ name = "" }) => name)];
     for (const [prefix, key = "", until] of offers.map((offer) => offer.split(" "))) {
       if (prefix !== this.prefix || Date.now() >= Number(until) || !decrypt(key, sealed)) continue;
       this.key = key;
-      presenceAcrossReload.write([]);
       this.share();
     }
     return !!this.open(sealed);

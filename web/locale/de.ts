@@ -177,6 +177,8 @@ export const de: Messages = {
 
   contestOf: "Teil {n} von {total}",
   resumed: "Willkommen zurück. Ihre Auswahl ist unverändert.",
+  marksGone:
+    "Die frühere Auswahl wurde entfernt, weil andere dieses Gerät mitbenutzen könnten. Bitte wählen Sie erneut aus.",
   resumedChanged:
     "Willkommen zurück. Eine Person, die Sie ausgewählt hatten, kandidiert nicht mehr und wurde aus Ihrer Auswahl entfernt.",
   rankHelp:
@@ -314,6 +316,8 @@ export const de: Messages = {
     "Es ist nicht bestätigt, dass Ihr Stimmzettel gespeichert ist, denn dieses Gerät ist offline. Verbinden Sie es wieder, dann macht die Seite weiter. Ihr Stimmzettel kann nicht doppelt zählen.",
   castingClosed:
     "Die Abstimmung ist beendet, und diese Seite hat keinen Beleg. Ihr Stimmzettel kann trotzdem rechtzeitig angekommen sein.",
+  castingAnothers:
+    "Diese Seite gibt zuerst einen Stimmzettel ab, den jemand hier begonnen hat. Bitte lassen Sie sie offen.",
   castingOther:
     "„Stimmzettel abgeben“ wurde zuerst in einem anderen Tab gedrückt, mit einer anderen Auswahl. Abgegeben wird jener Stimmzettel, nicht die Auswahl, die Sie hier gesehen haben.",
   savedText: "Danke für Ihre Stimme. Ihr Stimmzettel wird gezählt.",

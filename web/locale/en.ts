@@ -172,6 +172,7 @@ export const en = {
   // Marking
   contestOf: "Part {n} of {total}",
   resumed: "Welcome back. Your choices are as you left them.",
+  marksGone: "Choices that were made here before are gone, since this device may be shared. Please choose again.",
   resumedChanged: "Welcome back. A candidate whom you chose has withdrawn, and is taken out of your choices.",
   rankHelp:
     "Select your first choice to give it number 1, then your second, and so on. Select a name again to remove it.",
@@ -303,6 +304,7 @@ export const en = {
   castingOffline:
     "Your ballot is not confirmed as saved. This device is offline. Connect it again: the page will go on, and your ballot cannot count twice.",
   castingClosed: "Voting has closed, and this page has no receipt. Your ballot may still have arrived in time.",
+  castingAnothers: "This page is first finishing a ballot that someone began to cast here. Please leave it open.",
   castingOther:
     "You pressed Cast first in another tab, with other choices. That ballot is being cast. The choices that you last saw here are not.",
   savedText: "Thank you for voting. Your ballot will be counted.",

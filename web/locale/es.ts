@@ -169,6 +169,8 @@ export const es: Messages = {
 
   contestOf: "Parte {n} de {total}",
   resumed: "Sus opciones están como las dejó.",
+  marksGone:
+    "Las opciones elegidas aquí antes se han borrado, porque este dispositivo puede ser compartido. Elija de nuevo.",
   resumedChanged: "Una candidatura que eligió se ha retirado y ya no está entre sus opciones.",
   rankHelp:
     "Seleccione su primera opción para darle el número 1, luego la segunda, y así sucesivamente. Para quitar un nombre, selecciónelo otra vez.",
@@ -301,6 +303,8 @@ export const es: Messages = {
     "No se ha confirmado que su papeleta esté guardada, porque este dispositivo no tiene conexión. Vuelva a conectarlo y la página continuará. Su papeleta no puede contar dos veces.",
   castingClosed:
     "La votación se ha cerrado y esta página no tiene recibo. Aun así, su papeleta puede haber llegado a tiempo.",
+  castingAnothers:
+    "Esta página está terminando primero de depositar una papeleta que alguien empezó aquí. Déjela abierta.",
   castingOther:
     "Se pulsó Depositar antes en otra pestaña, con otras opciones. Se está depositando esa papeleta, y no las opciones que vio aquí.",
   savedText: "Gracias por votar. Su papeleta se contará.",

@@ -173,6 +173,8 @@ export const fr: Messages = {
 
   contestOf: "Partie {n} sur {total}",
   resumed: "Vous revoilà. Vos choix sont tels que vous les avez laissés.",
+  marksGone:
+    "Les choix faits ici auparavant ont été effacés, car cet appareil est peut-être partagé. Veuillez choisir à nouveau.",
   resumedChanged:
     "Vous revoilà. Une candidature que vous aviez choisie a été retirée, et ne figure plus dans vos choix.",
   rankHelp:
@@ -308,6 +310,8 @@ export const fr: Messages = {
     "L’enregistrement de votre bulletin n’est pas confirmé, car cet appareil est hors ligne. Reconnectez-le, et la page continuera. Votre bulletin ne peut pas compter deux fois.",
   castingClosed:
     "Le vote est clos, et cette page n’a pas de reçu. Votre bulletin est peut-être tout de même arrivé à temps.",
+  castingAnothers:
+    "Cette page termine d’abord le dépôt d’un bulletin que quelqu’un a commencé ici. Laissez-la ouverte.",
   castingOther:
     "Le dépôt a d’abord été demandé dans un autre onglet, avec d’autres choix. C’est ce bulletin-là qui est déposé, et non les choix que vous avez vus ici.",
   savedText: "Merci d’avoir voté. Votre bulletin sera compté.",

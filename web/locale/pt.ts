@@ -171,6 +171,8 @@ export const pt: Messages = {
 
   contestOf: "Parte {n} de {total}",
   resumed: "Que bom que você voltou. As suas escolhas estão como você as deixou.",
+  marksGone:
+    "As escolhas feitas aqui antes foram apagadas, pois este aparelho pode ser compartilhado. Escolha de novo.",
   resumedChanged: "Que bom que você voltou. Uma candidatura que você escolheu foi retirada e saiu das suas escolhas.",
   rankHelp:
     "Selecione a sua primeira escolha para dar a ela o número 1, depois a segunda, e assim por diante. Para remover um nome, selecione-o de novo.",
@@ -307,6 +309,8 @@ export const pt: Messages = {
     "Não há confirmação de que a sua cédula foi guardada, porque este aparelho está sem conexão. Conecte-o de novo, e a página continuará. A sua cédula não pode contar duas vezes.",
   castingClosed:
     "A votação se encerrou, e esta página não tem comprovante. Mesmo assim, a sua cédula pode ter chegado a tempo.",
+  castingAnothers:
+    "Esta página está terminando primeiro de depositar uma cédula que alguém começou aqui. Deixe-a aberta.",
   castingOther:
     "O botão de depositar foi apertado antes em outra aba, com outras escolhas. É aquela cédula que está sendo depositada, e não as escolhas que você viu aqui.",
   savedText: "Agradecemos o seu voto. A sua cédula será contada.",

@@ -6,6 +6,7 @@ import type { Page } from "playwright-core";
 import { de } from "../locale/de.ts";
 import { en } from "../locale/en.ts";
 import {
+  answer,
   cast,
   comeBack,
   device,
@@ -16,6 +17,7 @@ import {
   mark,
   markFromFirst,
   press,
+  reserve,
   shows,
   start,
   unfold,
@@ -110,15 +112,33 @@ test("on a member's own device, the check code outlasts a look at the results pa
   await markFromFirst(page);
   await cast(page);
   const code = await fact(page, "checkCode");
-  await page.evaluate(() => {
-    const now = Date.now.bind(Date);
-    Date.now = () => now() - 60_000; // The look then takes a minute.
-  });
-  await page.getByRole("link", { name: en.seeResult }).click();
-  await heading(page, en.publicBoard);
-  await page.goBack();
-  await press(page, "whoseMine");
+  const [results] = await Promise.all([
+    page.context().waitForEvent("page"),
+    page.getByRole("link", { name: en.seeResult }).click(),
+  ]);
+  await heading(results, en.publicBoard);
+  await lookAway(page);
+  await page.reload();
   assert.equal(await fact(page, "checkCode"), code);
+});
+
+test("a household's page that was closed gives no check code to whoever opens it again", async (t) => {
+  const page = await open(t, cluster.member().link);
+  await press(page, "startOwn");
+  await markFromFirst(page);
+  await cast(page);
+  await fact(page, "checkCode");
+  await lookAway(page);
+  // A browser saves this with its session from time to time, and with a closed tab.
+  const saved = await page.evaluate(() => Object.entries<string>(sessionStorage));
+  const again = await page.context().newPage();
+  await again.addInitScript((saved) => saved.forEach((note) => sessionStorage.setItem(...note)), saved);
+  const url = page.url();
+  await page.close();
+  await again.goto(url);
+  await press(again, "whoseMine");
+  await shows(again, "yourReceipt");
+  assert.equal(await again.locator(".check-code").count(), 0);
 });
 
 test("a used code leads to the check", async (t) => {
@@ -142,6 +162,73 @@ test("a first screen that links opened does not lock, and one after typed codes 
   await start(linked);
   await lookAway(linked);
   await shows(linked, "welcomeAway");
+});
+
+test("a reload keeps a shared device's marks, however long the election takes to load", async (t) => {
+  const page = await open(t, cluster.member().link);
+  await mark(page);
+  await shows(page, "cast");
+  await page.addInitScript(() => {
+    const [now, send] = [Date.now.bind(Date), fetch.bind(window)];
+    window.fetch = (...request) => {
+      Date.now = () => now() + 12_000;
+      return send(...request);
+    };
+  });
+  await page.reload();
+  await page.locator(".marked").first().waitFor();
+  assert.match(await page.locator("main").innerText(), /Saltmarsh Pilots/);
+});
+
+test("a member whose marks are gone is told so on the first screen", async (t) => {
+  const member = cluster.member();
+  const page = await open(t, member.link);
+  await mark(page);
+  await lookAway(page);
+  await typeCodes(page, member);
+  await page.getByText(en.marksGone).or(page.locator(".marked")).first().waitFor();
+  assert.equal(await page.locator("h1").innerText(), en.startTitle);
+});
+
+test("links that were opened apart show no marks that were made with typed codes", async (t) => {
+  const member = cluster.member();
+  const page = await open(t, cluster.page);
+  await typeCodes(page, member);
+  await mark(page);
+  await press(page, "leave");
+  await shows(page, "leftUncastTitle");
+  await page.evaluate((hash) => (location.hash = hash), new URL(member.link).hash);
+  await heading(page, en.startTitle);
+  assert.equal(await page.getByText(en.resumed).count(), 0);
+  await press(page, "startOwn");
+  await page.goBack();
+  await shows(page, "marksGone");
+});
+
+test("the next member's link waits for the cast that its tab has in hand", async (t) => {
+  const [ann, bob] = [cluster.member(), cluster.member()];
+  const page = await open(t, ann.link);
+  await mark(page);
+  await page.route("**/ballot", (route) => route.abort());
+  await press(page, "cast");
+  await heading(page, en.castingTitle);
+  await page.evaluate((hash) => (location.hash = hash), new URL(bob.link).hash);
+  await page.getByText(en.castingAnothers).or(page.getByText(en.onYourBallot)).waitFor();
+  assert.equal(await page.locator("h1").innerText(), en.castingTitle);
+  assert.equal(await page.getByText(en.recoveryCode, { exact: true }).count(), 0);
+  await page.unrouteAll();
+  await heading(page, en.startTitle);
+  await page.evaluate((hash) => (location.hash = hash), new URL(ann.link).hash);
+  await shows(page, "yourReceipt");
+});
+
+test("a reservation before the officer's approval blames no server", async (t) => {
+  const page = await open(t, cluster.member().link);
+  await mark(page);
+  await page.route("**/claim", (route) => answer(route, { code: "too-early" }, 409));
+  await reserve(page);
+  await shows(page, "tryAgain");
+  assert.equal(await page.locator("h1").innerText(), en.earlyTitle);
 });
 
 test("on a member's own device, storage that is lost after the claim costs no vote", async (t) => {

@@ -77,6 +77,11 @@ test("the site is written only for the election that the operator names", async 
   );
 });
 
+test("an address that is typed without its last slash leads to the page", async () => {
+  const { url, status } = await fetch(host.slice(0, -1));
+  assert.deepEqual({ url, status }, { url: host, status: 200 });
+});
+
 test("a letter leads to nginx, which carries every static file, compressed and in the member's language", async (t) => {
   const browser = await launch();
   t.after(() => browser.close());

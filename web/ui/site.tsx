@@ -2,9 +2,11 @@
 import type { ComponentChildren } from "preact";
 import { useLayoutEffect, useMemo, useState } from "preact/hooks";
 import type { Arrival, Board } from "../client/board.ts";
-import { publicFragment, readLink, type Link } from "../client/link.ts";
-import { acrossReload, chosenLanguage, lastLock, ownCodes } from "../client/memory.ts";
+import { publicFragment, type Link } from "../client/link.ts";
+import { AWAY_MS, chosenLanguage } from "../client/memory.ts";
+import { keepForReload, takeCarried, takeLink } from "../client/reload.ts";
 import { HOME, rank } from "../client/route.ts";
+import { onAbsence } from "../client/tabs.ts";
 import { hex } from "../protocol/bytes.ts";
 import { spell } from "../protocol/code.ts";
 import { explain, find, FindElection } from "./find.tsx";
@@ -16,21 +18,6 @@ import { guardTaps, watchTaps } from "./taps.ts";
 import { chooseLanguage, languageName, languages, Text, TextContext, useText, type Key } from "./text.tsx";
 import { useListeners, useTask } from "./watch.ts";
 import { Wording } from "./wording.tsx";
-
-/** Reads the address bar, and takes what is private out of it. After a reload, it returns the codes that the page held. */
-export function takeLink(): Link {
-  const link = readLink(location.hash);
-  if (link.codes.length > 0 || link.check) history.replaceState(null, "", publicFragment(link));
-  if (link.codes.length > 0) ownCodes.write([]); // The link may be another member's.
-  const [election, lock, ...held] = acrossReload.read();
-  acrossReload.write([]);
-  const lockedSince = (lastLock.read()[0] ?? lock) !== lock;
-  return link.codes.length > 0 || election !== link.election || lockedSince ? link : { ...link, codes: held };
-}
-
-export function keepForReload({ election }: Link, codes: readonly string[]): void {
-  acrossReload.write(codes.length > 0 ? [election, lastLock.read()[0] ?? "", ...codes] : []);
-}
 
 /** Returns a link to a page, for the same election and language. It stays on this host if it can. */
 export function usePageLink(board: Board, to: "/" | "/board"): string {
@@ -124,7 +111,9 @@ export function Site({ arrivalBy, children }: SiteProps) {
     (signal) => {
       addEventListener("hashchange", () => setLink(takeLink()), { signal });
       // Once the election is found, the page that is shown decides which codes outlast a reload.
-      if (!board || wordless) addEventListener("pagehide", () => keepForReload(link, link.codes), { signal });
+      if (board && !wordless) return;
+      addEventListener("pagehide", () => keepForReload(link, link.codes, takeCarried()), { signal });
+      onAbsence(AWAY_MS, takeCarried, signal);
     },
     [board, link, wordless],
   );

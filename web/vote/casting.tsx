@@ -65,6 +65,7 @@ export function Casting({ vote, queued, claiming, waitMs, closed, locked, onLeav
         <Heading>{t("castingTitle")}</Heading>
         <p class="lead">{queued ? t("queueLead") : t("castingText", { n: usualSeconds(vote.voter) })}</p>
       </div>
+      {locked && <Notice tone="warn">{t("castingAnothers")}</Notice>}
       {vote.voter.overtaken && <Notice tone="warn">{t("castingOther")}</Notice>}
       <div class="card">
         <Bar share={[0.05, 0.1 + 0.8 * waited, 0.95][task] ?? 0} />

@@ -37,8 +37,14 @@ export function useCheckCode(voter: Voter, ballot: Proved<"ballot"> | undefined,
       if (!ballot || !code) return;
       const lines = exposed ? [] : [lockAtStart, hex(cipher(voter, ballot).encrypt(utf8(code)))];
       const keep = () => keptCheckCode(own).write(lines);
-      keep();
-      document.addEventListener("visibilitychange", keep, { signal });
+      if (own) {
+        // The tab stores the voting codes too, and a browser keeps what a closed tab stored. So this is only for a reload.
+        keptCheckCode().write([]);
+        addEventListener("pagehide", keep, { signal, capture: true });
+      } else {
+        keep();
+        document.addEventListener("visibilitychange", keep, { signal });
+      }
     },
     [code, own, exposed],
   );

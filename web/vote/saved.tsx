@@ -110,7 +110,7 @@ export function SavedScreen({ board, tag, saved, checkCode, exposed, onForget }:
           <p>{t("forgetAskText")}</p>
         </Dialog>
       )}
-      <a class="link screen-only" href={usePageLink(board, "/board")}>
+      <a class="link screen-only" href={usePageLink(board, "/board")} target="_blank">
         {t("seeResult")}
       </a>
     </Message>

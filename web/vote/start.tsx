@@ -60,6 +60,7 @@ export function Start({ vote, poll, go, device }: BallotProps & { device: Device
       </div>
       <Deadline vote={vote} poll={poll} />
       {(resumed || lostMark) && <Notice tone="info">{t(lostMark ? "resumedChanged" : "resumed")}</Notice>}
+      {voter.marksGone && <Notice tone="info">{t("marksGone")}</Notice>}
       <ClassNotices voter={voter} />
       <section class="card">
         <div>

@@ -110,6 +110,7 @@ function cause(error: unknown) {
   if (error instanceof BadIssuers) return "fault";
   if (!(error instanceof Refusal)) return "broken";
   if (isReplaced(error)) return "replaced";
+  if (error.reason === "too-early") return "early";
   if (error.reason === "old-code") return "oldCode";
   return error.reason === "not-on-roll" || error.reason === "forged" ? "notOnRoll" : "fault";
 }

@@ -98,6 +98,10 @@ export function Visit({
 
   const over = isOver(voter, poll) || live.replaced;
   const marking = standing.is === "marking" && !!poll && !over;
+  const marksGone = marking && voter.marksGone;
+  useLayoutEffect(() => {
+    if (marksGone) restart();
+  }, [marksGone]);
   useScroll(voter.tag, place, marking);
   useLayoutEffect(() => {
     if (marking && place.is !== "start") voter.show(ballotOf(voter, poll).marks);

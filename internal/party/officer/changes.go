@@ -117,6 +117,9 @@ func Correction(ctx context.Context, id *node.Identity, at election.Place, langu
 	if refusal := e.CheckCorrection(x, earlier); refusal != nil {
 		return Change{}, refusal
 	}
+	if err := checkLookalike(e, earlier, x); err != nil {
+		return Change{}, err
+	}
 	was := replaced(e, earlier, x)
 	if was == text {
 		return Change{Effect: fmt.Sprintf("%s reads %q.", e.DescribePlace(at), text)}, nil

@@ -48,3 +48,21 @@ func TestACorrectionIsNeededWhileATranslationDiffers(t *testing.T) {
 		t.Errorf("it replaces %q, and then %q", first, again)
 	}
 }
+
+func TestACorrectedNameDoesNotReadAsAnothers(t *testing.T) {
+	e := &election.Election{Manifest: election.Manifest{Version: election.Version, Contests: []election.Contest{
+		{Reopen: true, Candidates: []election.Candidate{{Name: "Ann"}, {Name: "Bob"}, {Name: "José"}}},
+	}}}
+	for name, isTaken := range map[string]bool{
+		"Bob\u200e": true, "B\u200bob.": true, "JOSÉ": true, "re-open nominations": true,
+		"Jose": false, "Ann\u200e": false, "Bobby": false,
+	} {
+		x := &election.Correct{Number: 1, Place: election.Place{Candidate: 1}, Text: name}
+		if refusal := e.CheckCorrection(x, nil); refusal != nil {
+			t.Errorf("the record's rule refuses %q by itself: %v", name, refusal)
+		}
+		if err := checkLookalike(e, nil, x); (err != nil) != isTaken {
+			t.Errorf("%q gives %v", name, err)
+		}
+	}
+}

@@ -3,6 +3,7 @@ package officer
 import (
 	"bytes"
 	"cmp"
+	"errors"
 	"fmt"
 	"reflect"
 	"slices"
@@ -11,23 +12,35 @@ import (
 	"github.com/pelletier/go-toml/v2/unstable"
 )
 
+var errMisspelt = errors.New("check its spelling, and that it is under the right [heading]")
+
+// errCapitals is for a name that the decoder would take, and let replace what the right spelling has given.
+var errCapitals = errors.New("write it in small letters")
+
 // noteUnknown notes each setting of a document that has no place in the type root. The decoder's own
 // strict mode would quote the text around each one, which takes time and memory as the square of a file's size.
 func (d *document) noteUnknown(root reflect.Type) {
 	line, offset := 1, uint32(0)
 	// enter follows a heading's or a setting's name from a type. It returns nil if that leads nowhere.
 	enter := func(t reflect.Type, path []string, named *unstable.Node) (reflect.Type, []string) {
+		advice := errMisspelt
 		for keys := named.Key(); keys.Next(); {
 			at := max(keys.Node().Raw.Offset, offset)
 			line = line + bytes.Count(d.text[offset:at], []byte("\n"))
 			offset = at
-			path = append(slices.Clip(path), string(keys.Node().Data))
-			if t != nil {
-				t = settingType(t, path[len(path)-1])
+			name := string(keys.Node().Data)
+			path = append(slices.Clip(path), name)
+			if t == nil {
+				continue
+			}
+			table := t
+			t = settingType(table, name)
+			if t == nil && settingType(table, strings.ToLower(name)) != nil {
+				advice = errCapitals
 			}
 		}
 		if t == nil {
-			d.failLine(line, fmt.Errorf("there is no setting %.60q: check its spelling, and that it is under the right [heading]", strings.Join(path, ".")))
+			d.failLine(line, fmt.Errorf("there is no setting %.60q: %w", strings.Join(path, "."), advice))
 		}
 		return t, path
 	}
@@ -52,7 +65,7 @@ func (d *document) noteUnknown(root reflect.Type) {
 	}
 }
 
-// settingType returns the type of a table's setting, or nil if it has none of that name. Like the decoder, it ignores case.
+// settingType returns the type of a table's setting, or nil if it has none of that name.
 func settingType(table reflect.Type, name string) reflect.Type {
 	switch table.Kind() {
 	case reflect.Pointer, reflect.Slice:
@@ -62,7 +75,7 @@ func settingType(table reflect.Type, name string) reflect.Type {
 	case reflect.Struct:
 		for _, f := range reflect.VisibleFields(table) {
 			tag, _, _ := strings.Cut(f.Tag.Get("toml"), ",")
-			if f.IsExported() && !f.Anonymous && tag != "-" && cmp.Or(tag, strings.ToLower(f.Name)) == strings.ToLower(name) {
+			if f.IsExported() && !f.Anonymous && tag != "-" && cmp.Or(tag, strings.ToLower(f.Name)) == name {
 				return f.Type
 			}
 		}

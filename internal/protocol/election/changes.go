@@ -154,7 +154,7 @@ func (e *Election) CheckCorrection(x *Correct, earlier []Entry) *Refusal {
 	if err := x.checkText(e); err != nil {
 		return refuse(Malformed, "%v", err)
 	}
-	if other := x.namesake(e, earlier); other != 0 {
+	if other := x.Namesake(e, earlier, foldName); other != 0 {
 		return refuse(OutOfOrder, "candidate %d has or had that name, and a correction may not swap candidates", other)
 	}
 	return nil
@@ -171,23 +171,23 @@ func (x *Correct) checkText(e *Election) error {
 	return check("the corrected text", x.Text)
 }
 
-// namesake returns another candidate of the contest who has ever had, in any language,
-// the name that x gives. It returns 0 if there is none.
-func (x *Correct) namesake(e *Election, earlier []Entry) int {
+// Namesake returns another candidate of the contest who has ever had, in any language,
+// the name that x gives, once both are folded. It returns 0 if there is none.
+func (x *Correct) Namesake(e *Election, earlier []Entry, fold func(string) string) int {
 	if x.Candidate == 0 || x.Long {
 		return 0
 	}
-	name := foldName(x.Text)
+	name := fold(x.Text)
 	for _, entry := range earlier {
-		if c := entry.(*Correct); c.Contest == x.Contest && c.Candidate != 0 && c.Candidate != x.Candidate && !c.Long && foldName(c.Text) == name {
+		if c := entry.(*Correct); c.Contest == x.Contest && c.Candidate != 0 && c.Candidate != x.Candidate && !c.Long && fold(c.Text) == name {
 			return c.Candidate
 		}
 	}
 	for i, candidate := range e.Contests[x.Contest].Candidates {
-		same := foldName(candidate.Name) == name
+		same := fold(candidate.Name) == name
 		for _, texts := range e.Translations {
 			translated, ok := texts[candidate.Name]
-			same = same || ok && foldName(translated) == name
+			same = same || ok && fold(translated) == name
 		}
 		if same && i+1 != x.Candidate {
 			return i + 1

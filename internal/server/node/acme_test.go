@@ -97,6 +97,22 @@ func TestACMEGetsOneCertificateAndKeepsIt(t *testing.T) {
 	}
 }
 
+func TestATrialAuthoritysCertificateIsNotKeptForTheRealOne(t *testing.T) {
+	p := newPlace(t)
+	keys, listen := t.TempDir(), p.freeAddress()
+	for _, authority := range []string{"trial", "real"} {
+		directory, root := p.startPebble(listen)
+		n := p.node(election.Issuer, "https://"+acmeHost)
+		n.KeyDir = keys
+		stop := p.serve(n, Front{Listen: listen, ACME: true, ACMEDirectory: directory})
+		must(0, n.CheckCertificate(t.Context()))
+		if _, err := handshake(n.PublicListener, trusting(root, acmeHost)); err != nil {
+			t.Errorf("the certificate is not the %s authority's: %v", authority, err)
+		}
+		stop()
+	}
+}
+
 func TestANodeThatTheAuthorityCannotReachSaysSo(t *testing.T) {
 	p := newPlace(t)
 	silent := must(net.Listen("tcp", "127.0.0.1:0"))

@@ -66,10 +66,15 @@ func (n *Node) useACME(f Front, host string) error {
 	if !strings.Contains(host, ".") || net.ParseIP(host) != nil {
 		return fmt.Errorf("--acme needs a domain name in the public URL of %s, not %q", n.Self, host)
 	}
+	cache := cmp.Or(f.ACMECache, filepath.Join(n.KeyDir, acmeFolder))
+	// The cache does not say who issued a certificate, and no browser trusts one from a trial.
+	if cmp.Or(f.ACMEDirectory, LetsEncrypt) != LetsEncrypt {
+		cache = filepath.Join(cache, url.QueryEscape(f.ACMEDirectory))
+	}
 	manager := &autocert.Manager{
 		Prompt:     autocert.AcceptTOS,
 		HostPolicy: autocert.HostWhitelist(host),
-		Cache:      autocert.DirCache(cmp.Or(f.ACMECache, filepath.Join(n.KeyDir, acmeFolder))),
+		Cache:      autocert.DirCache(cache),
 		Client:     &acme.Client{DirectoryURL: f.ACMEDirectory},
 		Email:      f.ACMEEmail,
 	}

@@ -8,7 +8,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"time"
 
@@ -202,8 +201,8 @@ func (c *Config) compare(ctx context.Context, e *election.Election) error {
 // store keeps an election whose fingerprint is confirmed.
 func (j *joining) store(e *election.Election, network *addressbook.Network) error {
 	places := []node.Files{j.files()}
-	// With a copy, 'hustings status' works in a group's folder too.
-	if !slices.ContainsFunc(j.Seats, func(s Seat) bool { return s.Dir == "." }) {
+	// With a copy, 'hustings status' works in a group's folder too. If a party has its key there, those files are its own.
+	if _, err := partykey.Load(setup.Files.KeyDir); errors.Is(err, fs.ErrNotExist) {
 		places = append(places, setup.Files)
 	}
 	for _, files := range places {

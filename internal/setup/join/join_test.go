@@ -3,9 +3,12 @@ package join
 import (
 	"errors"
 	"io"
+	"os"
 	"testing"
 
 	"hustings/internal/protocol/election"
+	"hustings/internal/server/partykey"
+	"hustings/internal/setup"
 	"hustings/internal/testkit/clustertest"
 	"hustings/internal/testkit/electiontest"
 )
@@ -32,6 +35,25 @@ func TestASecondManifestHasItsOwnSteps(t *testing.T) {
 	second := clustertest.New(t, electiontest.Config{})
 	if err := errors.Join(seats[0].store(second.Election, second.Network), release(seats)); err != nil || seats[0].progress.Done {
 		t.Errorf("got %v, and the steps %+v", err, seats[0].progress.Steps)
+	}
+}
+
+func TestAGroupLeavesAnotherPartysElectionInItsFolderAlone(t *testing.T) {
+	t.Chdir(t.TempDir())
+	const others = "the manifest of last year's officer"
+	if err := errors.Join(partykey.Generate("Officer").Save(setup.Files.KeyDir), os.WriteFile(setup.Files.Manifest, []byte(others), 0o600)); err != nil {
+		t.Fatal(err)
+	}
+	seats, err := (&Config{Seats: []Seat{joined(t, election.Custodian)}}).begin()
+	if err != nil {
+		t.Fatal(err)
+	}
+	own := clustertest.New(t, electiontest.Config{})
+	if err := errors.Join(seats[0].store(own.Election, own.Network), release(seats)); err != nil {
+		t.Fatal(err)
+	}
+	if kept, err := os.ReadFile(setup.Files.Manifest); string(kept) != others {
+		t.Errorf("the manifest is now %.40q, %v", kept, err)
 	}
 }
 

@@ -33,8 +33,12 @@ func apply(edit tomledit.Edit, text string) (string, error) {
 	}
 	before := settings{}
 	before.add("", table)
+	followers, err := before.followers(edit)
+	if err != nil {
+		return "", err
+	}
 	// The edit comes last, since a removal changes the paths of later tables.
-	for _, step := range append(before.followers(edit), edit) {
+	for _, step := range append(followers, edit) {
 		text, err = step.Apply(text)
 		if err != nil {
 			return "", err
@@ -69,9 +73,10 @@ func (s settings) find(pattern string) (paths []string) {
 	return paths
 }
 
-// followers returns the edits that follow one. There are none if a second table has the old name or the new.
-func (s settings) followers(edit tomledit.Edit) (edits []tomledit.Edit) {
-	now, _ := edit.Value.(string) // A name that is cleared is empty everywhere, until the next is typed.
+// followers returns the edits that follow one. It refuses an edit after which a reference would not show which table it means.
+func (s settings) followers(edit tomledit.Edit) (edits []tomledit.Edit, err error) {
+	now, _ := edit.Value.(string)
+	isRemoval := edit.Do == "remove"
 	for pattern, holders := range references {
 		at := map[string]string{"set": edit.Path, "remove": path.Join(edit.Path, path.Base(pattern))}[edit.Do]
 		if matches, _ := path.Match(pattern, at); !matches {
@@ -79,41 +84,55 @@ func (s settings) followers(edit tomledit.Edit) (edits []tomledit.Edit) {
 		}
 		was, _ := s[at].(string)
 		list := path.Dir(path.Dir(at))
-		isRival := func(other string) bool {
-			return other != at && (s[other] == was || edit.Do == "set" && s[other] == now)
+		isAnothers := func(name string) bool {
+			return slices.ContainsFunc(s.find(path.Join(list, "*", path.Base(at))), func(other string) bool { return other != at && s[other] == name })
 		}
-		if slices.ContainsFunc(s.find(path.Join(list, "*", path.Base(at))), isRival) {
-			continue
+		referring := s.holding(list, holders, was)
+		if isAnothers(was) {
+			referring = nil // They stay with the table that keeps the name.
 		}
-		for _, holder := range holders {
-			if strings.HasPrefix(holder, "../") {
-				holder = path.Join(list, holder)
-			}
-			for _, held := range s.find(holder) {
-				edits = append(edits, follow(held, s[held], was, now, edit.Do == "remove")...)
+		switch {
+		case isRemoval:
+		case now == "" && len(referring) > 0:
+			return nil, fmt.Errorf("other settings refer to %q, so type its new name here", was)
+		case isAnothers(now) && len(referring)+len(s.holding(list, holders, now)) > 0:
+			return nil, fmt.Errorf("another has the name %q, so change that one first", now)
+		}
+		for _, held := range referring {
+			if !isRemoval || slices.Contains(shrinking, path.Base(held)) {
+				edits = append(edits, tomledit.Edit{Do: "set", Path: held, Value: renamed(s[held], was, now)})
 			}
 		}
 	}
-	return edits
+	return edits, nil
 }
 
-// follow returns the edit of one setting, if its value holds a name that has changed.
-func follow(at string, value any, was, now string, isRemoved bool) []tomledit.Edit {
-	names, _ := value.([]any)
+// holding returns the paths of those holders that hold the name of a table in a list.
+func (s settings) holding(list string, holders []string, name string) (paths []string) {
+	for _, holder := range holders {
+		if strings.HasPrefix(holder, "../") {
+			holder = path.Join(list, holder)
+		}
+		for _, at := range s.find(holder) {
+			if names, _ := s[at].([]any); name != "" && (s[at] == name || slices.Contains(names, any(name))) {
+				paths = append(paths, at)
+			}
+		}
+	}
+	return paths
+}
+
+// renamed returns a value that holds a name, with that replaced. An empty replacement removes it from a list.
+func renamed(value any, was, now string) any {
+	names, isList := value.([]any)
 	i := slices.Index(names, any(was))
 	switch {
-	case isRemoved && !slices.Contains(shrinking, path.Base(at)):
-		return nil
-	case value == was:
-		value = now
-	case i < 0:
-		return nil
-	case !isRemoved:
-		names[i] = now
+	case !isList:
+		return now
+	case now != "":
+		return slices.Replace(names, i, i+1, any(now))
 	case len(names) == 1:
-		value = nil
-	default:
-		value = slices.Delete(names, i, i+1)
+		return nil
 	}
-	return []tomledit.Edit{{Do: "set", Path: at, Value: value}}
+	return slices.Delete(names, i, i+1)
 }

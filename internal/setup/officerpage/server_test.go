@@ -100,7 +100,6 @@ func TestSaveLosesNothing(t *testing.T) {
 	}
 }
 
-// The officer clears one group's name, and then types another.
 func TestSettingsFollowARenamedGroup(t *testing.T) {
 	const text = `claim_carriers = ["A Firm","North"]
 [[resend]]
@@ -113,10 +112,27 @@ name = "South"
 [[group]]
 name = "North"
 `
-	edits := []tomledit.Edit{{Do: "set", Path: "group/1/name"}, {Do: "set", Path: "group/1/name", Value: "East"}}
+	edits := []tomledit.Edit{{Do: "set", Path: "group/1/name", Value: "East"}}
 	got := must(serve(t, "").edit(t.Context(), change{text, edits})).Text
 	if got != strings.ReplaceAll(text, "North", "East") {
 		t.Error(got)
+	}
+}
+
+// Two tables with one name, or with none, could not be told apart by the settings that refer to them.
+func TestANameThatIsReferredToStaysItsOwn(t *testing.T) {
+	const text = "[[class]]\nid = \"north\"\n[[class]]\nid = \"south\"\n[[class]]\nid = \"unused\"\n[[contest]]\nclasses = [\"north\"]\n[[contest]]\nclasses = [\"south\"]\n"
+	for _, edit := range []tomledit.Edit{
+		{Do: "set", Path: "class/0/id"},
+		{Do: "set", Path: "class/0/id", Value: "south"},
+		{Do: "set", Path: "class/2/id", Value: "south"},
+	} {
+		if got, err := apply(edit, text); err == nil {
+			t.Errorf("%v gives:\n%s", edit, got)
+		}
+	}
+	if _, err := apply(tomledit.Edit{Do: "set", Path: "class/2/id"}, text); err != nil {
+		t.Errorf("a name that nothing refers to cannot be cleared: %v", err)
 	}
 }
 
@@ -130,7 +146,6 @@ func TestCommentsAndReferencesFollow(t *testing.T) {
 		{Do: "set", Path: "contest/0/id", Value: "head"}:             {"chair", "head"},
 		{Do: "set", Path: "contest/1/limit/0/tag", Value: "old"}:     {"young", "old"},
 		{Do: "set", Path: "contest/1/candidate/1/name", Value: "Cy"}: {`"Bo"`, `"Cy"`},
-		{Do: "set", Path: "contest/1/candidate/0/name", Value: "Bo"}: {`name = "Ann"`, `name = "Bo"`},
 		{Do: "remove", Path: "contest/0"}:                            {first, "", link, ""},
 		{Do: "remove", Path: "contest/1/candidate/0"}:                {ann, "", `"Ann",`, ""},
 	} {

@@ -109,6 +109,9 @@ func (s *Systemd) Install(ctx context.Context) (units []Unit, err error) {
 		}
 		units = append(units, unit)
 	}
+	if len(units) == 0 && !front.Done {
+		return nil, fmt.Errorf("%w, since each that joined in this folder %w", ErrNoNode, node.ErrSuperseded)
+	}
 	if front.Done && !s.LeaveRunning {
 		unit, err := s.copyFront(ctx, join.FrontFolder, front.Options)
 		if err != nil {

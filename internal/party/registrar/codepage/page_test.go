@@ -206,6 +206,19 @@ func TestSignInStaysInItsBrowser(t *testing.T) {
 	})
 }
 
+// The shipped proxies say who is asking only for GET, so any other method would miss the limit for one source.
+func TestOnlyAGetEndsASignIn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p := newPage(t, "https://portal.example")
+		cookie, query := p.begin(t)
+		r := comeBack(cookie, query.Get("state"))
+		r.Method = http.MethodHead
+		if got := p.do(r).Code; got != http.StatusBadRequest || len(p.requests) > 0 {
+			t.Errorf("it gets %d, and the registrar %d requests", got, len(p.requests))
+		}
+	})
+}
+
 func TestEachLanguageHasEachText(t *testing.T) {
 	for _, w := range wordings[1:] {
 		for name, english := range wordings[0].texts {

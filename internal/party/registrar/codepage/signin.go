@@ -143,7 +143,8 @@ func (p *Page) endSignIn(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	s := SignIn{Ticket: rand.Text(), Grant: query.Get("code"), Verifier: kept.Get("verifier"), Language: kept.Get("l"), From: kept.Get("from")}
-	if s.Verifier == "" || query.Get("state") != s.state() || s.Grant == "" || len(s.Grant) > maxGrant {
+	// The route also takes HEAD, for which a proxy names no source.
+	if r.Method != http.MethodGet || s.Verifier == "" || query.Get("state") != s.state() || s.Grant == "" || len(s.Grant) > maxGrant {
 		p.show(w, r, kept, unfinished)
 		return
 	}
