@@ -49,8 +49,7 @@ test("a member asks the fronts, and a replica only if none answers", async () =>
 });
 
 test("a refused claim hears of a change that lies beyond what fronts list", async () => {
-  const amendment = at(ofKinds("amend"), 0);
-  const listed = [open, ...generate(MAX_LISTED - 1, (i) => ({ ...amendment, index: log.length + i }))];
+  const listed = generate(MAX_LISTED, (i) => ({ ...open, index: log.length + i }));
   const beyond = [{ ...withdrawal, index: log.length + MAX_LISTED }];
   function read(url: string, query: string) {
     if (!query.includes("from=")) return Promise.resolve(listed);
