@@ -9,6 +9,9 @@ Testers of the clients and of the operator's tools, all models, left these as le
 | `service` installed nothing and exited 0 where the only node had moved. | It now says that. | `TestAFolderWhoseOnlyNodeHasMovedSaysSo` |
 | A repeated `officer amend --add 1` told the officer to ask the registrars why they disagreed. | It now gives the size of the roll, and says that an earlier run may have made the change. It still exits 1, since it cannot tell that from a second change which the registrars have yet to make. | `changeRoll` in `federation_linux_test.go` |
 | `vote --claim-only --recovery-code` said "You have NOT voted yet" to a member who had. | It now speaks only of this device. To ask for the ballot just after naming the slot would let the servers match the two. | `vote_test.go` |
+| `chair direct` and `officer correct` failed at once in a short outage, despite `--wait`. | Their first reading of the board was tried once. | `TestAChangeWaitsForTheBoard` |
+| `quorum = "1 1/20"` was read as 11/20. | Every space was dropped. One between digits now stays, unless it parts thousands. | `TestAQuorumIsReadAsItWasMeant` |
+| On the officer's page, an edit that waited behind a removal reached the next candidate. | Edits name fields by position. One that was made on an earlier layout is now refused. | `web/test/officer.test.ts` |
 
 These leads were read, and led to no change.
 

@@ -16,10 +16,25 @@ import (
 	"hustings/internal/party/officer"
 	"hustings/internal/protocol/election"
 	"hustings/internal/server/node"
+	"hustings/internal/transport/boardapi"
+	"hustings/internal/transport/hedge"
 )
 
 // A preparer works out the change that a command's arguments describe.
 type preparer func(context.Context, *node.Identity, []string) (officer.Change, error)
+
+// patiently outlasts an outage of the board, until ctx ends.
+func (prepare preparer) patiently(ctx context.Context, id *node.Identity, args []string) (officer.Change, error) {
+	for try := 0; ; try++ {
+		change, err := prepare(ctx, id, args)
+		if !errors.Is(err, boardapi.ErrTooFew) {
+			return change, err
+		}
+		if stopped := hedge.Pause(ctx, try); stopped != nil {
+			return change, errors.Join(stopped, err)
+		}
+	}
+}
 
 // changeCommand completes a command that prepares a change and shows it. Then the officer
 // makes it, or a registrar agrees to it.
@@ -31,7 +46,7 @@ func changeCommand(cmd *cobra.Command, role election.Role, prepare preparer) *co
 	}
 	confirm := yesFlag(cmd)
 	return onBoard(cmd, role, time.Minute, func(ctx context.Context, p party) error {
-		change, err := prepare(ctx, p.Identity, cmd.Flags().Args())
+		change, err := prepare.patiently(ctx, p.Identity, cmd.Flags().Args())
 		switch {
 		case err == nil && change.Entry == nil:
 			fmt.Fprintln(cmd.ErrOrStderr(), "There is nothing to do.", change.Effect)

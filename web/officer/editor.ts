@@ -18,6 +18,8 @@ export class Editor {
   refused: readonly Refused[] = [];
   private earlier: Draft[] = [];
   private waiting = 0;
+  /** The path of each list in which a table has been removed or moved, in order. */
+  private readonly reordered: string[] = [];
   private queue = Promise.resolve();
 
   private constructor(
@@ -47,15 +49,17 @@ export class Editor {
   }
 
   edit(edits: readonly Edit[] | Promise<readonly Edit[]>): Promise<void> {
-    return this.inTurn(async () => this.apply(await edits));
+    const seen = this.reordered.length;
+    return this.inTurn(async () => this.apply(await edits, seen));
   }
 
   /** Sets a value from what was typed in its field. If that fails, the text is kept. */
   enter(entered: Required<Refused>, value?: Value): Promise<void> {
+    const seen = this.reordered.length;
     return this.inTurn(async () => {
       this.refused = this.refused.filter(({ path }) => path !== entered.path);
       try {
-        await this.apply([{ do: "set", path: entered.path, value }]);
+        await this.apply([{ do: "set", path: entered.path, value }], seen);
       } catch (error) {
         this.refused = [...this.refused, entered];
         throw error;
@@ -101,8 +105,13 @@ export class Editor {
     });
   }
 
-  private async apply(edits: readonly Edit[]): Promise<void> {
+  /** Paths name tables by their places, so it refuses edits in a list that was reordered after what the officer had `seen`. */
+  private async apply(edits: readonly Edit[], seen: number): Promise<void> {
+    const isStale = ({ path }: Edit) => this.reordered.slice(seen).some((list) => path.startsWith(list));
+    if (edits.some(isStale)) throw new Error("that list was changing, so your last edit was not made");
     this.take(await ask("edit", { text: this.draft.text, edits }));
+    const shifts = edits.filter((edit) => edit.do === "remove" || edit.do === "raise");
+    this.reordered.push(...shifts.map(({ path }) => path.replace(/\d+$/, "")));
     if (edits.some((edit) => edit.do !== "set")) this.detach();
   }
 

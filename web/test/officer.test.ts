@@ -5,6 +5,7 @@ import { createServer } from "node:http";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { after, test, type TestContext } from "node:test";
+import type { Route } from "playwright-core";
 import { device, heading, launch, press } from "./browser.ts";
 import { hustings } from "./cluster.ts";
 import { freePort, until } from "./engines.ts";
@@ -149,6 +150,19 @@ test("a removed candidate takes their comments and references along", async (t) 
   await save(page);
   assert.doesNotMatch(stored(), /^recommended|first\.jpg/m);
   await page.getByText('add tags = ["Young"]').waitFor();
+});
+
+test("an edit that waits behind a removal does not reach the next candidate", async (t) => {
+  const page = await open(t);
+  await page.getByText("Contest 1:").click();
+  await page.getByText("Candidate 1:").click();
+  const held = new Promise<Route>((resolve) => void page.route("**/edit", resolve, { times: 1 }));
+  await click(page, "Remove candidate 1");
+  await click(page, "Remove candidate 1");
+  await (await held).continue();
+  await save(page);
+  assert.doesNotMatch(stored(), /^name = "First Candidate"/m);
+  assert.match(stored(), /^name = "Second Candidate"/m);
 });
 
 test("another site can neither call the server nor frame the page, even with its address", async (t) => {

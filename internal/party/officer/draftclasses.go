@@ -118,15 +118,19 @@ func (d *Draft) motionRule(at string, c draftContest) (majority count.Share, quo
 	return majority, quorum
 }
 
-func compact(value any) string { return strings.Join(strings.Fields(fmt.Sprint(value)), "") }
+// compact drops the spaces around a share's signs. One between digits stays, so that 1 1/20 is not taken for 11/20.
+func compact(value any) string {
+	spaced := strings.Join(strings.Fields(fmt.Sprint(value)), " ")
+	return strings.NewReplacer(" / ", "/", " /", "/", "/ ", "/", " %", "%").Replace(spaced)
+}
 
-// inThousands matches a whole number such as 12,500.
-var inThousands = regexp.MustCompile(`^\d{1,3}(,\d{3})+$`)
+// inThousands matches a whole number such as 12,500 or 12 500.
+var inThousands = regexp.MustCompile(`^\d{1,3}([, ]\d{3})+$`)
 
 func (d *Draft) quorum(at string, value any) count.Quorum {
 	text := compact(value)
 	if inThousands.MatchString(text) {
-		text = strings.ReplaceAll(text, ",", "")
+		text = strings.NewReplacer(",", "", " ", "").Replace(text)
 	}
 	quorum := count.Quorum(text)
 	switch _, hasPoint := value.(float64); {

@@ -74,7 +74,8 @@ func TestBadContestRulesAreRefusedByLine(t *testing.T) {
 }
 
 func TestAQuorumIsReadAsItWasMeant(t *testing.T) {
-	for typed, want := range map[string]string{`"1,000"`: "1000", "4000": "4000", "5000": "could never be met", "1.000": "without a point", `"1,00"`: "neither a number"} {
+	for typed, want := range map[string]string{`"1,000"`: "1000", "4000": "4000", "5000": "could never be met", "1.000": "without a point", `"1,00"`: "neither a number",
+		`"1 000"`: "1000", `"10 %"`: "10%", `"1 1/20"`: "neither a number"} {
 		text := "max_members = 4000\n" + strings.Replace(example(t, "building-society"), `rule = "motion"`, "rule = \"motion\"\nquorum = "+typed, 1)
 		d, err := parseDraft("e.toml", []byte(text))
 		if err == nil && string(d.Manifest.Contests[0].Quorum) != want || err != nil && !strings.Contains(err.Error(), want) {

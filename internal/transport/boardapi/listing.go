@@ -43,6 +43,9 @@ func (c *Client) AllEntries(ctx context.Context, kinds ...election.Kind) ([]elec
 	return c.longest(ctx, c.Majority, kinds)
 }
 
+// ErrTooFew is the error of a listing that may succeed once more replicas are back.
+var ErrTooFew = errors.New("too few replicas answer")
+
 // AnyEntries is AllEntries, but makes do with one answer. The caller may act on what it finds, and not on what it misses.
 func (c *Client) AnyEntries(ctx context.Context, kinds ...election.Kind) ([]election.Entry, error) {
 	return c.longest(ctx, 1, kinds)
@@ -76,7 +79,7 @@ func (c *Client) longest(ctx context.Context, least int, kinds []election.Kind) 
 		}
 	}
 	if len(c.replicas)-len(errs) < least {
-		return nil, fmt.Errorf("too few replicas answer, since %d must: %w", least, errors.Join(errs...))
+		return nil, fmt.Errorf("%w, since %d must: %w", ErrTooFew, least, errors.Join(errs...))
 	}
 	return longest, nil
 }
