@@ -9,3 +9,5 @@
 **Fix.** It treats a snapshot as any other old copy, in every election.
 
 **Test.** `TestAnAcceptedSnapshotMustCatchUp`.
+
+**The same kind.** A snapshot that nobody accepted did the same. Every command now refuses a book that lacks the last correction beside an attached backup (`TestTheBackupShowsASnapshotThatLacksACorrection`). That costs one reading of the saved corrections at each start.

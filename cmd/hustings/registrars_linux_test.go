@@ -445,3 +445,14 @@ func TestTheFirstCommandAfterAnUpgradeSavesTheCorrections(t *testing.T) {
 		t.Errorf("got %q, want %q", again, saved)
 	}
 }
+
+func TestTheBackupShowsASnapshotThatLacksACorrection(t *testing.T) {
+	const first = "east/registrar"
+	v := inviteTwoRegistrars(t)
+	v.publishes(3)
+	v.write(first+"/fix.csv", "id,email\n00001,right@members.example\n")
+	v.run(first, "tar cf snapshot.tar keys roll; hustings roll correct fix.csv --yes; rm -r keys roll; tar xf snapshot.tar")
+	v.refused(first, "hustings roll export --out merge", "gone back to a snapshot")
+	v.run(first, "hustings roll accept-copy --yes; hustings roll correct fix.csv --yes --replace 1; hustings roll confirm --yes")
+	v.contains(v.run(first, "hustings roll export --out merge; cat merge/*.csv"), "right@members.example")
+}

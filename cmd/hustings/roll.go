@@ -61,8 +61,8 @@ func withBook(cmd *cobra.Command, run func(*registrar.Book, []string) error) *co
 		}
 		book.Warn = warner(cmd)
 		book.AdoptClerks(p.files.KeyDir)
-		if err := join.BackUpOldCorrections(book); err != nil {
-			book.Warn(err)
+		if err := join.CompareWithBackups(book); err != nil {
+			return errors.Join(err, book.Close())
 		}
 		return errors.Join(run(book, cmd.Flags().Args()), book.Close())
 	})

@@ -18,8 +18,8 @@ const forgot State = "forgot"
 type gaps struct {
 	// forgotten is the number of slots for which a folder that is lost may have done anything.
 	forgotten int
-	// restored is the number of the event that says so.
-	restored int64
+	// restored is the number of the event that says so, and restoredAt the time of the last restore.
+	restored, restoredAt int64
 	// needsConfirming says that nobody has yet vouched that its changes to members have been made again.
 	needsConfirming bool
 	// upgrade is the number of the event before which an earlier release kept the book, or 0.
@@ -36,6 +36,9 @@ func (b *Book) gaps() (g gaps, err error) {
 			g.forgotten = e.Number
 			g.restored = e.N
 			g.needsConfirming = e.Number > 0
+			if e.Number > 0 {
+				g.restoredAt = e.Time
+			}
 		case confirmed:
 			g.needsConfirming = false
 		case store.Upgraded:

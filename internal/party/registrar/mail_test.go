@@ -116,6 +116,16 @@ func TestAMailingToEveryoneAgainGoesOnWhereItStopped(t *testing.T) {
 	}
 }
 
+// A rebuilt book takes every member for one of these.
+func TestAMailingToEveryoneAgainGoesOnToMembersWhoWereNeverTried(t *testing.T) {
+	o := newPoll(t, numbered(0, 4)).first
+	o.send(registrar.Selection{Again: true, Limit: 2})
+	o.send(registrar.Selection{Again: true, Limit: 2})
+	if left := o.undelivered(); left != nil {
+		t.Errorf("two days' mail leaves out %v", left)
+	}
+}
+
 func TestOneFullMailboxDoesNotBlockMailingsToEveryoneAgain(t *testing.T) {
 	o := newPoll(t, numbered(0, 3)).first
 	o.send(everyone)

@@ -24,8 +24,8 @@ type run struct {
 	last int64
 	// touched says which slots have had a later one.
 	touched []bool
-	// repeated is the number of the event with which the last mailing to everyone again began.
-	repeated int64
+	// repeated is the event with which the last mailing to everyone again began.
+	repeated store.Event
 	resumed  bool
 	// held is the number of members who were left out because they are in doubt.
 	held int

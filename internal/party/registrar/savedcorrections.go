@@ -231,3 +231,33 @@ func (s savedMember) isLackedBy(m member, history []store.Event, g gaps) bool {
 	row, _ := keepCorrections(m.Row, wanted.Row(), s.history())
 	return known < len(s.Changes) && row != m.Row
 }
+
+// ErrWentBack is the error of a book that lacks a saved correction, though it knows of no restore since.
+var ErrWentBack = errors.New("this folder lacks a correction that was saved beside its backup, so it has gone back to a snapshot: " +
+	"put back the latest copy, or run 'hustings roll accept-copy'")
+
+// CheckLastCorrection returns ErrWentBack if the book lacks the latest correction in a file from WriteCorrections.
+func (b *Book) CheckLastCorrection(file []byte) error {
+	all, errFile := b.readCorrections(file)
+	g, err := b.gaps()
+	if err := errors.Join(errFile, err); err != nil {
+		return err
+	}
+	last := store.Event{Time: g.restoredAt}
+	for _, saved := range all {
+		for _, e := range saved.history() {
+			if isCorrection(e) && e.Time > last.Time {
+				last = e
+			}
+		}
+	}
+	_, history, err := b.find(last.Was.ID())
+	if errors.Is(err, ErrNoMember) {
+		return nil // There is none, or its member was dropped before they were published.
+	}
+	isLast := func(e store.Event) bool { return e.Time == last.Time && e.Was == last.Was }
+	if err == nil && !slices.ContainsFunc(history, isLast) {
+		return ErrWentBack
+	}
+	return err
+}

@@ -147,19 +147,19 @@ func (m member) isOwedMail() bool {
 
 // resume leaves in a run only the members whom the last mailing to everyone again has yet to reach. If it has left none, the run is the next.
 func (b *Book) resume(r *run) (err error) {
-	isDone := func(m member) bool { return int64(m.sent.at) > r.repeated && m.state != Waiting }
+	isDone := func(m member) bool { return int64(m.sent.at) > r.repeated.N && m.state != Waiting }
 	// A member who has never been tried may have joined since, and a mailbox may stay full for good.
 	isLeft := func(m member) bool {
-		return !isDone(m) && (m.state != Waiting || m.sent.deferrals > 0) && m.sent.deferrals < maxDeferrals
+		return !isDone(m) && (m.state != Waiting || m.sent.deferrals > 0 || m.sent.state == 0 && m.Slot < r.repeated.Number) && m.sent.deferrals < maxDeferrals
 	}
-	if r.repeated > 0 {
+	if r.repeated.N > 0 {
 		_, r.resumed, err = r.members.find(isLeft)
 		if err != nil {
 			return err
 		}
 	}
 	if !r.resumed {
-		return b.record(repeated, noSlot, 0, "")
+		return b.record(repeated, noSlot, b.view().Size, "")
 	}
 	r.members, err = r.members.without(isDone)
 	return err

@@ -2,10 +2,14 @@ package registrar_test
 
 import (
 	"os"
+	"path/filepath"
 	"testing"
 
 	"hustings/internal/party/registrar"
 	"hustings/internal/party/registrar/paper"
+	"hustings/internal/protocol/election"
+	"hustings/internal/testkit/bugtest"
+	"hustings/internal/testkit/electiontest"
 )
 
 // snapshot copies the office's key folder with its roll. Nobody tells it when both go back.
@@ -90,5 +94,23 @@ func TestAnUpgradeSetsNoOpenedEnvelopeAside(t *testing.T) {
 	}
 	if got := actionsOf(o.mark(last)); got[0] != paper.Open {
 		t.Errorf("the actions are %q", got)
+	}
+}
+
+// The replicas have no note of the envelope, as if the desk had never reached them. Nobody counts by hand.
+func TestASnapshotLosesNoEnvelopeThatNoReplicaHeardOf(t *testing.T) {
+	bugtest.Expect(t, "journal/a-snapshot-forgot-envelopes.md", "marked without the lost envelope")
+	p := editedPoll(t, numbered(0, 1), electiontest.TakePaper)
+	codes := p.slips("m0")
+	goBack := p.first.snapshot()
+	check(p.first.recordEnvelope(codes...))
+	goBack()
+	p.Open().Close()
+	for i := range p.Replicas {
+		_, data := p.Cluster().Folders(election.Party{Role: election.Board, Index: i})
+		check(os.RemoveAll(filepath.Join(data, "deposit-1")))
+	}
+	if _, err := p.first.MarkEnvelopes(t.Context(), nil); err == nil {
+		t.Error("the registrar has marked without the lost envelope")
 	}
 }

@@ -75,7 +75,7 @@ const (
 	// offered and drafted say that a mail or a file with the code was begun. The detail is the email address that it has, if any.
 	offered State = "offered"
 	drafted State = "drafted"
-	// repeated says that a mailing to everyone again began. It has no slot.
+	// repeated says that a mailing to everyone again began, when the roll had as many slots as its number. It has no slot.
 	repeated State = "repeated"
 	// drawn names, in its detail, the order of as many slots as its number. It has no slot.
 	drawn State = "drawn"
@@ -204,8 +204,9 @@ type ledger struct {
 	pages []*[ledgerPage]sending
 	// reasons holds what the mail server last said against each code that has not gone out since.
 	reasons map[int]string
-	// last is the number of the last event, and repeated that of the last of its kind.
-	last, repeated int64
+	// last is the number of the last event, and repeated is the last of its kind.
+	last     int64
+	repeated store.Event
 }
 
 const ledgerPage = 1 << 12
@@ -215,7 +216,7 @@ func (b *Book) readLedger() (*ledger, error) {
 	return l, b.db.EventsAfter(0, func(e store.Event) {
 		l.last = e.N
 		if State(e.Kind) == repeated {
-			l.repeated = e.N
+			l.repeated = e
 		}
 		if e.Slot == noSlot {
 			return

@@ -29,16 +29,34 @@ func BackUpCorrections(book *registrar.Book) error {
 	return besideEachBackup(book, func(backup string, own node.Channel) error { return writeCorrections(book, backup, own) })
 }
 
-// BackUpOldCorrections saves them beside each attached backup of an earlier release, which saved only the slots.
-func BackUpOldCorrections(book *registrar.Book) error {
+// CompareWithBackups refuses a book that an attached backup shows to have gone back unnoticed. Any other failure is only a warning.
+func CompareWithBackups(book *registrar.Book) error {
+	if book.Owned() == 0 {
+		return nil
+	}
 	steps, err := ReadSteps(".")
+	for _, backup := range steps.Backups {
+		file, errFile := backedUpCorrections(book.Identity(), backup)
+		err = errors.Join(err, errFile, book.CheckLastCorrection(file))
+	}
+	if errors.Is(err, registrar.ErrWentBack) {
+		return registrar.ErrWentBack
+	}
+	if err := errors.Join(err, backUpOldCorrections(book, steps.Backups)); err != nil {
+		book.Warn(err)
+	}
+	return nil
+}
+
+// backUpOldCorrections saves them beside each attached backup of an earlier release, which saved only the slots.
+func backUpOldCorrections(book *registrar.Book, backups []string) error {
 	lacksThem := func(backup string) bool {
 		_, errSlots := os.Stat(slotsPath(book.Identity(), backup))
 		_, err := os.Stat(correctionsPath(book.Identity(), backup))
 		return errSlots == nil && errors.Is(err, fs.ErrNotExist)
 	}
-	if err != nil || book.Owned() == 0 || !slices.ContainsFunc(steps.Backups, lacksThem) {
-		return err
+	if !slices.ContainsFunc(backups, lacksThem) {
+		return nil
 	}
 	return BackUpCorrections(book)
 }

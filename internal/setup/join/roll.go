@@ -39,6 +39,9 @@ func (j *joining) publishRoll(ctx context.Context, id *node.Identity) (err error
 		return fmt.Errorf("the folder %s lacks members of the roll of %d that this registrar agreed to: put back a later copy, "+
 			"or give the member list to 'hustings restore'", rollFolder, j.progress.Slots)
 	}
+	if err := CompareWithBackups(book); err != nil {
+		return err
+	}
 	book.AdoptClerks(setup.Files.KeyDir)
 	r := &rolling{joining: j, id: id, book: book}
 	if id.Self.Index == 0 {
