@@ -1,6 +1,6 @@
 # A starting replica could report a fork for a moment
 
-**Who found it.** A tester of the core, a model, by reading. It was not seen on a running node.
+**Who found it.** A tester of the core, a model, by reading. A tester of whole elections later saw the alarm twice, on busy cores, before this fix.
 
 **How it showed.** Between reading its votes and taking its first step, a replica's state said that the board had forked. If the monitor looked just then, it would log that the election must be held again.
 

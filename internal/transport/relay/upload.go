@@ -55,6 +55,7 @@ func Publish[T any](ctx context.Context, replicas []remote.Peer, first int, src 
 
 // UploadToSome gives blobs to need of the replicas, one after another. It turns from one that fails or is far slower
 // than another, and sends no replica a chunk twice. It tells warn of each failure, and tries until ctx ends.
+// It leaves replicas in the order in which to try them next time, with those that took the blobs first.
 func UploadToSome(ctx context.Context, replicas []remote.Peer, need int, src chunk.Source, warn func(error), blobs ...election.Blob) error {
 	hashes, err := chunksOf(ctx, src, blobs...)
 	if err != nil {
@@ -64,7 +65,8 @@ func UploadToSome(ctx context.Context, replicas []remote.Peer, need int, src chu
 	for _, replica := range replicas {
 		open = append(open, &receiver{Peer: replica, unsent: hashes})
 	}
-	for failures := 0; need > 0; {
+	var took []*receiver
+	for failures := 0; len(took) < need; {
 		to := slices.MinFunc(open, compareReceivers)
 		// The factor keeps it from going back and forth between replicas that are equally slow.
 		outdone := func() bool {
@@ -79,8 +81,11 @@ func UploadToSome(ctx context.Context, replicas []remote.Peer, need int, src chu
 			failures++
 		} else if len(to.unsent) == 0 {
 			open = slices.DeleteFunc(open, func(r *receiver) bool { return r == to })
-			need--
+			took = append(took, to)
 		}
+	}
+	for i, r := range append(took, open...) {
+		replicas[i] = r.Peer
 	}
 	return nil
 }

@@ -2,6 +2,7 @@ package relay
 
 import (
 	"net/http"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -38,6 +39,9 @@ func uploadPast(t *testing.T, mbit float64, chunks, need int, delay func(put int
 		began := time.Now()
 		if err := UploadToSome(t.Context(), replicas, need, blob.Over(nil), func(error) {}, blob.Blob); err != nil {
 			t.Fatal(err)
+		}
+		if down := party.reach(nodes[1]); slices.ContainsFunc(replicas[:need], func(p remote.Peer) bool { return p.URL == down.URL }) {
+			t.Error("the next upload would try the replica that is down")
 		}
 		sent, _ := party.up.figures()
 		took = time.Since(began)
