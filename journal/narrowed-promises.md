@@ -38,7 +38,7 @@ The fifth release had shortened its manual, and had changed conditions on one pa
 | no. | what is less | what it would take |
 | --- | --- | --- |
 | D52 | The README lists slow service after a long outage. | Whether this release's fixes end it takes a run of the judge's `backlog`. |
-| D57 | A registrar's uploads are bounded only after the approval, and a replica's restart renews the allowance. | Since version 5, `max_members` could bound them earlier. Some allowance must stay, since a blob is uploaded before its entry. The abuse stops only the set-up, which any party can do. |
+| D57 | A replica's restart renews a registrar's allowance for uploads. | Some allowance must stay, since a blob is uploaded before its entry. It now [holds before the approval too](unbounded-uploads-in-the-set-up.md). |
 | D60 | An older poll with over seven replicas needs its own release. | The agreement is built and simulated for at most seven. Such a poll is refused with that advice, and its record still verifies. |
 | D70 | The limit on a roll is the officer's. | No one number suits both a club and 60 million members, and a small node could not bear the old 20 million either. The template gives a million. A file without the setting allows 100 million, for which `preview` plans 8 bytes of memory a slot. A lower default [would refuse](unbounded-entries.md) a large society's old file late in the set-up. |
 

@@ -21,7 +21,13 @@ import (
 
 func TestARegistrarCannotFillAReplicasDisk(t *testing.T) {
 	t.Parallel()
-	c := openPoll(t, electiontest.Config{Replicas: 1}, Options{})
+	t.Run("in the poll", func(t *testing.T) { wantUploadsBounded(t, openPoll(t, electiontest.Config{Replicas: 1}, Options{})) })
+	t.Run("in the set-up", func(t *testing.T) {
+		wantUploadsBounded(t, newCluster(t, electiontest.Config{Replicas: 1, Edit: func(m *election.Manifest) { m.MemberLimit = 100 }}, Options{}))
+	})
+}
+
+func wantUploadsBounded(t *testing.T, c *cluster) {
 	peer := c.client.Peer(health.Replica(0))
 	// A body of unknown length costs as much as the largest chunk, which keeps this test small.
 	put := func(n int) int {

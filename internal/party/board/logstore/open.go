@@ -161,10 +161,10 @@ func (s *Store) readSlots(election [sha256.Size]byte) ([]slot, error) {
 	}
 	id, ok := bytes.CutPrefix(head, []byte(magic))
 	if !ok {
-		return nil, errors.New("not a board log of a version that this program reads: if it is damaged, move the data folder aside, and the replica fetches it from the others")
+		return nil, errors.New("not a board log of a version that this program reads: if it is damaged, move this file aside, and the replica mends it from the others or from its spare copy")
 	}
 	if !bytes.HasPrefix(id, election[:]) {
-		return nil, fmt.Errorf("the log belongs to another election, %x", id[:len(election)])
+		return nil, fmt.Errorf("the log belongs to another election, %x: if this is the right folder, the file is damaged, so move it aside", id[:len(election)])
 	}
 	var slots []slot
 	for page := range slices.Chunk(head[pageSize:], pageSize) {
