@@ -39,6 +39,7 @@ HAProxy 2.6 ended a held connection to a paused front after 337, 352 and 342 ms,
 
 I had expected goroutines and locks to matter most. They were about 5%. The profile showed 151 µs in three signers' arithmetic, of which 19 were square roots that the claim already gives. All six nodes now take about 5 exchanges a claim, against a floor of 3.9 for the signers alone.
 Two runs of the middle row each stood still for about 4 s. Thirteen more runs, with every failure printed, did not, so the cause is unknown.
+For the sixth release it ran 87 more times, under a watchdog that prints every goroutine. One run stood still for 2.06 s, which was just too short for the watchdog. The 69 shorter runs that followed, with a limit of 1 s, never did. The cause is still unknown.
 
 The gathering issuer's own part is about 65 µs by that profile, which is two cores at 30,000 a second. That rate was not run. Between distant sites, the public listener's HTTP/2 window of 64 KiB would bind first: about 300 claims for each round trip between two issuers.
 

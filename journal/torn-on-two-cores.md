@@ -1,0 +1,13 @@
+# The scenario `torn` misses its 40 s on two cores
+
+**Who found it.** A model that ran the judge. The fifth release [misses that limit too](judging-the-sixth-release.md).
+
+**How it shows.** After a power cut, the twenty nodes do not all answer `/healthz` in one round within 40 s. Of two more runs, the first held, with recoveries of 7 to 25 s. The second missed the limit twice.
+
+**Cause.** The nodes recover in time, and are then short of processor time. In the second run, every replica had joined 6 s after its start, and every replica, issuer and intake node had served a client within 11 s of the last start.
+In the second half of each wait, no node said that it was unhealthy. Each failure was an answer that took longer than the judge's 1 s.
+Both cores stayed full for 100 s, at mostly 40 to 65 voters a second, while 40 a second came and most came back a second time. Of 200%, the replicas took about 80, the issuers 40, the judge itself 35, the mixers 30 and the intake nodes 12. The machine's load was over 140.
+
+**Fix.** None. No recovery was found to be slow, and the scenario is unchanged.
+
+That run also broke D10: 26 devices that began before the officer's stop were refused, and ten of those had waited for over 100 s. Voters who skip the waiting room were served meanwhile.
