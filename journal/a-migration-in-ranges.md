@@ -11,3 +11,5 @@ The version is raised in the first transaction, so that no earlier release opens
 The next command finished in 12.6 s and 40 MB, and a separate program found all 6 million checksums right.
 
 **Tests.** `TestTablesLargerThanMemory` migrates, indexes and drops 23 MB of members under a limit of 10 MB. `TestMigrationResumes` stops after one transaction.
+
+**From the fifth release.** Release 5.0.0 imported, published and exported 6 million members, corrected 2,000 and recorded an envelope, in a database of 1.1 GiB. At fa603358 the first command migrated it in 5 s and 43 MiB, on three cores and a disk in memory. Every member, all 6,008,004 events and the envelope had the same hashes afterwards, and the envelope was opened.

@@ -11,3 +11,4 @@
 **Test.** `TestACorrectionGivesAWholeNameOrAddress`.
 
 **What the first fix missed.** A column headed `address` may be only the street. So one line with no comma cannot replace an address of several (`TestACorrectedStreetErasesNoTown`).
+It also refused a whole address in the columns `Address 1` to `Address 4`, which another tester found.

@@ -74,10 +74,11 @@ func (h *header) checkWholeDetails() error {
 	group := func(i int) int {
 		return slices.IndexFunc(headings[Address], func(names string) bool { return slices.Contains(strings.Fields(names), simplify(h.columns[i].Heading)) })
 	}
-	const lastStreet, firstTown = 2, 7
+	// A third line may hold the town. The last group is the country's.
+	const lastStreet, firstTown = 2, 4
 	isWhole := slices.ContainsFunc(h.fields[Address], func(i int) bool { return group(i) <= 0 })
 	hasStreet := slices.ContainsFunc(h.fields[Address], func(i int) bool { return group(i) <= lastStreet })
-	hasTown := slices.ContainsFunc(h.fields[Address], func(i int) bool { return group(i) >= firstTown })
+	hasTown := slices.ContainsFunc(h.fields[Address], func(i int) bool { return group(i) >= firstTown && group(i) < len(headings[Address])-1 })
 	switch {
 	case !h.options.Corrections:
 	case h.has(Address) && !isWhole && (!hasStreet || !hasTown):

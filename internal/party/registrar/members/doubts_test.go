@@ -129,8 +129,8 @@ func TestAListThatIsCutOffIsRefused(t *testing.T) {
 
 func TestACorrectionGivesAWholeNameOrAddress(t *testing.T) {
 	for headings, isWhole := range map[string]bool{
-		"postcode,email": false, "street,email": false, "last name,email": false, "town,postcode": false,
-		"address,email": true, "street,city": true, "first name,last name": true,
+		"postcode,email": false, "street,email": false, "last name,email": false, "town,postcode": false, "address 1,country": false,
+		"address,email": true, "street,city": true, "address 1,address 2,address 3": true, "first name,last name": true,
 	} {
 		if l := readWith(t, "id,"+headings+"\n1,Quay,\n", Options{Corrections: true}); (l.Err() == nil) != isWhole {
 			t.Errorf("%s: %v", headings, l.Err())
