@@ -121,7 +121,7 @@ func TestAFollowerGoesWithAReplicaThatMoves(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	m.publish(files{"network": moved.Bytes()})
+	m.publish(files{"network": moved.Public().Bytes()})
 	wantResult(t, <-f.report, p)
 }
 

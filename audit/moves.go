@@ -3,6 +3,7 @@ package audit
 import (
 	"cmp"
 	"context"
+	"maps"
 	"net/http"
 	"net/url"
 	"strings"
@@ -74,16 +75,36 @@ func (r *online) watchMoves(ctx context.Context) {
 			}
 			return addressbook.ParseNetwork(data)
 		})
-		before := book
+		var answers []*addressbook.Network
 		for i, other := range heard {
 			if errs[i] == nil { // A server that is down, or is a mirror, tells of no move.
-				book = book.Follow(r.moves.e, other)
+				answers = append(answers, other)
 			}
 		}
-		if book != before {
+		if next := mostGiven(r.moves.e, book, answers); !maps.Equal(next.Nodes, book.Nodes) {
+			book = next
 			r.moves.latest.Store(r.detoursIn(book))
 		}
 	}
+}
+
+// mostGiven returns a book in which each party has the signed URL that most answers give, or its present one if that ties.
+// A public address book does not say which of a party's URLs is the later.
+func mostGiven(e *election.Election, book *addressbook.Network, answers []*addressbook.Network) *addressbook.Network {
+	next := &addressbook.Network{Version: book.Version, Nodes: maps.Clone(book.Nodes)}
+	for p := range book.Nodes {
+		card, isParty := e.Card(p)
+		votes := map[addressbook.Address]int{}
+		for _, answer := range answers {
+			votes[answer.Nodes[p]]++
+		}
+		for _, answer := range answers {
+			if given := answer.Nodes[p]; isParty && votes[given] > votes[next.Nodes[p]] && given.Public != "" && given.SignedBy(p.Role, card.SigningKey) {
+				next.Nodes[p] = given
+			}
+		}
+	}
+	return next
 }
 
 func (r *online) detoursIn(book *addressbook.Network) *detours {

@@ -11,3 +11,5 @@
 **Cost.** An export during the poll checks the log twice.
 
 **Test.** `TestResultsExportsTheRecordThatItVerifiedPastAReplicaThatLags`, seen to fail without the fix.
+
+A tester of the fixes, a model, found that `results --export` still could not finish an early copy. It now does, and the same test shows it.

@@ -9,3 +9,5 @@
 **The fix.** It asks for the book every five seconds, and follows each move that its party has signed. If every replica moves within those seconds, it must still be started again.
 
 **Test.** `TestAFollowerGoesWithAReplicaThatMoves`, which does not end without the fix.
+
+**The first fix had no effect on real nodes,** as a tester of the fixes, a model, found. It went by the numbers of moves, which only the private address book has, and its test served that book. The follower now takes the signed URL that most replicas give, and the test serves the public book.

@@ -72,11 +72,10 @@ func exportRecord(cmd *cobra.Command, source, dir string, allowInsecure bool) er
 	report, err := runChecker(cmd, dir, options)
 	if err != nil && from.Servers != nil && report.Verdict == audit.Unfinished {
 		// The replica may lag, or the copy may be an early one. The checker asks the other replicas too.
-		copied, unread := durable.ReadFile(filepath.Join(dir, record.CheckpointFile), record.MaxCheckpointSize)
-		if unread != nil {
-			return unread
+		options.Seen, err = copiedCheckpoint(dir)
+		if err != nil {
+			return err
 		}
-		options.Seen = [][]byte{copied}
 		if report, err = runChecker(cmd, source, options); err == nil {
 			askNodes(cmd, source, report)
 			return copyVerified(cmd, report, dir, true)
@@ -97,14 +96,23 @@ func exportRecord(cmd *cobra.Command, source, dir string, allowInsecure bool) er
 	return writeIndex(cmd, dir, report)
 }
 
+// copiedCheckpoint returns the checkpoint of the whole copy in a folder, if there is one. A record that is to replace the copy must extend it.
+func copiedCheckpoint(dir string) ([][]byte, error) {
+	copied, err := durable.ReadFile(filepath.Join(dir, record.CheckpointFile), record.MaxCheckpointSize)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	return [][]byte{copied}, err
+}
+
 // exportVerified saves the very record of a report, from any server that the check used. It fails unless the copy verifies.
-func exportVerified(cmd *cobra.Command, verified *audit.Report, dir string) error {
+func exportVerified(cmd *cobra.Command, verified *audit.Report, dir string, extends bool) error {
 	lock, err := durable.LockBare(dir)
 	if err != nil {
 		return err
 	}
 	defer lock.Close()
-	return copyVerified(cmd, verified, dir, false)
+	return copyVerified(cmd, verified, dir, extends)
 }
 
 // copyVerified is exportVerified for a locked folder. extends says that the record is known to extend the copy there.

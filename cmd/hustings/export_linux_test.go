@@ -38,6 +38,8 @@ func TestResultsExportsTheRecordThatItVerifiedPastAReplicaThatLags(t *testing.T)
 	for _, folder := range []string{"new", "early"} {
 		w.run("records", "hustings export "+lagging+" "+folder+" && hustings verify "+folder)
 	}
+	w.run("records", "hustings export ../voting/board-1/data earlier")
+	w.run("records", "hustings results "+lagging+" --follow --manifest plain/manifest --export earlier && hustings verify earlier")
 }
 
 func TestResultsExportsNoOtherElectionThanItVerified(t *testing.T) {

@@ -31,7 +31,7 @@ func newResultsCommand() *cobra.Command {
 		Long: "Make every check of 'hustings verify', and only if all pass, write the result's files.\n" +
 			"The record must be that of the manifest in this folder, or of --election.",
 		Args: cobra.ExactArgs(1),
-		RunE: func(cmd *cobra.Command, args []string) error {
+		RunE: func(cmd *cobra.Command, args []string) (err error) {
 			if copyTo != "" && !strings.Contains(args[0], "://") {
 				return cli.Usagef("--export needs a URL: a folder that verifies is the record already")
 			}
@@ -45,6 +45,14 @@ func newResultsCommand() *cobra.Command {
 				}
 				options.Election = e.ID.String()
 			}
+			var copied [][]byte
+			if copyTo != "" {
+				copied, err = copiedCheckpoint(copyTo)
+				if err != nil {
+					return err
+				}
+			}
+			options.Seen = append(options.Seen, copied...)
 			report, err := runChecker(cmd, args[0], options)
 			if err != nil {
 				return cli.WithHint(err, "nothing was written; to wait for a running election, give a replica's URL with --follow")
@@ -59,7 +67,7 @@ func newResultsCommand() *cobra.Command {
 			if err := writeResults(cmd, out, report); err != nil || copyTo == "" {
 				return err
 			}
-			if err := exportVerified(cmd, report, copyTo); err != nil {
+			if err := exportVerified(cmd, report, copyTo, copied != nil); err != nil {
 				return cli.WithHint(err, "the result is written, but keep the replicas running until an export has succeeded")
 			}
 			return nil

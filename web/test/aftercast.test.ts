@@ -225,7 +225,7 @@ test("the next member's link waits for the cast that its tab has in hand", async
 test("a reservation before the officer's approval blames no server", async (t) => {
   const page = await open(t, cluster.member().link);
   await mark(page);
-  await page.route("**/claim", (route) => answer(route, { code: "too-early" }, 409));
+  await page.route("**/claim*", (route) => answer(route, { code: "too-early" }, 409));
   await reserve(page);
   await shows(page, "tryAgain");
   assert.equal(await page.locator("h1").innerText(), en.earlyTitle);

@@ -67,7 +67,7 @@ test("a visit is five requests on two connections, and at most 115 KB", async (t
 test("a member who is queued is told so, claims nothing, and is served by another group", async () => {
   const context = await device(browser);
   const claims: string[] = [];
-  context.on("request", (request) => request.url().endsWith("/claim") && claims.push(request.url()));
+  context.on("request", (request) => request.url().includes("/claim") && claims.push(request.url()));
   let open = "none";
   await context.route("**/ready?*", (route) =>
     route.request().url().startsWith(open) ? route.continue() : answer(route, { turn: "wait" }),
