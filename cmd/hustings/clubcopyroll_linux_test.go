@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"hustings/internal/testkit/bugtest"
+	"hustings/internal/util/durable"
 )
 
 // The copy cannot know whether the lost machine printed a letter for the old address, or gave the member another paper.
@@ -92,4 +93,40 @@ func (c *plainClub) closeAndMark(rows string) string {
 	c.write("in.csv", "envelope,code_1\n"+rows)
 	c.run("club", "hustings paper numbered 0 --keys keys/registrar --yes")
 	return c.run("club", fmt.Sprintf("hustings paper mark ../in.csv --out ../out.csv --counted %d --keys keys/registrar --yes; cat ../out.csv", strings.Count(rows, "\n")))
+}
+
+// If the comparison took the turn, it could take it from the operator's own import of that list.
+func TestAClubComparesItsListBesideAnImport(t *testing.T) {
+	c := startPlainClub(t, 3, true, "Leave this running")
+	turn, err := durable.LockJob(c.path("club/roll"), "importing-or-publishing")
+	c.check(err)
+	defer turn.Close()
+	c.run("", "echo 4,Late Comer,late@members.example >>members.csv")
+	c.await("the comparison", func() bool { return strings.Contains(c.read("said"), "warning: members.csv") })
+	c.contains(c.read("said"), "differs from the roll")
+}
+
+// Nothing shows the snapshot, after which two late members are added in the other order.
+func TestASnapshotGivesNoLateMemberAnothersCode(t *testing.T) {
+	c := newPlainClub(t, 3, true)
+	c.write("election.toml", c.read("election.toml")+"\n[paper]\nreturn_address = \"1 Quay Street\"\n")
+	c.flags = " --anchor state"
+	c.restart("Leave this running")
+	c.stop()
+	c.run("", "tar cf snapshot club state stick members.csv")
+	enrol := func(ids ...string) {
+		for _, id := range ids {
+			c.write("members.csv", c.read("members.csv")+fmt.Sprintf("%s,Late %[1]s,%[1]s@members.example\n", id))
+			c.restart("Leave this running")
+		}
+	}
+	enrol("ann", "bo")
+	lostCode, lostPaper := c.mail.Messages()[3].Code(), c.returnCodeOf("ann")
+	c.stop()
+	c.run("", "rm -r club state stick; tar xf snapshot")
+	enrol("bo", "ann")
+	c.awaitOpening()
+	c.refused("", c.voting("phone", lostCode, "--claim-only"), "not signed under")
+	rows := fmt.Sprintf("1,%s\n2,%s\n3,%s\n", lostPaper, c.returnCodeOf("bo"), c.returnCodeOf("ann"))
+	c.contains(c.closeAndMark(rows), "1,open", "2,open", "3,set aside: second")
 }

@@ -112,6 +112,7 @@ func TestACopyOnANewMachineDecryptsNoSecondList(t *testing.T) {
 	c := putBackAfterTheResult(t)
 	c.onMachine("new")
 	c.wantNoSecondCount()
+	c.contains(c.run("", "hustings verify stick/*/record"), "2 of 2 votes")
 	c.onMachine("state")
 	c.flags = " --dir final"
 	c.restart("Publish ")
@@ -142,6 +143,45 @@ func TestTheBackupShowsASnapshot(t *testing.T) {
 	c.resume()
 	c.stop()
 	c.run("", "mv locked-away stick")
+	c.restart("Leave this running")
+}
+
+// By the time that the backup is attached, the club's new log is longer than the one that it has lost.
+func TestABackupThatIsAttachedLateShowsASnapshot(t *testing.T) {
+	c := goBackToASnapshot(t, "club state")
+	c.run("", "mv stick locked-away")
+	c.restart("Leave this running")
+	c.vote(2)
+	c.run("club", "hustings roll reissue --yes --keys keys/registrar "+c.mail.Messages()[1].To[len("member"):][:5])
+	c.run("", "mv locked-away stick")
+	c.resume()
+	c.contains(c.read("said"), "the backup shows that the club has gone back")
+}
+
+// The lost ballot is under a key of which the snapshot has never heard.
+func TestAReceiptShowsASnapshotFromBeforeARestore(t *testing.T) {
+	const disk = "club state stick"
+	c := goBackToASnapshot(t, disk)
+	for range 2 {
+		c.restart("Leave this running")
+		again := c.start("", c.voting("voter-1", c.mail.Messages()[1].Code(), "--mark rules=for")+" &")
+		c.resume()
+		c.check(again.wait())
+		c.stop()
+		c.run("", "rm -r "+disk+"; tar xf snapshot")
+	}
+}
+
+func TestAPausedCopyLeavesTheWholeFolderAbleToStart(t *testing.T) {
+	c := startPlainClub(t, 3, true, "Leave this running")
+	c.keepCopy()
+	c.vote(0)
+	c.stop()
+	c.onMachine("spare")
+	c.flags = " --dir copy --accept-risk " + logName.FindStringSubmatch(c.refusal(" --dir copy"))[1]
+	c.restart("The club is paused")
+	c.onMachine("state")
+	c.flags = ""
 	c.restart("Leave this running")
 }
 

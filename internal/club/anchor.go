@@ -253,7 +253,7 @@ func (a *anchor) refresh(commits map[string]int64) (custody, error) {
 		a.Commits = commits
 		err = a.set(held, a.checkpoint)
 	}
-	return custody{State: held, Note: string(a.checkpoint.Note), Risks: a.Risks, Commits: a.Commits}, err
+	return custody{State: held, Note: string(a.checkpoint.Note), Risks: a.Risks, Commits: a.Commits, checkpoint: a.checkpoint}, err
 }
 
 // advance makes a checkpoint durable in the anchor, unless that covers it already.

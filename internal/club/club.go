@@ -142,6 +142,7 @@ type club struct {
 	expectsVisit atomic.Bool
 	introduced   sync.Once
 	described    sync.Once
+	traceUnread  sync.Once
 }
 
 // Run holds the election, and then serves its result until ctx ends.
@@ -177,8 +178,8 @@ func Run(ctx context.Context, config Config) error {
 	err = node.ErrRestart
 	for errors.Is(err, node.ErrRestart) { // A pause has ended, or a replica that has lost its votes begins a new epoch.
 		err = c.serve(ctx, slog.New(slog.NewJSONHandler(log, nil)))
-		if errors.Is(err, errShownLoss) {
-			err = c.admitLoss()
+		if loss, ok := errors.AsType[shownLoss](err); ok {
+			err = c.admitLoss(loss)
 		}
 	}
 	if errors.Is(err, board.ErrLost) || errors.Is(err, ledger.ErrFork) {

@@ -19,7 +19,15 @@ import (
 // If the whole machine goes back to a snapshot, only members' devices may know. One whose ballot is missing hands in its
 // receipt, which the club has itself signed. The club then does all that it would have done for a copy that its operator had named.
 
-var errShownLoss = errors.New("a member's receipt shows that the club has lost ballots")
+// A shownLoss stops the nodes of a club whose log has gone back to at most so many entries.
+type shownLoss struct {
+	by      string
+	entries int64
+}
+
+func (l shownLoss) Error() string {
+	return l.by + " shows that the club has gone back, as to a snapshot of its machine"
+}
 
 func (c *club) serveLostReceipt(w http.ResponseWriter, r *http.Request) error {
 	text, err := io.ReadAll(io.LimitReader(r.Body, record.MaxReceiptSize))
@@ -56,30 +64,31 @@ func (c *club) showsUnknownLoss(ctx context.Context, receipt *record.Receipt) (b
 	if err != nil {
 		return false, err
 	}
-	if isCurrent := keys.CheckBallots([]*election.Ballot{ballot})[0] == nil; !isCurrent {
-		return false, nil
-	}
-	// After the close the keys stay as they are, and all that is left to do is to declare a loss.
+	isCurrent := keys.CheckBallots([]*election.Ballot{ballot})[0] == nil
 	closes, errCloses := board.AllEntries(ctx, election.KindClose)
 	risks, errRisks := c.ledger().Uses()
 	isDeclared := slices.ContainsFunc(risks, func(use election.Risk) bool { return use.Cause == election.RiskCopy })
-	return len(closes) == 0 || !isDeclared, errors.Join(errCloses, errRisks)
+	needsNewKeys := isCurrent && len(closes) == 0
+	return needsNewKeys || !isDeclared, errors.Join(errCloses, errRisks)
 }
 
 // awaitLostReceipt stops the nodes once a loss is shown.
 func (c *club) awaitLostReceipt(ctx context.Context) error {
-	if _, shown := c.lostReceipt.Until(ctx, func(r *record.Receipt) bool { return r != nil }); shown {
-		return errShownLoss
+	if receipt, shown := c.lostReceipt.Until(ctx, func(r *record.Receipt) bool { return r != nil }); shown {
+		return shownLoss{"a member's receipt", receipt.Index}
 	}
 	return nil
 }
 
-// admitLoss is for a club whose nodes have stopped with errShownLoss. It has them start again.
-func (c *club) admitLoss() error {
-	// The log went back to before the ballot. A declaration leaves out a risk that was taken with the whole log.
-	entries := min(c.lostReceipt.Load().Index, c.stake().N-1)
+// admitLoss is for a club whose nodes have stopped. It has them start again.
+func (c *club) admitLoss(loss shownLoss) error {
+	if err := c.checkNoResultElsewhere(); err != nil {
+		return err
+	}
+	// A declaration leaves out a risk that was taken with the whole log.
+	entries := min(loss.entries, c.stake().N-1)
 	c.lostReceipt.Set(nil)
-	c.Say("warning: %v, as when its machine goes back to a snapshot. Ask the members to check their receipts.", errShownLoss)
+	c.Say("warning: %v. Ask the members to check their receipts.", loss)
 	if err := c.noteLoss(tlog.Tree{N: entries}, c.anchor.checkpoint); err != nil {
 		return err
 	}

@@ -108,6 +108,11 @@ func copyFolder(from, to string) error {
 	if err := writeMark(to, left, record.Checkpoint{}); err != nil {
 		return err
 	}
+	return copyFiles(from, to)
+}
+
+// copyFiles makes a durable copy of a folder, without its mark and locks.
+func copyFiles(from, to string) error {
 	return fs.WalkDir(os.DirFS(from), ".", func(name string, entry fs.DirEntry, err error) error {
 		switch {
 		case err != nil || name == markFile || entry.Name() == "lock":

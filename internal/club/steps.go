@@ -215,7 +215,7 @@ func (c *club) declare(ctx context.Context) error {
 	if _, err := hedge.Retry(ctx, func() ([]*record.Receipt, error) { return self.Board.Entries(ctx, 0, 1, election.KindResult) }); err != nil {
 		return err
 	}
-	if err := c.noteResult(); err != nil {
+	if err := noteResultIn(filepath.Dir(c.anchor.path)); err != nil {
 		return err
 	}
 	folder := c.path("record")
@@ -246,6 +246,9 @@ func (c *club) declare(ctx context.Context) error {
 	report.AddRisks(risks)
 	if err := errors.Join(results.WriteIndex(folder, report), c.Declare(report)); err != nil {
 		return err
+	}
+	if err := c.backUpResult(); err != nil {
+		c.Say("warning: the backup takes no copy of the record: %v", err)
 	}
 	c.Say("Publish %s, then delete %s and the backup. Members can see the result at %s/board until you press Ctrl-C.", folder, c.path("keys"), c.Public)
 	return nil

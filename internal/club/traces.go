@@ -3,7 +3,6 @@ package club
 import (
 	"context"
 	"errors"
-	"io/fs"
 	"os"
 	"path/filepath"
 	"reflect"
@@ -12,18 +11,15 @@ import (
 
 	"hustings/internal/party/registrar"
 	"hustings/internal/protocol/election"
-	"hustings/internal/util/durable"
+	"hustings/internal/protocol/record"
+	"hustings/internal/transport/remote"
 	"hustings/internal/util/wait"
 )
 
 // An anchor goes back with a snapshot of its machine, and stays behind when the club leaves that. The backup is on other storage,
 // so a club copies its anchor there whenever it is attached. That copy may lag: it can show that a folder is old, but never that it is the latest.
 
-const (
-	// declaredFile is an empty file beside an anchor or its copy, which says that the election has a result.
-	declaredFile = "declared"
-	traceEvery   = time.Second
-)
+const traceEvery = time.Second
 
 func (c *club) backupFolder() string { return filepath.Join(c.Backup, c.e.Fingerprint()) }
 
@@ -39,7 +35,7 @@ func (c *club) commits() (map[string]int64, error) {
 // leaveTraces keeps the anchor and its copy up to date, until ctx has ended.
 func (c *club) leaveTraces(ctx context.Context) error {
 	var copied custody
-	warned := false
+	var trouble error
 	for last := false; !last; wait.Sleep(ctx, traceEvery) {
 		last = ctx.Err() != nil
 		commits, err := c.commits()
@@ -50,18 +46,49 @@ func (c *club) leaveTraces(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		if reflect.DeepEqual(latest, copied) || !c.hasBackup() {
+		// A paused copy has given nothing out, so the folder that it was to replace may still go on.
+		if c.paused || reflect.DeepEqual(latest, copied) || !c.hasBackup() {
 			continue
+		}
+		if trace := c.traceInBackup(); trace.Note != copied.Note {
+			isLater, unanswered := c.contradicts(ctx, trace, latest)
+			if isLater {
+				return shownLoss{"the backup", trace.checkpoint.N}
+			}
+			if unanswered != nil {
+				continue // The replica does not serve yet.
+			}
 		}
 		err = latest.write(filepath.Join(c.backupFolder(), anchorFile))
 		if err == nil {
 			copied = latest
-		} else if !warned {
+		} else if trouble == nil {
 			c.Say("warning: the backup takes no copy of the anchor, so it cannot show if this machine goes back to a snapshot: %v", err)
 		}
-		warned = err != nil
+		trouble = err
 	}
 	return nil
+}
+
+// contradicts is isAheadOf for a running club, whose log may have outgrown the trace on another branch.
+func (c *club) contradicts(ctx context.Context, trace, own custody) (bool, error) {
+	if trace.Note == "" || trace.Note == own.Note || trace.isOutdatedBy(own) || trace.isAheadOf(own) {
+		return trace.isAheadOf(own), nil
+	}
+	log := remote.NewLog(c.e, c.front.Peers(election.Board))
+	if _, err := log.Latest(ctx); err != nil {
+		return false, err
+	}
+	err := log.Include(ctx, trace.checkpoint)
+	return errors.As(err, new(*record.Fork)), err
+}
+
+// isOutdatedBy reports whether a trace is from before a folder's last move or restore.
+func (c custody) isOutdatedBy(own custody) bool { return !includes(c.Risks, own.Risks) }
+
+// isAheadOf reports whether a trace has noted something that a folder lacks.
+func (c custody) isAheadOf(own custody) bool {
+	return !c.isOutdatedBy(own) && (!includes(own.Risks, c.Risks) || c.checkpoint.N > own.checkpoint.N || isBehind(own.Commits, c.Commits))
 }
 
 // checkTraces refuses a folder that lacks something which the anchor or its copy has noted. It leaves the anchor's checkpoint to the replica.
@@ -74,11 +101,9 @@ func (c *club) checkTraces() error {
 	if isBehind(commits, c.anchor.Commits) {
 		return c.doubt("its registrar's book does not reach the changes, such as envelopes, that " + c.anchor.path + " has noted")
 	}
-	trace := c.traceInBackup()
-	if !includes(trace.Risks, risks) {
-		return nil // It is from before this folder's last move or restore.
-	}
-	if !includes(risks, trace.Risks) || trace.checkpoint.N > max(c.anchor.checkpoint.N, c.stake().N) || isBehind(commits, trace.Commits) {
+	own := custody{Risks: risks, Commits: commits}
+	own.checkpoint.N = max(c.anchor.checkpoint.N, c.stake().N)
+	if c.traceInBackup().isAheadOf(own) {
 		return c.doubt("the backup in " + c.Backup + " shows that the election has gone on since")
 	}
 	return nil
@@ -91,7 +116,7 @@ func (c *club) traceInBackup() custody {
 	}
 	trace, err := readCustody(filepath.Join(c.backupFolder(), anchorFile), c.e)
 	if err != nil {
-		c.Say("warning: the backup cannot show whether this folder is an old one: %v", err)
+		c.traceUnread.Do(func() { c.Say("warning: the backup cannot show whether this folder is an old one: %v", err) })
 	}
 	return trace
 }
@@ -108,32 +133,4 @@ func isBehind(commits, noted map[string]int64) bool {
 
 func includes(all, some []election.Risk) bool {
 	return !slices.ContainsFunc(some, func(use election.Risk) bool { return !slices.Contains(all, use) })
-}
-
-func (c *club) noteResult() error {
-	if c.hasBackup() {
-		if err := durable.WriteFile(filepath.Join(c.backupFolder(), declaredFile), nil, 0o600); err != nil {
-			c.Say("warning: the backup takes no note of the result: %v", err)
-		}
-	}
-	return durable.WriteFile(filepath.Join(filepath.Dir(c.anchor.path), declaredFile), nil, 0o600)
-}
-
-// checkNoResult keeps a copy from decrypting a second list of ballots.
-func (c *club) checkNoResult() error {
-	places := []string{filepath.Dir(c.anchor.path)}
-	if c.hasBackup() {
-		places = append(places, c.backupFolder())
-	}
-	for _, place := range places {
-		_, err := os.Stat(filepath.Join(place, declaredFile))
-		if err == nil {
-			return errors.New("this election already has a result, and a second one would show how the ballots that this copy lacks were marked: " +
-				"go by the first record, or hold a new election if that is lost")
-		}
-		if !errors.Is(err, fs.ErrNotExist) {
-			return err
-		}
-	}
-	return nil
 }

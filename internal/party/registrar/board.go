@@ -276,7 +276,7 @@ var ErrTooLate = errors.New("a code would come too late")
 
 // code returns a version of the code of the member in a slot.
 func (b *Book) code(slot int, row members.Row, version int) election.Code {
-	code := b.codes.salted(b.salt(slot, version)).Code(slot, version)
+	code := b.codes.salted(b.votingSalt(slot, version, b.view().drawAt(slot))).Code(slot, version)
 	code.Class = b.classOf(row)
 	return code
 }

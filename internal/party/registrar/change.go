@@ -82,7 +82,7 @@ func (b *Book) publishAfter(ctx context.Context, earlier ...*record.Receipt) err
 			return err
 		}
 	}
-	receipt, err := publish(ctx, b.id, first, size-first, func(slot int) int { return int(classes[slot]) }, draw, b.salt(first, 0))
+	receipt, err := publish(ctx, b.id, first, size-first, func(slot int) int { return int(classes[slot]) }, draw, b.votingSalt(first, 0, draw))
 	// An interrupted run may have landed fewer slots since the board was read.
 	if taken, raced := errors.AsType[*boardapi.TakenError](err); raced {
 		return b.publishAfter(ctx, taken.Earlier)

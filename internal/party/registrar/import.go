@@ -97,11 +97,14 @@ func (b *Book) Import(ctx context.Context, list *members.List, o ImportOptions) 
 	if err := CheckLimit(list.Len(), &b.id.Election.Manifest); err != nil {
 		return nil, err
 	}
-	turn, err := b.takeTurn(changingSlots)
-	if err != nil {
-		return nil, err
+	if !o.DryRun { // A club makes one whenever its list is saved, which is just when its operator imports that.
+		turn, err := b.takeTurn(changingSlots)
+		if err != nil {
+			return nil, err
+		}
+		defer turn.Close()
 	}
-	defer turn.Close()
+	var err error
 	var file *slotIndex
 	if o.Slots != nil {
 		file, err = b.readSlotFile(o.Slots)

@@ -14,16 +14,6 @@ import (
 // the oldest code that its member can have had since the copy. The copy cannot know which cancellations came before
 // the paper, so it counts only if the operator has repeated none.
 
-// isLate reports whether a club added a slot after its first list.
-func (b *Book) isLate(slot int) bool {
-	for published := range b.view().Draws {
-		if published <= slot {
-			return b.id.Election.Has(election.KindRestore)
-		}
-	}
-	return false
-}
-
 // label covers all of a member's details, so that a paper which went to a wrong name or address is nobody's.
 func (b *Book) label(row members.Row) paper.Label { return paper.NewLabel(b.id, string(row)) }
 
@@ -53,16 +43,11 @@ func (b *Book) presentCodes(typed []string) ([]string, error) {
 		if mistake != nil {
 			continue // The check of the envelope gives the error.
 		}
-		lostAt, isLost := b.restoreThatLost(code)
-		if !isLost {
-			continue
-		}
-		slot, err := b.presentSlot(code, lostAt)
+		slot, version, err := b.presentPlace(code)
 		if err != nil {
 			return nil, err
 		}
 		if slot != noSlot {
-			version := lostAt.Versions[slot]
 			typed[i] = paper.NewSaltedCode(b.id, slot, version, code.Class, b.salt(slot, version)).Format(b.id.Election)
 		}
 	}
@@ -81,24 +66,53 @@ func (b *Book) restoreThatLost(code paper.Code) (restore, bool) {
 	return restore{}, false
 }
 
-// presentSlot returns the first slot that a lost code's member has had since a restore, or noSlot.
-func (b *Book) presentSlot(code paper.Code, since restore) (int, error) {
-	if code.Slot < since.Slots {
-		return code.Slot, nil
+// presentPlace returns the slot and version that a code is taken for. The slot is noSlot if it is to stay as it is.
+func (b *Book) presentPlace(code paper.Code) (slot, version int, err error) {
+	lostAt, isLost := b.restoreThatLost(code)
+	if isLost && code.Slot < lostAt.Slots && !b.isLate(code.Slot) {
+		return code.Slot, lostAt.Versions[code.Slot], nil
 	}
-	first := noSlot
+	// A snapshot that nobody has noticed gives late slots out again under the same salt.
+	if mayBeRedealt := b.isLate(code.Slot) && code.IsFrom(b.id, b.salt(code.Slot, code.Version)); !isLost && !mayBeRedealt {
+		return noSlot, 0, nil
+	}
+	slots, err := b.lateSlotsWith(code.Label())
+	if err != nil {
+		return noSlot, 0, err
+	}
+	isKnown := !isLost || code.Slot < lostAt.Slots
+	isOthers := len(slots) > 0 && !slices.Contains(slots, code.Slot)
+	switch {
+	case isKnown && isOthers:
+		return slots[0], 0, nil
+	case !isLost:
+		return noSlot, 0, nil
+	case isKnown:
+		return code.Slot, lostAt.Versions[code.Slot], nil
+	}
+	for _, slot := range slots {
+		if slot >= lostAt.Slots {
+			return slot, 0, nil
+		}
+	}
+	return noSlot, 0, nil
+}
+
+// lateSlotsWith returns, in order, the late slots of the member with a label.
+func (b *Book) lateSlotsWith(label paper.Label) (slots []int, err error) {
 	consider := func(e store.Entry) {
-		if e.Slot >= since.Slots && (first == noSlot || e.Slot < first) && b.label(e.Row) == code.Label() {
-			first = e.Slot
+		if b.isLate(e.Slot) && b.label(e.Row) == label {
+			slots = append(slots, e.Slot)
 		}
 	}
 	superseded, err := b.db.Superseded()
 	if err != nil {
-		return noSlot, err
+		return nil, err
 	}
 	for _, e := range superseded {
 		consider(e)
 	}
 	err = b.db.Members(consider)
-	return first, err
+	slices.Sort(slots)
+	return slots, err
 }

@@ -4,11 +4,13 @@ import (
 	"context"
 	"crypto/rand"
 	"crypto/sha256"
+	"crypto/subtle"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
 	"maps"
+	"math"
 	"path/filepath"
 	"slices"
 
@@ -58,6 +60,41 @@ func (b *Book) salt(slot, version int) election.Salt {
 		}
 	}
 	return election.Salt{}
+}
+
+// isLate reports whether a club of version 6 adds a slot after its first list.
+func (b *Book) isLate(slot int) bool {
+	if !b.id.Election.Has(election.KindRestore) {
+		return false
+	}
+	for published := range b.view().Draws {
+		if published <= slot {
+			return true
+		}
+	}
+	return false
+}
+
+// drawAt returns the draw with which a slot was published.
+func (v *boardView) drawAt(slot int) (draw election.Draw) {
+	end := math.MaxInt
+	for published, name := range v.Draws {
+		if slot < published && published < end {
+			end = published
+			draw = name
+		}
+	}
+	return draw
+}
+
+// votingSalt is salt for a voting code. A late one also depends on its draw, since a club
+// can go back to a snapshot unawares, and so deal the slot again with no restore entry.
+func (b *Book) votingSalt(slot, version int, draw election.Draw) election.Salt {
+	salt := b.salt(slot, version)
+	if b.isLate(slot) {
+		subtle.XORBytes(salt[:], salt[:], draw[:])
+	}
+	return salt
 }
 
 // salted returns the codes that have a salt.
