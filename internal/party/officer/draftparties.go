@@ -54,6 +54,11 @@ func (d *Draft) WithParties(cards []Card) (election.Manifest, *addressbook.Netwo
 	m, network, err := d.arrange(cards)
 	if !isClub(&m) {
 		err = errors.Join(err, d.checkExampleGroups(), d.checkInvited(cards), d.checkParties(&m))
+		for p := range m.Parties() {
+			if shared := network.CheckUnshared(p); shared != nil {
+				err = errors.Join(err, d.errorAt("cards", shared))
+			}
+		}
 	}
 	return m, network, err
 }
@@ -74,7 +79,7 @@ func (d *Draft) arrange(cards []Card) (election.Manifest, *addressbook.Network, 
 		if c.Role == election.Intake {
 			m.IntakeAddresses = append(m.IntakeAddresses, c.Address.Public)
 		}
-		// A replica and an issuer may share a URL, since their paths differ.
+		// A club's roles share a URL.
 		for _, held := range [][2]string{{"key", string(c.SigningKey[:])}, {"peer address", c.Address.Peer}, {string(c.Role) + " URL", c.Address.Public}} {
 			if other, taken := holders[held[0]+held[1]]; taken && held[1] != "" && c.SigningKey != (election.PublicKey{}) {
 				errs = append(errs, d.errorAt("cards", fmt.Errorf("%s (%s) has the same %s as %s: remove a card, or ask for a new one", p, c.Name, held[0], other)))

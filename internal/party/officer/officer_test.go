@@ -178,6 +178,7 @@ func TestSeal(t *testing.T) {
 		"no card for the roles [officer registrar": cards[:3],
 		"has the same key as board:1":              append(cards[:1:1], cards...),
 		"are both at cast.example":                 append(cards[:len(cards):len(cards)], NewCard(partykey.Generate("South"), election.Issuer, addressbook.Address{Public: "https://cast.example:8443"})),
+		"has the same URL as board:1":              append(cards[:len(cards):len(cards)], NewCard(partykey.Generate("South"), election.Issuer, addressbook.Address{Public: cards[0].Address.Public})),
 		"2 officers' cards":                        append(cardsFor(election.Officer), cards...),
 	} {
 		if _, _, err := draft.Seal(bad, election.Hash{}, today); !strings.Contains(fmt.Sprint(err), want) {

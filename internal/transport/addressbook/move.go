@@ -47,7 +47,23 @@ func (n *Network) TakeOver(e *election.Election, p election.Party, key ed25519.P
 	to = to.or(from).Signed(p.Role, key)
 	to.Moved = max(now.UnixMilli(), from.Moved+1)
 	to.MoveSignature = hex.EncodeToString(ed25519.Sign(key, to.moveMessage(e, p)))
-	return n.with(p, to), cmp.Or(to.checkMove(e, p, from), n.checkScope(p, to))
+	moved := n.with(p, to)
+	err := cmp.Or(to.checkMove(e, p, from), n.checkScope(p, to))
+	if err == nil && to.Public != from.Public && !e.IsClub() {
+		err = moved.CheckUnshared(p)
+	}
+	return moved, err
+}
+
+// CheckUnshared refuses a party's public URL if a node of another role has it too. Some of their paths are the same,
+// so a replica that asked an issuer for its checkpoint might reach a replica, and wait for ever.
+func (n *Network) CheckUnshared(p election.Party) error {
+	for other, a := range n.Nodes {
+		if a.Public != "" && a.Public == n.Nodes[p].Public && other.Role != p.Role {
+			return fmt.Errorf("%s has the same URL as %s: give each its own host name, port or path", p, other)
+		}
+	}
+	return nil
 }
 
 func (n *Network) with(p election.Party, a Address) *Network {

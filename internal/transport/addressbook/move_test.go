@@ -15,9 +15,9 @@ func moving(t testing.TB) (p *electiontest.Poll, issuer election.Party, first, m
 	p = electiontest.New(t, electiontest.Config{})
 	issuer = election.Party{Role: election.Issuer, Index: 1}
 	first = &addressbook.Network{Version: addressbook.NetworkVersion, Nodes: map[election.Party]addressbook.Address{}}
-	for _, role := range []election.Role{election.Board, election.Issuer} {
+	for role, url := range map[election.Role]string{election.Board: "https://board.example", election.Issuer: "https://old.example"} {
 		for i := range p.Cards(role) {
-			first.Nodes[election.Party{Role: role, Index: i}] = addressbook.Address{Public: "https://old.example"}.Signed(role, p.Key(role, i).Signing())
+			first.Nodes[election.Party{Role: role, Index: i}] = addressbook.Address{Public: url}.Signed(role, p.Key(role, i).Signing())
 		}
 	}
 	first.Nodes[election.Party{Role: election.Intake}] = addressbook.Address{Public: p.IntakeAddresses[0]}.Signed(election.Intake, p.Key(election.Intake, 0).Signing())
@@ -168,5 +168,13 @@ func TestOnlyAPeersNewNameIsDoubted(t *testing.T) {
 		if book.Nodes[replica].PeerRenamed != step.PeerRenamed || sent.Nodes[replica].PeerRenamed {
 			t.Errorf("after a move to %q, the book has %+v", step.Peer, book.Nodes[replica])
 		}
+	}
+}
+
+func TestAReplicaCannotMoveToAnIssuersURL(t *testing.T) {
+	p, issuer, _, moved := moving(t)
+	to := addressbook.Address{Public: moved.Nodes[issuer].Public}
+	if _, err := moved.Move(p.Election, election.Party{Role: election.Board}, p.Key(election.Board, 0).Signing(), to, time.Now()); err == nil {
+		t.Error("it has moved there")
 	}
 }
