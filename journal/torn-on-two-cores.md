@@ -10,4 +10,4 @@ Both cores stayed full for 100 s, at mostly 40 to 65 voters a second, while 40 a
 
 **Fix.** None. No recovery was found to be slow, and the scenario is unchanged.
 
-That run also broke D10: 26 devices that began before the officer's stop were refused, and ten of those had waited for over 100 s. Voters who skip the waiting room were served meanwhile.
+That run also broke D10: 26 devices that began before the officer's stop were refused, and ten of those had waited for over 100 s. I guessed that the waiting room starved them, which was wrong. The judge's devices begin again whenever the manifest and keys take over 5 s, and these sent their first claim only after the last call.

@@ -96,6 +96,9 @@ func replicaFlags(cmd *cobra.Command) func(urls []string) (boardView, error) {
 			} else if !errors.Is(err, fs.ErrNotExist) {
 				return v, err
 			}
+			if id, err := v.files.Load(""); err == nil { // A folder that has no party's key belongs to no group.
+				guard = id.Guard()
+			}
 		}
 		v.replicas = remote.Servers(node.OperatorClient(guard), urls...)
 		return v, nil

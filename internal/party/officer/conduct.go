@@ -135,7 +135,7 @@ func Unhealthy(ctx context.Context, id *node.Identity) []error {
 	}
 	_, errs := parallel.Map(nodes, func(p election.Party) (answer []byte, err error) {
 		address := id.Addresses().Nodes[p]
-		transport := &http.Transport{Proxy: http.ProxyFromEnvironment, DialContext: id.Addresses().Guard().DialContext, DisableKeepAlives: true}
+		transport := &http.Transport{Proxy: http.ProxyFromEnvironment, DialContext: id.Guard().DialContext, DisableKeepAlives: true}
 		client := &http.Client{Transport: transport, CheckRedirect: remote.NoRedirect}
 		if answer, err = remote.Call(ctx, client, address.Public+"/healthz", nil, maxAnswer, patience); err != nil {
 			err = fmt.Errorf("voters may not reach %s: %w", p, err)

@@ -45,4 +45,11 @@ func TestANewNameThatLeadsToThisMachineIsNotDialled(t *testing.T) {
 	if err := n.AskHealth(t.Context(), mover); !errors.Is(err, remote.ErrTooLocal) {
 		t.Errorf("asking its public URL gave %v", err)
 	}
+	for self, refused := range map[election.Party]bool{n.Self: true, mover: false} {
+		command := &Identity{Election: n.Election, Network: n.Network, Self: self}
+		_, err := remote.Call(t.Context(), command.Guard().Direct(), "http://"+name, nil, 100, time.Minute)
+		if errors.Is(err, remote.ErrTooLocal) != refused {
+			t.Errorf("a command of %s gave %v", self, err)
+		}
+	}
 }

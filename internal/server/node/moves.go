@@ -180,10 +180,9 @@ func bookProof(e *election.Election, key *partykey.Key) []byte {
 
 // LearnMoves is SwapMoves by way of the replicas' public URLs, for a party whose machine may reach no peer address.
 func (id *Identity) LearnMoves(ctx context.Context) error {
-	book := id.Addresses()
-	client := OperatorClient(book.Guard())
+	client := OperatorClient(id.Guard())
 	defer client.CloseIdleConnections()
-	return id.hearFrom(ctx, remote.Servers(client, book.URLs(id.Election, election.Board)...), bookPath, bookProof(id.Election, id.Key))
+	return id.hearFrom(ctx, remote.Servers(client, id.Addresses().URLs(id.Election, election.Board)...), bookPath, bookProof(id.Election, id.Key))
 }
 
 // serveBook gives the whole address book to a party that has only its key and a replica's public URL.

@@ -28,6 +28,18 @@ func (id *Identity) peerDialer(to election.Party) (*net.Dialer, string) {
 	return remote.NewDialerAmong(peers), listed.Peer
 }
 
+// Guard is PublicDialer for a client that asks many parties.
+func (id *Identity) Guard() remote.Guard {
+	book := id.Addresses()
+	guard := book.Guard()
+	for p, a := range book.Nodes {
+		if a.Public != "" && id.inOwnGroup(p) {
+			guard.Approved = append(guard.Approved, a.Public)
+		}
+	}
+	return guard
+}
+
 // inOwnGroup reports whether the same group runs a party. Its own names often lead into its own network.
 func (id *Identity) inOwnGroup(p election.Party) bool {
 	own, _ := id.Election.Card(id.Self)
