@@ -12,7 +12,9 @@ On the real programs, a board that had lost nothing then went on. One that had l
 
 **`--new-epoch`** was tried on the real programs too. With a lost claim, the replicas did not go on. With a lost batch under no checkpoint they did, a reserved ballot counted, and no code worked twice.
 
-**Tests.** `TestABoardThatGivesUpAClaimTakesNoBallot` and `TestMembersWaitForTheIssuersWhoeverAcceptsTheRisk`.
+A tester of this fix, a model, found that a copy from between the approval and the opening needed no flag, since such a board waits for no issuer. It now holds members back in the same way.
+
+**Tests.** `TestABoardThatGivesUpAClaimTakesNoBallot`, `TestAnApprovedBoardWaitsForTheIssuers` and `TestMembersWaitForTheIssuersWhoeverAcceptsTheRisk`.
 
 ## What is open
 

@@ -156,13 +156,14 @@ type replica struct {
 	known      wait.Value[[]record.Checkpoint] // those that it has been shown from outside the agreement
 	checkpoint wait.Value[*record.Checkpoint]  // nil until the replica has joined
 
-	lastWritten int64 // the size of the log's last commit before this start, even if its entries are cut short
-	replayed    atomic.Bool
-	risksLogged atomic.Bool
-	surveyed    [election.MaxParties]atomic.Bool // by issuer
-	vouched     atomic.Bool                      // the log extends the heads of enough issuers
-	fetched     atomic.Int64                     // ranges that other replicas have supplied
-	submitting  atomic.Int64                     // bytes of the submissions in progress
+	lastWritten  int64 // the size of the log's last commit before this start, even if its entries are cut short
+	replayed     atomic.Bool
+	risksLogged  atomic.Bool
+	surveyed     [election.MaxParties]atomic.Bool // by issuer
+	skipsIssuers atomic.Bool                      // it may join before they have answered
+	vouched      atomic.Bool                      // the log extends the heads of enough issuers
+	fetched      atomic.Int64                     // ranges that other replicas have supplied
+	submitting   atomic.Int64                     // bytes of the submissions in progress
 
 	tasks   sync.WaitGroup
 	failure wait.Value[error]

@@ -40,6 +40,8 @@ func (r *replica) heed(note []byte) error {
 
 // recall heeds the checkpoints that must be known before the member runs.
 func (r *replica) recall(ctx context.Context) error {
+	// The agreement waits for the issuers only once the poll is open, but members can claim from the approval on.
+	r.skipsIssuers.Store(r.options.AcceptRisk || r.state.Summary().Phase == election.Approved)
 	saved, err := durable.ReadFile(r.path(record.CheckpointFile), record.MaxCheckpointSize)
 	if err == nil {
 		err = r.heed(saved)
@@ -100,7 +102,7 @@ func (r *replica) surveyIssuers(ctx context.Context) error {
 
 // mayLackClaims reports whether the replica has gone on without the issuers, who may have signed for claims that its log lacks.
 func (r *replica) mayLackClaims() bool {
-	return r.options.AcceptRisk && !r.vouched.Load() && r.state.Summary().Phase < election.Mixing
+	return r.skipsIssuers.Load() && !r.vouched.Load() && r.state.Summary().Phase < election.Mixing
 }
 
 // silentIssuers lists those that the survey has not heard.

@@ -6,6 +6,7 @@ import (
 	"net/http/httptest"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"hustings/internal/party/board/ledger"
 	"hustings/internal/protocol/election"
@@ -74,4 +75,22 @@ func TestMembersWaitForTheIssuersWhoeverAcceptsTheRisk(t *testing.T) {
 	c.wantNoAnswer(v[1].claim, c.all()...)
 	show(&saved[1].Checkpoint)
 	c.audit(append(saved, c.vote(v[1:], 0)()...)...)
+}
+
+// Members can claim from the approval on, so a copy from before the opening may lack a claim too.
+func TestAnApprovedBoardWaitsForTheIssuers(t *testing.T) {
+	t.Parallel()
+	later := func(m *election.Manifest) { m.Opens, m.Closes = time.Now().Unix()+3600, time.Now().Unix()+36000 }
+	c := newCluster(t, electiontest.Config{Replicas: 1, Mixers: 1, Issuers: 1, Edit: later}, Options{})
+	c.Open()
+	c.publish(0)
+	v, head := c.newVoters(1), c.at(0).checkpoint.Load()
+	c.stop(0)
+	show := c.silenceIssuers()
+	c.replicas[0].skew.Store(int64(2 * time.Hour))
+	c.start(0)
+	c.awaitPhase(election.Voting, 0)
+	c.wantNoAnswer(v[0].ballot, 0)
+	show(head)
+	c.audit(c.vote(v, 0)()...)
 }
