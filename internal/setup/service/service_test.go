@@ -165,8 +165,8 @@ func TestAFolderWhoseOnlyNodeHasMovedSaysSo(t *testing.T) {
 	m := newMachine(t, func(*join.Steps) {})
 	c := clustertest.New(t, electiontest.Config{Suite: election.Production})
 	m.check(errors.Join(os.RemoveAll("keys"), c.Key(election.Board, 0).Save("keys")))
-	m.check(errors.Join(os.WriteFile(setup.Files.Manifest, c.Election.Bytes, 0o600), os.WriteFile(setup.Files.Network, c.Network.Bytes(), 0o600)))
-	m.check(os.WriteFile("keys/"+c.Election.ID.String()+".superseded", []byte(`{"version":1,"moved":1}`), 0o600))
+	m.check(errors.Join(os.WriteFile(setup.Files.Manifest, c.Bytes, 0o600), os.WriteFile(setup.Files.Network, c.Network.Bytes(), 0o600)))
+	m.check(os.WriteFile("keys/"+c.ID.String()+".superseded", []byte(`{"version":1,"moved":1}`), 0o600))
 	if err := m.install(); !errors.Is(err, ErrNoNode) || !strings.Contains(err.Error(), "has moved") {
 		t.Errorf("got %v", err)
 	}
