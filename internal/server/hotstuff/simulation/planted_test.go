@@ -28,7 +28,7 @@ var bugs = []struct {
 	{name: "vote before the sync", file: "node.go", right: "	n.saveBatches(s)\n", wrong: "	n.saveBatches(s)\n	n.publish(s.Memory)\n", mix: 0},
 	{name: "batches are not synced", file: "pool.go", right: "n.unsaved = append(n.unsaved, s)", wrong: "_ = s", mix: 3},
 	{name: "no rejoin", file: "rejoin.go", right: "	case !n.hearing():\n", wrong: "", mix: 2},
-	{name: "a hearing of any three", file: "rejoin.go", right: "n.Hears(t, joined) && (joined > n.Replicas-n.Signers || n.vouched(t))", wrong: "t.Replicas >= n.Signers", scenario: "PowerCut"},
+	{name: "a hearing of any three", file: "rejoin.go", right: "n.Hears(t, joined) && (sure > n.Replicas-n.Signers || n.vouched(t))", wrong: "t.Replicas >= n.Signers", scenario: "PowerCut"},
 	{name: "serve before catching up", file: "rejoin.go", right: "n.needed > 0 && n.covered.reach() >= n.needed && n.whole()", wrong: "n.covered != nil", mix: 2},
 	{name: "a base with any count", file: "vote.go", right: "!slices.Contains(n.rows, b.Base)", wrong: "!slices.Contains(n.rows, b.Base) && !n.holds(b.Base.Tree)", mix: 4},
 	{name: "a block drops its parent's batches", file: "block.go", right: "	case parent.View == 0:", wrong: "	case b.End() < parent.End():\n		return true\n	case parent.View == 0:", mix: 4},
@@ -43,7 +43,7 @@ var bugs = []struct {
 	{name: "timers do not grow", file: "pace.go", right: "n.lag = min(", wrong: "n.lag = min(0, ", scenario: "Waits/slow_disks"},
 	{name: "mixers are always needed", file: "tell.go", right: "s.Urgent = n.now < n.urgentUntil", wrong: "s.Urgent = true", scenario: "ThinStatuses"},
 	{name: "mixers are needed only for the silent", file: "pace.go", right: "(stalled ||", wrong: "(stalled && false ||", scenario: "Waits/four_vote"},
-	{name: "no issuers beside two joined replicas", file: "rejoin.go", right: "(joined > n.Replicas-n.Signers ||", wrong: "(joined >= 2 ||", scenario: "IssuersGuard"},
+	{name: "no issuers beside two joined replicas", file: "rejoin.go", right: "(sure > n.Replicas-n.Signers ||", wrong: "(joined >= 2 ||", scenario: "IssuersGuard"},
 	{name: "a lone replica begins no epoch", file: "epoch.go", right: "n.Replicas == 1 &&", wrong: "false &&", scenario: "LostBatches"},
 }
 
