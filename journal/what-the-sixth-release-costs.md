@@ -14,3 +14,18 @@ Release 5.0.0 (b317e9f4) and 32efc9a0 ran in turn, three times each, on one virt
 Processor time shows no cost, in the poll or in the mix.
 
 The waits settle nothing. The new code's are worse in two pairs of three. But other tenants took more and more of the host, and the waits of both rise with the last column. They need measuring again on a quiet machine.
+
+## Again, with the mixers' own checks
+
+The same rehearsal ran with 3ee15114, in which each mixer checks its shares and proofs before they leave. The host was quieter.
+
+| run | code | median wait, ms | p99, ms | nodes' processor time in the poll, s | and after the close, s | close to verified, s | waiting for the host's cores, s |
+| --- | --- | --: | --: | --: | --: | --: | --: |
+| 1 | 5.0.0 | 238 | 415 | 567 | 168 | 6.4 | 159 |
+| 2 | new | 257 | 553 | 550 | 176 | 6.6 | 176 |
+| 3 | 5.0.0 | 251 | 455 | 548 | 167 | 6.6 | 180 |
+| 4 | new | 306 | 656 | 547 | 176 | 7.2 | 253 |
+| 5 | 5.0.0 | 330 | 553 | 534 | 160 | 6.4 | 239 |
+| 6 | new | 271 | 597 | 546 | 177 | 7.2 | 208 |
+
+By the medians, the mix takes 5% more processor time, and the result 12% longer. The p99 of a voter's wait is worse in all three pairs, by 8% to 44%. The poll's processor time is the same.

@@ -132,7 +132,9 @@ test("a household's page that was closed gives no check code to whoever opens it
   // A browser saves this with its session from time to time, and with a closed tab.
   const saved = await page.evaluate(() => Object.entries<string>(sessionStorage));
   const again = await page.context().newPage();
-  await again.addInitScript((saved) => saved.forEach((note) => sessionStorage.setItem(...note)), saved);
+  await again.addInitScript((saved) => {
+    if (window === top) for (const note of saved) sessionStorage.setItem(...note);
+  }, saved);
   const url = page.url();
   await page.close();
   await again.goto(url);
