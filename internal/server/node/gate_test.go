@@ -14,6 +14,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"hustings/internal/testkit/bugtest"
 	"hustings/internal/util/parallel"
 )
 
@@ -165,6 +166,23 @@ func TestASlowCrowdIsAcceptedAtTheRolesRate(t *testing.T) {
 		rate = perSecond()
 		if rate < 990 || kernel.backlog != longBacklog || l.gate.health() != nil {
 			t.Errorf("once all are wanted, it accepts %d a second with a backlog of %d, and the gate says: %v", rate, kernel.backlog, l.gate.health())
+		}
+	})
+}
+
+// A thousand newcomers a second come to a front that can serve a hundred.
+func TestEveryNewcomerInABacklogGetsAnAnswer(t *testing.T) {
+	bugtest.Expect(t, "journal/no-word-outside-the-gate.md", "were left with no answer")
+	synctest.Test(t, func(t *testing.T) {
+		g := &gate{wanted: func() float64 { return 100 }}
+		l := &gatedListener{Listener: &steadyListener{backlog: shortBacklog}, gate: g, backlog: shortBacklog, fullUntil: time.Now()}
+		l.countAfresh()
+		left := 10_000
+		for began := time.Now(); time.Since(began) < 11*time.Second; left-- {
+			must(l.Accept())
+		}
+		if left > 0 {
+			t.Errorf("%d newcomers were left with no answer", left)
 		}
 	})
 }
