@@ -26,6 +26,7 @@ type arrival[E election.Entry] struct {
 func (h *Handler[E]) join(ctx context.Context, a arrival[E]) (j *job, mine bool) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
+	came := time.Now()
 	if earlier, back := h.absent[a.id]; back && earlier.since.Before(a.since) {
 		a.since = earlier.since
 	}
@@ -39,6 +40,9 @@ func (h *Handler[E]) join(ctx context.Context, a arrival[E]) (j *job, mine bool)
 	}
 	defer h.callNext()
 	delete(h.absent, a.id)
+	if !h.crowded() { // Anyone can state a wait, and must not hold the poll open by that alone.
+		a.since = came
+	}
 	if waited := time.Since(a.since); waited > hedge.RoundTime { // Others who have waited as long may be just behind.
 		h.returning.Note(waited, hedge.RoundTime)
 	}
@@ -84,6 +88,9 @@ func (h *Handler[E]) awaitPlace(ctx context.Context, since time.Time) bool {
 // held counts the entries that are worked on or wait for that.
 func (h *Handler[E]) held() int { return len(h.running) + h.called + h.line.Len() }
 
+// crowded reports whether entries stand in line, or are being turned away.
+func (h *Handler[E]) crowded() bool { return h.line.Len() > 0 || time.Since(h.refused) < recoveryTime }
+
 func (h *Handler[E]) hasPlace() bool {
 	return !h.behind() || len(h.running)+h.called < h.places()
 }
@@ -91,7 +98,7 @@ func (h *Handler[E]) hasPlace() bool {
 // places returns how many entries a node that is behind works on. While claims stand in line or are turned away, it takes only as many as
 // its room would call. More would take so long that devices sent them twice, and would crowd out the ballots.
 func (h *Handler[E]) places() int {
-	if h.kind == election.KindClaim && (h.line.Len() > 0 || time.Since(h.refused) < recoveryTime) {
+	if h.kind == election.KindClaim && h.crowded() {
 		return spareWindow + int(h.pace.now()*fillTime.Seconds())
 	}
 	return h.pace.within(hedge.AnswerTime)

@@ -109,3 +109,22 @@ func TestThePollWaitsForAnAbsenteeUntilTheyAreServedElsewhere(t *testing.T) {
 		}
 	})
 }
+
+// Otherwise anyone could hold an idle poll open.
+func TestAStatedWaitCountsOnlyInACrowd(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d := newHandler(t, func(context.Context) error {
+			time.Sleep(3 * time.Second)
+			return &election.Refusal{Reason: election.Forged}
+		})
+		var wg sync.WaitGroup
+		defer wg.Wait()
+		for second := range 10 {
+			wg.Go(func() { d.sendAfter(t.Context(), second%4, time.Hour) })
+			time.Sleep(time.Second)
+			if waited := d.Crowd().WaitedMS; waited > 3000 {
+				t.Fatalf("a node with no line says that a member has waited for %d ms", waited)
+			}
+		}
+	})
+}
