@@ -10,6 +10,6 @@ A tester of the registrar's fixes, a model, found this.
 
 **What stays.** The first registrar's `join` with an unchanged list ends on the others' earlier answer, and now says so. To demand a fresh one would make every repeated `join` wait for all of them. Another registrar who then comes with a different list waits, with nothing stored.
 
-**Cost.** Such a list takes the first registrar up to three more passes over its roll.
+**Cost.** Such a list takes the first registrar up to three more passes over its roll. If a member whom it strikes or readdresses claims meanwhile, the first registrar must run `join` again. A tester also saw the others compare with an outdated file, after an abandoned proposal or a correction during one.
 
 **Test.** `TestARefusedListLeavesNothingBehind`, `TestTheFirstRegistrarsListWaitsForTheOthers` and `TestNoRegistrarStoresAListThatAThirdRefuses`.

@@ -331,8 +331,7 @@ func (c *comparison) supersede(p pair, row members.Row, history []store.Event) {
 // strikePaper returns the event for a member's new slot, if a return code of their old one may have gone out.
 func (c *comparison) strikePaper(old store.Entry, history []store.Event) []store.Event {
 	m := c.view.member(old, sumUp(history))
-	hasGone := slices.ContainsFunc(c.book.dispatches(old.Row, history, c.gaps), func(d dispatch) bool { return d.hasReturnCode })
-	if !c.book.id.Election.TakesPaper() || !hasGone && !m.sent.notice.isDue() && old.Slot >= c.gaps.forgotten {
+	if !c.book.id.Election.TakesPaper() || !c.book.mayHaveSentPaper(old, history, c.gaps) && !m.sent.notice.isDue() {
 		return nil
 	}
 	var envelopes []string
@@ -392,7 +391,9 @@ func (c *comparison) leave(e store.Entry, isListed bool) error {
 		}
 	case owed:
 	case c.view.isStriking(e.Slot, sumUp(history)):
-		c.owe(e.Slot, 0)
+		if !c.view.isEnding() { // No amendment can follow then.
+			c.owe(e.Slot, 0)
+		}
 	default:
 		c.strike(e.Slot)
 		c.countStrike(lineStruck, e.Row, "")

@@ -234,7 +234,7 @@ func (d *Difference) summary() []string {
 	}{
 		{d.Kept, "Members who keep a correction that this list lacks: %d. If the list is right, give their rows to 'hustings roll correct'."},
 		{d.Unconfirmed, "Members who keep their addresses, since the new ones may come from the portal: %d. Confirm each with the member, other than by the portal or a new address, and give those rows to 'hustings roll correct'."},
-		{d.Cancelled, "Members whose ballot paper is cancelled, since it went to a name or address that changes: %d. If those were their own, and nobody else has it, give --keep-papers."},
+		{d.Cancelled, "Members whose ballot paper is cancelled, since it went to a name or address that changes: %d. If those were their own, and nobody else has it, give --keep-papers, which a club does with 'hustings roll import'."},
 		{d.VotedAndLeft, "Members who have used their code and are no longer on the list: %d. The officer gives that number to 'hustings results --voted-then-left'."},
 		{d.OtherLanguage, "Members whose language the election lacks, and who get its main one: %d."},
 	} {

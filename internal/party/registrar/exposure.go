@@ -69,6 +69,11 @@ func (b *Book) dispatches(present members.Row, history []store.Event, g gaps) (a
 	return all
 }
 
+// mayHaveSentPaper reports whether any of a slot's return codes may have gone out.
+func (b *Book) mayHaveSentPaper(e store.Entry, history []store.Event, g gaps) bool {
+	return e.Slot < g.forgotten || slices.ContainsFunc(b.dispatches(e.Row, history, g), func(d dispatch) bool { return d.hasReturnCode })
+}
+
 // givesAwayPaper reports whether a stranger could vote by post with a dispatch that has strayed. An envelope needs every
 // registrar's return code, so those in an old mailbox are no use unless the first registrar's is among them.
 func (b *Book) givesAwayPaper(d dispatch, strayed changes) bool {

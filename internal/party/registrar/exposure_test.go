@@ -262,3 +262,19 @@ func TestACorrectedStreetErasesNoTown(t *testing.T) {
 	wantError(t, err, "give the whole new one")
 	o.correct("id,address\nm0,\"11 Quay Street, Leith\"\n")
 }
+
+// Release 5.0.0 would have sent the new letter with no notice, so the upgrade owes another.
+func TestTheUpgradeTellsAMemberWhoseSlotChanged(t *testing.T) {
+	p := newPostalPoll(t)
+	o := p.first
+	o.exported(everyone)
+	must(o.Strike(t.Context(), []string{"m0"}))
+	must(o.Import(list(p.rows), confirmed(nil)))
+	check(o.Publish(t.Context()))
+	must(p.second.Import(list(p.rows), confirmed(o.slotFile())))
+	check(p.second.Publish(t.Context()))
+	o.exported(everyone)
+	check(o.NoteUpgrade())
+	o.reopen()
+	wantText(t, fmt.Sprint(o.exported(everyone)), "will not count")
+}

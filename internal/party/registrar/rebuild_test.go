@@ -189,3 +189,12 @@ func TestAnOldCopyDropsNoSavedCorrection(t *testing.T) {
 	must(o.Import(list(wrong), confirmed(nil)))
 	wantError(t, o.CheckCorrections(again.Bytes()), "m0@example.org")
 }
+
+func TestARestoreAfterTheClosePassesAStrikeThatWasNeverAmended(t *testing.T) {
+	p := openPoll(t, numbered(0, 2))
+	must(p.first.Strike(t.Context(), []string{"m0"}))
+	p.Close()
+	if o := p.first.rebuilt(numbered(1, 2)); o.Len() != 2 {
+		t.Errorf("the book has %d slots", o.Len())
+	}
+}

@@ -10,7 +10,7 @@ import (
 // reviewed says that reviewUpgrade has been done. It has no slot.
 const reviewed State = "reviewed"
 
-// reviewUpgrade deals, once, with the return codes that release 5.0.0 left good at an address which it had corrected.
+// reviewUpgrade deals, once, with the return codes that release 5.0.0 left good at an address which it had corrected, or cancelled with no notice.
 func (b *Book) reviewUpgrade() error {
 	g, err := b.gaps()
 	if err != nil || g.upgrade == 0 || g.isReviewed || !b.id.Election.TakesPaper() {
@@ -30,12 +30,36 @@ func (b *Book) reviewUpgrade() error {
 		}
 		change.Events = append(change.Events, b.reviewPapers(m, b.dispatches(m.Row, history, g))...)
 	}
+	notices, err := b.reviewMoves(g)
+	if err != nil {
+		return err
+	}
+	change.Events = append(change.Events, notices...)
 	change.Events = append(change.Events, b.event(reviewed, noSlot, 0, ""))
 	err = b.db.Write(change)
 	if errors.Is(err, store.ErrChanged) {
 		return nil // Another process came first.
 	}
 	return err
+}
+
+// reviewMoves returns a notice for each member who was sent a paper for a slot that they have left, and has not posted one since.
+func (b *Book) reviewMoves(g gaps) (notices []store.Event, err error) {
+	superseded, err := b.db.Superseded()
+	if err != nil {
+		return nil, err
+	}
+	for _, old := range superseded {
+		history, errOld := b.eventsOf(old.Slot)
+		m, _, err := b.find(old.ID())
+		if err := errors.Join(errOld, err); err != nil {
+			return nil, err
+		}
+		if b.mayHaveSentPaper(old, history, g) && !m.sent.hasEnvelope {
+			notices = append(notices, b.event(paperStruck, m.Slot, 0, ""))
+		}
+	}
+	return notices, nil
 }
 
 // reviewPapers cancels a member's return codes if they have only gone astray. If the member has had one too, or an envelope has come, a person decides.

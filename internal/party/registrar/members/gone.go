@@ -19,7 +19,10 @@ var (
 	departureStems    = strings.Fields("deceased death inactive lapsed resign expelled suspended terminated verstorben décédé fallecido falecido overleden")
 	departureHeadings = strings.Fields("dead isdead died datedied left hasleft dateleft leftdate lefton leavingdate dateofleaving former " +
 		"expired isexpired archived isarchived deleted isdeleted cancelled canceled")
-	blanks = slices.Concat(noes, strings.Fields("na none null nan 00000000 alive living nein non nee não falsch faux falso onwaar"))
+	denials = slices.Concat(noes, strings.Fields("nein non nee não falsch faux falso onwaar"))
+	blanks  = slices.Concat(denials, strings.Fields("na none null nan 00000000 alive living"))
+	// epitaph needs its case and brackets, since Rip is a name, and The Late Shop a firm.
+	epitaph = regexp.MustCompile(`^[Tt]he late |\((?i:r\.?i\.?p\.?|the late)\)`)
 )
 
 const (
@@ -90,6 +93,8 @@ func (c Column) standing(written string) standing {
 		return stays
 	case c.Field == "" || c.Field == Class:
 		return standingByWords(written, everyday, 0)
+	case (c.Field == Name || c.Field == FirstName || c.Field == LastName) && epitaph.MatchString(written):
+		return gone
 	case c.Field != departure && c.Field != otherStatus:
 		return standingByWords(written, leaving, 1)
 	}
@@ -102,7 +107,7 @@ func (c Column) standing(written string) standing {
 		return mayBeGone
 	case c.Field == departure && (slices.Contains(blanks, word) || isZero(written)):
 		return stays
-	case c.Field == departure || slices.Contains(noes, word) || isZero(written):
+	case c.Field == departure || slices.Contains(denials, word) || isZero(written):
 		return gone
 	}
 	return standingByWords(written, everyday, 0)

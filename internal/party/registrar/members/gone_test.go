@@ -122,3 +122,14 @@ func TestADomainHoldsNoPunctuation(t *testing.T) {
 		}
 	}
 }
+
+func TestEpitaphsAndForeignDenials(t *testing.T) {
+	for row, isGone := range map[string]bool{
+		"Ann Lee (R.I.P.),Active,WAHR": true, "The late Ann Lee,Active,WAHR": true, "Ann Lee,Active,FALSCH": true,
+		"Rip Winkle,Active,WAHR": false, "The Late Shop,Active,WAHR": false,
+	} {
+		if l := readWith(t, "id,name,status,active\n1,"+row+"\n", Options{}); (l.Err() != nil) != isGone {
+			t.Errorf("%s: %v", row, l.Err())
+		}
+	}
+}
