@@ -8,4 +8,6 @@ Found by a tester of the registrar's office, a model. Release 5.0.0 has it too.
 
 **Fix.** A running club copies that count to its anchor each second and as it stops, and refuses a folder with a lower one. Work that a desk does while the club is stopped is noted only at the next start.
 
-**Test.** `TestAClubRefusesACopyWithAnOlderBook`.
+A tester of this fix, a model, found that it refused a whole copy, since each start committed an empty import. That is now left out.
+
+**Tests.** `TestAClubRefusesACopyWithAnOlderBook` and `TestAStartThatChangesNothingAgesNoCopy`.

@@ -232,6 +232,23 @@ func TestNothingButALostBallotsReceiptPausesAClub(t *testing.T) {
 	handIn()
 }
 
+func TestAReceiptDoesNotStopAClubWhoseKeysAreDeleted(t *testing.T) {
+	c := goBackToASnapshot(t, "club state stick")
+	c.restart("Leave this running")
+	c.finish()
+	c.run("", "rm -r club/keys")
+	c.refused("", c.voting("voter-1", c.mail.Messages()[1].Code(), "--mark rules=for --timeout 5s"), "has lost the ballot")
+	c.contains(c.read("said"), "the declaration cannot say so")
+	c.stop()
+}
+
+func TestAStartThatChangesNothingAgesNoCopy(t *testing.T) {
+	c := startPlainClub(t, 3, true, "Leave this running")
+	c.keepCopy()
+	c.flags = " --dir copy"
+	c.restart("Leave this running")
+}
+
 // Only the registrar has worked since the copy, so the log is the same.
 func TestAClubRefusesACopyWithAnOlderBook(t *testing.T) {
 	c := startPlainClub(t, 3, true, "Leave this running")

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"os"
 	"slices"
 
 	"golang.org/x/mod/sumdb/tlog"
@@ -42,11 +43,20 @@ func (c *club) serveLostReceipt(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	if !isNews {
-		return node.Reply(w, node.TextType, []byte("ok\n"))
+	if isNews && c.hasKeys() {
+		c.lostReceipt.Set(receipt)
+		return errPaused
 	}
-	c.lostReceipt.Set(receipt)
-	return errPaused
+	if isNews {
+		c.Say("warning: a member's receipt shows that the result lacks ballots. The keys are deleted, so the declaration cannot say so.")
+	}
+	return node.Reply(w, node.TextType, []byte("ok\n"))
+}
+
+// hasKeys is false once the operator has deleted them, after the result.
+func (c *club) hasKeys() bool {
+	_, err := os.Stat(c.keyDir(election.Board))
+	return err == nil
 }
 
 // showsUnknownLoss reports whether a receipt is for a ballot that the log lacks, and that no earlier restore accounts for.

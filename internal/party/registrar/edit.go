@@ -245,7 +245,7 @@ func (e *edit) apply(ctx context.Context, c Confirmer, agree func(Order) error) 
 	var err error
 	if b.db == nil {
 		err = b.create(e.change)
-	} else {
+	} else if !e.change.IsEmpty() { // A commit makes every copy of the book an old one.
 		err = b.db.Write(e.change)
 	}
 	if errors.Is(err, store.ErrChanged) {

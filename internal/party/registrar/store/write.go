@@ -46,6 +46,12 @@ type Change struct {
 	Tested bool
 }
 
+// IsEmpty reports whether a change would store nothing.
+func (c Change) IsEmpty() bool {
+	rows := c.Dropped + c.Added.Count + len(c.Superseded) + len(c.Reinstated) + len(c.Updated)
+	return rows+len(c.Events)+len(c.Cleared)+len(c.Owed)+c.Owned == 0 && !c.Tested
+}
+
 // ErrChanged is the error of a change that was made from details which are out of date.
 var ErrChanged = errors.New("someone else has changed the member meanwhile")
 
