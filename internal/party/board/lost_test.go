@@ -1,6 +1,7 @@
 package board
 
 import (
+	"bytes"
 	"errors"
 	"net/http"
 	"net/http/httptest"
@@ -25,16 +26,19 @@ func TestLoneReplicaThatLostSavedBallotsStops(t *testing.T) {
 	cut := func(c *cluster, path string, bytes int64) {
 		c.check(os.Truncate(path, must(os.Stat(path)).Size()-bytes))
 	}
-	cutBoth := func(bytes int64) func(*cluster, string, string) {
-		return func(c *cluster, dir, _ string) {
-			cut(c, filepath.Join(dir, logFile), bytes)
-			cut(c, filepath.Join(dir, spareLogFile), bytes)
-			cut(c, slices.Max(must(filepath.Glob(filepath.Join(dir, hotstuff.VotesDir, "*.wal")))), 1500)
+	type damager func(c *cluster, dir, backup string, lastBallot []byte)
+	cutBoth := func(length int64) damager {
+		return func(c *cluster, dir, _ string, lastBallot []byte) {
+			cut(c, filepath.Join(dir, logFile), length)
+			cut(c, filepath.Join(dir, spareLogFile), length)
+			// The votes would give that ballot back, and any number of records may follow it there.
+			votes := slices.Max(must(filepath.Glob(filepath.Join(dir, hotstuff.VotesDir, "*.wal"))))
+			c.check(os.Truncate(votes, int64(bytes.Index(must(os.ReadFile(votes)), lastBallot))))
 			c.check(os.Remove(filepath.Join(dir, record.CheckpointFile)))
 		}
 	}
-	restore := func(names ...string) func(*cluster, string, string) {
-		return func(c *cluster, dir, backup string) {
+	restore := func(names ...string) damager {
+		return func(c *cluster, dir, backup string, _ []byte) {
 			for _, name := range names {
 				c.check(os.RemoveAll(filepath.Join(dir, name)))
 				c.check(os.Rename(filepath.Join(backup, name), filepath.Join(dir, name)))
@@ -43,7 +47,7 @@ func TestLoneReplicaThatLostSavedBallotsStops(t *testing.T) {
 	}
 	for name, damage := range map[string]struct {
 		version int
-		do      func(c *cluster, dir, backup string)
+		do      damager
 	}{
 		"the log's last commit":   {1, cutBoth(1)},
 		"both of its commits":     {1, cutBoth(1500)},
@@ -66,7 +70,7 @@ func TestLoneReplicaThatLostSavedBallotsStops(t *testing.T) {
 				return damage.version == 1 || err == nil && witnessed.Head.N == c.at(0).signedSize()
 			})
 			c.stop(0)
-			damage.do(c, dir, backup)
+			damage.do(c, dir, backup, v[len(v)-1].ballot)
 			for range 2 { // The first start must not destroy the evidence.
 				err := c.tryStart(0)
 				if err == nil {
