@@ -1,6 +1,6 @@
 # Judging the sixth release's fixes
 
-A model that wrote none of the fixes made these runs. [The earlier runs](judging-the-final-code.md) were of the fifth release.
+A model that wrote none of the fixes made these runs. [The earlier runs](judging-the-final-code.md) were of the fifth release, and [later ones](judging-the-later-fixes.md) fill many of the gaps named here.
 They had six cores, which other builds and tests sometimes shared, on a machine whose load was 50 to 580. Each scenario was to run once, in a set order, for as long as there was time. Three ran twice, for the reasons below.
 
 ## Runs
