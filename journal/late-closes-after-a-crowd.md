@@ -9,3 +9,5 @@
 **What is left.** An overload is [no longer an outage](slow-service-held-the-poll-open.md). But a node that has turned members away still cannot know that they were served elsewhere, so the wait for their return stays. In one overloaded rehearsal, the last call came 20 to 40 s after the last ballot. A shorter wait would close the poll on members who were in time.
 
 The stalls of 4 s [beside fronts](fronts.md) still have no known cause.
+
+**Seen again.** In two of the judge's backlogs, the poll stayed open for about a minute after the officer's stop and the last ballot. The fronts had ignored connections until just before, which fits that wait. A front [no longer waits](newcomers-overtake.md) for a refused claim that the log shows as served.
