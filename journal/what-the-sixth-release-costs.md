@@ -29,3 +29,18 @@ The same rehearsal ran with 3ee15114, in which each mixer checks its shares and 
 | 6 | new | 271 | 597 | 546 | 177 | 7.2 | 208 |
 
 By the medians, the mix takes 5% more processor time, and the result 12% longer. The p99 of a voter's wait is worse in all three pairs, by 8% to 44%. The poll's processor time is the same.
+
+## A third time, on a quiet host
+
+24667c5e adds the fixes for crowds. By the last pair nothing else used the host.
+
+| run | code | median wait, ms | p99, ms | nodes' processor time in the poll, s | and after the close, s | close to verified, s | waiting for the host's cores, s |
+| --- | --- | --: | --: | --: | --: | --: | --: |
+| 1 | 5.0.0 | 168 | 276 | 560 | 168 | 6.5 | 113 |
+| 2 | new | 148 | 333 | 543 | 163 | 5.9 | 81 |
+| 3 | 5.0.0 | 131 | 202 | 535 | 144 | 5.2 | 24 |
+| 4 | new | 126 | 200 | 530 | 145 | 5.2 | 3 |
+| 5 | 5.0.0 | 122 | 186 | 519 | 142 | 5.0 | 1 |
+| 6 | new | 121 | 186 | 528 | 143 | 5.1 | 2 |
+
+In that pair every figure is within 2%, so the earlier differences were probably the host's. A mix of millions, where the mixers' own checks may weigh more, was not timed.

@@ -12,11 +12,11 @@ test("the open demo prints a link with which a person votes, and then shows the 
   await markDemo(page);
   await press(page, "toReview");
   await cast(page);
-  await page.getByRole("link").click();
+  const [results] = await Promise.all([page.context().waitForEvent("page"), page.getByRole("link").click()]);
 
   demo.child.stdin.write("\n");
-  await shows(page, "resultSigned");
-  await shows(page, "mixerRejected");
+  await shows(results, "resultSigned");
+  await shows(results, "mixerRejected");
   demo.child.stdin.end("\n");
   await demo.printed(/^Verified: /);
   assert.deepEqual(await demo.exited, [0, null]);
