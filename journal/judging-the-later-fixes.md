@@ -1,19 +1,20 @@
 # Judging the sixth release's later fixes
 
 A model that wrote none of the fixes made these runs, after [the first ones on this release](judging-the-sixth-release.md).
-Each scenario had as many cores as it asks for, on a machine whose load was about 70 to 280. Those that the fixes touch went first, and then those that had not yet run. No scenario's limit, timing or load was changed.
+Each scenario had as many cores as it asks for, on a machine whose load was about 20 to 340. Those that the fixes touch went first, and then those that had not yet run. No scenario's limit, timing or load was changed.
 
 ## Runs
 
-Of 55 runs, 54 held, and one broke a check. No receipt was lost, nobody voted twice, and no reader saw a fork.
-Fixes came between the runs, so most did not run on the last code.
+Of 69 runs, 68 held, and one broke a check. No receipt was lost, nobody voted twice, and no reader saw a fork.
+Fixes came between the runs, so most did not run on the last code. `crowded-stop` ran twice, since admission had changed. `control-two` was stopped for lack of time, and is not counted.
 
 | the product's commit | held | other verdicts |
 | --- | --- | --- |
 | 3ba0b881 | `pair-long`, `unseen-hiccups`, `custodians-paired`, `reserved`, `sites-lost`, `late-members`, `moves`, `three-lost`, `three-lost-one`, `browsers`, `crowded-stop`, `torn`, `unseen-intakes`, `reopen` | `crowded-close` broke D11. |
 | 3cb89e5d | `unseen-issuers`, `slow-close`, `backlog-close`, `far`, `backlog-stop`, `serving-out`, `ceiling`, `last-all`, `liar-dead`, `true-cut`, `turns-long`, `cheats`, `false-proof`, `power` | |
 | 4db02677 | `one-node`, `custodians`, `one-far`, `replaced`, `starved-turns`, `pair-cut`, `pair-one-way`, `held`, `blackout`, `close`, `board-out`, `intake-out`, `split-close`, `clocks-ghost` | |
-| 21d6f76b | `last-host`, `last-blip`, `last-issuers`, `clocks`, `clocks-late`, `liar`, `forger`, `liar-cut-off`, `liar-cut-two`, `liar-overload`, `liar-stale`, `forger-dead` | |
+| 21d6f76b | `last-host`, `last-blip`, `last-issuers`, `clocks`, `clocks-late`, `liar`, `forger`, `liar-cut-off`, `liar-cut-two`, `liar-overload`, `liar-stale`, `forger-dead`, `dripping`, `false-witnesses`, `forger-cut-off` | |
+| 3c69ffe0 | `forger-cut-two`, `twins`, `twins-two`, `crowded-stop`, `twin-split-4`, `twin-split-5`, `twin-split-2`, `halt-as-follower`, `halt-as-leader-dead`, `halt-as-follower-dead`, `forger-long` | |
 
 **`crowded-close` still broke D11.** The last call came 101.5 s after the deadline, and the close 115 s after it, where the judge allows 110 s. Before [the fix](newcomers-overtake.md) that was 215 s.
 All 3,668 who began in time got receipts, and so did 3,600 who began later. The last call waits for all who reach an issuer within 30 s of the deadline, and the nodes' one core served about 55 a second.
@@ -26,14 +27,14 @@ The fix's author reports closes after 71 to 80 s at about twice that rate, and h
 | set | scenarios | run here | run here or in the first runs |
 | --- | --- | --- | --- |
 | `closing` | 43 | 30 | 43 |
-| `liars` | 28 | 8 | 13 |
+| `liars` | 28 | 21 | 26 |
 | `mix` | 22 | 7 | 7 |
-| `standard` | 82 | 33 | 49 |
-| `all` | 140 | 55 | 79 |
+| `standard` | 82 | 40 | 56 |
+| `all` | 140 | 68 | 92 |
 
 The six older `backlog-*` were left to the author of the fixes for crowds, and are not counted as run. These others are in neither of the two series. Each is named once.
 
-- In `liars`: `control-stale`, `control-two`, `dripping`, `false-witnesses`, `forger-cut-off`, `forger-cut-two`, `forger-long`, `halt-as-follower`, `halt-as-follower-dead`, `halt-as-leader-dead`, `twin-split-2`, `twin-split-4`, `twin-split-5`, `twins`, `twins-two`.
+- In `liars`: `control-stale`, `control-two`.
 - In `standard`: `faults`, `held-clocks`, `middle-both`, `middle-down`, `middle-one`, `middle-power`, `mixers`, `narrow`, `no-mixers`, `no-mixers-strict`, `pair-kill`, `pair-old-disk`, `pair-pause`, `pair-power`, `pair-rollback`, `pair-wipe`, `rolling`, `saved-logs`, `saved-states`, `slow-disks`, `splits`, `three-lost-late`, `three-stale`, `two-mixers`, `within-steps`.
 - In `all`: `chaos`, `crowd-out`, `disk`, `full`, `full-strict`, `lame-restart`, `long-split`, `loops`, `loops-strict`, `nuisance`, `old-keys`, `one-way`, `quiet`, `revenant`, `slow`.
 
@@ -45,7 +46,7 @@ The six older `backlog-*` were left to the author of the fixes for crowds, and a
 
 ## Changes to existing tests
 
-The removed and changed lines of the Go and TypeScript tests, and of the judge, were read from 6c4e1b18 to 3c69ffe0. This review did not run those tests. These now accept more than they did.
+The removed and changed lines of the Go and TypeScript tests, and of the judge, were read from 6c4e1b18 to 24667c5e. This review did not run those tests. These now accept more than they did.
 
 | test | what it now accepts | finding |
 | --- | --- | --- |
