@@ -42,7 +42,7 @@ The six older `backlog-*` were left to the author of the fixes for crowds, and a
 
 - An edit that took `one-way` out of the set `closing` took `one-far` with it, which then belonged only to `all`. It is back.
 - `power` gives `--without`, and fails no check, if three replicas are not healthy within 20 s. So it would miss that breach of D46. In this run they were healthy after 1.2 s, with no flag. The scenario is unchanged.
-- Four rows of [the list of promises](../judge/PROMISES.md) now promise less, without the mark that says so. D11 allows the waits for members, of up to an hour each. D12 leaves out the officer's stop, D47 needs five honest mixers, and D69 leaves out elections on private addresses. The judge's checks are as they were.
+- Four rows of [the list of promises](../judge/PROMISES.md) now promise less, without the mark that says so. D11 allows the waits for members, of up to an hour each. D12 leaves out the officer's stop, D47 needs five honest mixers, and D69 leaves out elections on private addresses. The judge's checks are as they were. D11 has since been put back. The other three now have the conditions that the manual already gave.
 
 ## Changes to existing tests
 

@@ -51,6 +51,6 @@ Most were a condition that one page had and another lacked, and each page now ha
 - **A damaged header** stops a replica. It looks like a later version or another election, whose files must be left alone, so the promise now names the operator's step.
 - **The code page's help** allowed another user of the registrar's machine. That guards the key, but the two then share processors, so we do not promise the same time for every answer there. The help now asks for another machine, as the promise does.
 - **A mixer's snapshot** keeps its shuffle secret, and can still forget which list it decrypted. Both pages were right, about different things, and now say which.
-- **The longest wait.** The judge's 68 s was the wait for devices alone. Its row now names the grace period and the waits for a backlog too. Its checks and their limits are unchanged.
+- **The longest wait.** The judge's 68 s was the wait for devices alone. For a while its row named the grace period and the waits for a backlog too. That narrowed the promise, so it was undone. The specification's waits of up to an hour therefore still contradict it, and the README lists them as a known issue.
 
 No test compares the pages' meanings. `TestDocsNameOnlyTestsThatExist` and `TestLinksBetweenPagesLeadSomewhere` check only their references.
