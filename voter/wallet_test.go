@@ -218,10 +218,13 @@ func TestChallenge(t *testing.T) {
 		}
 	}
 	for i := len("hustings-test-2"); i < len(text)-1; i++ {
-		if slip := text[:i] + "7" + text[i+1:]; slip != text {
-			if _, _, err := b.OpenChallenge([]byte(slip)); !errors.Is(err, voter.ErrMiscopied) {
-				t.Fatalf("a slip at character %d: %v", i, err)
-			}
+		// A digit that takes a space's place must differ from the next one, or the text could stay whole.
+		wrong := "7"
+		if strings.HasPrefix(strings.TrimSpace(text[i:]), wrong) {
+			wrong = "8"
+		}
+		if _, _, err := b.OpenChallenge([]byte(text[:i] + wrong + text[i+1:])); !errors.Is(err, voter.ErrMiscopied) {
+			t.Fatalf("a slip at character %d: %v", i, err)
 		}
 	}
 	other.Ciphertext = x.Ciphertext
