@@ -12,9 +12,9 @@ That left out a script that gives `--yes` and no count. So the desk also leaves 
 
 **Test.** `TestASnapshotLosesNoEnvelopeUnnoticed`, `TestASnapshotLosesNoLateEnvelopeUnnoticed`, `TestReleasedEnvelopesAndKeyedPapersAreAllCounted` and `TestReleasedPracticeKeyingDoesNotCount`.
 
-**Cost.** Each envelope takes two requests to each replica, for which the clerk waits at most a second. The replicas learn when envelopes are recorded.
+**Cost.** Each envelope takes two requests to each replica, for which the clerk waits at most two seconds. The replicas learn when envelopes are recorded.
 
-**A limit.** The note shows nothing if the desk has reached no replica since the snapshot, or in a club whose whole machine went back. Only the hand count does.
+**A limit.** The note shows nothing if the replicas lose it too, as in a club whose whole machine went back. Only the hand count does (`TestASnapshotLosesNoEnvelopeThatTheReplicasForgot`). [Two other gaps](an-envelope-that-no-replica-knew.md) are closed.
 
 **Not chosen.** A count on the log would make the desk need the board. To demand the count of every script would stop each that was written for 5.0.0.
 

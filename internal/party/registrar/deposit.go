@@ -25,10 +25,8 @@ import (
 const countedByHand State = "counted-by-hand"
 
 const (
-	// depositPatience is how long a clerk waits for the replicas, since the desk must work without them.
-	depositPatience = time.Second
-	depositTimeout  = 10 * time.Second
-	depositLabel    = "hustings-deposit 1"
+	depositTimeout = 10 * time.Second
+	depositLabel   = "hustings-deposit 1"
 )
 
 // ErrNeedsHandCount is the error of a book that lacks an envelope of which the replicas were told.
@@ -42,11 +40,14 @@ type deposit struct {
 	Codes        [sha256.Size]byte
 }
 
-// fetchDeposit returns a replica's deposit, and whether the book accounts for it. What this registrar did not seal counts as none.
-func (b *Book) fetchDeposit(ctx context.Context, replica remote.Peer) (d deposit, isInBook bool, err error) {
-	own, errChannel := b.id.Channel(b.id.Self)
-	sealed, err := remote.Call(ctx, replica.Client, replica.URL+boardapi.DepositPath, nil, boardapi.MaxDepositSize, depositTimeout)
-	if err := errors.Join(errChannel, err); err != nil {
+func fetchDeposit(ctx context.Context, replica remote.Peer) (sealed []byte, err error) {
+	return remote.Call(ctx, replica.Client, replica.URL+boardapi.DepositPath, nil, boardapi.MaxDepositSize, depositTimeout)
+}
+
+// openDeposit returns a deposit, and whether the book accounts for it. What this registrar did not seal counts as none.
+func (b *Book) openDeposit(sealed []byte) (d deposit, isInBook bool, err error) {
+	own, err := b.id.Channel(b.id.Self)
+	if err != nil {
 		return d, false, err
 	}
 	plain, errSeal := own.Open(sealed, []byte(depositLabel))
@@ -76,37 +77,60 @@ func (b *Book) accountsFor(d deposit) (bool, error) {
 	return d.Time <= counted, errors.Join(errEvents, err)
 }
 
-// renewDeposit leaves in place one that shows a loss.
-func (b *Book) renewDeposit(ctx context.Context, replica remote.Peer) error {
-	earlier, isInBook, err := b.fetchDeposit(ctx, replica)
+// nextDeposit returns nil if a replica's deposit must stay, since it is up to date or shows a loss.
+func (b *Book) nextDeposit(held []byte) (sealed []byte, err error) {
+	earlier, isInBook, err := b.openDeposit(held)
 	if err != nil || !isInBook {
-		return err
+		return nil, err
 	}
 	own, errChannel := b.id.Channel(b.id.Self)
 	last, err := b.db.EnvelopeUpTo(math.MaxInt32)
-	if err := errors.Join(errChannel, err); err != nil || int64(last.N) == earlier.Number {
+	if err := errors.Join(errChannel, err); err != nil {
+		return nil, err
+	}
+	next := deposit{time.Now().UnixNano(), int64(last.N), sha256.Sum256([]byte(last.Codes))}
+	if next.Number == 0 || next.Number == earlier.Number && next.Codes == earlier.Codes {
+		return nil, nil
+	}
+	plain, _ := binary.Append(nil, binary.BigEndian, next) // Every field has a fixed size.
+	return own.Seal(nil, plain, []byte(depositLabel)), nil
+}
+
+// renewDeposit tries again if another clerk's deposit came between.
+func (b *Book) renewDeposit(ctx context.Context, replica remote.Peer) error {
+	held, err := fetchDeposit(ctx, replica)
+	if err != nil {
 		return err
 	}
-	plain, _ := binary.Append(nil, binary.BigEndian, deposit{time.Now().UnixNano(), int64(last.N), sha256.Sum256([]byte(last.Codes))}) // Every field has a fixed size.
-	_, err = remote.Call(ctx, replica.Client, replica.URL+boardapi.DepositPath, own.Seal(nil, plain, []byte(depositLabel)), 0, depositTimeout)
+	for {
+		next, err := b.nextDeposit(held)
+		if err != nil || next == nil {
+			return err
+		}
+		held, err = remote.Call(ctx, replica.Client, replica.URL+boardapi.DepositReplacing(held), next, boardapi.MaxDepositSize, depositTimeout)
+		if err != nil || bytes.Equal(held, next) {
+			return err
+		}
+	}
+}
+
+// DepositLastEnvelope returns nil once most replicas would show the loss of any envelope that the book now has.
+func (b *Book) DepositLastEnvelope(ctx context.Context) error {
+	_, err := askMost(ctx, b.id.Peers(election.Board), func(replica remote.Peer) (struct{}, error) {
+		// The slower replicas get it too.
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), 2*depositTimeout)
+		defer cancel()
+		return struct{}{}, b.renewDeposit(ctx, replica)
+	})
+	b.isDeposited.Store(err == nil)
 	return err
 }
 
-// depositLastEnvelope leaves any failure to depositWhenDue.
-func (b *Book) depositLastEnvelope(ctx context.Context) {
-	brief, cancel := context.WithTimeout(ctx, depositPatience)
-	defer cancel()
-	_, err := askMost(brief, b.id.Peers(election.Board), func(replica remote.Peer) (struct{}, error) {
-		return struct{}{}, b.renewDeposit(context.WithoutCancel(ctx), replica)
-	})
-	b.isDeposited.Store(err == nil)
-}
-
-// depositWhenDue makes up, until ctx ends, for the envelopes that came while the board was out of reach. keepUp warns of that.
+// depositWhenDue makes up, until ctx ends, for the envelopes that came while the board was out of reach.
 func (b *Book) depositWhenDue(ctx context.Context) {
 	for b.id.Election.TakesPaper() && wait.Sleep(ctx, followEvery) {
 		if !b.isDeposited.Load() {
-			b.depositLastEnvelope(ctx)
+			_ = b.DepositLastEnvelope(ctx) // The next round tries again, and keepUp warns of the outage.
 		}
 	}
 }
@@ -141,7 +165,11 @@ func askMost[T any](ctx context.Context, replicas []remote.Peer, ask func(remote
 // lostDeposit returns the latest deposit whose envelope the book lacks, or the zero value.
 func (b *Book) lostDeposit(ctx context.Context) (latest deposit, err error) {
 	lost, err := askMost(ctx, b.id.Peers(election.Board), func(replica remote.Peer) (deposit, error) {
-		d, isInBook, err := b.fetchDeposit(ctx, replica)
+		sealed, err := fetchDeposit(ctx, replica)
+		if err != nil {
+			return deposit{}, err
+		}
+		d, isInBook, err := b.openDeposit(sealed)
 		if isInBook {
 			d = deposit{}
 		}

@@ -51,7 +51,10 @@ func actionsOf(envelopes []paper.Envelope) (actions []paper.Action) {
 
 func (o *office) recordEnvelope(codes ...string) error {
 	_, _, err := o.RecordEnvelope(o.t.Context(), codes, "")
-	return err
+	if err != nil {
+		return err
+	}
+	return o.DepositLastEnvelope(o.t.Context())
 }
 
 func newPaperPoll(t *testing.T) *poll { return newPaperPollOf(t, 4) }

@@ -3,13 +3,17 @@ package registrar_test
 import (
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
+	"time"
 
 	"hustings/internal/party/registrar"
 	"hustings/internal/party/registrar/paper"
 	"hustings/internal/protocol/election"
 	"hustings/internal/testkit/bugtest"
 	"hustings/internal/testkit/electiontest"
+	"hustings/internal/transport/boardapi"
+	"hustings/internal/transport/remote"
 )
 
 // snapshot copies the office's key folder with its roll. Nobody tells it when both go back.
@@ -43,6 +47,55 @@ func TestASnapshotLosesNoEnvelopeUnnoticed(t *testing.T) {
 	check(o.recordEnvelope(slips[1]...))
 	check(o.NoteHandCount(ctx))
 	p.wantActions(nil, paper.Open, paper.Open, paper.Open, paper.Open)
+}
+
+// The board is down from before the snapshot until the machine has gone back to it. Only the clerk can remember the envelope.
+func TestASnapshotLosesNoEnvelopeThatNoReplicaHeardOf(t *testing.T) {
+	const keepApart = "apart from the others"
+	p := newPaperPoll(t)
+	codes := p.slips("m0")
+	goBack := p.first.snapshot()
+	clerk := p.first.signIn(p.first.openDesk(), "Ann")
+	scan := func() string { return clerk.visit("/envelopes", clerk.envelopeForm(codes)) }
+	var starts []func()
+	for i := range p.Replicas {
+		starts = append(starts, p.Stop(election.Board, i))
+	}
+	wantText(t, scan(), "Write 1 on", keepApart)
+	wantText(t, scan(), "already recorded", keepApart)
+	goBack()
+	p.StartWitnesses()
+	for _, start := range starts {
+		start()
+	}
+	p.Close()
+	clerk = p.first.signIn(p.first.openDesk(), "Bo")
+	for tries := 1; strings.Contains(scan(), keepApart); tries++ {
+		if tries == 30 {
+			t.Fatal("the desk never lets the envelope join the others")
+		}
+	}
+	p.wantActions(nil, paper.Open)
+}
+
+// The note of envelope 1 reaches the replicas again after that of envelope 2, as when two clerks work at once.
+func TestASlowNoteHidesNoEnvelope(t *testing.T) {
+	p := newPaperPoll(t)
+	o, ctx := p.first, t.Context()
+	first, second := p.slips("m0"), p.slips("m1")
+	check(o.recordEnvelope(first...))
+	replicas := o.id.Peers(election.Board)
+	var note []byte
+	for i := 0; len(note) == 0; i++ {
+		note = must(remote.Call(ctx, replicas[i].Client, replicas[i].URL+boardapi.DepositPath, nil, boardapi.MaxDepositSize, time.Minute))
+	}
+	goBack := o.snapshot()
+	check(o.recordEnvelope(second...))
+	for _, replica := range replicas {
+		must(remote.Call(ctx, replica.Client, replica.URL+boardapi.DepositReplacing(nil), note, boardapi.MaxDepositSize, time.Minute))
+	}
+	goBack()
+	wantError(t, o.CheckLastEnvelope(ctx), "an envelope 2 that the roll lacks")
 }
 
 func TestASnapshotLosesNoLateEnvelopeUnnoticed(t *testing.T) {
@@ -97,8 +150,8 @@ func TestAnUpgradeSetsNoOpenedEnvelopeAside(t *testing.T) {
 	}
 }
 
-// The replicas have no note of the envelope, as if the desk had never reached them. Nobody counts by hand.
-func TestASnapshotLosesNoEnvelopeThatNoReplicaHeardOf(t *testing.T) {
+// The replicas lose their notes as the registrar goes back. Nobody counts by hand.
+func TestASnapshotLosesNoEnvelopeThatTheReplicasForgot(t *testing.T) {
 	bugtest.Expect(t, "journal/a-snapshot-forgot-envelopes.md", "marked without the lost envelope")
 	p := editedPoll(t, numbered(0, 1), electiontest.TakePaper)
 	codes := p.slips("m0")

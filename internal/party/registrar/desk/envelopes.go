@@ -1,6 +1,7 @@
 package desk
 
 import (
+	"context"
 	"crypto/rand"
 	"errors"
 	"fmt"
@@ -8,6 +9,7 @@ import (
 	"net/url"
 	"strconv"
 	"strings"
+	"time"
 
 	"hustings/internal/party/registrar"
 	"hustings/internal/party/registrar/paper"
@@ -15,7 +17,11 @@ import (
 	"hustings/internal/protocol/election"
 )
 
-const maxLatest = 10
+const (
+	maxLatest = 10
+	// depositPatience is how long a clerk waits for the replicas, since the desk must work without them.
+	depositPatience = 2 * time.Second
+)
 
 // envelopePage is the form for one returned envelope. It has a field for each registrar's code, and each is required,
 // so the Enter that a scanner sends after one code moves on to the next.
@@ -76,7 +82,8 @@ func (d *desk) showEnvelope(w http.ResponseWriter, p page, typed url.Values) {
 
 func (d *desk) recordEnvelope(w http.ResponseWriter, r *http.Request, p page) {
 	var kept url.Values
-	switch number, isNew, err := record(r, d.bookOf(p)); {
+	number, isNew, err := record(r, d.bookOf(p))
+	switch {
 	case errors.As(err, new(*registrar.RefusedEnvelope)):
 		p.Problem = fmt.Sprintf("The envelope was not recorded, since %v. If the codes are as printed, set it aside with its inner envelope unopened.", err)
 		if _, mistake := paper.ParseCodes(d.election(), r.PostForm["code"]); mistake != nil {
@@ -89,13 +96,24 @@ func (d *desk) recordEnvelope(w http.ResponseWriter, r *http.Request, p page) {
 		kept = r.PostForm
 	case !isNew:
 		p.Problem = fmt.Sprintf("These codes are already recorded, as envelope %d. If another envelope bears that number, "+
-			"set this one aside with its inner envelope unopened. If none does, give it to this one.", number)
+			"set this one aside with its inner envelope unopened. If none does, give it to this one.", number) + d.deposit(r.Context(), number)
 	case r.PostForm.Has("number"):
 		p.Done = fmt.Sprintf("Envelope %d is recorded again.", number)
 	default:
-		p.Done = fmt.Sprintf("Recorded. Write %d on the outer envelope, and keep the inner one sealed inside it.", number)
+		p.Done = fmt.Sprintf("Recorded. Write %d on the outer envelope, and keep the inner one sealed inside it.", number) + d.deposit(r.Context(), number)
 	}
 	d.showEnvelope(w, p, kept)
+}
+
+// deposit tells the replicas of an envelope. If they do not answer, only the clerk can remember it when this machine forgets it, so it returns what they must do.
+func (d *desk) deposit(ctx context.Context, number int) (instruction string) {
+	ctx, cancel := context.WithTimeoutCause(ctx, depositPatience, errors.New("they are too slow"))
+	defer cancel()
+	if err := d.Book.DepositLastEnvelope(ctx); err != nil {
+		return fmt.Sprintf(" Only this machine knows of envelope %d so far. Keep it apart from the others, and record it again later, "+
+			"until this sentence no longer appears. For the registrar: %v.", number, err)
+	}
+	return ""
 }
 
 func record(r *http.Request, book *registrar.Book) (number int, isNew bool, err error) {
