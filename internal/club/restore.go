@@ -90,6 +90,11 @@ func (c *club) settle(ctx context.Context, owed duties) error {
 			return err
 		}
 	}
+	if owed.Settlement && poll.Phase < election.Final {
+		if err := c.withBook((*registrar.Book).ForgetKeyings); err != nil {
+			return err
+		}
+	}
 	if owed.NewKeys {
 		if err := c.replaceKeys(ctx, poll.Phase); err != nil {
 			return err

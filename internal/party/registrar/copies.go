@@ -102,6 +102,9 @@ func (b *Book) NoteSnapshot() error {
 	if err := b.record(forgot, noSlot, math.MaxInt32, ""); err != nil {
 		return err
 	}
+	if err := b.ForgetKeyings(); err != nil {
+		return err
+	}
 	return ForgetEnvelopeCount(b.keyDir, b.id.Election)
 }
 

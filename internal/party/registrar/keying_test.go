@@ -121,6 +121,35 @@ func TestTwoClerksMendAnAgreedPaper(t *testing.T) {
 	p.first.wantKeyed("1 [3] 2 [2] ")
 }
 
+// Both papers are agreed in the copy, and paper 2 is mended afterwards.
+func TestARestoreUndoesNoMending(t *testing.T) {
+	for _, c := range []struct {
+		name, left string
+		copy       func(*office) (goBack func())
+		note       func(*office) error
+	}{
+		{"the roll alone", "1 [1] ", (*office).backUp, func(*office) error { return nil }},
+		{"a snapshot", "", (*office).snapshot, (*office).NoteSnapshot},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			p, ann, bo := markedPoll(t)
+			o := p.first
+			for _, c := range []clerk{ann, bo} {
+				c.key(1, 1)
+				c.key(2, 1)
+			}
+			goBack := c.copy(o)
+			desk := o.openDesk()
+			o.signIn(desk, "Ann").key(2, 2, "sure", "2")
+			o.signIn(desk, "Bo").key(2, 2)
+			o.wantKeyed("1 [1] 2 [2] ")
+			goBack()
+			check(c.note(o))
+			o.wantKeyed(c.left)
+		})
+	}
+}
+
 func TestKeyingWithdrawsAnAttestationThatWasNeverCounted(t *testing.T) {
 	p, ann, _ := markedPoll(t)
 	none := p.votesFor()

@@ -18,11 +18,10 @@ type storedKeying struct {
 	Class int     `json:"class"`
 	Marks [][]int `json:"marks"`
 	Sure  bool    `json:"sure,omitempty"`
-	Void  bool    `json:"void,omitempty"`
 }
 
 func (b *Book) addKeying(k paper.Keying) error {
-	text, err := json.Marshal(storedKeying{k.Class, k.Marks, k.Sure, k.Void})
+	text, err := json.Marshal(storedKeying{k.Class, k.Marks, k.Sure})
 	if err != nil {
 		return err
 	}
@@ -39,7 +38,7 @@ func (b *Book) eachKeying(first, last int, visit func(place int, k paper.Keying)
 		if err := json.Unmarshal([]byte(k.Marks), &stored); err != nil {
 			return err
 		}
-		visit(k.N, paper.Keying{Paper: paper.Paper{Number: k.Paper, Class: stored.Class, Marks: stored.Marks}, Clerk: k.Clerk, Sure: stored.Sure, Void: stored.Void})
+		visit(k.N, paper.Keying{Paper: paper.Paper{Number: k.Paper, Class: stored.Class, Marks: stored.Marks}, Clerk: k.Clerk, Sure: stored.Sure})
 		return nil
 	})
 }
@@ -77,6 +76,11 @@ func (b *Book) Key(ctx context.Context, next paper.Keying, seen int) (keyed pape
 		return keyed, err
 	}
 	b.hasKeyed.Store(true)
+	if keyed.Agreed {
+		if err := b.db.NoteMending(next.Number); err != nil {
+			return keyed, err
+		}
+	}
 	keyed.Add(next)
 	return keyed, b.addKeying(next)
 }
@@ -116,22 +120,9 @@ func (b *Book) checkPaperNumber(ctx context.Context, number int) error {
 	return nil
 }
 
-// voidKeyings ends every reading. The fifth release took them before any envelope was marked, as when clerks tried the page.
-func (b *Book) voidKeyings() error {
-	var voids []paper.Keying
-	err := b.EachKeyed(0, math.MaxInt, func(k paper.Keyed) {
-		voids = append(voids, paper.Keying{Paper: paper.Paper{Number: k.Paper().Number}, Void: true})
-	})
-	if err != nil {
-		return err
-	}
-	for _, void := range voids {
-		if err := b.addKeying(void); err != nil {
-			return err
-		}
-	}
-	return nil
-}
+// ForgetKeyings ends every reading. A book that has gone back with its key folder cannot tell which papers were mended since.
+// And the fifth release took readings before any envelope was marked, as when clerks tried the page.
+func (b *Book) ForgetKeyings() error { return b.db.DropKeyings() }
 
 // EachKeyed visits, in order, the papers numbered first to last that have a reading.
 func (b *Book) EachKeyed(first, last int, visit func(paper.Keyed)) error {

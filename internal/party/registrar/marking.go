@@ -137,7 +137,7 @@ func (b *Book) MarkEnvelopes(ctx context.Context, filed []paper.Envelope) (*pape
 // prepareToMark ends what a marking shows to have come too early: any keying before the first marks, and an attestation before the last.
 func (b *Book) prepareToMark(ctx context.Context, marking *paper.Marking) error {
 	if marking.IsFirst() {
-		if err := b.voidKeyings(); err != nil {
+		if err := b.ForgetKeyings(); err != nil {
 			return err
 		}
 	}

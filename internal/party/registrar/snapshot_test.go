@@ -54,7 +54,7 @@ func TestASnapshotLosesNoEnvelopeThatNoReplicaHeardOf(t *testing.T) {
 	const keepApart = "apart from the others"
 	p := newPaperPoll(t)
 	codes := p.slips("m0")
-	goBack := p.first.snapshot()
+	goBack, goBackAgain := p.first.snapshot(), p.first.snapshot()
 	clerk := p.first.signIn(p.first.openDesk(), "Ann")
 	scan := func() string { return clerk.visit("/envelopes", clerk.envelopeForm(codes)) }
 	var starts []func()
@@ -68,14 +68,15 @@ func TestASnapshotLosesNoEnvelopeThatNoReplicaHeardOf(t *testing.T) {
 	for _, start := range starts {
 		start()
 	}
-	p.Close()
+	p.Cluster().Await(1, election.KindOpen)
 	clerk = p.first.signIn(p.first.openDesk(), "Bo")
 	for tries := 1; strings.Contains(scan(), keepApart); tries++ {
 		if tries == 30 {
 			t.Fatal("the desk never lets the envelope join the others")
 		}
 	}
-	p.wantActions(nil, paper.Open)
+	goBackAgain()
+	wantError(t, p.first.CheckLastEnvelope(t.Context()), "an envelope 1 that the roll lacks")
 }
 
 // The note of envelope 1 reaches the replicas again after that of envelope 2, as when two clerks work at once.

@@ -51,8 +51,6 @@ type Keying struct {
 	Clerk string
 	// Sure says that the clerk means to overturn what was keyed before. Only such a reading reopens a paper that is agreed.
 	Sure bool
-	// Void is no clerk's reading. It ends all those that were made before any envelope was marked.
-	Void bool
 }
 
 // Agrees reports whether two readings are the same.
@@ -77,7 +75,7 @@ func (k *Keyed) Add(next Keying) {
 	others := slices.DeleteFunc(slices.Clone(k.Readings), next.SameClerk)
 	seconded := slices.ContainsFunc(others, next.Agrees)
 	switch {
-	case next.Void, removes && seconded, removes && len(k.Readings) <= 1 && !k.Reopened:
+	case removes && seconded, removes && len(k.Readings) <= 1 && !k.Reopened:
 		*k = Keyed{}
 	case (k.Agreed || removes) && !next.Sure:
 	case k.Agreed:

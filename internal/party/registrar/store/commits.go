@@ -52,7 +52,7 @@ func Commits(dir string) (map[string]int64, error) {
 	counts := map[string]int64{}
 	for _, file := range files {
 		name := file.Name()
-		if name == EnvelopeCountFile || name == attestationCountFile || durable.IsTemp(name) || filepath.Ext(name) == ".lock" {
+		if name == EnvelopeCountFile || name == attestationCountFile || name == mendsFolder || durable.IsTemp(name) || filepath.Ext(name) == ".lock" {
 			continue
 		}
 		count, err := countFile(filepath.Join(dir, name)).read()
@@ -152,7 +152,7 @@ func (d *DB) checkCount(dir string, accept *Change) error {
 	case err != nil:
 		return err
 	case behind != nil && accept != nil:
-		return d.accept(*accept, max(own, held)+1)
+		return d.accept(*accept, own, max(own, held)+1)
 	case behind == nil && own == 0:
 		// From now on, a copy from before the migration is behind.
 		return d.counted(func(*sqlite3.Conn) error { return nil })
@@ -160,8 +160,12 @@ func (d *DB) checkCount(dir string, accept *Change) error {
 	return behind
 }
 
-func (d *DB) accept(change Change, count int64) error {
+// accept takes a database from its own count of commits to a new one.
+func (d *DB) accept(change Change, own, count int64) error {
 	err := d.transact(func(c *sqlite3.Conn) error {
+		if err := d.dropOutdatedKeyings(c, own); err != nil {
+			return err
+		}
 		if err := change.apply(c); err != nil {
 			return err
 		}

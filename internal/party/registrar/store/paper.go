@@ -48,6 +48,11 @@ func (d *DB) Keyings(first, last int, each func(Keying) error) error {
 	})
 }
 
+// DropKeyings deletes them all.
+func (d *DB) DropKeyings() error {
+	return d.counted(func(c *sqlite3.Conn) error { return c.Exec("DELETE FROM keyings") })
+}
+
 // CountKeyings returns the N of the last keying.
 func (d *DB) CountKeyings() (n int, err error) {
 	err = d.scan("SELECT ifnull(max(n), 0) FROM keyings", nil, []any{&n}, nil)

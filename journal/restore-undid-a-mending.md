@@ -1,0 +1,13 @@
+# A restore undid the mending of a paper
+
+**Found by.** A tester of the registrar, a model, left it as a lead. No release had this bug, since 5.0.0 could not mend a paper.
+
+**How it showed.** Two clerks agreed on a wrong reading, `roll/` was copied, and they mended the paper. With the copy accepted, the wrong reading stood as agreed, and could be signed.
+
+**Cause.** A restore relied on the reconciliation to find missing papers. That cannot see a paper which is there, and outdated.
+
+**Fix.** The key folder notes each mended paper's number, and accepting an older copy deletes that paper's readings. Where the key folder went back too, all readings are deleted. The papers still exist, so that costs only work.
+
+**Test.** `TestARestoreUndoesNoMending` failed without the fix, in both cases.
+
+**A limit.** A snapshot that nobody declares with `roll accept-copy` still undoes a mending.
