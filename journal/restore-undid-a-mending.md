@@ -1,6 +1,6 @@
 # A restore undid the mending of a paper
 
-**Found by.** A tester of the registrar, a model, left it as a lead. No release had this bug, since 5.0.0 could not mend a paper.
+**Found by.** A tester of the registrar, a model, left it as a lead, and another then showed it on the real programs. No release had this bug, since 5.0.0 could not mend a paper.
 
 **How it showed.** Two clerks agreed on a wrong reading, `roll/` was copied, and they mended the paper. With the copy accepted, the wrong reading stood as agreed, and could be signed.
 

@@ -24,13 +24,13 @@ const unsaved = "=(no saved value)"
 // exactDigits is the number of digits that a spreadsheet keeps.
 const exactDigits = 15
 
-// storedCell is what a cell holds: a number, or unsaved.
+// storedCell is what a cell holds: a number, or unsaved. Or else it says why the cell's looks leave its meaning in doubt.
 type storedCell struct {
-	column int
-	value  string
+	column       int
+	value, doubt string
 }
 
-// storedCells returns the numbers and unsaved formulas of a sheet, by row.
+// storedCells returns the numbers, unsaved formulas and doubtful cells of a sheet, by row.
 func storedCells(archive fs.FS, book *excelize.File, sheet string) (map[int][]storedCell, error) {
 	part, err := openSheet(archive, book, sheet)
 	if err != nil {
@@ -40,21 +40,34 @@ func storedCells(archive fs.FS, book *excelize.File, sheet string) (map[int][]st
 	// Programs that cannot calculate save 0 for each formula, and ask for a calculation on loading.
 	calculation := book.WorkBook.CalcPr
 	uncalculated := calculation != nil && calculation.FullCalcOnLoad != nil && *calculation.FullCalcOnLoad
+	isStruck := struckStyles(book)
+	var merges []string
 	cells, tokens := map[int][]storedCell{}, newXMLDecoder(part)
 	for number := 0; ; {
 		token, err := tokens.Token()
 		if errors.Is(err, io.EOF) {
-			return cells, nil
+			return cells, noteMerges(cells, merges, number)
 		} else if err != nil {
 			return nil, err
 		}
 		start, ok := token.(xml.StartElement)
+		if ok && start.Name.Local == "mergeCell" {
+			var merge struct {
+				Range string `xml:"ref,attr"`
+			}
+			if err := tokens.DecodeElement(&merge, &start); err != nil {
+				return nil, err
+			}
+			merges = append(merges, merge.Range)
+		}
 		if !ok || start.Name.Local != "row" {
 			continue
 		}
 		var row struct {
-			Number int `xml:"r,attr"`
+			Number int      `xml:"r,attr"`
+			Height *float64 `xml:"ht,attr"`
 			Cells  []struct {
+				Style   int       `xml:"s,attr"`
 				Name    string    `xml:"r,attr"`
 				Type    string    `xml:"t,attr"`
 				Formula *struct{} `xml:"f"`
@@ -75,12 +88,19 @@ func storedCells(archive fs.FS, book *excelize.File, sheet string) (map[int][]st
 				}
 			}
 			isNumber, value := c.Type == "" || c.Type == "n", *cmp.Or(c.Value, new(""))
+			isFilled := value != "" || c.Type == "inlineStr"
+			if isFilled && row.Height != nil && *row.Height == 0 {
+				return nil, hiddenRow(number)
+			}
+			if isFilled && isStruck[c.Style] {
+				cells[number] = append(cells[number], storedCell{column: column - 1, doubt: struckThrough})
+			}
 			switch {
 			// Only text can be saved as an empty value.
 			case c.Formula != nil && (c.Value == nil || value == "" && c.Type != "str" || value == "0" && isNumber && uncalculated):
-				cells[number] = append(cells[number], storedCell{column - 1, unsaved})
+				cells[number] = append(cells[number], storedCell{column: column - 1, value: unsaved})
 			case isNumber && value != "":
-				cells[number] = append(cells[number], storedCell{column - 1, value})
+				cells[number] = append(cells[number], storedCell{column: column - 1, value: value})
 			}
 		}
 	}
@@ -123,6 +143,9 @@ var (
 // undress gives the id and the votes of a workbook's row their stored values, where the shown ones differ.
 func (h *header) undress(cells []string, stored []storedCell) error {
 	for _, c := range stored {
+		if c.doubt != "" && c.column < len(h.columns) && h.columns[c.column].Field != "" {
+			return fmt.Errorf("%.40q is %s", h.columns[c.column].Heading, c.doubt)
+		}
 		if c.column >= min(len(h.columns), len(cells)) || h.columns[c.column].Field == "" {
 			continue
 		}

@@ -73,7 +73,7 @@ var headings = map[Field][]string{
 	Class:    {"class", "votingclass", "memberclass membershipclass"},
 	Language: {"language", "preferredlanguage languagepreference correspondencelanguage lang locale"},
 	NoEmail:  {"noemail donotemail dontemail", "emailoptout optoutofemail optedoutofemail hasoptedoutofemail postonly postalonly"},
-	Status:   {"eligible eligibletovote canvote votingeligible", "membershipstatus memberstatus votingstatus", "status", "active isactive"},
+	Status:   {"eligible eligibletovote canvote votingeligible", "membershipstatus memberstatus votingstatus", "status", "active isactive", "entitledtovote votingrights righttovote mayvote"},
 	Distinct: {"distinct"},
 	Votes:    {"votes", "weight voteweight votingweight numberofvotes votingpower"},
 }

@@ -17,10 +17,11 @@ import (
 // The headings of a column in which any date or yes means that the member is gone: parts of one, and whole ones.
 var (
 	departureStems    = strings.Fields("deceased death inactive lapsed resign expelled suspended terminated verstorben décédé fallecido falecido overleden")
-	departureHeadings = strings.Fields("dead isdead died datedied left hasleft dateleft leftdate lefton leavingdate dateofleaving former " +
-		"expired isexpired archived isarchived deleted isdeleted cancelled canceled")
-	denials = slices.Concat(noes, strings.Fields("nein non nee não falsch faux falso onwaar"))
-	blanks  = slices.Concat(denials, strings.Fields("na none null nan 00000000 alive living"))
+	departureHeadings = strings.Fields("isdead datedied dod hasleft dateleft leftdate lefton leavingdate dateofleaving " +
+		"isexpired isarchived isdeleted cancellationdate terminationdate")
+	wordStart = regexp.MustCompile(`(\p{Ll})(\p{Lu})`)
+	denials   = slices.Concat(noes, strings.Fields("nein non nee não falsch faux falso onwaar"))
+	blanks    = slices.Concat(denials, strings.Fields("na none null nan 00000000 alive living"))
 	// epitaph needs its case and brackets, since Rip is a name, and The Late Shop a firm.
 	epitaph = regexp.MustCompile(`^[Tt]he late |\((?i:r\.?i\.?p\.?|the late)\)`)
 )
@@ -40,10 +41,18 @@ func (h *header) assignVetoes() {
 		case c.Field != "" || c.told:
 		case slices.Contains(strings.Fields(strings.Join(headings[Status], " ")), heading):
 			h.columns[i].Field = otherStatus
-		case slices.Contains(departureHeadings, heading) || slices.ContainsFunc(departureStems, func(stem string) bool { return strings.Contains(heading, stem) }):
+		case namesDeparture(c.Heading):
 			h.columns[i].Field = departure
 		}
 	}
+}
+
+// namesDeparture also holds for any heading that would mark a member as gone if it stood in their row.
+func namesDeparture(heading string) bool {
+	word := simplify(heading)
+	found, hasOthers := weigh(wordStart.ReplaceAllString(heading, "$1 $2"))
+	return found > 0 && !hasOthers || slices.Contains(departureHeadings, word) ||
+		slices.ContainsFunc(departureStems, func(stem string) bool { return strings.Contains(word, stem) })
 }
 
 // A standing is what one cell says of its member.
@@ -146,7 +155,7 @@ var departureWords = func() map[string]force {
 
 var (
 	// fillers, and numbers, can stand beside such a word without changing whom it is about.
-	fillers = strings.Fields("a the member membership club society full life is has now in on since as of january february march april may june july " +
+	fillers = strings.Fields("a the member membership club society full life is has now in on since as of date january february march april may june july " +
 		"august september october november december jan feb mar apr jun jul aug sep sept oct nov dec")
 	phraseEnd   = regexp.MustCompile(`[()\[\],;:*|–—\n]| - `)
 	withinWords = strings.NewReplacer(".", "", "'", "", "’", "")

@@ -133,3 +133,22 @@ func TestEpitaphsAndForeignDenials(t *testing.T) {
 		}
 	}
 }
+
+func TestAHeadingKnowsTheWordsThatACellDoes(t *testing.T) {
+	for cell, headings := range map[string][]string{
+		"2020-01-01": {"Date cancelled", "DateCeased", "Cancellation date", "Termination date", "Withdrawn", "DOD", "struck_off"},
+		"Yes":        {"Ineligible", "Non-voting", "Not eligible", "Ex-member", "Former member"},
+		"No":         {"Entitled to vote", "Voting rights"},
+	} {
+		for _, heading := range headings {
+			if err := readWith(t, withCell(heading, cell), Options{}).Err(); !strings.Contains(fmt.Sprint(err), "line 3") {
+				t.Errorf("%s is %s: got %v", heading, cell, err)
+			}
+		}
+	}
+	for _, heading := range []string{"Consent withdrawn", "Direct debit cancelled", "Member since", "Date"} {
+		if err := readWith(t, withCell(heading, "2020-01-01"), Options{}).Err(); err != nil {
+			t.Errorf("%s: got %v", heading, err)
+		}
+	}
+}

@@ -153,7 +153,7 @@ func readSheet(archive *zip.Reader, book *excelize.File, name string, limit int6
 		case len(cells) > maxColumns:
 			return nil, fmt.Errorf("row %d has more than %d columns", number, maxColumns)
 		case hidden && len(cells) > 0:
-			return nil, fmt.Errorf("row %d is hidden or filtered out, so it is not clear whether that member may vote: show it or delete it", number)
+			return nil, hiddenRow(number)
 		}
 		for _, c := range stored[number] {
 			if c.value == unsaved && c.column < len(cells) {

@@ -148,3 +148,26 @@ func TestATextFormulaWithNoSavedValueIsRefused(t *testing.T) {
 		t.Errorf("got %q, %v", l.inOrder(), l.Err())
 	}
 }
+
+func TestAWorkbooksLooksAreNotIgnored(t *testing.T) {
+	merge := func(from, to string) string {
+		return workbook(t, func(b *excelize.File) error { return b.MergeCell("Sheet1", from, to) })
+	}
+	replace := func(old, text string) string {
+		return withSheetXML(t, func(xml string) string { return strings.Replace(xml, old, text, 1) })
+	}
+	for want, file := range map[string]string{
+		`line 5: "Address" is merged`: merge("D4", "D5"),
+		"row 5 is hidden":             replace(`<row r="5"`, `<row ht="0" r="5"`),
+		`line 5: "Name" is struck through`: workbook(t, func(b *excelize.File) error {
+			struck, err := b.NewStyle(&excelize.Style{Font: &excelize.Font{Strike: true}})
+			return errors.Join(err, b.SetCellStyle("Sheet1", "B5", "B5", struck))
+		}),
+		"too many merged cells": replace("</sheetData>", `<row r="1000000"/></sheetData><mergeCells>`+strings.Repeat(`<mergeCell ref="A1:A1000000"/>`, 1000)+"</mergeCells>"),
+		"<nil>":                 merge("A1", "D2"),
+	} {
+		if err := readWith(t, file, Options{}).Err(); !strings.Contains(fmt.Sprint(err), want) {
+			t.Errorf("got %v, want %q", err, want)
+		}
+	}
+}

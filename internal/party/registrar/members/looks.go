@@ -1,0 +1,63 @@
+package members
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/xuri/excelize/v2"
+)
+
+// People say things in a workbook by its looks alone, which a cell's text does not show.
+
+const (
+	struckThrough = "struck through, so it is not clear whether this member may vote: delete the row if not, and otherwise mend the cell"
+	mergedUpwards = "merged with the cell above: unmerge them, and give each member their own"
+)
+
+// maxMergedCells is a full sheet's worth of couples who share four cells.
+const maxMergedCells = 2 * excelize.TotalRows
+
+func hiddenRow(number int) error {
+	return fmt.Errorf("row %d is hidden or filtered out, so it is not clear whether that member may vote: show it or delete it", number)
+}
+
+// struckStyles returns the styles whose text is struck through.
+func struckStyles(book *excelize.File) map[int]bool {
+	struck := map[int]bool{}
+	if book.Styles.Fonts == nil || book.Styles.CellXfs == nil {
+		return struck
+	}
+	fonts := map[int]bool{}
+	for i, font := range book.Styles.Fonts.Font {
+		fonts[i] = font.Strike != nil && (font.Strike.Val == nil || *font.Strike.Val)
+	}
+	for i, style := range book.Styles.CellXfs.Xf {
+		struck[i] = style.FontID != nil && fonts[*style.FontID]
+	}
+	return struck
+}
+
+// noteMerges marks the rows of each range below its first, where the library reads an empty cell.
+func noteMerges(cells map[int][]storedCell, ranges []string, lastRow int) error {
+	left := maxMergedCells
+	for _, merged := range ranges {
+		first, last, isRange := strings.Cut(merged, ":")
+		if !isRange {
+			continue
+		}
+		column, top, errFirst := excelize.CellNameToCoordinates(first)
+		_, bottom, errLast := excelize.CellNameToCoordinates(last)
+		if err := errors.Join(errFirst, errLast); err != nil {
+			return err
+		}
+		for row := top + 1; row <= min(bottom, lastRow); row++ {
+			cells[row] = append(cells[row], storedCell{column: column - 1, doubt: mergedUpwards})
+			left--
+		}
+		if left < 0 {
+			return errors.New("it has too many merged cells")
+		}
+	}
+	return nil
+}
