@@ -6,6 +6,6 @@
 
 **Cause.** A front reported any wait that a claim stated. I had reasoned that a device can already overstate its wait before `/ready`, and missed that it counts there only while a line stands.
 
-**Fix.** A front takes up a stated wait only while claims stand in line or are being turned away. In a real crowd or a flood, a device can still overstate it, within the bound of an hour.
+**Fix.** A front takes up a stated wait only while claims stand in line or are being turned away. In a real crowd or a flood, a device can still overstate it, within [a bound](newcomers-look-like-those-who-waited.md).
 
 **Test.** `TestAStatedWaitCountsOnlyInACrowd` failed without the fix. On real processes, the last call now comes after 30 s.

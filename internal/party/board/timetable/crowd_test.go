@@ -30,11 +30,13 @@ func TestTheLastCallWaitsForThoseWhoAreWaitingAndNotForNewcomers(t *testing.T) {
 		stop     bool
 		lastCall int64
 	}{
-		"every answer takes 7 s":        {since: func(now int64) int64 { return now - 7 }, lastCall: 1037},
-		"the same at a stop":            {since: func(now int64) int64 { return now - 7 }, stop: true, lastCall: 1007},
-		"a line that grows for ever":    {since: func(now int64) int64 { return 900 + (now-900)/4 }, lastCall: 900 + 4*130},
-		"a short overload never ends":   {since: func(int64) int64 { return 1020 }, lastCall: 1030 + 100},
-		"a wait that is far overstated": {since: func(int64) int64 { return -1e9 }, lastCall: 1030 + 3600},
+		"every answer takes 7 s":                {since: func(now int64) int64 { return now - 7 }, lastCall: 1037},
+		"the same at a stop":                    {since: func(now int64) int64 { return now - 7 }, stop: true, lastCall: 1007},
+		"the last in line rests until 1048":     {since: func(now int64) int64 { return max(997, now/1048*now) }, stop: true, lastCall: 1048},
+		"a line that grows for ever":            {since: func(now int64) int64 { return 900 + (now-900)/4 }, lastCall: 900 + 4*130},
+		"a short overload never ends":           {since: func(int64) int64 { return 1020 }, lastCall: 1030 + 100 + 68},
+		"a crowd of unknown age":                {since: func(int64) int64 { return -1e9 }, lastCall: 1030 + 3600},
+		"a wait is overstated from second 1020": {since: func(now int64) int64 { return now - 1e9*min(now/1020, 1) }, lastCall: 1030 + 150 + 68},
 	} {
 		times := closingTimes(100, func(now int64, m *Moment) {
 			if m.Phase == election.Voting {
@@ -47,6 +49,34 @@ func TestTheLastCallWaitsForThoseWhoAreWaitingAndNotForNewcomers(t *testing.T) {
 		if times != [2]int64{c.lastCall, c.lastCall + 101} {
 			t.Errorf("%s: got %v, and the last call is due at %d", name, times, c.lastCall)
 		}
+	}
+}
+
+// Four times as many come as are served, from second 900. Those who came by second 1030 have all been served in second 1420.
+func TestShortOutagesDoNotAddNewcomersToThoseWhoWereInTime(t *testing.T) {
+	times := closingTimes(10, func(now int64, m *Moment) {
+		m.Served = now%100 < 50 || now%100 > 51
+		if m.Phase == election.Voting {
+			m.Waiting = time.Unix(900+(now-900)/4, 0)
+		}
+	})
+	if times[0] != 1420 {
+		t.Errorf("the last call and the close came at %v", times)
+	}
+}
+
+// The issuers restart in second 1100, and take all who then wait at their gates for new. The last of those gets in at 1200.
+func TestACrowdThatTheNodesHaveForgottenIsAwaitedAfresh(t *testing.T) {
+	times := closingTimes(10, func(now int64, m *Moment) {
+		m.Served = now < 1100 || now > 1102
+		if now < 1100 {
+			m.Waiting = time.Unix(900, 0)
+		} else if now < 1200 {
+			m.Waiting = time.Unix(1102, 0)
+		}
+	})
+	if times[0] != 1200 {
+		t.Errorf("the last call and the close came at %v", times)
 	}
 }
 

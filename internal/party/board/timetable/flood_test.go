@@ -21,3 +21,19 @@ func TestAFloodDoesNotHoldThePollOpen(t *testing.T) {
 	}
 	t.Error("the poll is still open a day after the closing time")
 }
+
+// Everyone who came in time has been served by second 1030. From then on only newcomers come.
+func TestNewcomersAloneDoNotHoldThePollOpen(t *testing.T) {
+	bugtest.Expect(t, "journal/newcomers-look-like-those-who-waited.md", "newcomers were admitted until")
+	for name, tell := range map[string]func(now int64, m *Moment){
+		"at a full gate": func(_ int64, m *Moment) { m.Waiting = time.Unix(900, 0) },
+		"after an outage": func(now int64, m *Moment) {
+			m.Served = now < 100 || now > 900
+			m.Claims = int(now)
+		},
+	} {
+		if lastCall := closingTimes(10, tell)[0]; lastCall > 1030+68 {
+			t.Errorf("%s, newcomers were admitted until second %d", name, lastCall)
+		}
+	}
+}

@@ -131,7 +131,7 @@ func (t *Timetable) noteStretch(m Moment) {
 		t.stage = StageOf(m.Summary)
 		t.since = m.At
 		t.interrupted = broken
-		t.cutoff = time.Time{}
+		t.crowd.cutoff = time.Time{}
 	case broken && t.ended:
 		t.since = t.since.Add(m.At.Sub(t.last)) // Breaks cannot then hold the poll open by beginning the period again.
 	case broken:
