@@ -84,11 +84,11 @@ func ceiling(c *cluster) {
 // spare holds the connections of devices that have finished, so that handshakes do not fill a small machine's cores.
 var spare = make(chan *http.Client, 1<<15)
 
-// lean is a device that has the page already. It waits for its turn as voter.Wallet does.
-func (l *load) lean(asksTurn bool) {
+// lean is a device that has the page already. It waits for its turn as voter.Wallet does, and reports whether it got a receipt.
+func (l *load) lean(asksTurn bool) bool {
 	codes, t0 := l.member(), now()
 	if codes == nil {
-		return
+		return false
 	}
 	var browser *http.Client
 	select {
@@ -107,5 +107,7 @@ func (l *load) lean(asksTurn bool) {
 	} else {
 		device.HedgeClaimsAfter(2e9)
 	}
-	record(event{K: "voter", Who: "visitor", T0: t0, Note: l.claimAndCast(device, codes, "visitor", issuer, voter.AnyNode)})
+	reached := l.claimAndCast(device, codes, "visitor", issuer, voter.AnyNode)
+	record(event{K: "voter", Who: "visitor", T0: t0, Note: reached})
+	return reached == "cast ok"
 }
