@@ -1,9 +1,18 @@
-# Claims that skip the queue go before members who came in time
+# Claims that skipped the queue went before members who came in time
 
-**Open.** Found by a tester of the fixes for crowds, a model. Members queued before the officer's stop, on links that were 300 ms late. Then 60 to 75 a second claimed without asking for a turn, as `vote --claim-only` and `Wallet.Claim` do. They overtook the queue in three runs of three. In one, 27 of the 209 who came in time got no receipt. The control did not finish, and it is not known whether 5.0.0 has the bug.
+**Who found it.** A tester of the fixes for crowds, a model.
 
-**Likely cause,** from reading. The queue calls members only into the room that direct claims leave, so it calls almost nobody until the close stops waiting for it.
+**How it showed.** Members queued before the officer's stop, on links that were 300 ms late. Then 60 to 75 a second claimed without asking for a turn, as `vote --claim-only` and `Wallet.Claim` do.
+They overtook the queue in three runs of three. In one, 27 of the 209 who came in time got no receipt.
 
-**Why it is not fixed yet.** It was found too late to test a change to admission. A claim that is younger than the head of the queue should be held back, and a reservation should ask for its turn.
+**Cause.** A front had two lines. The one at `ready` called members only into the room that the other's claims left.
 
-**Test.** `TestAReservationWaitsItsTurn` is expected to fail. It shows the skipping, and not the loss.
+**Fix.** There is one line, by age, for claims and for those who ask for a turn.
+A member who is called must then not begin again at the back. So their claim states its wait from the first `ready`. The fifth release's page states none, so a front also remembers each turn for 5 s, by its connection.
+
+Making `Wallet.Claim` ask for a turn would have left every other program free to overtake. So the test that expected it to ask is gone.
+
+**Tests.** `TestClaimsThatAskNoTurnDoNotOvertake`, `TestAClaimKeepsThePlaceOfItsTurn` and `TestAClaimStatesItsWaitForTheTurn` each failed with their part of the fix taken out. The judge has the scenario `queued-stop`.
+
+**Cost.** While anyone queues, direct claims are held to the queue's pace. With sites a round trip of 600 ms apart, that was 20 to 70 a second, where they had passed at about 100.
+Behind a proxy, a direct claim can use up the turn of a fifth release's page, whose claim then waits in line from the back.

@@ -8,7 +8,6 @@ import (
 	"slices"
 	"strings"
 	"sync/atomic"
-	"time"
 
 	"hustings/internal/crypto/blindsig"
 	"hustings/internal/crypto/group"
@@ -120,7 +119,7 @@ func (c *connection) blindBatch(secrets []Secret) []*Claim {
 // refused as TooLate can never use the slot. If the poll has been extended after a last
 // call, or the ballot paper has changed, Obtain signs the claim again, unless Claim.Expect forbids that.
 func (c *Client) Obtain(ctx context.Context, claim *Claim, first int) (Credential, error) {
-	since := time.Now()
+	since := c.issuers.useTurn()
 	for {
 		known := c.news.Load()
 		if claim.shown.differs(c.e, known.entries) {

@@ -8,7 +8,6 @@ import (
 	"net/http"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -123,22 +122,5 @@ func TestAllTheServersTogetherCannotMatchBallotsByTime(t *testing.T) {
 	})
 	if right == members {
 		t.Errorf("the servers matched all %d ballots to their slots", members)
-	}
-}
-
-func TestAReservationWaitsItsTurn(t *testing.T) {
-	bugtest.Expect(t, "journal/reservations-skip-the-queue.md", "without asking for a turn")
-	b := newSession(t, votertest.Start(t, election.TestSmall).Open())
-	var asked atomic.Bool
-	watching := roundTripper(func(r *http.Request) (*http.Response, error) {
-		if r.URL.Path == "/ready" {
-			asked.Store(true)
-		}
-		return http.DefaultTransport.RoundTrip(r)
-	})
-	client := must(voter.Connect(b.ctx, voter.Config{Election: b.Client.Election(), Network: b.Network, HTTP: &http.Client{Transport: watching}}))
-	must(must(client.Wallet(t.TempDir(), b.NextMember())).Claim(b.ctx))
-	if !asked.Load() {
-		t.Error("it has claimed without asking for a turn")
 	}
 }

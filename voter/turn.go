@@ -59,6 +59,7 @@ func (c *Client) AskTurn(ctx context.Context, first int, place *Place) (issuer i
 	}
 	usual := time.Duration(min(ready.ClaimMS, hedge.AnswerTime.Milliseconds())) * time.Millisecond
 	c.HedgeClaimsAfter(hedge.ClaimHedge(roundTrip, usual))
+	c.issuers.noteTurn(place.since)
 	return issuer, nil
 }
 

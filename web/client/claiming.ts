@@ -71,7 +71,7 @@ export async function obtainSignature(
   const { election } = board;
   await within(FRAME_MS, signal, (): Promise<unknown> => frameReady); // Without it, the slot would be spent in vain.
   const keys = await board.keys(at(codes, 0).class, signal);
-  const since = performance.now();
+  const since = board.queuedSince ?? performance.now();
   const send = async (url: string, signal: AbortSignal): Promise<Uint8Array> => {
     const terms = source.now();
     const entry = makeClaim(election, keys, codes, blinding.blinded, terms);

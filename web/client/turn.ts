@@ -67,6 +67,7 @@ export async function awaitTurn(
     if (turn === "wait") return false;
     if (turn === "go") {
       board.usualClaimMs = Number(claim_ms) || 0;
+      if (place) board.queuedSince = place.since;
       return true;
     }
     throw new Shut("outage");

@@ -5,7 +5,7 @@
 //  1. No more of a body is read than an entry of that kind can hold.
 //  2. At most Limit entries are worked on at once, each for at most hedge.WorkTime. A node
 //     that is behind takes no more than it can finish before their voters ask elsewhere.
-//     Its places go to those who have waited longest. The rest are told to retry within
+//     Its places go to those who have waited longest, with an entry or in its Room. The rest are told to retry within
 //     hedge.PlaceTime, so memory and waits stay bounded.
 //  3. Copies of one entry share one piece of work, and a recent final answer is
 //     repeated from memory, so a retry costs only a hash.
@@ -25,7 +25,6 @@ import (
 	"errors"
 	"io"
 	"net/http"
-	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -69,12 +68,11 @@ type Handler[E election.Entry] struct {
 	answers     *prometheus.CounterVec
 	seconds     prometheus.Histogram
 
-	mu      sync.Mutex
+	queue
 	running map[election.Hash]*job
 	byAge   list.List // of the running jobs, the oldest first
 	final   recent.Map[election.Hash, *job]
-	// line waits for places, calls counts those who have been given one, and called those of them who have yet to take it.
-	line          wait.Line
+	// calls counts the entries in line that have been given a place, and called those of them that have yet to take it.
 	calls, called int
 	absent        map[election.Hash]absentee[E]
 	// failed is when the node last turned a voter away, or answered one too slowly.
@@ -109,6 +107,7 @@ func New[E election.Entry](n *node.Node, kind election.Kind, size int, contentTy
 		node: n, kind: kind, size: size, contentType: []string{contentType}, work: work,
 		running: map[election.Hash]*job{}, absent: map[election.Hash]absentee[E]{},
 		final: recent.Map[election.Hash, *job]{Size: cachedAnswers},
+		queue: queue{asking: map[*wait.Place]bool{}, turns: turns{unused: map[node.Connection][]*turn{}}},
 	}
 	factory := promauto.With(n.Metrics)
 	h.answers = factory.NewCounterVec(prometheus.CounterOpts{
@@ -158,7 +157,7 @@ func (h *Handler[E]) answer(r *http.Request) ([]byte, error) {
 	var j *job
 	node.Exempt(r.Context(), func() {
 		var mine bool
-		j, mine = h.join(r.Context(), a)
+		j, mine = h.join(r.Context(), a, node.ConnectionOf(r))
 		if mine {
 			h.run(context.WithoutCancel(r.Context()), j, a)
 		}
@@ -256,7 +255,7 @@ func (h *Handler[E]) Full() bool {
 
 // behind reports whether the node is turning voters away or keeping them waiting. The caller holds the lock.
 func (h *Handler[E]) behind() bool {
-	return h.line.Len() > 0 || time.Since(h.failed) < recoveryTime || h.longestWait() > hedge.AnswerTime
+	return h.entriesInLine() > 0 || time.Since(h.failed) < recoveryTime || h.longestWait() > hedge.AnswerTime
 }
 
 // Crowd says how the voters who come here are faring.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"hustings/internal/protocol/election"
+	"hustings/internal/server/node"
 	"hustings/internal/transport/hedge"
 	"hustings/internal/util/wait"
 )
@@ -23,10 +24,13 @@ type arrival[E election.Entry] struct {
 }
 
 // join finds the job for an entry, or makes one that the caller must run. It returns nil if there is no place in time.
-func (h *Handler[E]) join(ctx context.Context, a arrival[E]) (j *job, mine bool) {
+func (h *Handler[E]) join(ctx context.Context, a arrival[E], from node.Connection) (j *job, mine bool) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	came := time.Now()
+	if asked := h.turns.use(from); asked.Before(a.since) {
+		a.since = asked
+	}
 	if earlier, back := h.absent[a.id]; back && earlier.since.Before(a.since) {
 		a.since = earlier.since
 	}
@@ -40,7 +44,7 @@ func (h *Handler[E]) join(ctx context.Context, a arrival[E]) (j *job, mine bool)
 	}
 	defer h.callNext()
 	delete(h.absent, a.id)
-	if !h.crowded() { // Anyone can state a wait, and must not hold the poll open by that alone.
+	if h.line.Len() == 0 && !h.crowded() { // Anyone can state a wait, and must not hold the poll open by that alone.
 		a.since = came
 	}
 	if waited := time.Since(a.since); waited > hedge.RoundTime { // Others who have waited as long may be just behind.
@@ -63,7 +67,7 @@ func (h *Handler[E]) awaitPlace(ctx context.Context, since time.Time) bool {
 	if h.held() >= Limit {
 		return false
 	}
-	if h.line.Len() == 0 && h.hasPlace() {
+	if h.isFirst(since) && h.hasPlace() {
 		return true
 	}
 	place, calls := h.line.Join(since), h.calls
@@ -86,10 +90,12 @@ func (h *Handler[E]) awaitPlace(ctx context.Context, since time.Time) bool {
 }
 
 // held counts the entries that are worked on or wait for that.
-func (h *Handler[E]) held() int { return len(h.running) + h.called + h.line.Len() }
+func (h *Handler[E]) held() int { return len(h.running) + h.called + h.entriesInLine() }
 
 // crowded reports whether entries stand in line, or are being turned away.
-func (h *Handler[E]) crowded() bool { return h.line.Len() > 0 || time.Since(h.refused) < recoveryTime }
+func (h *Handler[E]) crowded() bool {
+	return h.entriesInLine() > 0 || time.Since(h.refused) < recoveryTime
+}
 
 func (h *Handler[E]) hasPlace() bool {
 	return !h.behind() || len(h.running)+h.called < h.places()
@@ -104,9 +110,9 @@ func (h *Handler[E]) places() int {
 	return h.pace.within(hedge.AnswerTime)
 }
 
-// callNext gives the free places to those who have waited longest.
+// callNext gives the free places to the entries at the head of the line.
 func (h *Handler[E]) callNext() {
-	for h.line.Len() > 0 && h.hasPlace() {
+	for h.line.Len() > 0 && !h.nextAsks() && h.hasPlace() {
 		h.line.Call()
 		h.called++
 		h.calls++

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"math"
-	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -32,15 +31,16 @@ const (
 	refillRate = 1.5
 )
 
-// A Room is where members wait for their turn to claim, in order of arrival.
+// A Room is where members wait for their turn to claim, in the same line as the claims that wait for a place.
 //
 // A turn reserves nothing: only real claims fill the window. So those who wait and never claim keep nobody out.
 type Room struct {
 	window func() Window
 	joined wait.Signal
+	// callEntries is the handler's callNext.
+	callEntries func()
 
-	mu   sync.Mutex
-	line wait.Line
+	*queue
 	// returning holds those who have left the line, to claim or to rest.
 	returning hedge.Returning
 	// formed is when the line was last empty, and stood when it had last stood for an AnswerTime.
@@ -52,10 +52,10 @@ type Room struct {
 	haste, credit float64
 }
 
-// NewRoom returns an empty room before a window.
-func NewRoom(metrics prometheus.Registerer, window func() Window) *Room {
-	r := &Room{window: window, joined: wait.NewSignal()}
-	promauto.With(metrics).NewGaugeFunc(prometheus.GaugeOpts{
+// NewRoom returns the handler's room, which fills a window.
+func (h *Handler[E]) NewRoom(window func() Window) *Room {
+	r := &Room{window: window, joined: wait.NewSignal(), callEntries: h.callNext, queue: &h.queue}
+	promauto.With(h.node.Metrics).NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "hustings_voters_waiting", Help: "Devices that wait here for their turn to claim.",
 	}, func() float64 { return float64(r.waiting()) })
 	return r
@@ -64,7 +64,7 @@ func NewRoom(metrics prometheus.Registerer, window func() Window) *Room {
 func (r *Room) waiting() int {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return r.line.Len()
+	return len(r.asking)
 }
 
 // Full reports whether the room should take no more.
@@ -81,7 +81,7 @@ func (r *Room) Wanted() float64 {
 	defer r.mu.Unlock()
 	growth := math.Exp2(time.Since(r.ample).Seconds() / hedge.AnswerTime.Seconds())
 	wanted := refillRate * growth * served(max(w.Size, r.ampleSize))
-	waiting := r.line.Len()
+	waiting := len(r.asking)
 	if waiting > 0 {
 		wanted = min(wanted, served(w.Size)*float64(max(w.Size-waiting, 0))/float64(waiting))
 	}
@@ -91,23 +91,30 @@ func (r *Room) Wanted() float64 {
 // served returns the entries a second that a window of some size stands for.
 func served(size int) float64 { return float64(size) / hedge.AnswerTime.Seconds() }
 
-// Open reports whether a newcomer may claim without waiting.
-func (r *Room) Open() bool {
+// Admit gives a member their turn, if that needs no wait.
+func (r *Room) Admit(from node.Connection, waited time.Duration) bool {
 	w := r.window()
-	return r.waiting() == 0 && w.Cutback == 0 && (w.Prompt || w.Used < w.Size/2)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	open := r.line.Len() == 0 && w.Cutback == 0 && (w.Prompt || w.Used < w.Size/2)
+	if open {
+		r.turns.give(from, time.Now().Add(-waited))
+	}
+	return open
 }
 
 // Wait holds a member who has already waited for some time, here or elsewhere. It reports whether their turn came before ctx ended.
-func (r *Room) Wait(ctx context.Context, waited time.Duration) bool {
+func (r *Room) Wait(ctx context.Context, from node.Connection, waited time.Duration) bool {
 	place := r.join(time.Now().Add(-waited))
-	if wait.For(ctx, place.Called) {
-		return true
-	}
+	wait.For(ctx, place.Called)
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if !r.line.Leave(place) {
+		r.turns.give(from, place.Since)
 		return true
 	}
+	delete(r.asking, place)
+	r.callEntries()
 	if errors.Is(ctx.Err(), context.DeadlineExceeded) { // A device that hangs up has been called elsewhere.
 		r.returning.Note(time.Since(place.Since), hedge.ReturnTime(time.Since(place.Since)))
 	}
@@ -117,12 +124,14 @@ func (r *Room) Wait(ctx context.Context, waited time.Duration) bool {
 func (r *Room) join(since time.Time) *wait.Place {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.line.Len() == 0 {
+	if len(r.asking) == 0 {
 		r.formed = time.Now()
 		r.haste = 1
 		r.joined.Raise()
 	}
-	return r.line.Join(since)
+	place := r.line.Join(since)
+	r.asking[place] = true
+	return place
 }
 
 // Run calls those who wait, until ctx ends. An empty room costs nothing.
@@ -144,7 +153,7 @@ func (r *Room) call(w Window, elapsed time.Duration) {
 	if time.Since(r.formed) > hedge.AnswerTime {
 		r.stood = time.Now()
 	}
-	if r.line.Len() >= w.Size/4 {
+	if len(r.asking) >= w.Size/4 {
 		r.ample = time.Now()
 		r.ampleSize = w.Size
 	}
@@ -160,8 +169,11 @@ func (r *Room) call(w Window, elapsed time.Duration) {
 	r.credit += perSecond * elapsed.Seconds()
 	due := int(r.credit)
 	r.credit -= float64(due)
-	for range min(due, r.line.Len()) {
+	r.callEntries()
+	for ; due > 0 && r.nextAsks(); due-- {
+		delete(r.asking, r.line.First())
 		r.returning.Note(r.line.Call(), hedge.RoundTime)
+		r.callEntries()
 	}
 }
 
@@ -170,6 +182,6 @@ func (r *Room) With(c node.Crowd) node.Crowd {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	c.Slow = c.Slow || time.Since(r.stood) < recoveryTime
-	c.WaitedMS = max(c.WaitedMS, r.returning.Waited().Milliseconds(), r.line.Waited().Milliseconds())
+	c.WaitedMS = max(c.WaitedMS, r.returning.Waited().Milliseconds())
 	return c
 }

@@ -11,7 +11,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/time/rate"
 
 	"hustings/internal/server/admission"
@@ -19,6 +18,9 @@ import (
 	"hustings/internal/transport/hedge"
 	"hustings/internal/util/wait"
 )
+
+// proxy is the connection of every request in these tests.
+var proxy node.Connection
 
 // A crowdModel is a node that answers limit claims a second, each after at least latency.
 type crowdModel struct {
@@ -36,7 +38,7 @@ func (m crowdModel) run(t *testing.T, spans int) []atomic.Int64 {
 		time.Sleep(m.latency)
 		return capacity.Wait(ctx)
 	})
-	room := admission.NewRoom(prometheus.NewRegistry(), h.Window)
+	room := h.NewRoom(h.Window)
 	ctx, cancel := context.WithTimeout(t.Context(), time.Duration(spans)*10*time.Second)
 	defer cancel()
 	var running sync.WaitGroup
@@ -49,7 +51,7 @@ func (m crowdModel) run(t *testing.T, spans int) []atomic.Int64 {
 			continue
 		}
 		running.Go(func() {
-			if !room.Open() && !room.Wait(ctx, 0) || slot%(1+m.idlers) != 0 {
+			if !room.Admit(proxy, 0) && !room.Wait(ctx, proxy, 0) || slot%(1+m.idlers) != 0 {
 				return
 			}
 			time.Sleep(m.reaction)
@@ -59,7 +61,7 @@ func (m crowdModel) run(t *testing.T, spans int) []atomic.Int64 {
 			}
 		})
 	}
-	if crowd := room.With(node.Crowd{}); !crowd.Slow || crowd.WaitedMS == 0 {
+	if crowd := room.With(h.Crowd()); !crowd.Slow || crowd.WaitedMS == 0 {
 		t.Error("a room with a standing line calls itself well")
 	}
 	running.Wait()
@@ -93,11 +95,11 @@ func TestServiceHoldsUnderTenTimesTheLimit(t *testing.T) {
 // The second has waited longest, at another front.
 func TestTheLongestWaitGoesFirst(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		room := admission.NewRoom(prometheus.NewRegistry(), func() admission.Window { return admission.Window{Used: 3, Size: 4} })
+		room := newHandler(t, succeed).NewRoom(func() admission.Window { return admission.Window{Used: 3, Size: 4} })
 		called := make(chan time.Duration)
 		for _, waited := range []time.Duration{time.Second, time.Minute, 0} {
 			go func() {
-				room.Wait(t.Context(), waited)
+				room.Wait(t.Context(), proxy, waited)
 				called <- waited
 			}()
 		}
@@ -113,7 +115,7 @@ func TestTheLongestWaitGoesFirst(t *testing.T) {
 // The window is empty, and would otherwise call ever more.
 func TestClaimsSlowDownWhileBallotsWait(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		room := admission.NewRoom(prometheus.NewRegistry(), func() admission.Window {
+		room := newHandler(t, succeed).NewRoom(func() admission.Window {
 			return admission.Window{Size: 216, Prompt: true, PerSecond: 100, Cutback: 70}
 		})
 		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
@@ -122,7 +124,7 @@ func TestClaimsSlowDownWhileBallotsWait(t *testing.T) {
 		var waiting sync.WaitGroup
 		for range 1000 {
 			waiting.Go(func() {
-				if room.Open() || room.Wait(ctx, 0) {
+				if room.Admit(proxy, 0) || room.Wait(ctx, proxy, 0) {
 					called.Add(1)
 				}
 			})
@@ -138,13 +140,13 @@ func TestClaimsSlowDownWhileBallotsWait(t *testing.T) {
 // The front serves 50 a second.
 func TestALongerLineWantsFewerNewcomers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		room := admission.NewRoom(prometheus.NewRegistry(), func() admission.Window { return admission.Window{Size: 100} })
+		room := newHandler(t, succeed).NewRoom(func() admission.Window { return admission.Window{Size: 100} })
 		if room.Wanted() < 1e6 {
 			t.Errorf("an empty room wants only %v a second", room.Wanted())
 		}
 		for quarter, want := range []int{150, 50, 16, 0, 0} {
 			for range 25 {
-				go room.Wait(t.Context(), 0)
+				go room.Wait(t.Context(), proxy, 0)
 			}
 			synctest.Wait()
 			if int(room.Wanted()) != want {
@@ -159,11 +161,11 @@ func TestAnEmptiedLineRefillsStepByStep(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var size atomic.Int64
 		size.Store(200)
-		room := admission.NewRoom(prometheus.NewRegistry(), func() admission.Window { return admission.Window{Size: int(size.Load())} })
+		room := newHandler(t, succeed).NewRoom(func() admission.Window { return admission.Window{Size: int(size.Load())} })
 		go func() { _ = room.Run(t.Context()) }() // It never fails.
 		var line sync.WaitGroup
 		for range 100 {
-			line.Go(func() { room.Wait(t.Context(), 0) })
+			line.Go(func() { room.Wait(t.Context(), proxy, 0) })
 		}
 		line.Wait()
 		size.Store(16)
@@ -175,4 +177,53 @@ func TestAnEmptiedLineRefillsStepByStep(t *testing.T) {
 			time.Sleep(hedge.AnswerTime)
 		}
 	})
+}
+
+// Claims take 3 s and keep coming, so they alone fill the window.
+func TestClaimsThatAskNoTurnDoNotOvertake(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d := newHandler(t, func(context.Context) error {
+			time.Sleep(3 * time.Second)
+			return nil
+		})
+		room := d.NewRoom(d.Window)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		var running sync.WaitGroup
+		defer running.Wait()
+		defer cancel()
+		running.Go(func() { _ = room.Run(ctx) })
+		running.Go(func() {
+			for slot := 0; wait.Sleep(ctx, time.Second/30); slot++ {
+				running.Go(func() { d.sendClaim(slot) })
+			}
+		})
+		time.Sleep(20 * time.Second)
+		held, release := context.WithTimeout(ctx, hedge.HoldTime)
+		defer release()
+		if !room.Wait(held, proxy, 0) {
+			t.Error("only claims that came later were served")
+		}
+	})
+}
+
+// The room calls one member, and then stands still with a later one in line. The claims state no wait, as in the fifth release.
+func TestAClaimKeepsThePlaceOfItsTurn(t *testing.T) {
+	for delay, want := range map[time.Duration]int{time.Second: http.StatusOK, hedge.RoundTime + time.Second: http.StatusServiceUnavailable} {
+		synctest.Test(t, func(t *testing.T) {
+			d := newHandler(t, succeed)
+			var used atomic.Int64
+			room := d.NewRoom(func() admission.Window { return admission.Window{Used: 3 + int(used.Load()), Size: 4} })
+			go room.Wait(t.Context(), proxy, time.Second)
+			go func() { _ = room.Run(t.Context()) }() // It never fails.
+			room.Wait(t.Context(), proxy, time.Minute)
+			used.Store(1)
+			time.Sleep(delay)
+			if status := d.sendClaim(1).Code; status != want {
+				t.Errorf("a claim that came %v after its turn got %d", delay, status)
+			}
+			if status := d.sendClaim(2).Code; status != http.StatusServiceUnavailable {
+				t.Errorf("a second claim on one turn got %d", status)
+			}
+		})
+	}
 }

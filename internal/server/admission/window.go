@@ -34,8 +34,8 @@ func (h *Handler[E]) Window() Window {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	return Window{
-		Used: h.held(), Size: min(spareWindow+int(h.pace.now()*hedge.AnswerTime.Seconds()), Limit),
-		Prompt: h.longestWait() < promptTime && h.line.Len() == 0 && len(h.running) < Limit, Usual: h.usual, PerSecond: h.pace.now(),
+		Used: len(h.running) + h.called, Size: min(spareWindow+int(h.pace.now()*hedge.AnswerTime.Seconds()), Limit),
+		Prompt: h.longestWait() < promptTime && len(h.running) < Limit, Usual: h.usual, PerSecond: h.pace.now(),
 	}
 }
 

@@ -58,7 +58,7 @@ func New(n *node.Node, backend Backend) *Front {
 	f.claims = admission.New(n, election.KindClaim, claimSize, node.BinaryType, func(ctx context.Context, _ *election.Claim, raw []byte) ([]byte, error) {
 		return backend.Claim(ctx, raw)
 	})
-	f.room = admission.NewRoom(n.Metrics, f.window)
+	f.room = f.claims.NewRoom(f.window)
 	n.Crowd = func() node.Crowd { return f.room.With(f.claims.Crowd()) }
 	n.HoldHandshakes(f.room.Full)
 	n.SpareHandshakes(func() float64 { return f.wanted(n.Connections()) })

@@ -74,11 +74,11 @@ func (f *Front) serveReady(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	admitted := f.room.Open()
+	admitted := f.room.Admit(node.ConnectionOf(r), waited)
 	if !admitted && query.Has("waited") && v.CanCast {
 		ctx, cancel := context.WithTimeout(r.Context(), hedge.HoldTime)
 		defer cancel()
-		admitted = f.room.Wait(ctx, waited)
+		admitted = f.room.Wait(ctx, node.ConnectionOf(r), waited)
 		v, err = f.usableView()
 		if err != nil {
 			return err

@@ -47,6 +47,14 @@ func (l *Line) Call() time.Duration {
 	return time.Since(p.Since)
 }
 
+// First returns the place that is called next, or nil.
+func (l *Line) First() *Place {
+	if len(l.places) == 0 {
+		return nil
+	}
+	return l.places[0]
+}
+
 // Len returns how many wait.
 func (l *Line) Len() int { return len(l.places) }
 
