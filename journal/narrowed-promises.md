@@ -14,6 +14,7 @@ The fifth release had shortened its manual, and had changed conditions on one pa
 | D37 | `export` can be repeated, and waits while replicas copy a middle list. | `TestAnInterruptedExportGoesOnFromWhatItHas`. The wait was only read, in `copyMiddleLists`. |
 | D41 | Restoring a mixer's data folder is safe, which is what the fourth release's guide said. | `TestOneAttemptGivesOneShuffleAndProof`, `TestDecryptsOneListOnly` |
 | D44 | A third issuer restarts by itself beside two dead issuers and replicas, under the default quorum. | `TestAThirdIssuerRestartsByItselfWhileTwoAndTwoReplicasAreDown` |
+| D70 | A file without `max_members` allows 20 million again, as the fourth release did. We had kept 100 million so as not to refuse a large society's old file, but that takes only a line in the changelog. A higher limit is now always the officer's own choice, and each node warns if its disk is too small for it. No one number suits every node: a club's machine could not bear 20 million in the fourth release either. | `TestDefaultSlots`, `TestMemberLimit` |
 | D10, D58 | An outage of sign-in shows, and puts off the close, within the limit below. | `TestAnOutageOfSignInPutsOffTheClose` |
 
 ## What cannot hold
@@ -40,7 +41,6 @@ The fifth release had shortened its manual, and had changed conditions on one pa
 | D52 | The README lists slow service after a long outage. | Whether this release's fixes end it takes a run of the judge's `backlog`. |
 | D57 | A replica's restart renews a registrar's allowance for uploads. | Some allowance must stay, since a blob is uploaded before its entry. It now [holds before the approval too](unbounded-uploads-in-the-set-up.md). |
 | D60 | An older poll with over seven replicas needs its own release. | The agreement is built and simulated for at most seven. Such a poll is refused with that advice, and its record still verifies. |
-| D70 | The limit on a roll is the officer's. | No one number suits both a club and 60 million members, and a small node could not bear the old 20 million either. The template gives a million. A file without the setting allows 100 million, for which `preview` plans 8 bytes of memory a slot. A lower default [would refuse](unbounded-entries.md) a large society's old file late in the set-up. |
 
 D61 was only ever a measurement. The figures now name their release, and the judge no longer keeps a copy of them.
 

@@ -8,6 +8,8 @@
 
 **Fix.** It is synced every 32,768 entries. The next start keeps it if one range's proof shows that the adopted log begins with it, and otherwise deletes it.
 
-**What is left.** While the board has yet to adopt a log, a stop still drops a half-fetched candidate. Nobody vouches for one, so each of its entries would have to be checked again anyway, and a liar could leave a new file at each start.
+**A log that is not yet adopted** at first still lost its download, since nobody vouches for it, and a liar could leave a new file at each start. That was no reason: a liar can already leave whole ones, and all are deleted at the adoption.
+Such a file is now synced in the same way, and at a stop. The next start checks its entries again from the disk, and fetches only the rest. It is still deleted when its log is no longer named.
+My first version replayed the kept part without checking it, and would have held a log with a forged entry. The test's second case caught that.
 
-**Test.** `TestAReplicaOnAnotherBranchKeepsItsDownloadThroughAStop`.
+**Tests.** `TestAReplicaOnAnotherBranchKeepsItsDownloadThroughAStop` and `TestTheDownloadOfALogThatIsNotYetAdoptedOutlastsAStop`. The second has a clean stop, and no kill.

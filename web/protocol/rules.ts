@@ -133,7 +133,7 @@ export function rulesOf(version: number): Rules {
       reopenExcuses: version < 6,
     },
 
-    defaultSlots: version >= 5 ? 1e8 : version === 4 ? 2e7 : 1e9,
+    defaultSlots: version === 5 ? 1e8 : version >= 4 ? 2e7 : 1e9,
     mostVotes: version >= 5 ? 9e13 : 1e13,
 
     shuffleForm: version === 1 ? "one-band" : version === 2 ? "bands" : "tall-bands",

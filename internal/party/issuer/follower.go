@@ -25,6 +25,8 @@ const (
 	idlePoll = 250 * time.Millisecond
 	// slowRead is the longest that one read takes for a follower that keeps up.
 	slowRead = 2 * time.Second
+	// storeAgain is how long the log may stand still before the head is stored once more. Only a write shows that the disk has hung.
+	storeAgain = time.Second
 )
 
 // A follower reads the log for an issuer, and remembers the first claim of each slot.
@@ -163,7 +165,7 @@ func (f *follower) run(ctx context.Context, known []record.Checkpoint, caughtUp 
 		return err
 	})
 	f.outgrown.Set(nil)
-	for caughtUp = sync.OnceFunc(caughtUp); err == nil; target, err = f.nextCheckpoint(ctx, target.N) {
+	for caughtUp = sync.OnceFunc(caughtUp); err == nil; target, err = f.nextCheckpoint(ctx, target) {
 		f.readStarted.Set(time.Now())
 		err := f.retry(ctx, func() error {
 			return f.tail.Advance(ctx, target, func(entries [][]byte) error { return f.apply(ctx, entries) })
@@ -195,11 +197,11 @@ func (f *follower) run(ctx context.Context, known []record.Checkpoint, caughtUp 
 	return err
 }
 
-// nextCheckpoint waits for a checkpoint of more than size entries.
-func (f *follower) nextCheckpoint(ctx context.Context, size int64) (record.Checkpoint, error) {
-	for ctx.Err() == nil {
+// nextCheckpoint waits for a checkpoint that is longer than the head. After storeAgain, it returns the head.
+func (f *follower) nextCheckpoint(ctx context.Context, head record.Checkpoint) (record.Checkpoint, error) {
+	for began := time.Now(); ctx.Err() == nil && time.Since(began) < storeAgain; {
 		idle, cancel := context.WithTimeout(ctx, idlePoll)
-		c, ok := f.wanted.Until(idle, func(c record.Checkpoint) bool { return c.N > size })
+		c, ok := f.wanted.Until(idle, func(c record.Checkpoint) bool { return c.N > head.N })
 		cancel()
 		if ok {
 			return c, nil
@@ -208,13 +210,13 @@ func (f *follower) nextCheckpoint(ctx context.Context, size int64) (record.Check
 		asking, cancel := context.WithTimeout(ctx, 2*idlePoll)
 		c, err := f.tail.Latest(asking)
 		cancel()
-		if err == nil && c.N > size {
+		if err == nil && c.N > head.N {
 			return c, nil
 		} else if err != nil && ctx.Err() == nil {
 			f.warn(err)
 		}
 	}
-	return record.Checkpoint{}, ctx.Err()
+	return head, ctx.Err()
 }
 
 // apply takes in the next entries of the log.

@@ -163,9 +163,9 @@ func newRules(version int) Rules {
 
 func defaultSlots(version int) int {
 	switch {
-	case version >= 5:
+	case version == 5:
 		return 100_000_000
-	case version == 4:
+	case version >= 4:
 		return 20_000_000
 	}
 	return MaxMembers

@@ -20,7 +20,7 @@ func TestARollTooHeavyToCountIsRefused(t *testing.T) {
 }
 
 func TestDefaultSlots(t *testing.T) {
-	for version, most := range map[int]int{3: 1_000_000_000, 4: 20_000_000, 5: 100_000_000} {
+	for version, most := range map[int]int{3: 1_000_000_000, 4: 20_000_000, 5: 100_000_000, 6: 20_000_000} {
 		e := &Election{Manifest: Manifest{Version: version, Registrars: make([]Card, 1)}}
 		s := &State{e: e, roll: newRoll(e)}
 		full, over := &Roll{Keys: Blob{Rows: most}}, &Roll{Keys: Blob{Rows: most + 1}}

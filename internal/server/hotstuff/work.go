@@ -2,6 +2,7 @@ package hotstuff
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -17,6 +18,9 @@ const maxHolds = 1 + core.MaxTasks
 
 // finishPace bounds how often a liar can make a replica fetch the end of the log in vain.
 const finishPace = 500 * time.Millisecond
+
+// ErrWithdrawn is the cause with which the context of [Board.Hold] ends once its log is no longer named.
+var ErrWithdrawn = errors.New("the log is no longer one that may be adopted")
 
 // A Board is a replica's log and the state that it builds. An error from any method stops the replica.
 type Board interface {
@@ -128,11 +132,11 @@ func (m *Member) holdCandidates(ctx context.Context) error {
 
 // hold fetches a candidate for as long as it is one, and reports whether that was long enough.
 func (m *Member) hold(ctx context.Context, i int, log tlog.Tree) (bool, error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
 	go func() {
 		m.candidates.Until(ctx, func(logs [core.MaxReplicas + 1]tlog.Tree) bool { return logs[i] != log })
-		cancel()
+		cancel(ErrWithdrawn)
 	}()
 	err := m.cfg.Board.Hold(ctx, log)
 	if err != nil && ctx.Err() != nil {

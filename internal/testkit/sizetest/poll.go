@@ -48,7 +48,7 @@ func NewProved(b *testing.B, dir string) *Poll { return open(b, dir, true) }
 func open(b *testing.B, dir string, proved bool) *Poll {
 	go node.TuneCollector(b.Context())
 	p := &Poll{
-		Poll:    electiontest.New(b, electiontest.Config{Issuers: 1}),
+		Poll:    electiontest.New(b, electiontest.Config{Issuers: 1, Edit: func(m *election.Manifest) { m.MemberLimit = *members }}),
 		Members: *members, Voters: int(*turnout * float64(*members)), b: b, proved: proved,
 	}
 	p.Post(&election.Start{})

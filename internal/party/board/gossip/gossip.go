@@ -70,6 +70,8 @@ type Mesh struct {
 	self  int
 	peers []wait.Value[peerView] // indexed by replica; this replica's own element holds only its endorsement
 	pairs []*stream.Pair
+	// taken is when each other replica last took an endorsement from this one.
+	taken []wait.Value[time.Time]
 
 	running context.Context // ends when Run does
 	stop    context.CancelFunc
@@ -78,6 +80,7 @@ type Mesh struct {
 // New returns a mesh that sends nothing until Run is called.
 func New(cfg Config) *Mesh {
 	m := &Mesh{Config: cfg, self: cfg.Node.Self.Index, peers: make([]wait.Value[peerView], len(cfg.Node.Election.Replicas))}
+	m.taken = make([]wait.Value[time.Time], len(m.peers))
 	for range m.peers {
 		m.pairs = append(m.pairs, stream.NewPair())
 	}
@@ -110,6 +113,16 @@ func (m *Mesh) Hears(replica int) bool {
 func (m *Mesh) Unheard() (replicas []int) {
 	for replica := range m.peers {
 		if !m.Hears(replica) {
+			replicas = append(replicas, replica)
+		}
+	}
+	return replicas
+}
+
+// OutOfTouch lists the replicas that are unheard, or that this one cannot call.
+func (m *Mesh) OutOfTouch() (replicas []int) {
+	for replica := range m.peers {
+		if !m.Hears(replica) || replica != m.self && time.Since(m.taken[replica].Load()) >= silence {
 			replicas = append(replicas, replica)
 		}
 	}

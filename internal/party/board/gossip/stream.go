@@ -30,7 +30,7 @@ func (m *Mesh) Run(ctx context.Context) error {
 			continue
 		}
 		dial := func(ctx context.Context) (net.Conn, error) { return m.Dial(ctx, replica) }
-		feed := func(conn net.Conn) error { return m.feed(ctx, conn) }
+		feed := func(conn net.Conn) error { return m.feed(ctx, replica, conn) }
 		running.Go(func() { pair.KeepOpen(ctx, m.Node.Log, dial, feed) })
 	}
 	running.Wait()
@@ -38,11 +38,14 @@ func (m *Mesh) Run(ctx context.Context) error {
 }
 
 // feed sends the endorsement as JSON, at each change and each heartbeat, but only while the replica has joined.
-func (m *Mesh) feed(ctx context.Context, conn net.Conn) error {
+func (m *Mesh) feed(ctx context.Context, replica int, conn net.Conn) error {
 	out, room := stream.NewSender(), semaphore.NewWeighted(window)
 	g, ctx := errgroup.WithContext(ctx)
 	g.Go(func() error {
-		return out.Run(ctx, conn, 0, func(messages int) { room.Release(int64(messages)) })
+		return out.Run(ctx, conn, 0, func(messages int) {
+			m.taken[replica].Set(time.Now())
+			room.Release(int64(messages))
+		})
 	})
 	g.Go(func() error {
 		for {

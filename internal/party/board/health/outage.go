@@ -46,7 +46,7 @@ func (m *Monitor) Outage() Shortage { return m.outage(m.Works()) }
 
 func (m *Monitor) outage(boardWorks bool) (s Shortage) {
 	if !boardWorks {
-		s.add("board", OwedByReplicas("start, or be reachable", m.Mesh.Unheard()))
+		s.add("board", OwedByReplicas("start, or be reachable", m.Mesh.OutOfTouch()))
 	}
 	s.addIfOwed("board", m.Services.Replicas.Lacking())
 	if m.needsMixers() {

@@ -14,16 +14,16 @@ import (
 
 	"hustings/internal/party/board/logstore"
 	"hustings/internal/protocol/election"
+	"hustings/internal/server/hotstuff"
 	"hustings/internal/util/durable"
 	"hustings/internal/util/parallel"
 	"hustings/internal/util/wait"
 )
 
 // candidatesDir holds the logs that may be adopted, each as a branch of the replica's own. A file's name begins with
-// the number of entries that the two share. One is committed only once it has been checked.
+// the number of entries that the two share. Its commit has heldMark only once it is whole and checked.
 const candidatesDir = "candidates"
 
-// heldMark is the mark of such a commit.
 var heldMark = logstore.Mark{Index: 1}
 
 func (l *Ledger) openCandidates() error {
@@ -32,6 +32,7 @@ func (l *Ledger) openCandidates() error {
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
+	l.heldApart = true
 	for _, file := range files {
 		path := filepath.Join(dir, file.Name())
 		store, damage := l.openCandidate(path)
@@ -40,9 +41,10 @@ func (l *Ledger) openCandidates() error {
 			continue
 		}
 		if damage == nil {
-			err = errors.Join(err, store.Close())
+			err = errors.Join(err, store.Close()) // Hold goes on with it.
+			continue
 		}
-		l.cfg.Peers.Logger.Info("dropping a log that was being fetched, or is damaged", "file", path, "error", damage)
+		l.cfg.Peers.Logger.Info("dropping a damaged copy of another replica's log", "file", path, "error", damage)
 		err = errors.Join(err, os.Remove(path))
 	}
 	return err
@@ -75,9 +77,12 @@ func (l *Ledger) closeCandidates() (err error) {
 
 func (l *Ledger) dropCandidates() error {
 	l.mu.Lock()
-	none := len(l.candidates) == 0 || len(l.building) > 0
+	due := l.heldApart && len(l.building) == 0
+	if due {
+		l.heldApart = false
+	}
 	l.mu.Unlock()
-	if none {
+	if !due {
 		return nil
 	}
 	return errors.Join(l.closeCandidates(), os.RemoveAll(filepath.Join(l.cfg.Dir, candidatesDir)))
@@ -90,6 +95,7 @@ func (l *Ledger) claim(ctx context.Context, log tlog.Tree) (release func(), err 
 		other := l.building[log]
 		if other == nil {
 			l.building[log] = make(chan struct{})
+			l.heldApart = true
 		}
 		l.mu.Unlock()
 		if other == nil {
@@ -136,7 +142,10 @@ func (l *Ledger) Hold(ctx context.Context, log tlog.Tree) error {
 	if err != nil {
 		return err
 	}
-	err = l.fill(ctx, store, log)
+	err = l.fill(ctx, store, shared.N, log)
+	if stopping := ctx.Err() != nil && !errors.Is(context.Cause(ctx), hotstuff.ErrWithdrawn); err != nil && stopping {
+		return errors.Join(ctx.Err(), keepPart(store), store.Close())
+	}
 	if err != nil {
 		cleared := errors.Join(store.Close(), os.Remove(path))
 		if errors.Is(err, ErrInvalid) || errors.As(err, new(*election.Refusal)) {
@@ -151,13 +160,35 @@ func (l *Ledger) Hold(ctx context.Context, log tlog.Tree) error {
 	return nil
 }
 
-// fill checks a candidate's new entries as they come, so that a liar cannot fill the disk, and then fetches their blobs.
-// Nobody vouches for either. It commits the candidate if all is well.
-func (l *Ledger) fill(ctx context.Context, store *logstore.Store, log tlog.Tree) error {
-	state, from := election.NewState(l.e), store.Size()
+// keepPart syncs what has been fetched of a candidate, for a later start to go on with.
+func keepPart(store *logstore.Store) error {
+	return store.Commit(logstore.Commit{Tree: store.Append(nil)})
+}
+
+// resume returns a reader of a candidate from an index on: first what an earlier start has fetched, and then the rest.
+func (l *Ledger) resume(store *logstore.Store, from int64, log tlog.Tree) reader {
+	return func(ctx context.Context, add func([][]byte) error) error {
+		err := stored(store, from, store.Size())(ctx, add)
+		if err != nil {
+			return err
+		}
+		return download(l.cfg.Peers, log, store)(ctx, func(entries [][]byte) error {
+			err := add(entries)
+			if err != nil || store.Size() < store.Committed().N+keepEvery {
+				return err
+			}
+			return keepPart(store)
+		})
+	}
+}
+
+// fill checks a candidate's entries from an index on as they come, so that a liar cannot fill the disk, and then fetches their blobs.
+// Nobody vouches for either. It marks the candidate as held if all is well.
+func (l *Ledger) fill(ctx context.Context, store *logstore.Store, from int64, log tlog.Tree) error {
+	state := election.NewState(l.e)
 	err := l.replay(ctx, state, store, from, trustAll)
 	if err == nil {
-		err = l.run(ctx, state, nil, download(l.cfg.Peers, log, store))
+		err = l.run(ctx, state, nil, l.resume(store, from, log))
 	}
 	if err == nil && store.Append(nil) != log {
 		err = ErrInvalid // No log has such a size.

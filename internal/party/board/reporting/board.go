@@ -39,6 +39,8 @@ func (r *Reporter) boardWaits() (string, []election.Owed) {
 		return "Replicas have restarted, and may have lost data. They wait for the others to show that they have not.", append(absent, r.owedByIssuers(awaited)...)
 	case !r.Joined() && r.Commits() || r.CatchingUp():
 		return "This replica is catching up with the others.", r.owedBy(self, "catch up")
+	case r.Joined() && len(r.Mesh.OutOfTouch()) > len(r.Mesh.Unheard()):
+		return "This replica cannot call some of the others, although it hears them.", r.owedBy(r.Mesh.OutOfTouch(), comeBack)
 	}
 	unjoined := slices.DeleteFunc(r.Mesh.Unheard(), func(replica int) bool { return slices.Contains(awaited.Members, replica) })
 	return fmt.Sprintf("The board is giving no receipts. It needs %s to have joined, and to keep up.", r.Quorum), append(r.owedBy(unjoined, "join the others"), absent...)
