@@ -29,6 +29,8 @@ func (w *Wallet) OnQueued(queued func()) { w.place.Queued = queued }
 // ballot could follow: a secret that is lost between the two is a lost vote, so that time must not last as long as an outage.
 // To be sure of every change, it waits for the word of a majority of the replicas.
 func (w *Wallet) awaitPoll(ctx context.Context, claiming, sure bool) (phase election.Phase, issuer int, err error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel() // Requests that lost a race must not last until the cast.
 	c := w.client
 	issuer = AnyNode
 	if c.start.url != "" {

@@ -69,6 +69,8 @@ type connection struct {
 	ballotKey *elgamal.PublicKey
 	// board reads from the replicas. fronts is asked before it, and is nil in an older election. Only ballots is asked about a ballot.
 	board, fronts, ballots *boardapi.Client
+	// boardHTTP carries the requests of board.
+	boardHTTP *http.Client
 	// start is empty unless the visit began at a front.
 	start            *start
 	issuers, intakes *nodes
@@ -89,11 +91,13 @@ func Connect(ctx context.Context, config Config) (*Client, error) {
 		}
 		return NewHTTPClient()
 	}
-	replicas := remote.Servers(httpClient(), config.Network.MembersURLs(e, election.Board)...)
+	boardHTTP := httpClient()
+	replicas := remote.Servers(boardHTTP, config.Network.MembersURLs(e, election.Board)...)
 	if len(replicas) == 0 && !e.Rules().Fronts {
 		return nil, errors.New("the address book has no public URL for any board replica")
 	}
 	c := &Client{connection: &connection{public: config.Election, e: e, board: boardapi.NewClient(e, replicas), news: new(atomic.Pointer[news])}}
+	c.boardHTTP = boardHTTP
 	c.news.Store(new(news))
 	c.start = cmp.Or(config.start, new(start))
 	var err error
@@ -158,6 +162,14 @@ func (c *Client) Device(client *http.Client) *Client {
 	own.intakes.expect(hedge.BallotHedge)
 	device.connection = &own
 	return &device
+}
+
+// hangUp ends the connections to the issuers and the replicas, unless many voters share them.
+func (c *connection) hangUp() {
+	if !c.issuers.shared {
+		c.issuers.http.CloseIdleConnections()
+		c.boardHTTP.CloseIdleConnections()
+	}
 }
 
 // Class returns the class whose members the client votes for.

@@ -131,7 +131,9 @@ func persist[T any](cmd *cobra.Command, patience time.Duration, read func(contex
 	var rounds hedge.Rounds
 	for end, told := time.Now().Add(patience), false; ; told = true {
 		next := time.Now().Add(rounds.Gap())
-		value, err := read(cmd.Context())
+		ctx, cancel := context.WithCancel(cmd.Context())
+		value, err := read(ctx)
+		cancel() // A request that lost a race would otherwise last until the cast, and date it.
 		if !mayPass(err) || next.After(end) {
 			return value, err
 		}
