@@ -14,6 +14,7 @@ The fifth release had shortened its manual, and had changed conditions on one pa
 | D37 | `export` can be repeated, and waits while replicas copy a middle list. | `TestAnInterruptedExportGoesOnFromWhatItHas`. The wait was only read, in `copyMiddleLists`. |
 | D41 | Restoring a mixer's data folder is safe, which is what the fourth release's guide said. | `TestOneAttemptGivesOneShuffleAndProof`, `TestDecryptsOneListOnly` |
 | D44 | A third issuer restarts by itself beside two dead issuers and replicas, under the default quorum. | `TestAThirdIssuerRestartsByItselfWhileTwoAndTwoReplicasAreDown` |
+| D60 | An older poll with [over seven replicas](older-boards-of-over-seven.md) goes on. | `TestUpgradeOfNineReplicas` |
 | D70 | A file without `max_members` allows 20 million again, as the fourth release did. We had kept 100 million so as not to refuse a large society's old file, but that takes only a line in the changelog. A higher limit is now always the officer's own choice, and each node warns if its disk is too small for it. No one number suits every node: a club's machine could not bear 20 million in the fourth release either. | `TestDefaultSlots`, `TestMemberLimit` |
 | D10, D58 | An outage of sign-in shows, and puts off the close, within the limit below. | `TestAnOutageOfSignInPutsOffTheClose` |
 
@@ -32,7 +33,7 @@ The fifth release had shortened its manual, and had changed conditions on one pa
 | D51 | An intake node's or a club's URL cannot change. | A node that chose its URL could [tag ballots](intake-urls-tag-ballots.md). A club's one URL is also its intake node's, and is in every letter. The name can be pointed at another machine. |
 | D52 | A backlog need drain in 180 s only at three quarters of the limit. | If members come at a share *r* of the limit, an outage of *T* takes *rT*/(1 − *r*) to drain. After 60 s, that is over 180 s for any *r* above three quarters. After 30 s it would allow six sevenths, which the judge does not try. |
 | D59 | `roll reissue` and `roll desk add` act afresh. | Each exists to replace a lost secret, and a second loss looks just like a repeat. |
-| D60 | A split log needs the earlier release first. | Either branch may have receipts, so the upgrade takes neither (`TestSplitLogsAreNotAdopted`). |
+| D60 | A split log needs the operators' choice. | [No rule can choose](older-boards-of-over-seven.md#a-split-log) without risking receipts. It no longer needs the earlier release. |
 
 ## What could hold, and does not
 
@@ -40,7 +41,6 @@ The fifth release had shortened its manual, and had changed conditions on one pa
 | --- | --- | --- |
 | D52 | The README lists slow service after a long outage. | Whether this release's fixes end it takes a run of the judge's `backlog`. |
 | D57 | A replica's restart renews a registrar's allowance for uploads. | Some allowance must stay, since a blob is uploaded before its entry. It now [holds before the approval too](unbounded-uploads-in-the-set-up.md). |
-| D60 | An older poll with over seven replicas needs its own release. | The agreement is built and simulated for at most seven. Such a poll is refused with that advice, and its record still verifies. |
 
 D61 was only ever a measurement. The figures now name their release, and the judge no longer keeps a copy of them.
 

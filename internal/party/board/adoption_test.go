@@ -77,6 +77,36 @@ func TestSplitLogsAreNotAdopted(t *testing.T) {
 			t.Errorf("the log of replica %d has changed", i+1)
 		}
 	}
+
+	// The operators choose the first branch, as docs/older-versions.md says.
+	for _, m := range c.replicas[2:4] {
+		c.check(os.RemoveAll(m.dir))
+	}
+	for _, w := range c.witnesses[4:] {
+		w.wipe()
+	}
+	c.start(c.all()...)
+	c.supervise(c.all())
+	entries := c.audit(c.post(v[2].claim))
+	if !slices.Equal(entries[len(entries)-2], v[0].claim) {
+		t.Error("the board has not gone on from the chosen branch")
+	}
+}
+
+func TestUpgradeOfNineReplicas(t *testing.T) {
+	t.Parallel()
+	c := openPoll(t, electiontest.Config{Version: 4, Replicas: 9}, Options{})
+	v := c.newVoters(1)[0]
+	c.leaveSplit(append(slices.Repeat([][][]byte{{v.claim}}, 6), nil, nil, nil)...)
+	c.start(c.all()...)
+	c.audit()
+	c.stop(0, 2, 4, 6)
+	c.post(v.ballot)
+	c.start(0, 2, 4, 6)
+	entries := c.audit()
+	if !slices.EqualFunc(entries[len(entries)-2:], [][]byte{v.claim, v.ballot}, slices.Equal) {
+		t.Error("the log lacks the claim or its ballot")
+	}
 }
 
 // A first try at an upgrade lacks mixers, and leaves the folders to the earlier release, which saves another claim. The second try keeps that.

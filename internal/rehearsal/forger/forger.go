@@ -117,7 +117,7 @@ func (f *Forger) Forge(kind Kind, truth *core.Status, high *core.Cert) *core.Sta
 	case Positions:
 		f.positions(s)
 	case Presence:
-		for i := range s.Nonces {
+		for i := range core.MaxReplicas {
 			s.Nonces[i] = pick(f, s.Nonces[i], 0, f.Rand.Uint64())
 		}
 		for _, flag := range []*bool{&s.Joined, &s.Ready, &s.Fetching, &s.Urgent, &s.Finished} {

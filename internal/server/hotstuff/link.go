@@ -92,7 +92,7 @@ func (m *Member) feed(ctx context.Context, l *link, conn net.Conn) error {
 		l.flow = core.Flow{}
 		if l.lane == statusLane {
 			l.flow = m.quorum.StatusFlow(m.cfg.Self, l.peer)
-			l.encoder = wire.Stream{}
+			l.encoder = wire.Stream{Replicas: m.quorum.Replicas}
 			m.node.Connected(l.peer)
 		}
 	})
@@ -137,7 +137,7 @@ func (m *Member) receive(l *link, conn net.Conn, in *stream.Receiver) error {
 	case max(l.peer, m.cfg.Self) < m.quorum.Replicas:
 		in.AnswerEvery(statusesPerAnswer, wire.MaxStatus)
 	}
-	var decoder wire.Stream
+	decoder := wire.Stream{Replicas: m.quorum.Replicas}
 	next := func() error {
 		call, err := m.read(l, in, &decoder)
 		if err != nil {
@@ -168,7 +168,7 @@ func (m *Member) read(l *link, in *stream.Receiver, decoder *wire.Stream) (func(
 		batch, err := wire.ReadBatch(message)
 		return func() error { return m.node.Take(l.peer, batch) }, err
 	}
-	message, err := in.Next(wire.MaxStatus)
+	message, err := in.Next(decoder.Limit())
 	if err != nil {
 		return nil, err
 	}

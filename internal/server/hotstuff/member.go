@@ -84,7 +84,7 @@ type Member struct {
 	tasks chan *core.Task
 
 	state         wait.Value[core.State]
-	candidates    wait.Value[[core.MaxReplicas + 1]tlog.Tree]
+	candidates    wait.Value[[core.MaxOldReplicas + 1]tlog.Tree]
 	finishedPeers wait.Signal
 
 	mu     sync.Mutex
@@ -104,9 +104,6 @@ func QuorumOf(e *election.Election) core.Quorum {
 // New reads a member's disk. The member has no state, and refuses streams and batches, until [Member.Load].
 func New(cfg Config) (*Member, error) {
 	q := QuorumOf(cfg.Election)
-	if q.Replicas > core.MaxReplicas {
-		return nil, fmt.Errorf("a board has at most %d replicas, and this one has %d: finish its poll with the release that began it", core.MaxReplicas, q.Replicas)
-	}
 	if cfg.Self >= q.Members() {
 		return nil, errors.New("this election's mixers are no members of its board")
 	}
@@ -304,7 +301,7 @@ func (m *Member) Awaited() core.Awaited {
 }
 
 // Standings is [core.Node.Standings].
-func (m *Member) Standings() (sizes [core.MaxReplicas]int64) {
+func (m *Member) Standings() (sizes [core.MaxOldReplicas]int64) {
 	if !m.loaded.Load() {
 		return sizes
 	}

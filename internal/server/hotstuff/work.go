@@ -104,11 +104,11 @@ func (m *Member) do(ctx context.Context, task *core.Task, at core.Point) ([]core
 // holdCandidates fetches each log that may be adopted by itself, so that a liar's holds up no other.
 func (m *Member) holdCandidates(ctx context.Context) error {
 	g, ctx := errgroup.WithContext(ctx)
-	for i := range core.MaxReplicas + 1 {
+	for i := range core.MaxOldReplicas + 1 {
 		g.Go(func() error {
 			var last tlog.Tree
-			for held := 0; held < maxHolds || i == core.MaxReplicas; {
-				logs, ok := m.candidates.Until(ctx, func(logs [core.MaxReplicas + 1]tlog.Tree) bool { return logs[i] != last })
+			for held := 0; held < maxHolds || i == core.MaxOldReplicas; {
+				logs, ok := m.candidates.Until(ctx, func(logs [core.MaxOldReplicas + 1]tlog.Tree) bool { return logs[i] != last })
 				if !ok {
 					return nil
 				}
@@ -135,7 +135,7 @@ func (m *Member) hold(ctx context.Context, i int, log tlog.Tree) (bool, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	go func() {
-		m.candidates.Until(ctx, func(logs [core.MaxReplicas + 1]tlog.Tree) bool { return logs[i] != log })
+		m.candidates.Until(ctx, func(logs [core.MaxOldReplicas + 1]tlog.Tree) bool { return logs[i] != log })
 		cancel(ErrWithdrawn)
 	}()
 	err := m.cfg.Board.Hold(ctx, log)

@@ -33,7 +33,7 @@ func TestAdoptsNoLog(t *testing.T) {
 	var saved core.Save
 	hear := func(view uint64, shown core.Shown) {
 		for from := 1; from < 5; from++ {
-			s := core.Summary{Has: core.Has{Epoch: 1, View: view}, Stored: view, Nonces: [7]uint64{1, 2, 3, 4, 5}, Joined: true, Log: l.Stored().Tree}
+			s := core.Summary{Has: core.Has{Epoch: 1, View: view}, Stored: view, Nonces: [core.MaxOldReplicas]uint64{1, 2, 3, 4, 5}, Joined: true, Log: l.Stored().Tree}
 			check(t, n.Hear(from, &core.Status{Summary: s, Shown: shown}, time.Second))
 		}
 		for range 4 {

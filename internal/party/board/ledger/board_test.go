@@ -8,8 +8,6 @@ import (
 	"testing"
 
 	"hustings/internal/protocol/count"
-	"hustings/internal/protocol/election"
-	"hustings/internal/server/hotstuff"
 	"hustings/internal/server/hotstuff/core"
 	"hustings/internal/testkit/disktest"
 	"hustings/internal/testkit/electiontest"
@@ -193,13 +191,5 @@ func TestNoVoteBeforeTheMark(t *testing.T) {
 	err := c.nodes[0].run(c.ctx)
 	if err == nil || !strings.Contains(err.Error(), "store the votes") {
 		t.Fatal(err)
-	}
-}
-
-func TestTooManyReplicas(t *testing.T) {
-	p := electiontest.New(t, electiontest.Config{Version: 4, Replicas: 8})
-	_, err := hotstuff.New(hotstuff.Config{Election: p.Election, Key: p.Key(election.Board, 0).Signing(), Dir: t.TempDir()})
-	if err == nil {
-		t.Fatal("a board of eight starts")
 	}
 }

@@ -14,7 +14,7 @@ const (
 	ShareBatches = 32
 	// MaxBatch is the size of the largest batch.
 	MaxBatch = 1 << 20
-	// MaxRefs is the most batches in a block: a share of each replica that it carries on, and one that it adds.
+	// MaxRefs is the most batches in a block of MaxReplicas: a share of each replica that it carries on, and one that it adds.
 	MaxRefs = 2 * MaxReplicas * ShareBatches
 )
 
@@ -119,7 +119,7 @@ func (b *Block) follows(parent *Block, replicas int) bool {
 		return false
 	}
 	carried, added := parent.after(b.Base.Count), b.after(parent.End())
-	var shares [MaxReplicas]load
+	var shares [MaxOldReplicas]load
 	for _, r := range added {
 		if r.Author >= replicas {
 			return false

@@ -10,7 +10,7 @@ func (n *Node) adopting() bool { return n.applied().Epoch < n.mem.Epoch && n.mem
 
 // Candidates lists the logs that may be adopted: each replica's own, by replica, and then the certified one.
 // The driver fetches and checks those that are not zero, with their blobs, and holds them apart for [Log.Extends].
-func (n *Node) Candidates() (logs [MaxReplicas + 1]tlog.Tree) {
+func (n *Node) Candidates() (logs [MaxOldReplicas + 1]tlog.Tree) {
 	if !n.isReplica() || !n.adopting() {
 		return logs
 	}
@@ -19,7 +19,7 @@ func (n *Node) Candidates() (logs [MaxReplicas + 1]tlog.Tree) {
 			logs[i] = n.peers[i].Log
 		}
 	}
-	logs[MaxReplicas] = n.mem.High.Block.Base.Tree
+	logs[MaxOldReplicas] = n.mem.High.Block.Base.Tree
 	return logs
 }
 

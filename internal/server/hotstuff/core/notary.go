@@ -25,8 +25,8 @@ type notary struct {
 	covered *Cert // the longest standing checkpoint within the log
 	awaited *Cert // the next, which it keeps while later ones pass, so that a replica that lags still gives receipts
 
-	heads    []tlog.Tree             // a mixer's last, each of which extends those before it
-	cosigned [MaxReplicas]SignedTree // for each replica's ask
+	heads    []tlog.Tree                // a mixer's last, each of which extends those before it
+	cosigned [MaxOldReplicas]SignedTree // for each replica's ask
 }
 
 func (n *Node) asking() bool { return n.ask != tlog.Tree{} }

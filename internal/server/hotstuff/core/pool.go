@@ -32,9 +32,9 @@ type slot struct {
 
 // A pool holds the batches that may yet enter the log.
 type pool struct {
-	waiting [MaxReplicas][]*Batch // by author, oldest first
-	ordered [MaxReplicas]uint64   // each author's highest number in a committed block
-	outbox  []*Batch              // its own latest
+	waiting [MaxOldReplicas][]*Batch // by author, oldest first
+	ordered [MaxOldReplicas]uint64   // each author's highest number in a committed block
+	outbox  []*Batch                 // its own latest
 
 	slots                  map[Ref]*slot
 	proposed, high, commit []*slot // those of the three blocks that it knows

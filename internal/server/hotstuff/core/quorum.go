@@ -5,8 +5,11 @@ import (
 	"hustings/internal/protocol/record"
 )
 
-// MaxReplicas is the size of the largest board.
+// MaxReplicas is the size of the largest new board.
 const MaxReplicas = election.MaxReplicas
+
+// MaxOldReplicas is the size of the largest board from before version 5.
+const MaxOldReplicas = election.MaxParties
 
 // A Quorum says whose signatures are enough. A checkpoint stands by the record's quorum.
 type Quorum struct {

@@ -22,7 +22,7 @@ const (
 // A rejoiner makes a replica safe whatever its disk has forgotten.
 type rejoiner struct {
 	startedAt time.Duration
-	nonces    [MaxReplicas]uint64
+	nonces    [MaxOldReplicas]uint64
 	floor     uint64 // no vote that it may have forgotten is of a later view
 	joined    bool
 	goal      *Block // the first that it saw committed above the floor
@@ -88,29 +88,52 @@ func (n *Node) fresh(p *peer) bool {
 // hearing reports whether enough members are fresh, and their replicas name one another's nonces.
 // Those show that those replicas all ran at one moment, when few of them were stale.
 func (n *Node) hearing() bool {
-	mixers := n.count(n.fresh).Mixers
-	sets := [][]int{{n.Self}}
+	if !n.fresh(&n.peers[n.Self]) {
+		return false
+	}
+	set := []int{n.Self}
 	for i := range n.Replicas {
-		for _, set := range sets {
-			strange := func(j int) bool { return n.peers[i].Nonces[j] != n.nonces[j] || n.peers[j].Nonces[i] != n.nonces[i] }
-			if i != n.Self && n.fresh(&n.peers[i]) && !slices.ContainsFunc(set, strange) {
-				sets = append(sets, append(slices.Clip(set), i))
-			}
+		if i != n.Self && n.fresh(&n.peers[i]) && !n.strangers(i, n.Self) {
+			set = append(set, i)
 		}
 	}
-	return n.fresh(&n.peers[n.Self]) && slices.ContainsFunc(sets, func(set []int) bool {
-		joined, sure := 0, 0
-		for _, i := range set {
-			if n.peers[i].Joined {
-				joined++
-			}
-			if n.peers[i].Joined && !n.peers[i].Unvouched {
-				sure++
-			}
+	return n.hearingAmong(set, n.count(n.fresh).Mixers)
+}
+
+// strangers reports whether either of two replicas fails to name the other's nonce.
+func (n *Node) strangers(i, j int) bool {
+	return i != j && (n.peers[i].Nonces[j] != n.nonces[j] || n.peers[j].Nonces[i] != n.nonces[i])
+}
+
+// hearingAmong reports whether some replicas of a set, of which no two are strangers, are enough. No part is enough unless the whole is.
+func (n *Node) hearingAmong(set []int, mixers int) bool {
+	if !n.enoughToHear(set, mixers) {
+		return false
+	}
+	without := func(left func(int) bool) bool {
+		return n.hearingAmong(slices.DeleteFunc(slices.Clone(set), left), mixers)
+	}
+	for _, i := range set {
+		strange := func(j int) bool { return n.strangers(i, j) }
+		if slices.ContainsFunc(set, strange) {
+			return without(strange) || without(func(j int) bool { return j == i })
 		}
-		t := Tally{n.withGone(set), mixers}
-		return n.Hears(t, joined) && (sure > n.Replicas-n.Signers || n.vouched(t))
-	})
+	}
+	return true
+}
+
+func (n *Node) enoughToHear(set []int, mixers int) bool {
+	joined, sure := 0, 0
+	for _, i := range set {
+		if n.peers[i].Joined {
+			joined++
+		}
+		if n.peers[i].Joined && !n.peers[i].Unvouched {
+			sure++
+		}
+	}
+	t := Tally{n.withGone(set), mixers}
+	return n.Hears(t, joined) && (sure > n.Replicas-n.Signers || n.vouched(t))
 }
 
 // withGone counts a set of replicas together with those that are gone for good.

@@ -16,7 +16,7 @@ func restarted(t *testing.T, q Quorum, disk Disk) *subject {
 func (s *subject) hearFrom(members []int, view uint64, change func(member int, status *Status)) {
 	s.t.Helper()
 	for _, member := range members {
-		status := &Status{Summary: Summary{Has: Has{Epoch: s.epoch, View: view}, Stored: view, Joined: true, Nonces: [MaxReplicas]uint64{1, 2, 3, 4, 5}}}
+		status := &Status{Summary: Summary{Has: Has{Epoch: s.epoch, View: view}, Stored: view, Joined: true, Nonces: [MaxOldReplicas]uint64{1, 2, 3, 4, 5}}}
 		change(member, status)
 		s.must(s.Hear(member, status, s.now))
 	}

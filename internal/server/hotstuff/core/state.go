@@ -38,7 +38,7 @@ func (n *Node) State() State {
 }
 
 // Standings returns the size of the longest standing checkpoint that each replica has said it knows.
-func (n *Node) Standings() (sizes [MaxReplicas]int64) {
+func (n *Node) Standings() (sizes [MaxOldReplicas]int64) {
 	for i := range n.Replicas {
 		sizes[i] = int64(max(n.peers[i].Standing, 1) - 1)
 	}

@@ -2,7 +2,7 @@ package core
 
 import "golang.org/x/mod/sumdb/tlog"
 
-// The most that a status lists.
+// The most that a status lists, on a board of MaxReplicas.
 const (
 	MaxWants = 64
 	MaxTrees = recentEnds + MaxReplicas
@@ -31,7 +31,7 @@ type Summary struct {
 	Votes  [Proposed]Signed
 	Leave  Leave
 	// Nonces holds the latest that the sender has heard from each replica.
-	Nonces [MaxReplicas]uint64
+	Nonces [MaxOldReplicas]uint64
 	// A Ready replica can lead. One that is Fetching a long log needs its link for that. One that is Urgent needs the mixers.
 	Joined, Ready, Fetching, Urgent, Finished bool
 	// An Unvouched replica has joined a poll on its operator's word, and has yet to hear the issuers. No other joins on its word.

@@ -89,7 +89,8 @@ func (s *stream) pump() {
 		return
 	}
 	if s.connection == nil || s.broken || s.sender != node || s.receiver != s.to.node {
-		s.connection = &connection{sender: node, receiver: s.to.node}
+		codec := wire.Stream{Replicas: node.Replicas}
+		s.connection = &connection{sender: node, receiver: s.to.node, encoder: codec, decoder: codec}
 		s.statuses.Flow = w.q.StatusFlow(s.from.id, s.to.id)
 		node.Connected(s.to.id)
 	}

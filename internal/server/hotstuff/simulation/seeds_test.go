@@ -72,7 +72,10 @@ func (s site) limits() (recovery, wait time.Duration) {
 
 // randomRun upsets a board for a while, and then mends all but its liars and its dead.
 func randomRun(seed int, log func(string, ...any)) (w *world, recovery time.Duration) {
-	mix := mixes[seed%len(mixes)]
+	return randomRunOf(mixes[seed%len(mixes)], seed, log)
+}
+
+func randomRunOf(mix mix, seed int, log func(string, ...any)) (w *world, recovery time.Duration) {
 	s := []site{lan, lan, lan, lan, lan, wan, wan, wan, slowDisks, narrow}[coin(10, uint64(seed))]
 	s.batchEvery = max(s.batchEvery, []time.Duration{20, 200, 500, 500}[coin(4, uint64(seed), 1)]*ms)
 	s.rate = min(s.rate, 500)
@@ -151,6 +154,26 @@ func TestSeeds(t *testing.T) {
 	}
 	for _, name := range slices.Sorted(maps.Keys(waits)) {
 		t.Logf("%s: all served within %v of the mending, and no later wait passed %v", name, recoveries[name], waits[name])
+	}
+}
+
+// Only an election from before version 5 has such a board.
+func TestOldBoardsOfOverSeven(t *testing.T) {
+	large := []mix{
+		{"9: liar", board(9, 5, 7, false), upgraded, budget{liars: 1, badMixers: 2}},
+		{"9: four stale", board(9, 5, 7, false), upgraded, budget{stale: 4, badMixers: 2}},
+		{"8: three dead", board(8, 5, 7, false), upgraded, budget{dead: 3, badMixers: 2}},
+	}
+	err := parallel.Ranges(max(*seeds/len(mixes), len(large)), 1, func(i, _ int) error {
+		seed := *first + i
+		mix := large[seed%len(large)]
+		if w, _ := randomRunOf(mix, seed, nil); w.broken != "" {
+			return fmt.Errorf("seed %d (%s, %s) %s", seed, mix.name, w.name, w.broken)
+		}
+		return nil
+	})
+	if err != nil {
+		t.Fatal(err)
 	}
 }
 

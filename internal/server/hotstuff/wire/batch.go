@@ -24,7 +24,7 @@ func ReadBatch(data []byte) (*core.Batch, error) {
 }
 
 func (c *codec) batch(b *core.Batch) {
-	number(c, &b.Author, core.MaxReplicas-1)
+	number(c, &b.Author, core.MaxOldReplicas-1)
 	c.numbers(&b.Epoch, &b.Number)
 	c.signature(&b.Signature)
 	c.bytes(&b.Data, core.MaxBatch)
@@ -39,7 +39,7 @@ func AppendMemory(data []byte, m core.Memory) []byte {
 
 // ReadMemory returns what AppendMemory wrote.
 func ReadMemory(data []byte) (core.Memory, error) {
-	c := codec{data: data, reading: true, recent: new(recent)}
+	c := codec{data: data, reading: true, recent: new(recent), replicas: core.MaxOldReplicas}
 	var m core.Memory
 	c.memory(&m)
 	return m, c.end()

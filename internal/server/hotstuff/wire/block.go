@@ -8,7 +8,6 @@ import (
 )
 
 const (
-	maxMembers = core.MaxReplicas + election.MaxParties
 	// maxSignature is the size of a cosignature: a time, and an Ed25519 signature.
 	maxSignature = 8 + 64
 	// remembered is how many blocks, and how many certificates, both ends of a stream keep.
@@ -51,7 +50,7 @@ func (c *codec) signature(s *core.Signature) {
 }
 
 func (c *codec) ref(r *core.Ref) {
-	number(c, &r.Author, core.MaxReplicas-1)
+	number(c, &r.Author, c.seats()-1)
 	c.numbers(&r.Number)
 	number(c, &r.Size, core.MaxBatch)
 	c.hash(&r.Hash)
@@ -66,7 +65,7 @@ func (c *codec) block(v **core.Block) {
 		c.numbers(&b.View, &b.ParentView, &b.Base.Epoch, &b.Base.Count)
 		c.hash(&b.Parent)
 		c.tree(&b.Base.Tree)
-		list(c, &b.Batches, core.MaxRefs, c.ref)
+		list(c, &b.Batches, scaled(core.MaxRefs, c.replicas), c.ref)
 		if c.reading {
 			return b.Seal()
 		}
@@ -91,6 +90,7 @@ func (c *codec) cert(v **core.Cert) {
 		if c.reading && cert.Block != nil {
 			cert.Claim = cert.Block.Claim(cert.Kind)
 		}
+		maxMembers := c.seats() + election.MaxParties
 		list(c, &cert.Votes, maxMembers, func(v *core.Vote) {
 			number(c, &v.Member, maxMembers-1)
 			c.signature(&v.Signature)

@@ -10,6 +10,8 @@ import (
 	"errors"
 
 	"golang.org/x/mod/sumdb/tlog"
+
+	"hustings/internal/server/hotstuff/core"
 )
 
 // maxNumber keeps views, counts and sizes far from overflowing.
@@ -24,7 +26,17 @@ type codec struct {
 	reading bool
 	bad     bool
 	recent  *recent
+	// replicas is the size of the board. The bounds are the same for all sizes up to core.MaxReplicas.
+	replicas int
 }
+
+// scaled returns a board's bound, given that of a board of core.MaxReplicas.
+func scaled(bound, replicas int) uint64 {
+	return uint64(bound * max(1, (replicas+core.MaxReplicas-1)/core.MaxReplicas))
+}
+
+// seats returns the number of replicas that a message can name.
+func (c *codec) seats() uint64 { return uint64(max(c.replicas, core.MaxReplicas)) }
 
 func (c *codec) require(ok bool) { c.bad = c.bad || !ok }
 

@@ -6,23 +6,30 @@ import (
 	"hustings/internal/server/hotstuff/core"
 )
 
-// MaxStatus is above the size of the largest status.
+// MaxStatus is above the size of the largest status on a board of core.MaxReplicas.
 const MaxStatus = 256 << 10
 
 // A Stream is one end of a stream of statuses. Both ends remember the last blocks and certificates,
 // so that each is sent in full only once. The zero value is a new stream. After an error it is of no more use.
-type Stream struct{ recent recent }
+type Stream struct {
+	// Replicas is the size of the board. It may be left out unless that is above core.MaxReplicas.
+	Replicas int
+	recent   recent
+}
+
+// Limit returns a size above that of the largest status.
+func (s *Stream) Limit() int { return int(scaled(MaxStatus, s.Replicas)) }
 
 // Append appends the next status to data.
 func (s *Stream) Append(data []byte, status *core.Status) []byte {
-	c := codec{data: data, recent: &s.recent}
+	c := codec{data: data, recent: &s.recent, replicas: s.Replicas}
 	c.status(status)
 	return c.data
 }
 
 // Read returns the next status. It verifies no signature.
 func (s *Stream) Read(data []byte) (*core.Status, error) {
-	c := codec{data: data, reading: true, recent: &s.recent}
+	c := codec{data: data, reading: true, recent: &s.recent, replicas: s.Replicas}
 	status := new(core.Status)
 	c.status(status)
 	return status, c.end()
@@ -30,7 +37,7 @@ func (s *Stream) Read(data []byte) (*core.Status, error) {
 
 func (c *codec) status(s *core.Status) {
 	c.summary(&s.Summary)
-	list(c, &s.Trees, core.MaxTrees, func(t *core.SignedTree) {
+	list(c, &s.Trees, scaled(core.MaxTrees, c.replicas), func(t *core.SignedTree) {
 		c.tree(&t.Tree)
 		c.signature(&t.Signature)
 	})
@@ -61,7 +68,7 @@ func (c *codec) summary(s *core.Summary) {
 			c.hash(&vote.Hash)
 		}
 	}
-	for i := range s.Nonces {
+	for i := range c.seats() {
 		var nonce [8]byte
 		binary.BigEndian.PutUint64(nonce[:], s.Nonces[i])
 		c.fixed(nonce[:])

@@ -9,8 +9,11 @@ import (
 
 	"golang.org/x/mod/sumdb/tlog"
 
+	"hustings/internal/protocol/election"
 	"hustings/internal/server/hotstuff/core"
 )
+
+const maxMembers = core.MaxReplicas + election.MaxParties
 
 var longest = core.Signature(strings.Repeat("s", maxSignature))
 
@@ -32,7 +35,7 @@ func sample(length int) *core.Status {
 		Summary: core.Summary{
 			Has: core.Has{Epoch: 1, View: 2, High: 3, Commit: 4, Proposal: 5, Standing: 6}, Stored: 7,
 			Votes: [3]core.Signed{{Hash: tlog.Hash{1}, Signature: longest}, {Hash: tlog.Hash{2}, Signature: longest}, {Signature: longest}},
-			Leave: core.Leave{Epoch: 8, Signature: longest}, Nonces: [7]uint64{1, 2, 3, 4, 5, 6, 1<<64 - 1},
+			Leave: core.Leave{Epoch: 8, Signature: longest}, Nonces: [core.MaxOldReplicas]uint64{1, 2, 3, 4, 5, 6, 1<<64 - 1},
 			Joined: true, Unvouched: true, Ready: true, Fetching: true, Urgent: true, Finished: true, Log: tree, Ask: tree, From: tree,
 		},
 		Trees: slices.Repeat([]core.SignedTree{{Tree: tree, Signature: longest}}, min(length, core.MaxTrees)),
@@ -64,6 +67,30 @@ func TestStatus(t *testing.T) {
 		if err != nil || len(data) > limit || !reflect.DeepEqual(read, status) {
 			t.Fatalf("%d bytes: %v", len(data), err)
 		}
+	}
+}
+
+func TestStatusOfTheLargestOldBoard(t *testing.T) {
+	out, in := Stream{Replicas: core.MaxOldReplicas}, Stream{Replicas: core.MaxOldReplicas}
+	status := sample(1000)
+	status.Nonces[core.MaxOldReplicas-1] = 9
+	status.Trees = slices.Repeat(status.Trees[:1], core.MaxTrees+core.MaxOldReplicas)
+	shown := status.Shown
+	for _, b := range []*core.Block{shown.High.Block, shown.Commit.Block, shown.Proposal.Block, shown.Proposal.Parent.Block} {
+		b.Batches[0].Author = core.MaxOldReplicas - 1
+		b.Batches = slices.Repeat(b.Batches[:1], 2*core.MaxOldReplicas*core.ShareBatches)
+	}
+	shown.High.Votes = slices.Repeat([]core.Vote{{Member: 2*election.MaxParties - 1, Signature: longest}}, 2*election.MaxParties)
+	data := out.Append(nil, status)
+	read, err := in.Read(data)
+	if err != nil || len(data) > in.Limit() || read.Summary != status.Summary || !slices.Equal(read.Shown.High.Block.Batches, shown.High.Block.Batches) {
+		t.Fatalf("%d bytes: %v", len(data), err)
+	}
+	if _, err := new(Stream).Read(data); err == nil {
+		t.Error("a smaller board takes it too")
+	}
+	if _, err := ReadMemory(AppendMemory(nil, core.Memory{High: read.Shown.High, Commit: core.Genesis})); err != nil {
+		t.Error(err)
 	}
 }
 
