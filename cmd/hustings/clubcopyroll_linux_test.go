@@ -6,7 +6,6 @@ import (
 	"strings"
 	"testing"
 
-	"hustings/internal/testkit/bugtest"
 	"hustings/internal/util/durable"
 )
 
@@ -59,8 +58,10 @@ func TestAPaperFromAfterTheCopyCounts(t *testing.T) {
 	post("twice")
 	c.resume()
 	c.run("", c.voting("phone", c.replacementFor("online"), "--mark rules=for"))
-	marked := c.closeAndMark(envelopes)
-	for _, want := range []string{"1,open", "2,set aside.*cancelled", "3,open", "4,set aside.*online", "5,set aside.*never gave out", "6,open", "7,set aside: second"} {
+	c.closeWith(envelopes)
+	c.decide(map[string]string{"2": "cancel", "5": "cancel"})
+	marked := c.mark()
+	for _, want := range []string{"1,open", "2,set aside.*cancelled", "3,open", "4,set aside.*online", "5,set aside.*cancelled", "6,open", "7,set aside: second"} {
 		if !regexp.MustCompile("(?m)^" + want).MatchString(marked) {
 			t.Errorf("no row is %q:\n%s", want, marked)
 		}
@@ -68,7 +69,6 @@ func TestAPaperFromAfterTheCopyCounts(t *testing.T) {
 }
 
 func TestAPaperFromBetweenTwoRestoresCounts(t *testing.T) {
-	bugtest.Expect(t, "journal/restore-voids-a-posted-paper.md", "never gave out that return code")
 	c := newPlainClub(t, 3, true)
 	c.write("election.toml", c.read("election.toml")+"\n[paper]\nreturn_address = \"1 Quay Street\"\n")
 	c.restart("Leave this running")
@@ -88,11 +88,33 @@ func (c *plainClub) returnCodeOf(id string) string {
 
 // closeAndMark returns the checked envelope file for some rows.
 func (c *plainClub) closeAndMark(rows string) string {
+	c.closeWith(rows)
+	return c.mark()
+}
+
+func (c *plainClub) closeWith(rows string) {
 	c.run("club", "hustings officer stop --keys keys/officer --yes")
 	c.await("the close", func() bool { return strings.Contains(c.get(c.url()+"/status"), `"mixing"`) })
 	c.write("in.csv", "envelope,code_1\n"+rows)
 	c.run("club", "hustings paper numbered 0 --keys keys/registrar --yes")
-	return c.run("club", fmt.Sprintf("hustings paper mark ../in.csv --out ../out.csv --counted %d --keys keys/registrar --yes; cat ../out.csv", strings.Count(rows, "\n")))
+}
+
+func (c *plainClub) marking() string {
+	return fmt.Sprintf("hustings paper mark ../in.csv --out ../out.csv --counted %d --keys keys/registrar --yes", strings.Count(c.read("in.csv"), "\n")-1)
+}
+
+func (c *plainClub) mark() string { return c.run("club", c.marking()+"; cat ../out.csv") }
+
+// decide fails unless the marking asks about just these envelopes.
+func (c *plainClub) decide(decisions map[string]string) {
+	said := c.run("club", "! "+c.marking()+" 2>&1")
+	asked := regexp.MustCompile(`(\S+) in envelope "(\d+)"`).FindAllStringSubmatch(said, -1)
+	if len(asked) != len(decisions) {
+		c.Fatalf("the marking does not ask about %v:\n%s", decisions, said)
+	}
+	for _, line := range asked {
+		c.run("club", fmt.Sprintf("hustings paper decide '%s' %s --keys keys/registrar --yes", decisions[line[2]], line[1]))
+	}
 }
 
 // If the comparison took the turn, it could take it from the operator's own import of that list.

@@ -169,7 +169,7 @@ func tellOfEarlierPapers(cmd *cobra.Command, book *registrar.Book) error {
 	}
 	fate := "A ballot paper from an earlier letter still counts"
 	if voided {
-		fate += ", though the desk may not recognise one that the lost machine made after the copy"
+		fate += ", though 'hustings paper mark' may ask you about one that the lost machine made after the copy"
 	}
 	fmt.Fprintln(cmd.ErrOrStderr(), fate+". If someone else may have that letter, run this again with --cancel-paper.")
 	return nil

@@ -49,11 +49,7 @@ func (b *Book) returnCode(c election.Code, to members.Row) string {
 	if !b.id.Election.TakesPaper() {
 		return ""
 	}
-	code := paper.NewSaltedCode(b.id, c.Slot, c.Version, c.Class, b.salt(c.Slot, c.Version))
-	if b.isLate(c.Slot) {
-		code = code.WithLabel(b.label(to))
-	}
-	return code.Format(b.id.Election)
+	return b.newReturnCode(c, to).Format(b.id.Election)
 }
 
 // RecordEnvelope notes a returned envelope, and returns the number to write on it. If one with the same codes has come before,
@@ -87,9 +83,9 @@ func (b *Book) RecordEnvelope(ctx context.Context, typed []string, form string) 
 
 // addEnvelope stores an envelope with some codes if it is new, and admit agrees.
 func (b *Book) addEnvelope(e store.Envelope, typed []string, admit func() error) (number int, isNew bool, err error) {
-	codes, err := paper.CheckGenuine(b.id, b.salt, typed)
+	codes, err := b.checkGenuine(typed)
 	if err != nil {
-		return 0, false, &RefusedEnvelope{err}
+		return 0, false, err
 	}
 	e.Codes = paper.Spell(b.id.Election, codes)
 	e.Clerk = b.clerk

@@ -192,6 +192,8 @@ func describe(e store.Event, confirmed bool) string {
 		returned:         "Envelope " + e.Detail + " came back, with the return code that goes with " + code + ".",
 		paperCancelled:   "The return codes from before " + code + " were cancelled, so a paper that is posted with one does not count.",
 		paperKept:        "It was decided to keep the return codes from before " + code + ", other than any that were cancelled.",
+		codeKept:         "It was decided that a return code from before the club went back to a copy counts.",
+		codeCancelled:    "It was decided that one return code from before the club went back to a copy does not count.",
 		paperSpared:      "It was decided that the change which calls for " + code + " cancels no return code.",
 		noticed:          "A letter is to tell the old postal address of the change.",
 		Mailed:           "The mail server took " + code + to,

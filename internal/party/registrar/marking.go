@@ -100,6 +100,9 @@ func (b *Book) newMarking(ctx context.Context, envelopes []paper.Envelope) (*pap
 	if len(unexplained) > 0 {
 		return nil, b.askToDecide(unexplained)
 	}
+	if err := b.checkDoubts(roll, envelopes); err != nil {
+		return nil, err
+	}
 	return paper.NewMarking(ctx, b.id, roll, envelopes)
 }
 

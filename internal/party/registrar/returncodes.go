@@ -73,9 +73,13 @@ func (b *Book) noteCancellations(ctx context.Context, ids []string) ([]request, 
 // an envelope has an earlier return code, and nobody has decided whether a replacement cancelled it.
 func (b *Book) paperRoll(envelopes []paper.Envelope) (roll paper.Roll, unexplained map[int]bool, err error) {
 	v := b.view()
-	oldest := map[int]int{}
+	known, err := b.holdersOf(envelopes)
+	if err != nil {
+		return nil, nil, err
+	}
+	oldest, cancelled := map[int]int{}, map[int][]paper.Code{}
 	roll = func(slot int) paper.Slot {
-		return paper.Slot{OnRoll: slot < v.Size && !v.isStruck(slot), Claimed: v.claimed(slot), Oldest: oldest[slot], Salts: b.salt}
+		return paper.Slot{OnRoll: slot < v.Size && !v.isStruck(slot), Claimed: v.claimed(slot), Oldest: oldest[slot], Cancelled: cancelled[slot], Holder: b.holderOf(known, slot)}
 	}
 	unexplained = map[int]bool{}
 	for _, envelope := range envelopes {
@@ -90,6 +94,9 @@ func (b *Book) paperRoll(envelopes []paper.Envelope) (roll paper.Roll, unexplain
 		}
 		m := v.member(store.Entry{Slot: own.Slot}, sumUp(history))
 		oldest[own.Slot] = m.oldestReturnCode()
+		if b.decisionOn(own, history) == codeCancelled {
+			cancelled[own.Slot] = append(cancelled[own.Slot], own)
+		}
 		_, refusal := paper.Check(b.id, roll, envelope.Codes)
 		if refusal == nil && len(undecided(history, own.Version, m.version)) > 0 {
 			unexplained[own.Slot] = true
@@ -130,16 +137,19 @@ func (b *Book) askToDecide(slots map[int]bool) error {
 }
 
 // DecidePaper says whether some members' undecided return codes count. To keep a member's earliest keeps them all.
-// To cancel it leaves any later one undecided, since that may be the member's own.
+// To cancel it leaves any later one undecided, since that may be the member's own. A club may name single return codes among the ids.
 func (b *Book) DecidePaper(ctx context.Context, ids []string, cancel bool) error {
 	if err := b.sync(ctx); err != nil {
+		return err
+	}
+	events, ids, err := b.decideCodes(ids, cancel)
+	if err != nil {
 		return err
 	}
 	found, err := b.findAll(ids)
 	if err != nil {
 		return err
 	}
-	var events []store.Event
 	for _, m := range found {
 		history, err := b.eventsOf(m.Slot)
 		if err != nil {

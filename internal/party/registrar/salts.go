@@ -43,7 +43,7 @@ func (b *Book) restores() []restore {
 	return b.unlogged
 }
 
-// MayHaveVoidedPapers reports whether a lost machine may have given out return codes that this book cannot recognise, by the last reading of the board.
+// MayHaveVoidedPapers reports whether a lost machine may have given out return codes that a person must decide about, by the last reading of the board.
 func (b *Book) MayHaveVoidedPapers() (bool, error) {
 	if !b.id.Election.TakesPaper() || len(b.restores()) == 0 {
 		return false, nil

@@ -29,43 +29,34 @@ const (
 // A Code is a return code: one registrar's sign that an envelope comes from the member in a slot. Its Version is that of their voting code.
 type Code struct {
 	Slot, Registrar, Version, Class int
+	// Era is zero unless the code is labelled.
+	Era Era
 
 	tag [tagSize]byte
 }
 
 // heading is 30 bits of slot, 3 of registrar, 7 of version and 8 of class.
 func (c Code) heading() []byte {
-	bits := uint64(c.Slot)<<18 | uint64(c.Registrar)<<15 | uint64(c.Version)<<8 | uint64(c.Class)
+	bits := uint64(c.Slot)<<18 | uint64(c.Registrar)<<15 | uint64(c.Version)<<8 | uint64(c.Class) | uint64(c.Era)
 	return binary.BigEndian.AppendUint64(nil, bits)[8-headingSize:]
 }
 
 // NewCode returns a registrar's return code. It follows from the registrar's key, so none need be stored.
 func NewCode(registrar *node.Identity, slot, version, class int) Code {
-	return NewSaltedCode(registrar, slot, version, class, election.Salt{})
-}
-
-// NewSaltedCode is NewCode with the salt of a club's restore entry, or with none if that is zero.
-func NewSaltedCode(registrar *node.Identity, slot, version, class int, salt election.Salt) Code {
 	c := Code{Slot: slot, Registrar: registrar.Self.Index, Version: version, Class: class}
 	key := registrar.Key.Secret(registrar.Election.ID, "return codes")
 	mac := hmac.New(sha256.New, key[:])
 	mac.Write(c.heading())
-	if salt != (election.Salt{}) {
-		mac.Write(salt[:])
-	}
 	copy(c.tag[:], mac.Sum(nil))
 	return c
 }
 
-// IsFrom reports whether a registrar made the code, with a salt.
-func (c Code) IsFrom(registrar *node.Identity, salt election.Salt) bool {
-	plain := NewSaltedCode(registrar, c.Slot, c.Version, c.Class, salt)
-	if hmac.Equal(c.tag[:], plain.tag[:]) {
-		return true
-	}
-	labelled := plain.WithLabel(c.Label())
-	return registrar.Election.Has(election.KindRestore) && hmac.Equal(c.tag[:], labelled.tag[:])
+// IsPlain reports whether a registrar made the code with NewCode.
+func (c Code) IsPlain(registrar *node.Identity) bool {
+	return c.Era == 0 && c.hasTagOf(NewCode(registrar, c.Slot, c.Version, c.Class))
 }
+
+func (c Code) hasTagOf(other Code) bool { return hmac.Equal(c.tag[:], other.tag[:]) }
 
 // Format spells a code as a slip prints it: six groups of four.
 func (c Code) Format(e *election.Election) string {
@@ -81,7 +72,9 @@ func ParseCode(e *election.Election, typed string) (Code, error) {
 		return Code{}, err
 	}
 	bits := binary.BigEndian.Uint64(raw) >> 16
-	c := Code{Slot: int(bits >> 18), Registrar: int(bits >> 15 & 7), Version: int(bits >> 8 & 127), Class: int(bits & 255)}
+	era := Era(bits) & eraBits(e)
+	bits &^= uint64(era)
+	c := Code{Era: era, Slot: int(bits >> 18), Registrar: int(bits >> 15 & 7), Version: int(bits >> 8 & 127), Class: int(bits & 255)}
 	copy(c.tag[:], raw[headingSize:])
 	if c.Format(e) != election.Spell(raw) || c.Registrar >= len(e.Registrars) || c.Class >= len(e.Classes) {
 		return Code{}, errors.New("a return code has a typing mistake, or is for another election")
@@ -120,28 +113,34 @@ type Slot struct {
 	OnRoll, Claimed bool
 	// Oldest is the first version of the registrar's return code that was not cancelled.
 	Oldest int
-	// Salts gives the salt of each code. If it is nil, none has one.
-	Salts func(slot, version int) election.Salt
+	// Cancelled holds any later ones that a person has cancelled singly.
+	Cancelled []Code
+	Holder    Holder
+}
+
+// A Holder is the member in a slot of a club.
+type Holder struct {
+	// Name is what their labelled codes are tagged for.
+	Name string
+	// MayHaveChanged says that a code without a label may be another member's.
+	MayHaveChanged bool
 }
 
 // A Roll looks a slot up.
 type Roll func(slot int) Slot
 
-func (r Roll) salt(slot, version int) election.Salt {
-	if salts := r(slot).Salts; salts != nil {
-		return salts(slot, version)
-	}
-	return election.Salt{}
-}
-
 // CheckGenuine is ParseCodes for a registrar, which also refuses a code in its name that it never gave out.
-func CheckGenuine(registrar *node.Identity, salt func(slot, version int) election.Salt, typed []string) ([]Code, error) {
+func CheckGenuine(registrar *node.Identity, roll Roll, typed []string) ([]Code, error) {
 	codes, err := ParseCodes(registrar.Election, typed)
 	if err != nil {
 		return nil, err
 	}
 	own := codes[registrar.Self.Index]
-	if !own.IsFrom(registrar, salt(own.Slot, own.Version)) {
+	switch holder := roll(own.Slot).Holder; {
+	case holder.Name != "" && NewLabeller(registrar).Gave(own, holder.Name):
+	case holder.MayHaveChanged:
+		return nil, fmt.Errorf("%s never gave out that return code to anyone whom it now knows in that class", registrar.Self)
+	case !own.IsPlain(registrar):
 		return nil, fmt.Errorf("%s never gave out that return code", registrar.Self)
 	}
 	return codes, nil
@@ -151,7 +150,7 @@ var errCancelled = errors.New("its return code has been cancelled")
 
 // Check returns the codes of an envelope, or else why a registrar does not accept it.
 func Check(registrar *node.Identity, roll Roll, typed []string) ([]Code, error) {
-	codes, err := CheckGenuine(registrar, roll.salt, typed)
+	codes, err := CheckGenuine(registrar, roll, typed)
 	if err != nil {
 		return nil, err
 	}
@@ -161,7 +160,7 @@ func Check(registrar *node.Identity, roll Roll, typed []string) ([]Code, error) 
 		return nil, errors.New("its member is not on the roll")
 	case slot.Claimed:
 		return nil, errors.New("its member has used their code online")
-	case own.Version < slot.Oldest:
+	case own.Version < slot.Oldest || slices.Contains(slot.Cancelled, own):
 		return nil, errCancelled
 	}
 	return codes, nil

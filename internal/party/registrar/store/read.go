@@ -3,6 +3,7 @@ package store
 import (
 	"encoding/binary"
 	"fmt"
+	"strconv"
 	"strings"
 
 	"github.com/ncruces/go-sqlite3"
@@ -88,6 +89,26 @@ func (d *DB) Superseded() (found []Entry, err error) {
 		return nil
 	})
 	return found, err
+}
+
+// InSlots returns the members who have some slots, and those of all superseded slots. It passes over the whole table once.
+func (d *DB) InSlots(slots []int) (map[int]members.Row, error) {
+	superseded, err := d.Superseded()
+	if err != nil {
+		return nil, err
+	}
+	rows := map[int]members.Row{}
+	for _, e := range superseded {
+		rows[e.Slot] = e.Row
+	}
+	numbers := make([]string, len(slots))
+	for i, slot := range slots {
+		numbers[i] = strconv.Itoa(slot)
+	}
+	return rows, d.entries("WHERE slot IN ("+strings.Join(numbers, ",")+")", nil, func(e Entry) error {
+		rows[e.Slot] = e.Row
+		return nil
+	})
 }
 
 func (e Entry) supersededSum() int64 { return checksum(int64(e.Slot), string(e.Row)) }

@@ -1,0 +1,84 @@
+package main
+
+import (
+	"fmt"
+	"testing"
+)
+
+// These tests post papers that a club made in a history which it has lost.
+
+func startPaperClub(t *testing.T, flags string) *plainClub {
+	c := newPlainClub(t, 0, true)
+	c.write("members.csv", "id,name,email,address\n1,Ann Amis,ann@members.example,1 Old Road\n2,Bo Boyd,bo@members.example,2 High Street\n3,Cy Cole,cy@members.example,3 High Street\n")
+	c.write("election.toml", c.read("election.toml")+"\n[paper]\nreturn_address = \"1 Quay Street\"\n")
+	c.flags = flags
+	c.restart("Leave this running")
+	return c
+}
+
+func (c *plainClub) roll(words string) {
+	c.run("club", "hustings roll "+words+" --keys keys/registrar --yes")
+}
+
+func (c *plainClub) enrol(id, address string) {
+	c.write("members.csv", c.read("members.csv")+fmt.Sprintf("%s,Late %[1]s,%[1]s@members.example,%s\n", id, address))
+	c.roll("import ../members.csv")
+}
+
+func (c *plainClub) readdress(id, address string) {
+	c.write("fix.csv", fmt.Sprintf("id,address\n%s,%s\n", id, address))
+	c.roll("correct ../fix.csv --replace 1")
+}
+
+func TestASnapshotGivesNoPaperToItsSlotsNextMember(t *testing.T) {
+	c := startPaperClub(t, " --anchor state")
+	c.stop()
+	c.run("", "tar cf snapshot club state stick members.csv")
+	c.restart("Leave this running")
+	c.enrol("gone", "4 Mill Lane")
+	lost := c.returnCodeOf("gone")
+	c.stop()
+	c.run("", "rm -r club state stick; tar xf snapshot")
+	c.restart("Leave this running")
+	c.enrol("next", "5 Mill Lane")
+	c.awaitOpening()
+	c.contains(c.closeAndMark(fmt.Sprintf("1,%s\n2,%s\n", lost, c.returnCodeOf("next"))), "1,set aside,", "2,open")
+}
+
+// The bureau's file is given twice, with a change of the member's details in between.
+func TestALateMembersPaperOutlivesAChangeOfDetails(t *testing.T) {
+	c := startPaperClub(t, "")
+	c.keepCopy()
+	first := c.read("members.csv")
+	c.enrol("late", "4 Mill Lane")
+	posted := c.returnCodeOf("late")
+	c.write("members.csv", first)
+	c.pauseOnCopy()
+	c.enrol("other", "5 Mill Lane")
+	c.enrol("late", "4 Mill Lane HB1 2CD")
+	c.resume()
+	c.closeWith("1," + posted + "\n")
+	c.decide(map[string]string{"1": "keep"})
+	c.contains(c.mark(), "1,open")
+	c.write("fix.csv", "id,address\nlate,6 Mill Lane\n")
+	c.roll("correct ../fix.csv")
+	c.contains(c.mark(), "1,open")
+}
+
+// The latest list is the same as the copy's, and the operator repeats nothing.
+func TestAStrangersPaperIsNotOpenedAfterARestore(t *testing.T) {
+	c := startPaperClub(t, "")
+	c.keepCopy()
+	c.returnCodeOf("1")
+	c.readdress("1", "9 Wrong Road")
+	strayed := c.returnCodeOf("1")
+	c.readdress("1", "1 Old Road")
+	stolen := c.returnCodeOf("2")
+	c.roll("reissue 2 --cancel-paper")
+	rows := fmt.Sprintf("1,%s\n2,%s\n3,%s\n4,%s\n", strayed, stolen, c.returnCodeOf("2"), c.returnCodeOf("3"))
+	c.pauseOnCopy()
+	c.resume()
+	c.closeWith(rows)
+	c.decide(map[string]string{"1": "cancel", "2": "cancel"})
+	c.contains(c.mark(), "1,set aside,", "2,set aside,", "3,open", "4,open")
+}

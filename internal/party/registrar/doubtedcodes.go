@@ -1,0 +1,144 @@
+package registrar
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"hustings/internal/party/registrar/members"
+	"hustings/internal/party/registrar/paper"
+	"hustings/internal/party/registrar/store"
+)
+
+// A club's book does not know what a lost machine cancelled. A paper counts unless something suggests that it was cancelled, or went to a stranger.
+// A person then decides about that very code, since its member may have a good one too.
+
+// The detail of these events is the return code.
+const (
+	codeKept      State = "return-code-kept"
+	codeCancelled State = "return-code-cancelled"
+)
+
+// A returnedCode is one that would count, but for any doubt.
+type returnedCode struct {
+	paper.Code
+	envelope paper.Envelope
+	row      members.Row
+	history  []store.Event
+}
+
+// decisionOn returns the last that a history has about a code, or nothing.
+func (b *Book) decisionOn(code paper.Code, history []store.Event) State {
+	for _, e := range slices.Backward(history) {
+		if kind := State(e.Kind); (kind == codeKept || kind == codeCancelled) && e.Detail == code.Format(b.id.Election) {
+			return kind
+		}
+	}
+	return ""
+}
+
+// isLost reports whether a genuine code is one that this book's log has never published.
+func (b *Book) isLost(code paper.Code) bool {
+	return code.Version > b.view().Versions[code.Slot] || code.Era != b.era(code.Slot, code.Version)
+}
+
+// knowsWhereItWent reports whether the book has ever had the details that a code went to.
+func (b *Book) knowsWhereItWent(c returnedCode, g gaps) bool {
+	// If only the book has gone back, the log shows each replacement, and those are put to a person already.
+	if onlyBookForgot := c.Slot < g.forgotten && len(b.restores()) == 0; onlyBookForgot || c.IsPlain(b.id) {
+		return !b.isLost(c.Code)
+	}
+	return b.label(c.row) == c.Label() || !b.isLost(c.Code) && slices.ContainsFunc(c.history, func(e store.Event) bool {
+		return e.Was != "" && b.label(e.Was) == c.Label()
+	})
+}
+
+// isCancelledSinceCopy reports whether a slot has a cancellation that a lost machine may not have shared.
+func (b *Book) isCancelledSinceCopy(slot int, history []store.Event) bool {
+	shared := 0
+	if restores := b.restores(); len(restores) > 0 {
+		shared = restores[0].Versions[slot]
+	}
+	return int(sumUp(history).cancelled) > shared
+}
+
+// listDoubts returns a line for each code about which a person has yet to decide.
+func (b *Book) listDoubts(good []returnedCode) (lines []string, err error) {
+	g, err := b.gaps()
+	if err != nil {
+		return nil, err
+	}
+	latestLost := map[int]int{}
+	for _, c := range good {
+		if b.isLost(c.Code) {
+			latestLost[c.Slot] = max(latestLost[c.Slot], c.Version)
+		}
+	}
+	for _, c := range good {
+		var why string
+		switch {
+		case c.envelope.Action() == paper.Open || b.decisionOn(c.Code, c.history) == codeKept:
+			continue
+		case !b.knowsWhereItWent(c, g):
+			why = "it may have gone to another name or address than the member has now"
+		case b.isLost(c.Code) && b.isCancelledSinceCopy(c.Slot, c.history):
+			why = "a paper of theirs was cancelled, and this may be that one or the one that replaced it"
+		case c.Version < latestLost[c.Slot]:
+			why = "another envelope shows that the lost machine replaced it, and perhaps cancelled it"
+		default:
+			continue
+		}
+		lines = append(lines, fmt.Sprintf("%s in envelope %.40q of member %q: %s", c.Format(b.id.Election), c.envelope.Number, c.row.ID(), why))
+	}
+	return lines, nil
+}
+
+// checkDoubts fails until a person has decided about each code that is in doubt.
+func (b *Book) checkDoubts(roll paper.Roll, envelopes []paper.Envelope) error {
+	known, err := b.holdersOf(envelopes)
+	if err != nil || len(known) == 0 {
+		return err
+	}
+	var good []returnedCode
+	for _, envelope := range envelopes {
+		codes, refusal := paper.Check(b.id, roll, envelope.Codes)
+		if refusal != nil {
+			continue
+		}
+		history, err := b.eventsOf(codes[0].Slot)
+		if err != nil {
+			return err
+		}
+		good = append(good, returnedCode{codes[0], envelope, known[codes[0].Slot], history})
+	}
+	lines, err := b.listDoubts(good)
+	if err != nil || lines == nil {
+		return err
+	}
+	return fmt.Errorf("the club has gone back to a copy, which does not show whether these return codes count:\n%s\n"+
+		"Ask each member whether the envelope is theirs. Give the codes of those that are to 'hustings paper decide keep', and the others to 'hustings paper decide cancel'", strings.Join(lines, "\n"))
+}
+
+// decideCodes returns the events for the return codes among some words, and the other words.
+func (b *Book) decideCodes(words []string, cancel bool) (events []store.Event, ids []string, err error) {
+	decision := codeKept
+	if cancel {
+		decision = codeCancelled
+	}
+	for _, word := range words {
+		if _, mistake := paper.ParseCode(b.id.Election, word); mistake != nil || b.db == nil || !paper.MayLabel(b.id.Election) {
+			ids = append(ids, word)
+			continue
+		}
+		typed, err := b.presentCodes([]string{word})
+		if err != nil {
+			return nil, nil, err
+		}
+		codes, err := b.checkGenuine(typed)
+		if err != nil {
+			return nil, nil, err
+		}
+		events = append(events, b.event(decision, codes[0].Slot, codes[0].Version, codes[0].Format(b.id.Election)))
+	}
+	return events, ids, nil
+}
