@@ -45,6 +45,9 @@ func (w *Wallet) Recheck(ctx context.Context) (lost bool, err error) {
 	case err != nil:
 		return false, fmt.Errorf("this device has a receipt, and cannot ask whether the club still holds its ballot: %w", err)
 	case !bytes.Equal(found.Entry, kept.Entry): // Another device has voted again, with the recovery code.
+		if err := w.client.handIn(ctx, kept); err != nil {
+			return false, fmt.Errorf("the club has lost this device's ballot, and holds the one that another device cast in its place: %w", err)
+		}
 		return false, w.finish(found)
 	case w.client.logHas(ctx, election.KindResult):
 		return false, w.erase(secretFile)

@@ -77,7 +77,7 @@ func newClubMoveCommand() *cobra.Command {
 		Short: "Copy a stopped club's folder for another machine, and close the old one",
 		Args:  cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			if err := club.Move(dir, anchor, args[0], confirm); err != nil {
+			if err := club.Move(cmd.Context(), dir, anchor, args[0], confirm); err != nil {
 				return err
 			}
 			fmt.Fprintf(cmd.ErrOrStderr(), "%s no longer starts. Take %s to one machine, and give the club's command there, with --dir naming it.\n"+

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"fmt"
 	"net"
 	"net/http"
 	"strings"
@@ -265,4 +266,47 @@ func TestNoDeskGoesOnInAFolderThatHasMoved(t *testing.T) {
 	c.refused("", "flock --shared club/roll/lock hustings club move moved", "help desk")
 	c.run("", "hustings club move moved")
 	c.refused("club", "hustings roll desk add Pat --keys keys/registrar", "has moved away")
+}
+
+func TestTheAnchorCoversWorkBesideAStoppedClub(t *testing.T) {
+	const work = "printf 'id,language\\n00001,en\\n' >fix.csv; hustings roll correct fix.csv --keys keys/registrar --yes"
+	c := startPlainClub(t, 3, true, "Leave this running")
+	c.stop()
+	c.run("", "cp -a club copy")
+	c.run("club", work)
+	c.flags = " --dir copy"
+	if c.starts() {
+		t.Fatal("the copy starts unasked")
+	}
+	c.contains(c.read("said"), "its registrar's book", "--accept-risk")
+	c.refused("copy", work, "old copy")
+	c.flags = ""
+	c.restart("Leave this running")
+}
+
+// Each club has declared one loss, and then goes back to a snapshot twice. So the second lost ballot is under a key that it lacks.
+func TestAReceiptShowsASnapshotAfterADeclaredLoss(t *testing.T) {
+	t.Parallel()
+	const disk = "club state stick"
+	for name, then := range map[string]string{"in place": "true", "moved": "hustings club move --anchor state moved; rm -r club; mv moved club"} {
+		t.Run(name, func(t *testing.T) {
+			c := goBackToASnapshot(t, disk)
+			showLoss := func(member int) {
+				c.restart("Leave this running")
+				again := c.start("", c.voting(fmt.Sprint("voter-", member), c.mail.Messages()[member].Code(), "--mark rules=for")+" &")
+				c.resume()
+				c.check(again.wait())
+				c.stop()
+			}
+			showLoss(1)
+			c.run("", "tar cf snapshot "+disk)
+			c.restart("Leave this running")
+			c.vote(2)
+			c.stop()
+			for range 2 {
+				c.run("", "rm -r "+disk+"; tar xf snapshot; "+then)
+				showLoss(2)
+			}
+		})
+	}
 }

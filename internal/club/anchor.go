@@ -46,8 +46,10 @@ type custody struct {
 	Note string `json:"checkpoint,omitempty"`
 	// Risks, in an anchor, lists the risks that were accepted. A copy of the folder from before them has no word of them.
 	Risks []election.Risk `json:"risks,omitempty"`
-	// Commits, in an anchor, counts the changes to the registrar's book, many of which the log does not show.
+	// Commits, in the book's note and in a trace, counts the changes to the registrar's book, many of which the log does not show.
 	Commits map[string]int64 `json:"commits,omitempty"`
+	// Anchor, in the mark of a folder that is held, is the path of its anchor.
+	Anchor string `json:"anchor,omitempty"`
 	// Born, in an anchor, is the time of birth of the very file that was written.
 	Born time.Time `json:"born,omitzero"`
 
@@ -213,7 +215,7 @@ func within(dir, path string) bool {
 }
 
 func (a *anchor) set(state custodyState, c record.Checkpoint) error {
-	next := custody{Version: custodyVersion, State: state, Note: string(c.Note), Risks: a.Risks, Commits: a.Commits}
+	next := custody{Version: custodyVersion, State: state, Note: string(c.Note), Risks: a.Risks}
 	if err := a.regainFolder(); err != nil {
 		return err
 	}
@@ -244,16 +246,26 @@ func (a *anchor) regainFolder() error {
 	return lost.Close()
 }
 
-// refresh notes the book's commits, and writes the anchor again if it was deleted. It returns what the anchor holds.
-func (a *anchor) refresh(commits map[string]int64) (custody, error) {
+// refresh notes the book's commits, and writes the anchor again if it was deleted.
+func (a *anchor) refresh(commits map[string]int64) error {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	_, err := os.Stat(a.path)
-	if err != nil || !maps.Equal(a.Commits, commits) {
-		a.Commits = commits
+	if err != nil {
 		err = a.set(held, a.checkpoint)
 	}
-	return custody{State: held, Note: string(a.checkpoint.Note), Risks: a.Risks, Commits: a.Commits, checkpoint: a.checkpoint}, err
+	if _, unnoted := os.Stat(bookNoteOf(a.path)); err == nil && (unnoted != nil || !maps.Equal(a.Commits, commits)) {
+		a.Commits = commits
+		err = noteCommits(a.path, commits)
+	}
+	return err
+}
+
+// trace returns the anchor's copy for the backup.
+func (a *anchor) trace() custody {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return custody{State: held, Note: string(a.checkpoint.Note), Risks: a.Risks, Commits: a.Commits, checkpoint: a.checkpoint}
 }
 
 // advance makes a checkpoint durable in the anchor, unless that covers it already.

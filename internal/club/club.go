@@ -32,6 +32,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"hustings/audit"
 	"hustings/internal/party/board"
@@ -124,17 +125,20 @@ func (c *club) runBoard(ctx context.Context, n *node.Node) error {
 
 type club struct {
 	Config
-	e      *election.Election
-	keys   map[election.Role]*partykey.Key
-	ids    map[election.Role]*node.Identity
-	nodes  map[election.Role]*node.Node
-	anchor *anchor
+	e          *election.Election
+	keys       map[election.Role]*partykey.Key
+	ids        map[election.Role]*node.Identity
+	nodes      map[election.Role]*node.Node
+	anchor     *anchor
+	backupTurn *semaphore.Weighted
+	// startedAt is the anchor's checkpoint at this start, which the log must extend.
+	startedAt record.Checkpoint
 	// paused says that only the replica runs, as restore.go explains.
 	paused bool
 	// run names this start at random, and twin says if the public URL leads to another.
 	run         string
 	twin        wait.Value[error]
-	lostReceipt wait.Value[*record.Receipt]
+	lostReceipt wait.Value[*shownLoss]
 	// codePage is nil unless members can ask for their code again.
 	codePage *codepage.Page
 	// front is the node whose public listener members reach.
@@ -147,7 +151,7 @@ type club struct {
 
 // Run holds the election, and then serves its result until ctx ends.
 func Run(ctx context.Context, config Config) error {
-	c := &club{Config: config, run: rand.Text(), keys: map[election.Role]*partykey.Key{}, ids: map[election.Role]*node.Identity{}}
+	c := &club{Config: config, run: rand.Text(), backupTurn: semaphore.NewWeighted(1), keys: map[election.Role]*partykey.Key{}, ids: map[election.Role]*node.Identity{}}
 	if err := c.load(); err != nil {
 		return err
 	}
@@ -164,9 +168,10 @@ func Run(ctx context.Context, config Config) error {
 	if err := c.findTwin(ctx); err != nil {
 		return err
 	}
-	if err := c.takeCustody(); err != nil {
+	if err := c.takeCustody(ctx); err != nil {
 		return err
 	}
+	c.startedAt = c.anchor.checkpoint
 	if err := sizing.CheckDisk(&c.e.Manifest, c.Dir, election.Roles...); err != nil {
 		c.Say("warning: %v", err)
 	}
@@ -179,7 +184,7 @@ func Run(ctx context.Context, config Config) error {
 	for errors.Is(err, node.ErrRestart) { // A pause has ended, or a replica that has lost its votes begins a new epoch.
 		err = c.serve(ctx, slog.New(slog.NewJSONHandler(log, nil)))
 		if loss, ok := errors.AsType[shownLoss](err); ok {
-			err = c.admitLoss(loss)
+			err = c.admitLoss(ctx, loss)
 		}
 	}
 	if errors.Is(err, board.ErrLost) || errors.Is(err, ledger.ErrFork) {
@@ -223,6 +228,7 @@ func (c *club) serve(ctx context.Context, log *slog.Logger) error {
 		return nil
 	})
 	group.Go(func() error { return c.leaveTraces(running) })
+	group.Go(func() error { return c.watchForResult(running) })
 	group.Go(func() error { return c.watchForTwin(running) })
 	group.Go(func() error { return c.awaitLostReceipt(running) })
 	return group.Wait()

@@ -1,6 +1,7 @@
 package club
 
 import (
+	"context"
 	"errors"
 	"fmt"
 
@@ -25,8 +26,8 @@ func (c *club) stake() tlog.Tree {
 }
 
 // takeCustody returns nil if the folder may start, provided that its log then reaches the anchor's checkpoint.
-func (c *club) takeCustody() error {
-	if err := c.recallRisks(); err != nil {
+func (c *club) takeCustody(ctx context.Context) error {
+	if err := c.recallRisks(c.anchor.Risks); err != nil {
 		return err
 	}
 	named, err := c.ledger().Names(c.AcceptRisk, c.stake())
@@ -34,7 +35,7 @@ func (c *club) takeCustody() error {
 		return err
 	}
 	if named {
-		return c.acceptCopy()
+		return c.acceptCopy(ctx)
 	}
 	if c.AcceptRisk != "" {
 		c.Say("warning: --accept-risk has no effect, since it names another log or has been used.")
@@ -59,7 +60,7 @@ func (c *club) takeCustody() error {
 	case mark.State == packed && mark.checkpoint.N < a.checkpoint.N:
 		return c.doubt("this election has gone on since the folder was written")
 	}
-	if err := c.checkTraces(); err != nil {
+	if err := c.checkTraces(ctx); err != nil {
 		return err
 	}
 	switch {
@@ -71,6 +72,8 @@ func (c *club) takeCustody() error {
 		return c.takeWord("it is from a release that kept no anchor", a.checkpoint)
 	case mark.State == absent:
 		return c.hold(a.checkpoint)
+	case mark.Anchor != a.path:
+		return c.markHeld()
 	}
 	return nil
 }
@@ -80,35 +83,46 @@ func oweAll(d *duties) {
 	d.Settlement = true
 }
 
-// recallRisks gives the folder the risks that only its anchor knows. It is then a copy from before them, and owes what they did.
-func (c *club) recallRisks() error {
+func oweForBranch(d *duties) {
+	oweAll(d)
+	d.LostBranch = true
+}
+
+// recallRisks gives the folder the risks that only its anchor or backup knows. It is then a copy from before them, and owes what they did.
+func (c *club) recallRisks(noted []election.Risk) error {
 	known, err := c.ledger().Uses()
 	if err != nil {
 		return err
 	}
-	if includes(known, c.anchor.Risks) {
+	if includes(known, noted) {
 		return nil
 	}
-	if err := changeDuties(c.Dir, oweAll); err != nil {
+	if err := changeDuties(c.Dir, oweForBranch); err != nil {
 		return err
 	}
-	return c.ledger().Recall(c.anchor.Risks)
+	return c.ledger().Recall(noted)
 }
 
 // acceptCopy goes on from a folder that may lack saved ballots.
-func (c *club) acceptCopy() error {
-	if c.stake().N < max(c.anchor.checkpoint.N, c.traceInBackup().checkpoint.N) {
-		if err := c.checkNoResult(); err != nil {
+func (c *club) acceptCopy(ctx context.Context) error {
+	if c.stake().N < max(c.anchor.checkpoint.N, c.traceInBackup(ctx).checkpoint.N) {
+		if err := c.checkNoResult(ctx); err != nil {
 			return err
 		}
 	}
+	if err := voidVisit(c.Dir); err != nil {
+		return err
+	}
 	c.Say("Going on from this copy, as you have asked. Any ballot that it lacks is lost: ask the members to check their receipts.%s", c.olderDangers())
-	return c.noteLoss(c.stake(), c.issuerHead()) // A still older copy then needs a consent of its own, also if this one fails to start.
+	return c.noteLoss(ctx, c.stake(), c.issuerHead()) // A still older copy then needs a consent of its own, also if this one fails to start.
 }
 
 // noteLoss records that the club goes on from a log, and anchors it. The duties are written first, so that no crash can skip them.
-func (c *club) noteLoss(log tlog.Tree, at record.Checkpoint) error {
+func (c *club) noteLoss(ctx context.Context, log tlog.Tree, at record.Checkpoint) error {
 	if err := changeDuties(c.Dir, oweAll); err != nil {
+		return err
+	}
+	if err := c.recallRisks(c.traceInBackup(ctx).Risks); err != nil {
 		return err
 	}
 	if err := c.ledger().Note(log, election.Party{Role: election.Board}, election.RiskCopy); err != nil {
@@ -158,8 +172,15 @@ func (c *club) hold(at record.Checkpoint) (err error) {
 	if err := c.anchor.set(held, at); err != nil {
 		return err
 	}
+	if err := noteCommits(c.anchor.path, c.anchor.Commits); err != nil {
+		return err
+	}
 	c.Say("Keep %s until the result. It shows that %s is the latest copy of the election.", c.anchor.path, c.Dir)
-	return writeMark(c.Dir, held, record.Checkpoint{})
+	return c.markHeld()
+}
+
+func (c *club) markHeld() error {
+	return custody{State: held, Anchor: c.anchor.path}.write(c.path(markFile))
 }
 
 // doubt refuses a folder that may lack saved ballots, and says how to go on if there is no better one.

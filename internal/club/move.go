@@ -1,6 +1,7 @@
 package club
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -17,7 +18,7 @@ import (
 
 // Move copies a club's folder to a new one, which can start on any machine. It keeps the old one, and every other copy, from starting.
 // anchors and confirm are as in Config. It can be repeated with the same folders.
-func Move(dir, anchors, to string, confirm func(question string) error) error {
+func Move(ctx context.Context, dir, anchors, to string, confirm func(question string) error) error {
 	c := &club{Config: Config{Dir: dir, Confirm: confirm, Say: func(string, ...any) {}}}
 	var err error
 	c.e, err = node.Files{Manifest: c.path("manifest.json")}.Election()
@@ -42,7 +43,7 @@ func Move(dir, anchors, to string, confirm func(question string) error) error {
 	if c.hasLeftFor(to) {
 		return c.handOver(to)
 	}
-	if err := c.takeCustody(); err != nil {
+	if err := c.takeCustody(ctx); err != nil {
 		return errors.Join(errors.New("only a folder that can start can be moved"), err)
 	}
 	latest := c.anchor.checkpoint
@@ -60,17 +61,23 @@ func Move(dir, anchors, to string, confirm func(question string) error) error {
 
 // CheckNotMoved refuses a key folder that is part of a club's folder which Move has closed.
 func CheckNotMoved(keys string, e *election.Election) error {
-	if !e.IsClub() {
-		return nil
-	}
-	mark, err := readCustody(filepath.Join(keys, "..", "..", markFile), e)
-	if err != nil && !errors.Is(err, errDamaged) { // The club's start judges a damaged mark.
-		return err
-	}
+	mark, err := markAbove(keys, e)
 	if mark.State == left {
 		return errors.New("this election has moved away with 'hustings club move': give the command in the folder which that wrote")
 	}
-	return nil
+	return err
+}
+
+// markAbove returns the mark of the club whose folder holds a key folder. It is absent if there is none.
+func markAbove(keys string, e *election.Election) (custody, error) {
+	if !e.IsClub() {
+		return custody{}, nil
+	}
+	mark, err := readCustody(filepath.Join(keys, "..", "..", markFile), e)
+	if errors.Is(err, errDamaged) { // The club's start judges that.
+		return custody{}, nil
+	}
+	return mark, err
 }
 
 // hasLeftFor reports whether an earlier Move has closed the anchor, and filled a folder that has not started since.
@@ -108,7 +115,10 @@ func copyFolder(from, to string) error {
 	if err := writeMark(to, left, record.Checkpoint{}); err != nil {
 		return err
 	}
-	return copyFiles(from, to)
+	if err := copyFiles(from, to); err != nil {
+		return err
+	}
+	return voidVisit(to)
 }
 
 // copyFiles makes a durable copy of a folder, without its mark and locks.

@@ -2,9 +2,12 @@ package club
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"io/fs"
 	"net/http"
 	"os"
+	"path/filepath"
 	"time"
 
 	"hustings/internal/protocol/election"
@@ -62,8 +65,22 @@ func (c *club) awaitReach(ctx context.Context) error {
 	}
 }
 
+// voidVisit is for a folder that may be on another machine, of which the visit shows nothing. The empty file asks for another.
+func voidVisit(dir string) error {
+	path := filepath.Join(dir, visitedFile)
+	if _, err := os.Stat(path); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return durable.WriteFile(path, nil, 0o600)
+}
+
+func (c *club) hasVoidVisit() bool {
+	visited, err := os.Stat(c.path(visitedFile))
+	return err == nil && visited.Size() == 0
+}
+
 func (c *club) serveVisit(w http.ResponseWriter, r *http.Request) {
-	if !c.expectsVisit.Load() {
+	if !c.expectsVisit.Load() && !c.hasVoidVisit() {
 		http.NotFound(w, r)
 	} else if err := durable.WriteFile(c.path(visitedFile), []byte(c.Public), 0o600); err != nil {
 		c.front.Refuse(w, r, err)

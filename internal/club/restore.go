@@ -34,6 +34,9 @@ type duties struct {
 	// NewKeys asks for a restore entry, and Settlement for the operator's word that the log is up to date.
 	NewKeys    bool `json:"new_keys"`
 	Settlement bool `json:"settlement"`
+	// It has settled the loss of ballots under its first LostKeys keys, and with LostBranch under keys that its log lacks.
+	LostKeys   int  `json:"lost_keys,omitempty"`
+	LostBranch bool `json:"lost_branch,omitempty"`
 }
 
 var errPaused = remote.Problemf(remote.Busy, "the club has gone on from a copy, and waits for its operator's 'hustings club resume'")
@@ -81,7 +84,7 @@ func (c *club) settle(ctx context.Context, owed duties) error {
 			"and tell the members that any earlier codes are void", c.Dir)
 	}
 	if poll.Phase < election.Final {
-		if err := c.checkNoResult(); err != nil {
+		if err := c.checkNoResult(ctx); err != nil {
 			return err
 		}
 	}
@@ -92,6 +95,11 @@ func (c *club) settle(ctx context.Context, owed duties) error {
 	}
 	if owed.Settlement && poll.Phase < election.Final {
 		if err := c.withBook((*registrar.Book).ForgetKeyings); err != nil {
+			return err
+		}
+	}
+	if owed.NewKeys && owed.Settlement {
+		if err := c.noteLostKeys(ctx); err != nil {
 			return err
 		}
 	}
@@ -106,6 +114,14 @@ func (c *club) settle(ctx context.Context, owed duties) error {
 		}
 	}
 	return node.ErrRestart
+}
+
+func (c *club) noteLostKeys(ctx context.Context) error {
+	restores, err := c.front.Board.AllEntries(ctx, election.KindRestore)
+	if err != nil {
+		return err
+	}
+	return changeDuties(c.Dir, func(d *duties) { d.LostKeys = 1 + len(restores) })
 }
 
 // replaceKeys voids what another copy gave out, as far as the record's version allows, and puts the risk on the record.

@@ -34,6 +34,9 @@ func (c *club) takeSteps(ctx context.Context) error {
 	if err := officer.Start(ctx, self); err != nil {
 		return err
 	}
+	if c.hasVoidVisit() {
+		c.Say("If this machine cannot reach its own URL, open %s again on a phone that is off this network. The poll does not close before that.", c.Public+visitPath)
+	}
 	status, err := c.statusPastLastCall(ctx)
 	if err != nil {
 		return err
@@ -247,9 +250,8 @@ func (c *club) declare(ctx context.Context) error {
 	if err := errors.Join(results.WriteIndex(folder, report), c.Declare(report)); err != nil {
 		return err
 	}
-	if err := c.backUpResult(); err != nil {
-		c.Say("warning: the backup takes no copy of the record: %v", err)
-	}
-	c.Say("Publish %s, then delete %s and the backup. Members can see the result at %s/board until you press Ctrl-C.", folder, c.path("keys"), c.Public)
+	c.keepResultBackedUp(ctx, func() {
+		c.Say("Publish %s, then delete %s and the backup. Members can see the result at %s/board until you press Ctrl-C.", folder, c.path("keys"), c.Public)
+	})
 	return nil
 }

@@ -3,7 +3,6 @@ package club
 import (
 	"context"
 	"errors"
-	"os"
 	"path/filepath"
 	"reflect"
 	"slices"
@@ -21,12 +20,8 @@ import (
 
 const traceEvery = time.Second
 
-func (c *club) backupFolder() string { return filepath.Join(c.Backup, c.e.Fingerprint()) }
-
-func (c *club) hasBackup() bool {
-	_, err := os.Stat(c.backupFolder())
-	return c.Backup != "" && err == nil
-}
+// lastTraceWait is how long a club that stops waits for its backup.
+const lastTraceWait = 3 * time.Second
 
 func (c *club) commits() (map[string]int64, error) {
 	return registrar.Commits(c.keyDir(election.Registrar), c.e)
@@ -34,6 +29,9 @@ func (c *club) commits() (map[string]int64, error) {
 
 // leaveTraces keeps the anchor and its copy up to date, until ctx has ended.
 func (c *club) leaveTraces(ctx context.Context) error {
+	lingering, giveUp := context.WithCancel(context.WithoutCancel(ctx))
+	defer giveUp()
+	context.AfterFunc(ctx, func() { time.AfterFunc(lastTraceWait, giveUp) })
 	var copied custody
 	var trouble error
 	for last := false; !last; wait.Sleep(ctx, traceEvery) {
@@ -42,27 +40,31 @@ func (c *club) leaveTraces(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		latest, err := c.anchor.refresh(commits)
-		if err != nil {
+		if err := c.anchor.refresh(commits); err != nil {
 			return err
 		}
+		latest := c.anchor.trace()
 		// A paused copy has given nothing out, so the folder that it was to replace may still go on.
-		if c.paused || reflect.DeepEqual(latest, copied) || !c.hasBackup() {
+		if c.paused || reflect.DeepEqual(latest, copied) {
 			continue
 		}
-		if trace := c.traceInBackup(); trace.Note != copied.Note {
+		trace, err := c.askForTrace(lingering)
+		if errors.Is(err, errBackupHangs) {
+			continue
+		}
+		if trace.Note != copied.Note {
 			isLater, unanswered := c.contradicts(ctx, trace, latest)
 			if isLater {
-				return shownLoss{"the backup", trace.checkpoint.N}
+				return shownLoss{by: "the backup", entries: trace.checkpoint.N}
 			}
 			if unanswered != nil {
 				continue // The replica does not serve yet.
 			}
 		}
-		err = latest.write(filepath.Join(c.backupFolder(), anchorFile))
-		if err == nil {
+		isCopied, err := askBackup(lingering, c, func(folder string) (bool, error) { return c.replaceTrace(folder, trace, latest) })
+		if isCopied {
 			copied = latest
-		} else if trouble == nil {
+		} else if err != nil && trouble == nil {
 			c.Say("warning: the backup takes no copy of the anchor, so it cannot show if this machine goes back to a snapshot: %v", err)
 		}
 		trouble = err
@@ -70,9 +72,19 @@ func (c *club) leaveTraces(ctx context.Context) error {
 	return nil
 }
 
+// replaceTrace leaves alone a backup that was attached after its trace had been looked for.
+func (c *club) replaceTrace(folder string, seen, latest custody) (bool, error) {
+	path := filepath.Join(folder, anchorFile)
+	if found, unread := readCustody(path, c.e); unread == nil && found.Note != seen.Note {
+		return false, nil
+	}
+	err := latest.write(path)
+	return err == nil, err
+}
+
 // contradicts is isAheadOf for a running club, whose log may have outgrown the trace on another branch.
 func (c *club) contradicts(ctx context.Context, trace, own custody) (bool, error) {
-	if trace.Note == "" || trace.Note == own.Note || trace.isOutdatedBy(own) || trace.isAheadOf(own) {
+	if trace.Note == "" || trace.Note == own.Note || trace.checkpoint.Tree == c.startedAt.Tree || trace.isOutdatedBy(own) || trace.isAheadOf(own) {
 		return trace.isAheadOf(own), nil
 	}
 	log := remote.NewLog(c.e, c.front.Peers(election.Board))
@@ -83,8 +95,21 @@ func (c *club) contradicts(ctx context.Context, trace, own custody) (bool, error
 	return errors.As(err, new(*record.Fork)), err
 }
 
-// isOutdatedBy reports whether a trace is from before a folder's last move or restore.
-func (c custody) isOutdatedBy(own custody) bool { return !includes(c.Risks, own.Risks) }
+// isOutdatedBy reports whether a folder has declared a loss since a trace's history last moved or declared one.
+func (c custody) isOutdatedBy(own custody) bool {
+	declaredAt := lastLossIn(without(own.Risks, c.Risks))
+	return declaredAt > 0 && !slices.ContainsFunc(without(c.Risks, own.Risks), func(use election.Risk) bool { return use.At >= declaredAt })
+}
+
+// lastLossIn returns when a club last went on from a copy, or 0.
+func lastLossIn(risks []election.Risk) (at int64) {
+	for _, use := range risks {
+		if use.Cause == election.RiskCopy {
+			at = max(at, use.At)
+		}
+	}
+	return at
+}
 
 // isAheadOf reports whether a trace has noted something that a folder lacks.
 func (c custody) isAheadOf(own custody) bool {
@@ -92,33 +117,44 @@ func (c custody) isAheadOf(own custody) bool {
 }
 
 // checkTraces refuses a folder that lacks something which the anchor or its copy has noted. It leaves the anchor's checkpoint to the replica.
-func (c *club) checkTraces() error {
+func (c *club) checkTraces(ctx context.Context) error {
 	commits, errCommits := c.commits()
 	risks, errRisks := c.ledger().Uses()
 	if err := errors.Join(errCommits, errRisks); err != nil {
 		return err
 	}
-	if isBehind(commits, c.anchor.Commits) {
-		return c.doubt("its registrar's book does not reach the changes, such as envelopes, that " + c.anchor.path + " has noted")
+	err := checkCommits(c.anchor.path, c.keyDir(election.Registrar), c.e)
+	if errors.Is(err, errOlderBook) || errors.Is(err, errDamaged) {
+		return c.doubt(err.Error())
+	} else if err != nil {
+		return err
 	}
 	own := custody{Risks: risks, Commits: commits}
 	own.checkpoint.N = max(c.anchor.checkpoint.N, c.stake().N)
-	if c.traceInBackup().isAheadOf(own) {
+	if c.traceInBackup(ctx).isAheadOf(own) {
 		return c.doubt("the backup in " + c.Backup + " shows that the election has gone on since")
 	}
-	return nil
+	return ctx.Err()
 }
 
 // traceInBackup returns the copy of the anchor, which is empty if there is none to read.
-func (c *club) traceInBackup() custody {
-	if !c.hasBackup() {
-		return custody{}
-	}
-	trace, err := readCustody(filepath.Join(c.backupFolder(), anchorFile), c.e)
+func (c *club) traceInBackup(ctx context.Context) custody {
+	trace, _ := c.askForTrace(ctx) // It has warned of any error.
+	return trace
+}
+
+func (c *club) askForTrace(ctx context.Context) (custody, error) {
+	trace, err := askBackup(ctx, c, func(folder string) (custody, error) { return readCustody(filepath.Join(folder, anchorFile), c.e) })
 	if err != nil {
+		c.warnOfBackup(ctx, err)
+	}
+	return trace, err
+}
+
+func (c *club) warnOfBackup(ctx context.Context, err error) {
+	if ctx.Err() == nil {
 		c.traceUnread.Do(func() { c.Say("warning: the backup cannot show whether this folder is an old one: %v", err) })
 	}
-	return trace
 }
 
 // isBehind passes over a count that is missing, which the registrar reports.
@@ -131,6 +167,8 @@ func isBehind(commits, noted map[string]int64) bool {
 	return false
 }
 
-func includes(all, some []election.Risk) bool {
-	return !slices.ContainsFunc(some, func(use election.Risk) bool { return !slices.Contains(all, use) })
+func includes(all, some []election.Risk) bool { return len(without(some, all)) == 0 }
+
+func without(all, some []election.Risk) []election.Risk {
+	return slices.DeleteFunc(slices.Clone(all), func(use election.Risk) bool { return slices.Contains(some, use) })
 }

@@ -20,6 +20,7 @@ const STORE = "wallets";
  * `seen` names the changes that the ballot had at first sight, and `read` those that the member has read since.
  * `pressed` is the member's press of Cast, and `dropped` the ciphertext of one that the page has given up.
  * `released` is the press whose ballot may leave the device, which is final.
+ * `lost` is a receipt whose ballot a club lacks, until the club says that it knows.
  * Release 4 and earlier stored only its encryption, as `confirmed`, and listed ballots that it stopped as `recalled`.
  */
 const ITEMS = [
@@ -35,6 +36,7 @@ const ITEMS = [
   "released",
   "confirmed",
   "recalled",
+  "lost",
   "receipt",
 ] as const;
 export type Item = (typeof ITEMS)[number];
@@ -246,10 +248,11 @@ export class Wallet {
   }
 
   /** Puts a secret in the place of a receipt, in one step. */
-  reopen(secret?: Uint8Array): Promise<void> {
+  reopen(secret: Uint8Array | undefined, lost: Uint8Array): Promise<void> {
     return this.replace([
       ["receipt", ERASED],
       ["restored", secret ?? ERASED],
+      ["lost", lost],
     ]);
   }
 

@@ -54,7 +54,7 @@ test("a page that has seen a withdrawal which the copy lacks can still vote", as
   await cast(page);
 });
 
-test("a page shows a club that it has gone back unawares", async (t) => {
+test("a page shows a club that it has gone back unawares, also if its first try is lost", async (t) => {
   const files = { "election.toml": ELECTION, "members.csv": "id,name\na,Ann\nb,Bo\nc,Cy\n" };
   const unaware = await startClub(files, ["--yes", "--anchor", "anchor"]);
   t.after(() => unaware.stop());
@@ -71,10 +71,12 @@ test("a page shows a club that it has gone back unawares", async (t) => {
       await cp(`${folder}.snapshot`, folder, { recursive: true });
     }
   });
+  await page.route("**/lost-receipt", (route) => route.abort());
   await comeBack(page);
   await shows(page, "lostTitle");
-  await unaware.resume();
-  await cast(await mark(page));
+  await mark(page);
+  await page.unroute("**/lost-receipt");
+  await Promise.all([cast(page), unaware.resume()]);
 });
 
 test("after a restore, each member's page ends with exactly one counted ballot", async () => {

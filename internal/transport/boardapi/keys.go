@@ -18,15 +18,20 @@ const LostReceiptPath = "/lost-receipt"
 // Keys returns the joint keys of every class, checked against the parties' own
 // signatures and against the log. It fails while the board lacks any.
 func (c *Client) Keys(ctx context.Context) (*election.Keys, error) {
-	entries, err := c.keyEntries(ctx, "", len(c.e.Classes))
-	if err != nil {
-		return nil, err
-	}
-	keys, err := c.e.KeysFrom(entries)
+	keys, err := c.FirstKeys(ctx)
 	if err != nil {
 		return nil, err
 	}
 	return c.KeysInForce(ctx, keys)
+}
+
+// FirstKeys is Keys as they were before any restore.
+func (c *Client) FirstKeys(ctx context.Context) (*election.Keys, error) {
+	entries, err := c.keyEntries(ctx, "", len(c.e.Classes))
+	if err != nil {
+		return nil, err
+	}
+	return c.e.KeysFrom(entries)
 }
 
 // KeysInForce returns the keys of the set-up as a club's latest restore has changed them. In any other election it asks nothing.
