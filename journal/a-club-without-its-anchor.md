@@ -26,5 +26,7 @@ So a start with an anchor goes on, a moved folder goes on at its operator's word
 | --- | --- |
 | The backup as proof that a folder is the latest | One that was unplugged when the copy was made agrees with that copy. |
 | The folder's own time of birth | A snapshot of its disk keeps that too. |
+| A token in the backup, which a moved folder's first start uses up | A start without the backup needs some way on, and leaves the token for its twin. |
+| A second anchor beside the folder | It goes back with a snapshot of that disk, which a missing first anchor now shows. |
 | The operator's word for any folder | A standing `--yes` would hide every loss. |
 | Taking a ballot beyond the claims as a sign of a snapshot | Lost credentials first use up others' claims, so the ballot that shows it may be an honest member's, who would then be refused for good. |

@@ -105,14 +105,14 @@ var ErrCheckFailed = errors.New("the check code does not lead to a ballot of you
 func (c *Client) Check(ctx context.Context, slot int, code CheckCode) (Marks, error) {
 	receipt, err := c.ballots.Entry(ctx, code.Index)
 	if errors.Is(err, boardapi.ErrNone) {
-		return nil, fmt.Errorf("%w: the public record has no entry %d", ErrCheckFailed, code.Index)
+		return nil, fmt.Errorf("%w: the public record has no entry %d%s", ErrCheckFailed, code.Index, c.adviceOnLoss())
 	}
 	if err != nil {
 		return nil, fmt.Errorf("fetch entry %d: %w", code.Index, quoted{err})
 	}
 	marks, err := c.openSaved(receipt, slot, code.seed)
 	if err != nil {
-		return nil, fmt.Errorf("%w: %w", ErrCheckFailed, err)
+		return nil, fmt.Errorf("%w: %w%s", ErrCheckFailed, err, c.adviceOnLoss())
 	}
 	return marks, nil
 }

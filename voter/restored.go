@@ -38,14 +38,14 @@ func (w *Wallet) Recheck(ctx context.Context) (lost bool, err error) {
 	found, err := w.client.FindReceipt(ctx, ballot.Credential)
 	switch {
 	case errors.Is(err, boardapi.ErrNone):
-		if err := w.client.handIn(ctx, kept); err != nil {
+		if err := w.client.HandIn(ctx, kept); err != nil {
 			return false, fmt.Errorf("the club has lost this device's ballot, and takes no other yet: %w", err)
 		}
 		return true, errors.Join(os.Rename(w.ReceiptPath(), filepath.Join(w.dir, lostFile)), durable.SyncDir(w.dir))
 	case err != nil:
 		return false, fmt.Errorf("this device has a receipt, and cannot ask whether the club still holds its ballot: %w", err)
 	case !bytes.Equal(found.Entry, kept.Entry): // Another device has voted again, with the recovery code.
-		if err := w.client.handIn(ctx, kept); err != nil {
+		if err := w.client.HandIn(ctx, kept); err != nil {
 			return false, fmt.Errorf("the club has lost this device's ballot, and holds the one that another device cast in its place: %w", err)
 		}
 		return false, w.finish(found)
@@ -55,13 +55,21 @@ func (w *Wallet) Recheck(ctx context.Context) (lost bool, err error) {
 	return false, nil
 }
 
-// handIn shows a club a receipt whose ballot it lacks, since it may not know that it has gone back.
-func (c *Client) handIn(ctx context.Context, receipt *Receipt) error {
+// HandIn shows a club a receipt whose ballot it lacks, since it may not know that it has gone back. In any other election it does nothing.
+func (c *Client) HandIn(ctx context.Context, receipt *Receipt) error {
 	if !c.e.Has(election.KindRestore) {
 		return nil
 	}
 	_, err := remote.Call(ctx, c.intakes.http, c.intakes.urls[0]+boardapi.LostReceiptPath, receipt.Text(), 1<<10, hedge.SilenceTime)
 	return err
+}
+
+// adviceOnLoss follows the error for a ballot that cannot be found.
+func (c *Client) adviceOnLoss() string {
+	if !c.e.IsClub() {
+		return ""
+	}
+	return ". If the club has gone on from a copy, it may have lost the ballot: use your code again on the device that voted"
 }
 
 // walletFolder returns the folder, below dir, for the member with some codes. A club that goes on from a copy can give a slot

@@ -2,6 +2,7 @@ package main
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 )
 
@@ -81,4 +82,27 @@ func TestAStrangersPaperIsNotOpenedAfterARestore(t *testing.T) {
 	c.closeWith(rows)
 	c.decide(map[string]string{"1": "cancel", "2": "cancel"})
 	c.contains(c.mark(), "1,set aside,", "2,set aside,", "3,open", "4,open")
+}
+
+// Clerks may have mended the paper since the copy.
+func TestAClubsCopyKeepsNoKeyedPaper(t *testing.T) {
+	const keyed = "hustings paper keyed --out ../papers.csv --keys keys/registrar"
+	c := startPaperClub(t, "")
+	c.awaitOpening()
+	c.closeAndMark("1," + c.returnCodeOf("1") + "\n")
+	address := c.hosts["club"] + ":18082"
+	desk := c.start("club", "hustings roll desk --keys keys/registrar --listen "+address+" 2>../desk &")
+	c.await("the desk", func() bool { return strings.Contains(c.get("http://"+address), "Sign in") })
+	for _, clerk := range []string{"Pat", "Sam"} {
+		c.run("club", "hustings roll desk add "+clerk+" --keys keys/registrar >../password")
+		c.keyAt(address, c.read("password"), 1, 1)
+	}
+	c.check(desk.stop())
+	c.contains(c.run("club", keyed), "Papers written: 1")
+	c.stop()
+	c.run("", "cp -a club copy")
+	c.restart("The result waits")
+	c.pauseOnCopy()
+	c.contains(c.read("said"), "key every paper again")
+	c.contains(c.run("club", keyed), "Papers written: 0")
 }

@@ -48,3 +48,18 @@ func TestAVisitedClubWatchesItsCertificate(t *testing.T) {
 	certify("another.example")
 	c.awaitUnreached()
 }
+
+// The public URL does not lead to the new machine.
+func TestAVisitDoesNotMoveWithItsClub(t *testing.T) {
+	c := startPlainClub(t, 3, true, "Leave this running")
+	c.write("club/visited", c.url())
+	c.stop()
+	c.run("", "hustings club move moved")
+	c.flags = " --dir moved" + c.elsewhere()
+	c.restart("Vote at")
+	c.await("the check of the URL", func() bool {
+		return strings.Contains(c.read("said"), "does not answer") || strings.Contains(c.read("said"), "Leave this running")
+	})
+	c.contains(c.read("said"), "does not answer from this machine")
+	c.contains(c.get("http://"+net.JoinHostPort(c.hosts["club"], "18081")+"/reach"), "Members can reach")
+}

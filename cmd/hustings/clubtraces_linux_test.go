@@ -269,7 +269,7 @@ func TestNoDeskGoesOnInAFolderThatHasMoved(t *testing.T) {
 }
 
 func TestTheAnchorCoversWorkBesideAStoppedClub(t *testing.T) {
-	const work = "printf 'id,language\\n00001,en\\n' >fix.csv; hustings roll correct fix.csv --keys keys/registrar --yes"
+	const work = "printf 'id,name\\n00001,MEMBER 00001\\n' >fix.csv; hustings roll correct fix.csv --keys keys/registrar --yes"
 	c := startPlainClub(t, 3, true, "Leave this running")
 	c.stop()
 	c.run("", "cp -a club copy")
@@ -309,4 +309,11 @@ func TestAReceiptShowsASnapshotAfterADeclaredLoss(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestCheckingALostReceiptShowsASnapshot(t *testing.T) {
+	c := goBackToASnapshot(t, "club state stick")
+	c.restart("Leave this running")
+	c.refused("", "hustings receipt voter-1/*/*/receipt --manifest club/manifest.json --board "+c.url(), "has gone on from a copy")
+	c.resume()
 }

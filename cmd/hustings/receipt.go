@@ -9,6 +9,7 @@ import (
 
 	"hustings/cmd/cli"
 	"hustings/internal/protocol/record"
+	"hustings/internal/transport/boardapi"
 	"hustings/internal/util/durable"
 	"hustings/voter"
 )
@@ -88,7 +89,9 @@ func checkReceiptFile(cmd *cobra.Command, e *voter.Election, client *voter.Clien
 	}
 	now, err := client.FindReceipt(cmd.Context(), ballot.Credential)
 	if err == nil && (now.Index != receipt.Index || !bytes.Equal(now.Entry, receipt.Entry)) {
-		err = errors.New("it has signed a different history")
+		err = errors.Join(errors.New("it has signed a different history"), client.HandIn(cmd.Context(), receipt))
+	} else if errors.Is(err, boardapi.ErrNone) {
+		err = errors.Join(err, client.HandIn(cmd.Context(), receipt))
 	}
 	if err != nil {
 		return nil, cli.WithHint(fmt.Errorf("the receipt is good, but the servers do not show its ballot: %w", err),

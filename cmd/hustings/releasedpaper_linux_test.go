@@ -39,19 +39,23 @@ func (p *oldPoll) desk() string { return p.hosts["poll"] + ":21399" }
 
 // key has a clerk key papers from a number on, each with one cross.
 func (p *oldPoll) key(clerk string, first int, crosses ...int) {
+	p.run("poll", "hustings roll desk add "+clerk+asFirst+" >password")
+	p.keyAt(p.desk(), p.read("poll/password"), first, crosses...)
+}
+
+func (w *world) keyAt(desk, password string, first int, crosses ...int) {
 	jar, err := cookiejar.New(nil)
-	p.check(err)
+	w.check(err)
 	browser := http.Client{Jar: jar, Transport: &http.Transport{DisableKeepAlives: true}}
 	send := func(path string, form url.Values) {
-		response, err := browser.PostForm("http://"+p.desk()+path, form)
-		p.check(err)
+		response, err := browser.PostForm("http://"+desk+path, form)
+		w.check(err)
 		defer response.Body.Close()
 		if page, err := io.ReadAll(response.Body); err != nil || response.StatusCode != http.StatusOK {
-			p.Fatalf("%v: %s", err, page)
+			w.Fatalf("%v: %s", err, page)
 		}
 	}
-	p.run("poll", "hustings roll desk add "+clerk+asFirst+" >password")
-	send("/sign-in", url.Values{"credential": {p.read("poll/password")}})
+	send("/sign-in", url.Values{"credential": {password}})
 	for i, cross := range crosses {
 		send("/papers", url.Values{"number": {fmt.Sprint(first + i)}, fmt.Sprint("m0.", cross): {"1"}})
 	}

@@ -182,6 +182,9 @@ func describeCopy(e *election.Election, poll election.Summary) string {
 	if e.HasSeal() {
 		text += " Nor does it know of any later envelope, cancelled paper, removed clerk or direction by the chair."
 	}
+	if e.TakesPaper() && poll.Phase > election.Closing {
+		text += " Clerks must key every paper again, so sign no earlier file of keyed papers."
+	}
 	return text
 }
 

@@ -407,6 +407,8 @@ export const de: Messages = {
     "Wenn Sie einen Beleg gesehen haben, ist Ihr Stimmzettel gespeichert, und Sie müssen nichts mehr tun. Ohne Beleg ist er vielleicht nicht gespeichert. Damit Ihre Stimme geheim bleibt, kann diese Seite ihn nicht anhand Ihres Codes suchen.",
   usedClosedText:
     "Die Abstimmung ist beendet. Wenn Sie einen Beleg gesehen haben, wird Ihr Stimmzettel mitgezählt. Ohne Beleg ist das nicht sicher.",
+  restoredText:
+    "Der Server der Wahl wurde verlegt oder wiederhergestellt und hat vielleicht Stimmzettel verloren. Prüfen Sie Ihren Beleg auf der Ergebnisseite. Solange die Abstimmung läuft, können Sie einen verlorenen Stimmzettel mit Ihrem Notfallcode ersetzen.",
   usedChoices: "Die Auswahl in diesem Browser wurde nicht abgegeben und zählt nicht.",
   usedUnfinishedTitle: "Ich war noch nicht fertig oder brauche meinen Beleg",
   usedUnfinished:

@@ -388,6 +388,8 @@ export const en = {
     "If you saw a receipt, your ballot is saved and there is nothing more to do. Without a receipt, it may not be saved. To keep your vote secret, this page cannot look it up from your code.",
   usedClosedText:
     "The poll has closed. If you saw a receipt, your ballot is in the count. Without a receipt, it may not be.",
+  restoredText:
+    "The election’s server was moved or restored, and may have lost ballots. Check your receipt on the results page. While voting is open, your recovery code can replace a lost ballot.",
   usedChoices: "The choices that you made in this browser were not cast, and do not count.",
   usedUnfinishedTitle: "I did not finish, or need my receipt",
   usedUnfinished:

@@ -389,6 +389,8 @@ export const es: Messages = {
     "Si vio un recibo, su papeleta está guardada y no tiene que hacer nada más. Sin recibo, puede que no lo esté. Para mantener el secreto, esta página no puede buscarla a partir de su código.",
   usedClosedText:
     "La votación se ha cerrado. Si vio un recibo, su papeleta entra en el recuento. Sin recibo, puede que no.",
+  restoredText:
+    "El servidor de la elección se trasladó o se restauró, y puede haber perdido papeletas. Compruebe su recibo en la página de resultados. Mientras la votación siga abierta, su código de recuperación permite sustituir una papeleta perdida.",
   usedChoices: "Las opciones marcadas en este navegador no se han depositado y no cuentan.",
   usedUnfinishedTitle: "No terminé, o necesito mi recibo",
   usedUnfinished:

@@ -395,6 +395,8 @@ export const pt: Messages = {
     "Se você viu um comprovante, a sua cédula está guardada e não há mais nada a fazer. Sem comprovante, ela pode não estar guardada. Para manter o seu voto secreto, esta página não consegue encontrá-la pelo seu código.",
   usedClosedText:
     "A votação se encerrou. Se você viu um comprovante, a sua cédula entra na apuração. Sem comprovante, pode ser que não.",
+  restoredText:
+    "O servidor da eleição foi transferido ou restaurado, e pode ter perdido cédulas. Confira o seu comprovante na página de resultados. Enquanto a votação estiver aberta, o seu código de recuperação permite substituir uma cédula perdida.",
   usedChoices: "As escolhas feitas neste navegador não foram depositadas e não valem.",
   usedUnfinishedTitle: "Não concluí, ou preciso do meu comprovante",
   usedUnfinished:

@@ -77,6 +77,7 @@ test("a page shows a club that it has gone back unawares, also if its first try 
   await mark(page);
   await page.unroute("**/lost-receipt");
   await Promise.all([cast(page), unaware.resume()]);
+  await shows(await (await device(browser)).open(link), "restoredText");
 });
 
 test("after a restore, each member's page ends with exactly one counted ballot", async () => {

@@ -2,12 +2,12 @@
 import { useState } from "preact/hooks";
 import { prove, type Board, type Proved } from "../client/board.ts";
 import { fingerprint } from "../client/encryption.ts";
-import { MAX_RECEIPT_SIZE } from "../client/nodes.ts";
+import { MAX_RECEIPT_SIZE, persist } from "../client/nodes.ts";
 import type { Poll } from "../client/poll.ts";
 import { isAsSaved, misprints } from "../client/receipt.ts";
 import { equalBytes } from "../protocol/bytes.ts";
 import { spell } from "../protocol/code.ts";
-import { NO_CONTEST } from "../protocol/entry.ts";
+import { electionHas, NO_CONTEST } from "../protocol/entry.ts";
 import { isClub } from "../protocol/hosts.ts";
 import { findReceipt } from "../protocol/receipt.ts";
 import { FileForm } from "./forms.tsx";
@@ -55,6 +55,8 @@ function Signed({ board, poll, ballot, text }: { board: Board; poll?: Poll; ball
   async function lookUp(signal: AbortSignal) {
     const now = (await board.ballot(ballot.entry.credential, signal))?.receipt;
     const same = now?.index === ballot.receipt.index && equalBytes(now.entry, ballot.receipt.entry);
+    if (!same && electionHas(board.election, "restore"))
+      persist((signal) => board.handIn(ballot.text, signal), new AbortController().signal).catch(console.warn);
     return same ? "receiptOnBoard" : "receiptNotOnBoard";
   }
   const { value, error } = useWatch(lookUp, () => undefined, [ballot]);

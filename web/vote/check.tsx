@@ -119,7 +119,7 @@ function Verdict({ board, given: { member, code } }: { board: Board; given: Give
   if (verdict === "failed") {
     return (
       <Notice tone="bad" title={t("checkFailedTitle")}>
-        {t("checkFailedText")}
+        {t("checkFailedText")} {board.restored && t("restoredText")}
       </Notice>
     );
   }

@@ -83,13 +83,9 @@ interface StoppedProps {
 /** Nearly everyone who sees this has simply voted already, so the other two cases are folded away. */
 function UsedCode({ vote, poll, claim, onCheck }: StoppedProps & { claim: Proved<"claim"> }) {
   const { t } = useText();
+  const usual = poll?.phase === "closed" ? "usedClosedText" : "usedText";
   return (
-    <Message
-      tone="info"
-      icon="ballot"
-      title="usedTitle"
-      text={poll?.phase === "closed" ? "usedClosedText" : "usedText"}
-    >
+    <Message tone="info" icon="ballot" title="usedTitle" text={vote.voter.board.restored ? "restoredText" : usual}>
       {vote.voter.hasChosen && <Notice tone="warn" title={t("usedChoices")} />}
       <div class="actions">
         <Action label="checkTitle" onClick={onCheck} />

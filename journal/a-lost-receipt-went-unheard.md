@@ -1,0 +1,14 @@
+# A lost receipt did not reach the club, or told it nothing
+
+Testers of the latest fixes and of a member's journey, both models, found these.
+
+| how it showed | cause | fix | test |
+| --- | --- | --- | --- |
+| One request was dropped, and the page erased the only proof of a loss. | It passed over every failure to hand the receipt in. | The wallet keeps the receipt until the club says `ok`, and nothing is claimed or cast before that. | `restore.test.ts` |
+| A member checked a lost receipt, and the club never learned of it. | Only voting handed it in. | The results page and `hustings receipt` do too. | `TestCheckingALostReceiptShowsASnapshot` |
+| A club that had declared one loss passed over the next, if a move or a lost restore had changed the key. A struck member voted, and the election was void. | Any key but the present one was taken for an earlier one. | The folder notes how many of its keys a loss has covered, and whether it knows of a history with other keys. | `TestAReceiptShowsASnapshotAfterADeclaredLoss` |
+| A member who had erased their wallet was told that their lost ballot was saved. | The screen for a used code took no account of restores. | After one, it asks them to check their receipt. | `restore.test.ts` |
+
+**Wrong guesses.** I first read from the log which restore went with a loss, but the two entries come in either order. I then compared the receipt's time with the loss's, but a club's receipt has no cosignature, and so no time.
+
+**A limit.** A ballot does not name its key, so all keys that the log lacks look alike. They pause the club once. To pause for each would let one old receipt stop the poll again and again. A further such loss gets no pause, though the declaration already says that ballots may be missing.

@@ -1,0 +1,11 @@
+# A moved club believed the old machine's visit
+
+Found by a tester of a member's journey, a model.
+
+**How it showed.** The operator had once opened `/reach` on a phone. After a move, the club closed and declared while its URL still led to the old machine.
+
+**Cause.** The note of the visit went with the folder, and ended the club's check of its URL for good.
+
+**Fix.** A move or an accepted copy empties the note. The club then checks its URL again, and takes a new visit at any time, since it may start in its grace period, when it sends no codes.
+
+**Test.** `TestAVisitDoesNotMoveWithItsClub`.
