@@ -2,6 +2,7 @@ package main
 
 import (
 	"fmt"
+	"net/url"
 	"strings"
 	"testing"
 )
@@ -84,15 +85,39 @@ func TestAStrangersPaperIsNotOpenedAfterARestore(t *testing.T) {
 	c.contains(c.mark(), "1,set aside,", "2,set aside,", "3,open", "4,open")
 }
 
+func (c *plainClub) startDesk() (desk *process, address string) {
+	address = c.hosts["club"] + ":18082"
+	desk = c.start("club", "hustings roll desk --keys keys/registrar --listen "+address+" 2>../desk &")
+	c.await("the desk", func() bool { return strings.Contains(c.get("http://"+address), "Sign in") })
+	return desk, address
+}
+
+func TestTheAnchorCoversWorkBesideAStoppedClub(t *testing.T) {
+	c := startPaperClub(t, "")
+	posted := c.returnCodeOf("1")
+	c.run("club", "hustings roll desk add Pat --keys keys/registrar >../password")
+	desk, address := c.startDesk()
+	c.stop()
+	c.run("", "cp -a club copy")
+	c.signInAt(address, c.read("password"))("/envelopes", url.Values{"code": {posted}})
+	c.check(desk.stop())
+	c.flags = " --dir copy"
+	if c.starts() {
+		t.Fatal("the copy starts unasked")
+	}
+	c.contains(c.read("said"), "its registrar's book", "--accept-risk")
+	c.refused("copy", "hustings roll desk add Sam --keys keys/registrar", "old copy")
+	c.flags = ""
+	c.restart("Leave this running")
+}
+
 // Clerks may have mended the paper since the copy.
 func TestAClubsCopyKeepsNoKeyedPaper(t *testing.T) {
 	const keyed = "hustings paper keyed --out ../papers.csv --keys keys/registrar"
 	c := startPaperClub(t, "")
 	c.awaitOpening()
 	c.closeAndMark("1," + c.returnCodeOf("1") + "\n")
-	address := c.hosts["club"] + ":18082"
-	desk := c.start("club", "hustings roll desk --keys keys/registrar --listen "+address+" 2>../desk &")
-	c.await("the desk", func() bool { return strings.Contains(c.get("http://"+address), "Sign in") })
+	desk, address := c.startDesk()
 	for _, clerk := range []string{"Pat", "Sam"} {
 		c.run("club", "hustings roll desk add "+clerk+" --keys keys/registrar >../password")
 		c.keyAt(address, c.read("password"), 1, 1)

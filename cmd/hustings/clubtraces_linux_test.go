@@ -268,22 +268,6 @@ func TestNoDeskGoesOnInAFolderThatHasMoved(t *testing.T) {
 	c.refused("club", "hustings roll desk add Pat --keys keys/registrar", "has moved away")
 }
 
-func TestTheAnchorCoversWorkBesideAStoppedClub(t *testing.T) {
-	const work = "printf 'id,name\\n00001,MEMBER 00001\\n' >fix.csv; hustings roll correct fix.csv --keys keys/registrar --yes"
-	c := startPlainClub(t, 3, true, "Leave this running")
-	c.stop()
-	c.run("", "cp -a club copy")
-	c.run("club", work)
-	c.flags = " --dir copy"
-	if c.starts() {
-		t.Fatal("the copy starts unasked")
-	}
-	c.contains(c.read("said"), "its registrar's book", "--accept-risk")
-	c.refused("copy", work, "old copy")
-	c.flags = ""
-	c.restart("Leave this running")
-}
-
 // Each club has declared one loss, and then goes back to a snapshot twice. So the second lost ballot is under a key that it lacks.
 func TestAReceiptShowsASnapshotAfterADeclaredLoss(t *testing.T) {
 	t.Parallel()

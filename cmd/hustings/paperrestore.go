@@ -85,7 +85,8 @@ func newPaperDecideCommand() *cobra.Command {
 		Short: "After a restore, say whether members' earlier return codes still count",
 		Long: "An old copy of the data folder does not show why a code was replaced. 'hustings paper mark' names the members whose\n" +
 			"envelopes depend on that. Cancel the codes of those whose letter may have been in other hands, and keep the others'.\n" +
-			"If several of a member's letters are undecided, each cancel takes the earliest.",
+			"If several of a member's letters are undecided, each cancel takes the earliest.\n" +
+			"In a club that has gone on from a copy, the marking may name single return codes. Give those in the place of ids.",
 		Args: cobra.MinimumNArgs(2),
 	}
 	waitFlag(cmd, rollWait)

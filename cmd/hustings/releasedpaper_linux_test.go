@@ -44,6 +44,14 @@ func (p *oldPoll) key(clerk string, first int, crosses ...int) {
 }
 
 func (w *world) keyAt(desk, password string, first int, crosses ...int) {
+	send := w.signInAt(desk, password)
+	for i, cross := range crosses {
+		send("/papers", url.Values{"number": {fmt.Sprint(first + i)}, fmt.Sprint("m0.", cross): {"1"}})
+	}
+}
+
+// signInAt returns a function that sends a clerk's forms.
+func (w *world) signInAt(desk, password string) func(path string, form url.Values) {
 	jar, err := cookiejar.New(nil)
 	w.check(err)
 	browser := http.Client{Jar: jar, Transport: &http.Transport{DisableKeepAlives: true}}
@@ -56,9 +64,7 @@ func (w *world) keyAt(desk, password string, first int, crosses ...int) {
 		}
 	}
 	send("/sign-in", url.Values{"credential": {password}})
-	for i, cross := range crosses {
-		send("/papers", url.Values{"number": {fmt.Sprint(first + i)}, fmt.Sprint("m0.", cross): {"1"}})
-	}
+	return send
 }
 
 // finishPapers signs for the desk's papers, and returns what the checker says.
