@@ -12,7 +12,7 @@ Handshakes and HTTP were most of a voter's cost, and they fell on nodes that hol
 | Give each front a pass that expires, which the node renews. | Removal needs no message. But every ballot front dies some minutes after its intake node, and a replica's wrong clock shuts a group out. |
 | **Sign a numbered roster, which spreads as moves do.** | Chosen. A front's certificate carries the roster, so adding needs no message at all. A removal reaches the replicas in the command itself. |
 
-Only the last was built. Replicas keep rosters in memory, and the group's node, its other fronts and the other replicas tell a restarted one within 2 s. A removed key could work again only if all of those had restarted or were down. It then admits what anyone can do through a front, within the group's quota.
+Only the last was built. Replicas [at first](removed-front-returned.md) kept rosters only in memory, and the group's node, its other fronts and the other replicas tell a restarted one within 2 s. A removed key could work again only if all of those had restarted or were down. It then admits what anyone can do through a front, within the group's quota.
 
 An issuer has no peer listener. Giving it one would have changed cards, the address book and every firewall, and a first front would have needed a restart. So the front upgrades a connection to the public listener, and the peers' TLS runs inside it.
 

@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"hustings/internal/protocol/election"
 	"hustings/internal/transport/addressbook"
@@ -20,7 +21,7 @@ import (
 	"hustings/internal/util/wait"
 )
 
-// Rosters spread as moves do. A node stores only its own party's, since the others tell it the rest within seconds of a start.
+// Rosters spread as moves do. A node stores its own party's, and a replica stores all.
 const (
 	rostersPath    = "/fronts"
 	maxRostersSize = 2 * election.MaxParties * addressbook.MaxRosterSize
@@ -32,6 +33,8 @@ type rosters struct {
 	file    string
 	mu      sync.RWMutex
 	byParty map[election.Party]addressbook.Roster
+	// heard counts the changes to byParty.
+	heard atomic.Int64
 }
 
 func rosterFile(keyDir string, e *election.Election) string {
@@ -77,6 +80,7 @@ func (id *Identity) hearRosters(heard ...addressbook.Roster) error {
 		id.rosters.mu.Lock()
 		if roster.Serial > id.rosters.byParty[roster.Party].Serial {
 			id.rosters.byParty[roster.Party] = roster
+			id.rosters.heard.Add(1)
 		}
 		id.rosters.mu.Unlock()
 	}
@@ -148,8 +152,8 @@ func (n *Node) followRosters(ctx context.Context) error {
 			informed = answered >= election.Majority(len(n.Election.Replicas))
 			n.admitted.CompareAndSwap(false, answered > 0)
 		}
-		if err != nil {
-			n.Log.Warn("cannot keep its list of fronts in the key folder", "error", err)
+		if err = errors.Join(err, n.storeRosters(ctx)); err != nil && ctx.Err() == nil {
+			n.Log.Warn("cannot keep its lists of fronts on its disk", "error", err)
 		}
 		if n.FrontName != "" && n.Roster(n.Self).Index(n.Key.Card().SigningKey) < 0 {
 			return errRemoved(n.Self)
@@ -166,6 +170,9 @@ func (n *Node) serveRosters(w http.ResponseWriter, r *http.Request) error {
 	}
 	if err != nil {
 		return remote.Problemf(election.Malformed, "%v", err)
+	}
+	if err := n.storeRosters(r.Context()); err != nil {
+		return err
 	}
 	return ReplyJSON(w, r, n.allRosters())
 }

@@ -20,6 +20,7 @@ import (
 	"hustings/internal/server/front/link"
 	"hustings/internal/server/node"
 	"hustings/internal/testkit/clustertest"
+	"hustings/internal/testkit/electiontest"
 	"hustings/internal/testkit/votertest"
 	"hustings/internal/transport/addressbook"
 	"hustings/internal/transport/hedge"
@@ -211,6 +212,30 @@ func TestFronts(t *testing.T) {
 }
 
 // The last issuer's group takes ballots. It serves no member, and yet its share makes up the threshold while two others are down.
+func TestARemovalOutlastsARestartOfEveryNode(t *testing.T) {
+	c := clustertest.New(t, electiontest.Config{Replicas: 1})
+	c.StartBoard()
+	party := c.Identity(intake1)
+	stolen := addFront(t, c, party, "stolen")
+	c.Check(party.RemoveFront("stolen"))
+	for try := 0; must(party.SwapRosters(c.Ctx)) == 0; try++ {
+		c.Check(hedge.Pause(c.Ctx, try))
+	}
+	c.StopNode(election.Party{Role: election.Board})
+	c.StartBoard()
+
+	thief := must(stolen.LoadFront())
+	for try := 0; must(thief.SwapRosters(c.Ctx)) == 0; try++ {
+		c.Check(hedge.Pause(c.Ctx, try))
+	}
+	if slices.Contains(thief.Roster(intake1).Names(), "stolen") {
+		t.Error("the replica has forgotten the removal")
+	}
+	if _, err := call(thief.Peers(election.Board)[0], "/checkpoint", nil); err == nil {
+		t.Error("the removed key is admitted again")
+	}
+}
+
 func TestBallotsOnly(t *testing.T) {
 	p := votertest.Start(t, election.TestSmall, func(m *election.Manifest) {
 		m.Issuers[4].Name = m.Intakes[0].Name
