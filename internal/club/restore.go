@@ -21,7 +21,7 @@ import (
 
 // A folder that its anchor does not show to be the latest may have forgotten claims, strikes, replaced codes and the officer's changes.
 // Until it has done what it owes, the club is paused. It runs only its replica, which takes the parties' entries and writes none of
-// its own. So nothing is signed, mailed, closed or decrypted.
+// its own but the opening. So nothing is signed, mailed, closed or decrypted.
 
 const (
 	dutiesVersion = 1

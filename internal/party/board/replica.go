@@ -87,7 +87,7 @@ type Options struct {
 	NewEpoch bool
 	// AcceptRisk lets most replicas restart without the mixers and issuers that do not answer. See [UnvouchedRisk].
 	AcceptRisk bool
-	// Paused keeps the replica from opening, closing, unsealing or declaring. Parties can still write their entries.
+	// Paused keeps the replica from closing, unsealing or declaring. Parties can still write their entries.
 	Paused bool
 	// DeclineExcess is that of [pending.Config].
 	DeclineExcess bool
