@@ -53,6 +53,7 @@ func (n *Node) guardFronts() {
 	n.Fronts.Handle("GET "+workingPath, n.Private)
 	n.Fronts.Handle("GET "+ConditionPath, n.Private)
 	if n.Self.Role != election.Board {
+		n.Fronts.HandleFunc("GET "+bookPath, n.Answer(n.servePublicBook))
 		return
 	}
 	n.guard.quotas = map[election.Party]quota{}

@@ -5,8 +5,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
+	"net"
 	"net/http"
 	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"os"
 	"path/filepath"
 	"slices"
@@ -25,6 +29,7 @@ import (
 	"hustings/internal/transport/addressbook"
 	"hustings/internal/transport/hedge"
 	"hustings/internal/transport/remote"
+	"hustings/internal/util/wait"
 	"hustings/voter"
 )
 
@@ -106,6 +111,32 @@ func vote(ctx context.Context, client *voter.Client, codes []voter.Code) error {
 	return err
 }
 
+// forwarder returns another URL for a server, and the function that ends it with all its connections.
+func forwarder(t testing.TB, target string) (address string, cut func()) {
+	ctx, cancel := context.WithCancel(t.Context())
+	proxy := httputil.NewSingleHostReverseProxy(must(url.Parse(target)))
+	proxy.ErrorLog = slog.NewLogLogger(slog.DiscardHandler, slog.LevelError)
+	server := httptest.NewUnstartedServer(proxy)
+	server.Config.BaseContext = func(net.Listener) context.Context { return ctx }
+	server.Start()
+	t.Cleanup(server.Close)
+	return server.URL, cancel
+}
+
+// logLines is what a node has logged.
+type logLines struct{ text wait.Value[string] }
+
+func (l *logLines) Write(line []byte) (int, error) {
+	l.text.Update(func(text string) string { return text + string(line) })
+	return len(line), nil
+}
+
+func (l *logLines) await(ctx context.Context, t testing.TB, words string) {
+	if _, ok := l.text.Until(ctx, func(text string) bool { return strings.Contains(text, words) }); !ok {
+		t.Fatalf("the front never logs %q", words)
+	}
+}
+
 func TestFronts(t *testing.T) {
 	p := votertest.Start(t, election.TestSmall).Open()
 	c := p.Cluster()
@@ -122,6 +153,27 @@ func TestFronts(t *testing.T) {
 		n := must(node.Config{Files: files, Front: node.Front{Listen: "127.0.0.1:0"}}.OpenAsFront())
 		c.Check(n.FollowIssuer())
 		awaitFront(t, c, n, files, func() error { return link.RunFront(t.Context(), n, 0) })
+	})
+
+	t.Run("follow the issuer after every replica has moved", func(t *testing.T) {
+		files := addFront(t, c, issuer, "left")
+		former, cut := forwarder(t, p.URL(election.Issuer, 0))
+		book := must(addressbook.ReadNetwork(files.Network))
+		book.Nodes[issuer1] = addressbook.Address{Public: former}
+		for i := range p.Replicas {
+			gone := httptest.NewServer(http.NotFoundHandler())
+			defer gone.Close()
+			book.Nodes[election.Party{Role: election.Board, Index: i}] = addressbook.Address{Public: gone.URL}
+		}
+		c.Check(os.WriteFile(files.Network, book.Bytes(), 0o600))
+		n := must(node.Config{Files: files, Front: node.Front{Listen: "127.0.0.1:0"}}.OpenAsFront())
+		var lines logLines
+		n.Log = slog.New(slog.NewTextHandler(&lines, nil))
+		c.Check(n.FollowIssuer())
+		awaitFront(t, c, n, files, func() error { return link.RunFront(t.Context(), n, 0) })
+		lines.await(c.Ctx, t, "a replica has moved")
+		cut()
+		lines.await(c.Ctx, t, "its issuer has moved")
 	})
 
 	t.Run("carry votes", func(t *testing.T) {

@@ -336,6 +336,17 @@ func TestCheckpointBeforeEpoch(t *testing.T) {
 	}
 }
 
+// A replica of epoch 2 has lost its votes, and so starts in epoch 1. One status shows it the epoch, and a checkpoint of its own log.
+func TestLostVotesAfterANewEpochAreNoFork(t *testing.T) {
+	n := New(Config{Quorum: strict, Crypto: fakeKeys(0), Log: oneLog{}, Nonce: 1}, Disk{Log: Point{Epoch: 2, Count: 9, Tree: tree(9)}}, time.Second)
+	shown := Shown{Standing: certify(CheckpointOf(tree(9)), nil, 1, 2, 3, 4), Began: certify(Claim{Kind: NewEpoch, Epoch: 2}, nil, 1, 2, 3)}
+	err := n.Hear(1, &Status{Shown: shown}, time.Second)
+	n.Step(time.Second)
+	if state := n.State(); err != nil || state.Epoch != 2 || state.Forked {
+		t.Errorf("%+v, %v", state, err)
+	}
+}
+
 // A replica with a long log of an earlier epoch learns of a commit with a batch. It must sign that block's end.
 func TestEndAfterNewEpoch(t *testing.T) {
 	for _, oldCount := range []uint64{0, 9} {

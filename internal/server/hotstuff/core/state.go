@@ -29,7 +29,7 @@ func (n *Node) State() State {
 	s := State{
 		Epoch: n.mem.Epoch, View: n.mem.View, Committed: n.mem.Commit.Number, Joined: n.joined, Serving: n.serving(), IssuersAnswered: n.issuersAnswered,
 		Lost: n.isReplica() && n.lost(), Standing: n.covered, Longest: n.mem.Standing, Head: n.stored.Head,
-		Forked: n.isReplica() && n.adopted() && n.covered != n.mem.Standing && n.mem.Standing.Tree().N <= n.applied().Tree.N,
+		Forked: n.isReplica() && !n.leaving() && n.adopted() && n.covered != n.mem.Standing && n.mem.Standing.Tree().N <= n.applied().Tree.N,
 	}
 	if !n.isReplica() {
 		s.Certified = n.mem.High.Number
