@@ -291,6 +291,9 @@ func TestAWalletShowsNoOtherMembersReceipt(t *testing.T) {
 	c.write("members.csv", first+"5,Later Comer,later@members.example\n")
 	c.pauseOnCopy()
 	c.resume()
+	if before, after := c.mail.Messages()[3], c.mail.Messages()[4]; strings.Contains(before.Body, "failed") || !strings.Contains(after.Body, "failed") {
+		t.Errorf("only the second mail should tell of the loss:\n%s\n%s", before.Body, after.Body)
+	}
 	c.run("", c.voting("shared", c.mail.Messages()[4].Code(), "--mark rules=for"))
 	said := c.run("", "! "+c.voting("shared", c.mail.Messages()[3].Code(), "--mark rules=for 2>&1"))
 	if strings.Contains(said, "already voted") {

@@ -165,7 +165,7 @@ func reportStrikes(_ int, after []registrar.Standing) (text string) {
 }
 
 func tellOfEarlierPapers(cmd *cobra.Command, book *registrar.Book) error {
-	voided, err := book.MayHaveVoidedPapers()
+	voided, err := book.FollowsLoss()
 	if err != nil {
 		return err
 	}

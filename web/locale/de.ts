@@ -408,7 +408,7 @@ export const de: Messages = {
   usedClosedText:
     "Die Abstimmung ist beendet. Wenn Sie einen Beleg gesehen haben, wird Ihr Stimmzettel mitgezählt. Ohne Beleg ist das nicht sicher.",
   restoredText:
-    "Der Server der Wahl wurde verlegt oder wiederhergestellt und hat vielleicht Stimmzettel verloren. Prüfen Sie Ihren Beleg auf der Ergebnisseite. Solange die Abstimmung läuft, können Sie einen verlorenen Stimmzettel mit Ihrem Notfallcode ersetzen.",
+    "Der Server der Wahl wurde verlegt oder wiederhergestellt und hat vielleicht Stimmzettel verloren. Prüfen Sie Ihren Beleg auf der Ergebnisseite. Solange die Abstimmung läuft, können Sie einen verlorenen Stimmzettel mit Ihrem Notfallcode ersetzen. Verwenden Sie Ihren neuesten Brief.",
   usedChoices: "Die Auswahl in diesem Browser wurde nicht abgegeben und zählt nicht.",
   usedUnfinishedTitle: "Ich war noch nicht fertig oder brauche meinen Beleg",
   usedUnfinished:

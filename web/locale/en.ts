@@ -389,7 +389,7 @@ export const en = {
   usedClosedText:
     "The poll has closed. If you saw a receipt, your ballot is in the count. Without a receipt, it may not be.",
   restoredText:
-    "The election’s server was moved or restored, and may have lost ballots. Check your receipt on the results page. While voting is open, your recovery code can replace a lost ballot.",
+    "The election’s server was moved or restored, and may have lost ballots. Check your receipt on the results page. While voting is open, your recovery code can replace a lost ballot. Use your latest letter.",
   usedChoices: "The choices that you made in this browser were not cast, and do not count.",
   usedUnfinishedTitle: "I did not finish, or need my receipt",
   usedUnfinished:

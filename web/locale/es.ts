@@ -390,7 +390,7 @@ export const es: Messages = {
   usedClosedText:
     "La votación se ha cerrado. Si vio un recibo, su papeleta entra en el recuento. Sin recibo, puede que no.",
   restoredText:
-    "El servidor de la elección se trasladó o se restauró, y puede haber perdido papeletas. Compruebe su recibo en la página de resultados. Mientras la votación siga abierta, su código de recuperación permite sustituir una papeleta perdida.",
+    "El servidor de la elección se trasladó o se restauró, y puede haber perdido papeletas. Compruebe su recibo en la página de resultados. Mientras la votación siga abierta, su código de recuperación permite sustituir una papeleta perdida. Use su carta más reciente.",
   usedChoices: "Las opciones marcadas en este navegador no se han depositado y no cuentan.",
   usedUnfinishedTitle: "No terminé, o necesito mi recibo",
   usedUnfinished:

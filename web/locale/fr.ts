@@ -403,7 +403,7 @@ export const fr: Messages = {
   usedClosedText:
     "Le vote est clos. Si vous avez vu un reçu, votre bulletin fait partie du dépouillement. Sans reçu, ce n’est pas certain.",
   restoredText:
-    "Le serveur de l’élection a été déplacé ou restauré, et a peut-être perdu des bulletins. Vérifiez votre reçu sur la page des résultats. Tant que le vote est ouvert, votre code de secours permet de remplacer un bulletin perdu.",
+    "Le serveur de l’élection a été déplacé ou restauré, et a peut-être perdu des bulletins. Vérifiez votre reçu sur la page des résultats. Tant que le vote est ouvert, votre code de secours permet de remplacer un bulletin perdu. Utilisez votre dernière lettre.",
   usedChoices: "Les choix faits dans ce navigateur n’ont pas été déposés, et ne comptent pas.",
   usedUnfinishedTitle: "Je n’ai pas terminé, ou il me faut mon reçu",
   usedUnfinished:

@@ -396,7 +396,7 @@ export const pt: Messages = {
   usedClosedText:
     "A votação se encerrou. Se você viu um comprovante, a sua cédula entra na apuração. Sem comprovante, pode ser que não.",
   restoredText:
-    "O servidor da eleição foi transferido ou restaurado, e pode ter perdido cédulas. Confira o seu comprovante na página de resultados. Enquanto a votação estiver aberta, o seu código de recuperação permite substituir uma cédula perdida.",
+    "O servidor da eleição foi transferido ou restaurado, e pode ter perdido cédulas. Confira o seu comprovante na página de resultados. Enquanto a votação estiver aberta, o seu código de recuperação permite substituir uma cédula perdida. Use a sua carta mais recente.",
   usedChoices: "As escolhas feitas neste navegador não foram depositadas e não valem.",
   usedUnfinishedTitle: "Não concluí, ou preciso do meu comprovante",
   usedUnfinished:

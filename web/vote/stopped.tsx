@@ -121,7 +121,8 @@ export function Stopped({ vote, poll, error, onCheck }: StoppedProps & { error: 
     );
   }
   const { voter } = vote;
-  const why = cause(error);
+  const mayBeVoid = voter.board.restored && error instanceof Refusal && error.reason === "forged";
+  const why = mayBeVoid ? "oldCode" : cause(error);
   return (
     <Message tone="bad" title={`${why}Title`} text={`${why}Text`}>
       <div class="actions">

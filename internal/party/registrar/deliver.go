@@ -69,7 +69,7 @@ func (b *Book) prepare(ctx context.Context, o letter.Options) (*letter.Form, err
 	if err := b.withPaper(ctx, form); err != nil {
 		return nil, err
 	}
-	form.FollowsLoss, err = b.MayHaveVoidedPapers()
+	form.FollowsLoss, err = b.FollowsLoss()
 	if err != nil {
 		return nil, err
 	}
@@ -99,8 +99,8 @@ func (b *Book) letterTo(m member, form *letter.Form) letter.Letter {
 		l.EarlierPaper = max(l.EarlierPaper, letter.Undecided)
 	}
 	l.Reissued = l.Reissued || l.EarlierPaper != letter.Kept
-	// The lost machine may have given the member a paper in this one's place.
-	if form.FollowsLoss && b.salt(m.Slot, m.version) != (election.Salt{}) && !m.hasPosted() {
+	l.MayBeRedealt = form.FollowsLoss && b.salt(m.Slot, m.version) != election.Salt{}
+	if l.MayBeRedealt && b.id.Election.TakesPaper() && !m.hasPosted() {
 		l.EarlierPaper = max(l.EarlierPaper, letter.Undecided)
 	}
 	return l

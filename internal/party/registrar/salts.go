@@ -43,9 +43,9 @@ func (b *Book) restores() []restore {
 	return b.unlogged
 }
 
-// MayHaveVoidedPapers reports whether a lost machine may have given out return codes that a person must decide about, by the last reading of the board.
-func (b *Book) MayHaveVoidedPapers() (bool, error) {
-	if !b.id.Election.TakesPaper() || len(b.restores()) == 0 {
+// FollowsLoss reports whether a club has gone on from a copy, so that its lost machine may have given out codes, by the last reading of the board.
+func (b *Book) FollowsLoss() (bool, error) {
+	if len(b.restores()) == 0 {
 		return false, nil
 	}
 	g, err := b.gaps()

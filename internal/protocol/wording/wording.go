@@ -54,10 +54,12 @@ func In(language, main string, officer map[string]Phrases) Phrases {
 }
 
 // PaperInDoubt returns, in a language, the sentence for a member whose paper may yet be cancelled. No manifest can replace it.
-func PaperInDoubt(language, main string) string {
+func PaperInDoubt(language, main string) string { return fixed(paperInDoubt, language, main) }
+
+func fixed(sentences map[string]string, language, main string) string {
 	base, _, _ := strings.Cut(language, "-")
 	mainBase, _, _ := strings.Cut(main, "-")
-	return cmp.Or(paperInDoubt[base], paperInDoubt[mainBase], paperInDoubt["en"])
+	return cmp.Or(sentences[base], sentences[mainBase], sentences["en"])
 }
 
 // Missing returns the phrases that a reader of a language would get in another.

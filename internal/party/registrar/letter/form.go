@@ -31,7 +31,7 @@ type Form struct {
 	Boards []string
 	// Logo is the election's, as a PNG or JPEG file, or nil.
 	Logo []byte
-	// FollowsLoss says that a restore may have voided papers which had gone out.
+	// FollowsLoss says that a restore may have voided codes which had gone out.
 	FollowsLoss bool
 
 	e     *election.Election
@@ -51,6 +51,7 @@ type Text struct {
 	Opens, Closes       string
 	phrases             wording.Phrases
 	paperInDoubt        string
+	afterLoss           string
 	// ballot is nil unless the letters include the ballot paper.
 	ballot *election.Wording
 }
@@ -110,7 +111,7 @@ func (f Form) Amended(deadline int64, corrections []*election.Correct) *Form {
 		f.texts = append(f.texts, &Text{
 			Tag: tag, Title: e.Wording(entries, tag).Title, Introduction: translate(e.Introduction),
 			Opens: FormatTime(e, e.Opens, tag), Closes: FormatTime(e, deadline, tag),
-			phrases: wording.In(tag, e.Language, e.Mail), paperInDoubt: wording.PaperInDoubt(tag, e.Language),
+			phrases: wording.In(tag, e.Language, e.Mail), paperInDoubt: wording.PaperInDoubt(tag, e.Language), afterLoss: wording.AfterLoss(tag, e.Language),
 		})
 	}
 	return &f

@@ -33,6 +33,8 @@ type Letter struct {
 	site.Links
 	// Reissued says that the code replaces an earlier one.
 	Reissued bool
+	// MayBeRedealt says that a lost machine may have sent another in its place.
+	MayBeRedealt bool
 	// ReturnCode goes back with a paper ballot. It is empty if the election takes none.
 	ReturnCode string
 	// EarlierPaper is what the member must be told of a paper with an earlier return code.
@@ -163,6 +165,9 @@ func (l Letter) Replaces() string {
 	var sentences []string
 	if l.Reissued {
 		sentences = append(sentences, l.Say("reissued"))
+	}
+	if l.MayBeRedealt {
+		sentences = append(sentences, l.afterLoss)
 	}
 	switch l.EarlierPaper {
 	case Cancelled:
