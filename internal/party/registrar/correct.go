@@ -90,6 +90,9 @@ func (b *Book) planCorrection(ctx context.Context, id string, typed Edit) (*edit
 	} else if stale {
 		return nil, m, store.ErrChanged
 	}
+	if err := e.earlier.checkCorrectable(m.ID()); err != nil {
+		return nil, m, err
+	}
 	e.update(m.Entry, now.Row(), history)
 	if err := e.checkInTime(); err != nil {
 		return nil, m, err

@@ -45,6 +45,9 @@ func (b *Book) CorrectAll(ctx context.Context, list *members.List, c Confirmer) 
 		if was, now := m.Member().Address, row.Member().Address; strings.Contains(was, "\n") && now != "" && !strings.ContainsAny(now, "\n,") {
 			e.problems.Add(listed.Line, "this would replace all of the address %q by one line: give the whole new one, in several columns or with commas", oneLine(was))
 		}
+		if err := e.earlier.checkCorrectable(m.ID()); err != nil && row != m.Row {
+			e.problems.Add(listed.Line, "%v", err)
+		}
 		e.update(m.Entry, row, history)
 		return checkDiffering(len(e.lines))
 	})

@@ -23,10 +23,11 @@ type edit struct {
 	vouched changes
 	change  store.Change
 	// The edit goes by these, as they were when it began.
-	facts  store.Facts
-	view   *boardView
-	duties map[int][]store.Duty
-	gaps   gaps
+	facts   store.Facts
+	view    *boardView
+	duties  map[int][]store.Duty
+	gaps    gaps
+	earlier earlierSlots
 	// watched holds the slots for which it goes by where their codes had gone.
 	watched map[int]bool
 	// rewritten holds the new details of the slots that are in the book.
@@ -51,6 +52,10 @@ func (b *Book) beginEdit(ctx context.Context, from source, papers PaperChoice) (
 	}
 	for _, duty := range duties {
 		e.duties[duty.Slot] = append(e.duties[duty.Slot], duty)
+	}
+	e.earlier, err = b.earlierSlots(e.view)
+	if err != nil {
+		return nil, err
 	}
 	e.gaps, err = b.gaps()
 	return e, err
@@ -278,7 +283,7 @@ func (b *Book) create(first store.Change) error {
 func (e *edit) checkInTime() error {
 	for _, duty := range e.change.Owed {
 		switch {
-		case e.view.isEnding():
+		case e.view.isEnding() && !e.mayRepeat(duty):
 			return errors.New("the poll has closed or been stopped, so no member can be struck, and no code replaced")
 		case duty.Version == 0 && e.view.Fixed && !e.book.id.Election.Has(election.KindRemoval):
 			return errors.New("under this election's rules, no member can be struck once the poll is open")
@@ -287,6 +292,11 @@ func (e *edit) checkInTime() error {
 		}
 	}
 	return nil
+}
+
+// mayRepeat reports whether a lost folder may have owed the same when the poll closed. A restored book must then owe it too, or it could mark no envelope.
+func (e *edit) mayRepeat(duty store.Duty) bool {
+	return e.book.db == nil || e.gaps.forgotten > 0 && duty.Version == 0
 }
 
 var errOvertaken = fmt.Errorf("%w, or their code was sent or used: try again, and stop any long mailing first", store.ErrChanged)

@@ -17,10 +17,13 @@ const (
 )
 
 // openClassedPoll returns an open poll with the classes a and b, whose members have their codes.
-func openClassedPoll(t *testing.T, text string) *poll {
+func openClassedPoll(t *testing.T, text string, edits ...func(*election.Manifest)) *poll {
 	t.Parallel()
 	p := &poll{t: t, Poll: votertest.StartWithoutRoll(t, election.TestSmall, func(m *election.Manifest) {
 		m.ClassList = []election.ClassSpec{{ID: "a", Title: "A", Weight: 1}, {ID: "b", Title: "B", Weight: 1}}
+		for _, edit := range edits {
+			edit(m)
+		}
 	})}
 	p.first = newOffice(t, p.Registrar(0))
 	p.second = newOffice(t, p.Registrar(1))

@@ -149,3 +149,18 @@ func TestAnAttestationIsPostedWhateverReplicasShow(t *testing.T) {
 	_, err := p.first.Reconcile(ctx, p.votesFor(1))
 	wantError(t, err, "too few replicas answer")
 }
+
+// Both have read the log before either posts, so the second finds only afterwards that it is the one to pick.
+func TestTwoRegistrarsMarkAtOnce(t *testing.T) {
+	p := newPaperPoll(t)
+	ctx, filed := t.Context(), p.bureauFile(p.slips("m0"))
+	p.Close()
+	second := must(p.second.CheckEnvelopes(ctx, filed))
+	filed = p.first.mark(filed)
+	check(second.Post(ctx))
+	check(p.second.SaveRegister(second.Envelopes))
+	marking, err := p.second.MarkEnvelopes(ctx, filed)
+	if err != nil || marking.Count(paper.Open) != 1 {
+		t.Errorf("the envelope is not to be opened: %v", err)
+	}
+}

@@ -2,11 +2,13 @@ package registrar
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strconv"
 	"strings"
 
+	"hustings/internal/party/registrar/members"
 	"hustings/internal/party/registrar/paper"
 	"hustings/internal/party/registrar/store"
 	"hustings/internal/protocol/election"
@@ -123,13 +125,17 @@ func undecided(history []store.Event, from, to int) (versions []int) {
 
 func (b *Book) askToDecide(slots map[int]bool) error {
 	var ids []string
-	err := b.db.Members(func(e store.Entry) {
+	name := func(e store.Entry) {
 		if slots[e.Slot] {
 			ids = append(ids, strconv.Quote(e.ID()))
 		}
-	})
-	if err != nil {
+	}
+	superseded, err := b.db.Superseded()
+	if err := errors.Join(err, b.db.Members(name)); err != nil {
 		return err
+	}
+	for _, e := range superseded {
+		name(e)
 	}
 	slices.Sort(ids)
 	return fmt.Errorf("these members have an envelope with an earlier return code, and this folder does not show why their code was replaced: %s\n"+
@@ -150,23 +156,42 @@ func (b *Book) DecidePaper(ctx context.Context, ids []string, cancel bool) error
 	if err != nil {
 		return err
 	}
+	earlier, err := b.earlierSlots(b.view())
+	if err != nil {
+		return err
+	}
 	for _, m := range found {
-		history, err := b.eventsOf(m.Slot)
+		decisions, err := b.decideSlots(append(earlier[members.KeyOf(m.ID())], m.Entry), cancel)
 		if err != nil {
 			return err
 		}
-		open := undecided(history, m.oldestReturnCode(), m.version)
-		if len(open) == 0 {
+		if len(decisions) == 0 {
 			return fmt.Errorf("there is nothing to decide for member %q: their history shows what became of each return code", m.ID())
 		}
-		if !cancel {
-			events = append(events, b.event(paperKept, m.Slot, slices.Max(open), ""))
-			continue
+		events = append(events, decisions...)
+	}
+	return b.db.Record(events)
+}
+
+// decideSlots returns an event for each of a member's slots that has undecided return codes.
+func (b *Book) decideSlots(slots []store.Entry, cancel bool) (events []store.Event, err error) {
+	for _, e := range slots {
+		history, err := b.eventsOf(e.Slot)
+		if err != nil {
+			return nil, err
 		}
-		events = append(events, b.event(paperCancelled, m.Slot, open[0], ""))
-		if len(open) > 1 {
+		m := b.view().member(e, sumUp(history))
+		open := undecided(history, m.oldestReturnCode(), m.version)
+		switch {
+		case len(open) == 0:
+		case cancel:
+			events = append(events, b.event(paperCancelled, m.Slot, open[0], ""))
+		default:
+			events = append(events, b.event(paperKept, m.Slot, slices.Max(open), ""))
+		}
+		if cancel && len(open) > 1 {
 			b.warn(fmt.Errorf("for member %q this cancels the letters from before replacement code %d: decide once more, for the letter with that code", m.ID(), open[0]))
 		}
 	}
-	return b.db.Record(events)
+	return events, nil
 }

@@ -228,6 +228,7 @@ func (m *Marking) Post(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	m.gathered = m.Begun()
 	m.judge(t)
 	return nil
 }

@@ -1,0 +1,33 @@
+package registrar
+
+import (
+	"fmt"
+
+	"hustings/internal/party/registrar/members"
+	"hustings/internal/party/registrar/store"
+)
+
+// A member who changes class gets a new slot at once, and keeps the earlier one until the officer amends the roll.
+
+// earlierSlots holds, by member, the superseded slots whose codes still work.
+type earlierSlots map[members.Key][]store.Entry
+
+func (b *Book) earlierSlots(v *boardView) (earlierSlots, error) {
+	superseded, err := b.db.Superseded()
+	live := earlierSlots{}
+	for _, e := range superseded {
+		if key := members.KeyOf(e.ID()); v.hasLiveCode(e.Slot) {
+			live[key] = append(live[key], e)
+		}
+	}
+	return live, err
+}
+
+// checkCorrectable refuses a correction that would reach only a member's new slot.
+func (s earlierSlots) checkCorrectable(id string) error {
+	if s[members.KeyOf(id)] == nil {
+		return nil
+	}
+	return fmt.Errorf("member %q is changing class, and the code for their earlier class still works: "+
+		"first have the officer amend the roll, or import a list that takes the change back", id)
+}
