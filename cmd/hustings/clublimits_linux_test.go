@@ -1,6 +1,7 @@
 package main
 
 import (
+	"strings"
 	"testing"
 
 	"hustings/internal/testkit/bugtest"
@@ -39,5 +40,27 @@ func TestAWholeFolderNeedsNoAnchor(t *testing.T) {
 	c.run("", "rm -r state")
 	if !c.starts() {
 		t.Error("a whole folder is taken for an old copy")
+	}
+}
+
+// Each snapshot is returned to twice, so that a history with a key of its own is lost.
+func TestEveryLostHistoryPausesAClub(t *testing.T) {
+	bugtest.Expect(t, "journal/a-lost-receipt-went-unheard.md", "does not pause")
+	const disk = "club state stick"
+	c := goBackToASnapshot(t, disk)
+	goBack := func() { c.run("", "rm -r "+disk+"; tar xf snapshot") }
+	c.showLoss(1)
+	goBack()
+	c.showLoss(1)
+	c.run("", "tar cf snapshot "+disk)
+	c.restart("Leave this running")
+	c.vote(2)
+	c.stop()
+	goBack()
+	c.showLoss(2)
+	goBack()
+	c.restart("Leave this running")
+	if said := c.run("", "! hustings receipt voter-2/*/*/receipt --manifest club/manifest.json --board "+c.url()+" 2>&1"); !strings.Contains(said, "club resume") {
+		t.Error("the club does not pause")
 	}
 }

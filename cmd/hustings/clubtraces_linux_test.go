@@ -268,6 +268,15 @@ func TestNoDeskGoesOnInAFolderThatHasMoved(t *testing.T) {
 	c.refused("club", "hustings roll desk add Pat --keys keys/registrar", "has moved away")
 }
 
+// showLoss has a member vote again whose ballot was lost, which must pause the club.
+func (c *plainClub) showLoss(member int) {
+	c.restart("Leave this running")
+	again := c.start("", c.voting(fmt.Sprint("voter-", member), c.mail.Messages()[member].Code(), "--mark rules=for")+" &")
+	c.resume()
+	c.check(again.wait())
+	c.stop()
+}
+
 // Each club has declared one loss, and then goes back to a snapshot twice. So the second lost ballot is under a key that it lacks.
 func TestAReceiptShowsASnapshotAfterADeclaredLoss(t *testing.T) {
 	t.Parallel()
@@ -275,21 +284,14 @@ func TestAReceiptShowsASnapshotAfterADeclaredLoss(t *testing.T) {
 	for name, then := range map[string]string{"in place": "true", "moved": "hustings club move --anchor state moved; rm -r club; mv moved club"} {
 		t.Run(name, func(t *testing.T) {
 			c := goBackToASnapshot(t, disk)
-			showLoss := func(member int) {
-				c.restart("Leave this running")
-				again := c.start("", c.voting(fmt.Sprint("voter-", member), c.mail.Messages()[member].Code(), "--mark rules=for")+" &")
-				c.resume()
-				c.check(again.wait())
-				c.stop()
-			}
-			showLoss(1)
+			c.showLoss(1)
 			c.run("", "tar cf snapshot "+disk)
 			c.restart("Leave this running")
 			c.vote(2)
 			c.stop()
 			for range 2 {
 				c.run("", "rm -r "+disk+"; tar xf snapshot; "+then)
-				showLoss(2)
+				c.showLoss(2)
 			}
 		})
 	}
