@@ -37,6 +37,9 @@ func (c *connection) askForLatest(ctx context.Context) (*news, error) {
 
 // askForWords gets the words of a majority of the replicas through any one node, and the entries that those count.
 func (c *connection) askForWords(ctx context.Context) (*news, error) {
+	if err := c.followRestore(ctx); err != nil {
+		return nil, err
+	}
 	nonce := make([]byte, boardapi.NonceSize)
 	rand.Read(nonce)
 	path := fmt.Sprintf("%s?nonce=%x&known=%d&%s=%s", boardapi.LatestPath, nonce, len(c.news.Load().entries), remote.ElectionQuery, c.e.ID)
@@ -81,6 +84,9 @@ func (c *connection) noteLatest(ctx context.Context, node *boardapi.Client, nonc
 
 // askAnyone returns what is known once the nodes that answer have been heard. They may have left a change out.
 func (c *connection) askAnyone(ctx context.Context) (*news, error) {
+	if err := c.followRestore(ctx); err != nil {
+		return nil, err
+	}
 	entries, err := askClaimSide(ctx, c, func(side *boardapi.Client) ([]election.Entry, error) {
 		return side.AnyEntries(ctx, boardapi.PollKinds...)
 	})

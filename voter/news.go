@@ -21,16 +21,18 @@ var ErrChanged = errors.New("your ballot has changed since you began: a candidat
 type news struct {
 	entries []election.Entry
 	terms   election.ClaimTerms
+	// history is the salt of the club's restore after which they were read, if there is one.
+	history election.Salt
 }
 
 // note keeps a proved list unless a longer one is known, so that a node which lags cannot take the poll back.
 func (c *connection) note(entries []election.Entry) *news {
-	heard := &news{entries, c.e.ClaimTerms(entries)}
 	for {
 		known := c.news.Load()
 		if len(entries) < len(known.entries) {
 			return known
 		}
+		heard := &news{entries, c.e.ClaimTerms(entries), known.history}
 		if c.news.CompareAndSwap(known, heard) {
 			return heard
 		}

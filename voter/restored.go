@@ -84,18 +84,48 @@ func (c *Client) walletFolder(dir string, codes []Code) string {
 	return filepath.Join(dir, c.e.Fingerprint(), name)
 }
 
+// followRestore reads the news afresh if a club has gone on from a copy, which may lack some of it.
+func (c *connection) followRestore(ctx context.Context) error {
+	restore, err := c.board.LastRestore(ctx)
+	if err != nil {
+		return err
+	}
+	var history election.Salt
+	if restore != nil {
+		history = restore.Salt
+	}
+	for known := c.news.Load(); known.history != history; known = c.news.Load() {
+		c.start.shown.Store(true) // The start may have come from the machine that was lost.
+		entries, err := c.board.AllEntries(ctx, boardapi.PollKinds...)
+		if err != nil {
+			return err
+		}
+		c.news.CompareAndSwap(known, &news{entries, c.e.ClaimTerms(entries), history})
+	}
+	return nil
+}
+
+// withCurrentKey returns the same wallet, with a client that knows of a club's latest restore.
+func (w *Wallet) withCurrentKey(ctx context.Context) (*Wallet, error) {
+	client, err := w.client.ForClass(ctx, w.client.Class().Index)
+	if err != nil {
+		return nil, err
+	}
+	return &Wallet{client: client, codes: w.codes, dir: w.dir, shown: w.shown, place: w.place, now: w.now, sleep: w.sleep}, nil
+}
+
 // underCurrentKey takes a step. If a club refuses its claim or ballot as forged, it takes the step once more, with the club's present key.
 func underCurrentKey[T any](ctx context.Context, w *Wallet, step func(*Wallet) (T, error)) (T, error) {
 	outcome, err := step(w)
 	if refusal, ok := errors.AsType[*Refusal](err); !ok || refusal.Reason != Forged || !w.client.e.IsClub() {
 		return outcome, err
 	}
-	client, err := w.client.ForClass(ctx, w.client.Class().Index)
+	current, err := w.withCurrentKey(ctx)
 	if err != nil {
 		return outcome, err
 	}
 	if err := w.erase(signatureFile); err != nil {
 		return outcome, err
 	}
-	return step(&Wallet{client: client, codes: w.codes, dir: w.dir, shown: w.shown, place: w.place, now: w.now, sleep: w.sleep})
+	return step(current)
 }

@@ -136,6 +136,10 @@ func (c *Client) ForClass(ctx context.Context, class int) (*Client, error) {
 	if err != nil {
 		return nil, fmt.Errorf("fetch the election's keys: %w", err)
 	}
+	// A claim only counts the changes, so news from before a restore could pass under the new key.
+	if err := c.followRestore(ctx); err != nil {
+		return nil, fmt.Errorf("fetch the changes to the ballot paper: %w", err)
+	}
 	other := &Client{connection: c.connection, keys: keys.Class(class), checkBallots: keys.CheckBallots}
 	// The issuers answer in bursts, and each batch has the fixed cost of a pairing check.
 	other.unblinding = batch.New(batch.Options{Size: 128, Pace: 2 * time.Millisecond}, other.unblindBatch)

@@ -7,7 +7,7 @@ import { parseEntry, type Entry } from "../protocol/entry.ts";
 import { at } from "../protocol/lists.ts";
 import type { Election } from "../protocol/manifest.ts";
 import { prove, type Board, type Proved } from "./board.ts";
-import { call, earlierReceipt, gather, MAX_RECEIPT_SIZE, Proven, Refusal, within } from "./nodes.ts";
+import { call, earlierReceipt, gather, MAX_RECEIPT_SIZE, persist, Proven, Refusal, within } from "./nodes.ts";
 import { frameReady, leaveHome } from "./route.ts";
 import { ANSWER_MS, claimHedge } from "./timings.ts";
 
@@ -31,6 +31,8 @@ export interface TermsSource {
   now(): Terms;
   /** Learns of later terms than those that an issuer has refused. It throws NoAnswer unless some node proves them. */
   renew(refused: Terms, issuer: string, signal: AbortSignal): Promise<unknown>;
+  /** Asks how the poll stands. */
+  ask(signal: AbortSignal): Promise<unknown>;
 }
 
 /** These refusals of a claim end nothing, and only have the device look for news of the poll. */
@@ -71,6 +73,8 @@ export async function obtainSignature(
   const { election } = board;
   await within(FRAME_MS, signal, (): Promise<unknown> => frameReady); // Without it, the slot would be spent in vain.
   const keys = await board.keys(at(codes, 0).class, signal);
+  // Terms only count the changes, so those from before a restore could pass under the new key.
+  if (board.restored) await persist((signal) => source.ask(signal), signal);
   const since = board.queuedSince ?? performance.now();
   const send = async (url: string, signal: AbortSignal): Promise<Uint8Array> => {
     const terms = source.now();

@@ -9,6 +9,8 @@ import { shownMarks } from "./memory.ts";
 export interface Told {
   readonly language: string;
   readonly changes: number;
+  /** The name of each. Release 5 and earlier stored only their number. */
+  readonly names?: readonly string[];
 }
 
 export interface Press extends Told {

@@ -68,7 +68,11 @@ test(
     });
     const { blinding } = derive(election, newSecret());
     const reader = new PollReader(board);
-    const source = { now: () => reader.known().terms, renew: reader.catchUp.bind(reader) };
+    const source = {
+      now: () => reader.known().terms,
+      renew: reader.catchUp.bind(reader),
+      ask: reader.read.bind(reader),
+    };
     await assert.rejects(obtainSignature(board, codes, blinding, source, t.signal), { reason: "too-late" });
     assert.deepEqual([[...deadlines], unproved], [[0, first, second], 1]);
   },
@@ -92,7 +96,7 @@ test("a claim that was turned away says how long it has waited", async (t) => {
     keys: () => Promise.resolve(jointKeys(election, 0, ofKinds(log, ["confirm", "mixer-key"]))),
   });
   const reader = new PollReader(board);
-  const source = { now: () => reader.known().terms, renew: reader.catchUp.bind(reader) };
+  const source = { now: () => reader.known().terms, renew: reader.catchUp.bind(reader), ask: reader.read.bind(reader) };
   const { blinding } = derive(election, newSecret());
   await assert.rejects(obtainSignature(board, codes, blinding, source, t.signal), { reason: "forged" });
   assert.deepEqual(paths.slice(0, 2), ["/claim", "/claim?waited=30000"]);

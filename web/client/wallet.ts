@@ -19,7 +19,7 @@ const STORE = "wallets";
  * `order` is the seed for the order of candidates.
  * `seen` names the changes that the ballot had at first sight, and `read` those that the member has read since.
  * `pressed` is the member's press of Cast, and `dropped` the ciphertext of one that the page has given up.
- * `released` is the press whose ballot may leave the device, which is final.
+ * `released` is the press whose ballot may leave the device, which is final unless a club's restore ends its signature.
  * `lost` is a receipt whose ballot a club lacks, until the club says that it knows.
  * Release 4 and earlier stored only its encryption, as `confirmed`, and listed ballots that it stopped as `recalled`.
  */

@@ -225,6 +225,8 @@ export const de: Messages = {
   changedText: "Diese Seite hat ihn nicht abgegeben. Prüfen Sie Ihre Auswahl noch einmal.",
   changedEarly: "Prüfen Sie Ihre Auswahl, bevor Sie ihn abgeben.",
   changedWithdrawal: "Wer nicht mehr kandidiert, wird aus Ihrer Auswahl entfernt.",
+  changedBack:
+    "Der Server der Wahl wurde wiederhergestellt, und eine frühere Änderung am Stimmzettel gilt vielleicht nicht mehr.",
   changedRead: "Ich habe das gelesen",
   changedLateTitle: "Der Stimmzettel hat sich nach Ihrer Abgabe geändert",
   changedLateText: "Ihr Stimmzettel zählt, wie alle, die vor dieser Änderung abgegeben wurden.",

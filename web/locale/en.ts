@@ -216,6 +216,7 @@ export const en = {
   changedText: "This page has not cast it. Check your choices again.",
   changedEarly: "Check your choices before you cast it.",
   changedWithdrawal: "Anyone who has withdrawn is taken out of your choices.",
+  changedBack: "The election’s server was restored, and an earlier change to the ballot may no longer stand.",
   changedRead: "I have read this",
   changedLateTitle: "The ballot changed after you pressed Cast",
   changedLateText: "Your ballot counts, like all those that were cast before this change.",

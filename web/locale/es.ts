@@ -215,6 +215,8 @@ export const es: Messages = {
   changedText: "Esta página no la ha depositado. Revise de nuevo sus opciones.",
   changedEarly: "Revise sus opciones antes de depositarla.",
   changedWithdrawal: "Las candidaturas retiradas se quitan de sus opciones.",
+  changedBack:
+    "El servidor de la elección se restauró, y puede que un cambio anterior en la papeleta ya no esté vigente.",
   changedRead: "Lo he leído",
   changedLateTitle: "La papeleta cambió después de que usted la depositara",
   changedLateText: "Su papeleta cuenta, como todas las que se depositaron antes de este cambio.",

@@ -221,6 +221,8 @@ export const fr: Messages = {
   changedText: "Cette page ne l’a pas déposé. Revoyez vos choix.",
   changedEarly: "Vérifiez vos choix avant de le déposer.",
   changedWithdrawal: "Toute candidature retirée est ôtée de vos choix.",
+  changedBack:
+    "Le serveur de l’élection a été restauré, et une modification antérieure du bulletin n’est peut-être plus valable.",
   changedRead: "J’ai lu ce message",
   changedLateTitle: "Le bulletin a changé après votre dépôt",
   changedLateText: "Votre bulletin compte, comme tous ceux qui ont été déposés avant ce changement.",

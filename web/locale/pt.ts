@@ -218,6 +218,7 @@ export const pt: Messages = {
   changedText: "Esta página não a depositou. Confira as suas escolhas de novo.",
   changedEarly: "Confira as suas escolhas antes de depositá-la.",
   changedWithdrawal: "As candidaturas retiradas saem das suas escolhas.",
+  changedBack: "O servidor da eleição foi restaurado, e uma alteração anterior na cédula pode não valer mais.",
   changedRead: "Já li",
   changedLateTitle: "A cédula mudou depois que você a depositou",
   changedLateText: "A sua cédula vale, como todas as que foram depositadas antes desta mudança.",

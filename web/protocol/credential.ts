@@ -34,6 +34,12 @@ export function isShare({ suite }: Context, blinding: Blinding, share: Uint8Arra
   return !!point && !!blinded && !!key && suite.pairs(point, blinded, key);
 }
 
+/** Tells whether a credential's signature holds under a joint key. */
+export function isSignature({ suite }: Context, blinding: Blinding, signature: Uint8Array, jointKey: Point): boolean {
+  const point = decodeProper(suite.g1, signature);
+  return !!point && suite.pairs(point, blinding.message, jointKey);
+}
+
 /**
  * Combines a threshold of answers, keyed by each issuer's index from 0, into the signature.
  * It returns undefined if that fails B1 or B2; isShare then finds the wrong answers.

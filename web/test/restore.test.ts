@@ -45,12 +45,15 @@ function putBack(): void {
   renameSync(club.path("../copy"), club.path(""));
 }
 
-test("a page that has seen a withdrawal which the copy lacks can still vote", async () => {
+test("a page that has seen a withdrawal which the copy lacks says so, and can still vote", async () => {
   const link = await club.link("d");
   await keepCopy();
   await club.officer("withdraw", "board", "3");
   const page = await mark(await (await device(browser)).open(link));
   await club.restore(putBack);
+  await press(page, "cast");
+  await shows(page, "changedBack");
+  await press(page, "changedRead");
   await cast(page);
 });
 

@@ -9,15 +9,13 @@ import { useChangeItems } from "../ui/changes.tsx";
 import { Action, Dialog, Icon, Notice } from "../ui/parts.tsx";
 import { useText } from "../ui/text.tsx";
 import type { BallotProps } from "./ballot.tsx";
-import { changesFor, unseenChanges, type Change } from "./changes.ts";
+import { changesBeyond, nameOf, undone, unseenChanges, type Change } from "./changes.ts";
 
-const name = (change: Change) =>
-  change.kind === "correct" ? `${change.number}` : `${change.contest}.${change.candidate}`;
+const atFirstSight = (voter: Voter, poll: Poll) => voter.changesAtFirstSight(poll.changes.ballot.map(nameOf));
 
 /** Returns the changes that came after the member first saw the ballot. */
 function newsFor(voter: Voter, poll: Poll, language: string): Change[] {
-  const known = voter.changesAtFirstSight([...poll.changes.withdrawals, ...poll.changes.corrections].map(name));
-  return changesFor(voter, poll, language).filter((change) => !known.includes(name(change)));
+  return changesBeyond(voter, poll, language, atFirstSight(voter, poll));
 }
 
 type NewsProps = Pick<BallotProps, "vote" | "poll">;
@@ -47,12 +45,15 @@ export function NewsNotice(props: NewsProps) {
 /** A change moves the rows under the member's finger, so it covers the ballot until they have read it. A bar then stays. */
 export function News(props: NewsProps) {
   const { t, language } = useText();
-  const news = newsFor(props.vote.voter, props.poll, language).map(name);
+  const { poll } = props;
+  const { voter } = props.vote;
+  const news = newsFor(voter, poll, language).map(nameOf);
+  const known = [...atFirstSight(voter, poll), ...voter.changesRead()];
+  const lost = undone(poll, known);
   const [reread, setReread] = useState({ open: false });
-  if (news.length === 0) return null;
-  const read = props.vote.voter.changesRead();
+  if (news.length + lost.length === 0) return null;
   function close() {
-    props.vote.voter.noteRead(news);
+    voter.noteRead(news, lost);
     setReread({ open: false });
   }
   return (
@@ -60,7 +61,7 @@ export function News(props: NewsProps) {
       <button class="link news warn" onClick={() => setReread({ open: true })}>
         <Icon name="warn" /> {t("changedTitle")}
       </button>
-      {(reread.open || news.some((each) => !read.includes(each))) && (
+      {(reread.open || lost.length > 0 || changesBeyond(voter, poll, language, known).length > 0) && (
         <Dialog
           key={news.join()}
           title="changedTitle"
@@ -69,6 +70,7 @@ export function News(props: NewsProps) {
           actions={<Action label="changedRead" primary onClick={close} />}
         >
           <strong>{t(castOutcome(props.vote.voter.tag).read().length > 0 ? "changedText" : "changedEarly")}</strong>
+          {lost.length > 0 && <p>{t("changedBack")}</p>}
           <NewsList {...props} />
         </Dialog>
       )}

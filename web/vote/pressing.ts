@@ -5,7 +5,7 @@ import type { Poll } from "../client/poll.ts";
 import type { Press } from "../client/press.ts";
 import { isFinal, type Saved, type Voter } from "../client/voter.ts";
 import type { LivePoll } from "../ui/poll.ts";
-import { unseenChanges } from "./changes.ts";
+import { undone, unseenChanges } from "./changes.ts";
 
 /** Word of changes that is older than this, once the credential has come, is asked for again. A logged claim's ages too. */
 const FRESH_MS = 30_000;
@@ -15,7 +15,7 @@ export const isOver = (voter: Voter, poll?: Poll) =>
   poll?.phase === "closed" || (poll?.phase === "closing" && !voter.claimed);
 
 function demandSeen(voter: Voter, poll: Poll, press: Press): void {
-  if (unseenChanges(voter, poll, press).length > 0) throw new Outdated();
+  if (unseenChanges(voter, poll, press).length > 0 || undone(poll, press.names).length > 0) throw new Outdated();
 }
 
 /** Gives the terms for a claim. With a press, they are only those of a ballot that its member has seen. */
@@ -27,6 +27,7 @@ export function termsFor(voter: Voter, live: LivePoll, press?: Press): TermsSour
       return poll.terms;
     },
     renew: live.catchUp,
+    ask: live.ask,
   };
 }
 
@@ -96,5 +97,7 @@ export async function castPress(voter: Voter, live: LivePoll, steps: Steps): Pro
   // The ballot is saved whether or not its member can be told of a late change.
   const onChanges = (intake: string, count: number) =>
     void live.hearIntake(intake, count, voter.signal).catch(console.warn);
-  return voter.cast(termsFor(voter, live), asked, steps.onWait, onChanges);
+  const saved = await voter.cast(termsFor(voter, live), asked, steps.onWait, onChanges);
+  // A club's restore makes a press unsent again.
+  return saved ?? ((await voter.unsent()) && castPress(voter, live, steps));
 }

@@ -7,7 +7,7 @@ import { guardTaps } from "../ui/taps.ts";
 import { useText } from "../ui/text.tsx";
 import { useTask } from "../ui/watch.ts";
 import { ballotOf, ClassNotices, hasTooFew, TooFew, type BallotProps } from "./ballot.tsx";
-import { changesFor } from "./changes.ts";
+import { changesFor, nameOf } from "./changes.ts";
 import { Claimed } from "./credential.tsx";
 import { ClosesByHand, Deadline } from "./deadline.tsx";
 import { FewBallots } from "./few.tsx";
@@ -39,7 +39,8 @@ export function Review({ vote, poll, go }: BallotProps) {
 
   const hasBlank = questions.some(({ marked }) => marked.length === 0);
   function submit() {
-    const told = { language, changes: changesFor(voter, poll, language).length };
+    const names = changesFor(voter, poll, language).map(nameOf);
+    const told = { language, changes: names.length, names };
     if (hasBlank && blank !== "confirmed") setBlank("unconfirmed");
     else if (ready) vote.cast(ready, marks, told);
   }

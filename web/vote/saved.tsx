@@ -20,6 +20,7 @@ const WORDS = {
   other: { title: "earlierTitle", text: "otherText" },
   older: { title: "earlierTitle", text: "olderText" },
   unknown: { title: "earlierTitle", text: "unknownText" },
+  doubt: { tone: "info", title: "receiptAsking", text: "slow" },
 } as const;
 
 /** Returns the day on which this browser first showed a wallet's receipt, in the reader's zone. */
@@ -37,13 +38,15 @@ interface SavedProps {
   /** That of the wallet which holds the receipt. */
   tag: string;
   saved: Saved;
+  /** Whether a club, which may have lost the ballot, has not answered for it. */
+  doubt?: boolean;
   checkCode?: string;
   /** Whether the check code is gone for good once the page locks. */
   exposed: boolean;
   onForget: () => void;
 }
 
-export function SavedScreen({ board, tag, saved, checkCode, exposed, onForget }: SavedProps) {
+export function SavedScreen({ board, tag, saved, doubt, checkCode, exposed, onForget }: SavedProps) {
   const text = useText();
   const { t } = text;
   const { ballot, which } = saved;
@@ -58,7 +61,7 @@ export function SavedScreen({ board, tag, saved, checkCode, exposed, onForget }:
     setAsking(false);
   }
   return (
-    <Message tone="good" {...WORDS[which]}>
+    <Message tone="good" {...WORDS[doubt ? "doubt" : which]}>
       <section class="card receipt">
         <h2>{t("yourReceipt")}</h2>
         <dl class="facts">
@@ -72,7 +75,7 @@ export function SavedScreen({ board, tag, saved, checkCode, exposed, onForget }:
             </Fact>
           </dl>
         </div>
-        <p class="muted">{t("receiptHelp")}</p>
+        {!doubt && <p class="muted">{t("receiptHelp")}</p>}
         <div class="actions">
           <Action label="downloadReceipt" primary onClick={save} />
           <Action label="print" onClick={() => print()} />

@@ -115,7 +115,8 @@ export function Visit({
     const uncast = standing.is === "marking" || standing.is === "casting";
     // This tab may not have heard of another's Cast yet.
     const unconfirmed = voter.unconfirmed || castOutcome(voter.tag).read()[0] === "unconfirmed";
-    onLeave(unconfirmed ? "unconfirmed" : holding ? "claimed" : uncast ? "uncast" : saved ? "voted" : "locked");
+    const voted = saved && !standing.doubt;
+    onLeave(unconfirmed ? "unconfirmed" : holding ? "claimed" : uncast ? "uncast" : voted ? "voted" : "locked");
   }
 
   function screen() {
@@ -134,6 +135,7 @@ export function Visit({
           board={board}
           tag={voter.tag}
           saved={standing.saved}
+          doubt={standing.doubt}
           checkCode={checkCode}
           exposed={exposed}
           onForget={forget}

@@ -36,21 +36,30 @@ func (c *Client) FirstKeys(ctx context.Context) (*election.Keys, error) {
 
 // KeysInForce returns the keys of the set-up as a club's latest restore has changed them. In any other election it asks nothing.
 func (c *Client) KeysInForce(ctx context.Context, first *election.Keys) (*election.Keys, error) {
-	if !c.e.Has(election.KindRestore) {
-		return first, nil
-	}
-	restores, err := c.AllEntries(ctx, election.KindRestore)
+	restore, err := c.LastRestore(ctx)
 	if err != nil {
 		return nil, err
 	}
-	if len(restores) == 0 {
+	if restore == nil {
 		return first, nil
 	}
-	keys, refusal := first.After(restores[len(restores)-1].(*election.Restore))
+	keys, refusal := first.After(restore)
 	if refusal != nil {
 		return nil, refusal
 	}
 	return keys, nil
+}
+
+// LastRestore returns a club's latest restore, or nil if it has had none. In any other election it asks nothing.
+func (c *Client) LastRestore(ctx context.Context) (*election.Restore, error) {
+	if !c.e.Has(election.KindRestore) {
+		return nil, nil
+	}
+	restores, err := c.AllEntries(ctx, election.KindRestore)
+	if err != nil || len(restores) == 0 {
+		return nil, err
+	}
+	return restores[len(restores)-1].(*election.Restore), nil
 }
 
 // ClassKeys returns the keys of the set-up for one class, and downloads nothing of the others.
