@@ -1,11 +1,22 @@
 /** The election file while it is being edited. */
-import { ask, explain, type Content, type Draft, type Edit, type Value } from "./api.ts";
+import { ask, explain, type Content, type Draft, type Edit, type Value, type Values } from "./api.ts";
+import { tablesOf } from "./settings.ts";
 
 /** Text that was typed in the form, and that the draft has not taken. It has a `path` until its field may have moved. */
 export interface Refused {
   readonly label: string;
   readonly text: string;
   readonly path?: string;
+}
+
+/** Returns the path of each list in which some place no longer holds the table that it did. */
+function reorderedLists(before: Values = {}, after: Values = {}, prefix = ""): string[] {
+  const nameOf = (table?: Values) => JSON.stringify(table?.title || table?.name || table);
+  return Object.keys(before).flatMap((key) => {
+    const [was, now, path] = [tablesOf(before[key]), tablesOf(after[key]), `${prefix}${key}/`];
+    if (was.some((table, i) => nameOf(table) !== nameOf(now[i]))) return [path];
+    return was.flatMap((table, i) => reorderedLists(table, now[i], `${path}${i}/`));
+  });
 }
 
 export class Editor {
@@ -61,7 +72,8 @@ export class Editor {
       try {
         await this.apply([{ do: "set", path: entered.path, value }], seen);
       } catch (error) {
-        this.refused = [...this.refused, entered];
+        const path = this.hasMoved(entered.path, seen) ? undefined : entered.path;
+        this.refused = [...this.refused, { ...entered, path }];
         throw error;
       }
     });
@@ -86,16 +98,18 @@ export class Editor {
     return this.inTurn(async () => {
       const { typed } = this;
       if (typed === undefined) return;
-      this.take(await ask("edit", { text: typed }));
-      this.detach();
+      const next = await ask("edit", { text: typed });
+      this.noteMoves(next);
+      this.take(next);
       if (this.typed === typed) this.typed = undefined;
     });
   }
 
   undo(): Promise<void> {
     return this.inTurn(() => {
-      this.draft = this.earlier.pop() ?? this.draft;
-      this.detach();
+      const next = this.earlier.pop() ?? this.draft;
+      this.noteMoves(next);
+      this.draft = next;
     });
   }
 
@@ -107,12 +121,22 @@ export class Editor {
 
   /** Paths name tables by their places, so it refuses edits in a list that was reordered after what the officer had `seen`. */
   private async apply(edits: readonly Edit[], seen: number): Promise<void> {
-    const isStale = ({ path }: Edit) => this.reordered.slice(seen).some((list) => path.startsWith(list));
+    const isStale = ({ path }: Edit) => this.hasMoved(path, seen);
     if (edits.some(isStale)) throw new Error("that list was changing, so your last edit was not made");
     this.take(await ask("edit", { text: this.draft.text, edits }));
     const shifts = edits.filter((edit) => edit.do === "remove" || edit.do === "raise");
     this.reordered.push(...shifts.map(({ path }) => path.replace(/\d+$/, "")));
     if (edits.some((edit) => edit.do !== "set")) this.detach();
+  }
+
+  private hasMoved(path: string, seen: number): boolean {
+    return this.reordered.slice(seen).some((list) => path.startsWith(list));
+  }
+
+  /** Notes the tables that move when the whole draft gives way to another. */
+  private noteMoves(next: Draft): void {
+    this.reordered.push(...reorderedLists(this.draft.values, next.values));
+    this.detach();
   }
 
   private detach(): void {

@@ -165,6 +165,26 @@ test("an edit that waits behind a removal does not reach the next candidate", as
   assert.match(stored(), /^name = "Second Candidate"/m);
 });
 
+test("text that waits behind an undo neither reaches another candidate nor shows in their field", async (t) => {
+  const page = await open(t);
+  await page.getByText("Contest 1:").click();
+  await page.getByText("Candidate 1:").click();
+  await click(page, "Remove candidate 1");
+  await page.getByText("Candidate 2: Third Candidate").click();
+  const held = new Promise<Route>((resolve) => void page.route("**/save", resolve, { times: 1 }));
+  await click(page, "Save");
+  await click(page, "Undo edit");
+  const statement = page.getByRole("group", { name: "Candidate 2", exact: true }).getByLabel("Statement");
+  await statement.fill("I am the third.");
+  await statement.blur();
+  await (await held).continue();
+  await page.getByText("Candidate 3: Third Candidate").waitFor();
+  await Promise.all([page.waitForResponse("**/save"), click(page, "Save")]);
+  assert.equal(stored(), original);
+  await page.getByText("The file lacks what you typed").waitFor();
+  assert.equal(await statement.inputValue(), "");
+});
+
 test("another site can neither call the server nor frame the page, even with its address", async (t) => {
   const port = await freePort();
   const site = createServer((_, response) => response.end("<!doctype html><body>")).listen(port, "127.0.0.1");

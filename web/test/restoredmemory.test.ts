@@ -8,7 +8,8 @@ import { en } from "../locale/en.ts";
 import { cast, comeBack, device, downloaded, heading, launch, loseReplies, press, reserve, shows } from "./browser.ts";
 import { day, startClub } from "./club.ts";
 
-const ELECTION = `title = "Harbour Club"
+const ELECTION = `version = 6
+title = "Harbour Club"
 opens = "${day(0)}"
 closes = "${day(3)}"
 closes_by_hand = true
@@ -41,11 +42,13 @@ async function begin(t: TestContext) {
     club,
     keepCopy,
     open: () => phone.open(link),
-    restore: () =>
-      club.restore(() => {
+    async restore() {
+      await club.vote("b", "--claim-only"); // The copy must lack something.
+      await club.restore(() => {
         rmSync(club.path(""), { recursive: true });
         renameSync(club.path("../copy"), club.path(""));
-      }),
+      });
+    },
     claims: async () => ((await (await fetch(`${club.url}/status`)).json()) as { claims: number }).claims,
   };
 }

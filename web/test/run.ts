@@ -22,6 +22,7 @@ const SLOW = [
   "test/screens.test.ts",
   "test/interruptions.test.ts",
   "test/changes.test.ts",
+  "test/restoredmemory.test.ts",
   "test/vote.test.ts",
   "test/federation.test.ts",
   "test/frozen.test.ts",
