@@ -42,7 +42,7 @@ async function begin(t: TestContext) {
     club,
     keepCopy,
     open: () => phone.open(link),
-    async restore() {
+    restore: async () => {
       await club.vote("b", "--claim-only"); // The copy must lack something.
       await club.restore(() => {
         rmSync(club.path(""), { recursive: true });
