@@ -120,14 +120,16 @@ export class Roll {
   }
 
   removal(entry: Entry<"removal">): void {
-    this.demandFree(entry.slot, "O2");
-    at(this.lists, entry.party).removals.add(entry.slot);
+    const [{ slot }, list] = [entry, at(this.lists, entry.party)];
+    const early = this.election.rules.earlyRemovals && this.joined <= slot && slot < list.length;
+    if (!early) this.demandFree(slot, "O2");
+    list.removals.add(slot);
+    if (early && this.allRemove(slot)) this.struck.add(slot);
     this.note(entry);
   }
 
   amend({ added, struck, roll }: Entry<"amend">): void {
-    const agreed = (slot: number) => this.lists.every(({ removals }) => removals.has(slot));
-    const leaving = [...at(this.lists, 0).removals].filter((slot) => agreed(slot) && this.isFree(slot));
+    const leaving = [...at(this.lists, 0).removals].filter((slot) => this.allRemove(slot) && this.isFree(slot));
     const members = this.membersAfter(this.listed, leaving);
     const joining = sum(members) - sum(this.members) + leaving.length;
     demand(joining + leaving.length > 0, "O3", "no change to the roll waits");
@@ -136,6 +138,10 @@ export class Roll {
     this.checkVotes(members);
     [this.members, this.joined] = [members, this.listed];
     for (const slot of leaving) this.struck.add(slot);
+  }
+
+  private allRemove(slot: number): boolean {
+    return this.lists.every(({ removals }) => removals.has(slot));
   }
 
   /** The number of slots that every registrar has listed. */
@@ -150,7 +156,7 @@ export class Roll {
       const index = this.classOf(slot);
       if (index !== undefined) members[index] = at(members, index) + change;
     };
-    for (let slot = this.joined; slot < joined; slot++) count(slot, 1);
+    for (let slot = this.joined; slot < joined; slot++) if (!this.struck.has(slot)) count(slot, 1);
     for (const slot of struck) count(slot, -1);
     return members;
   }

@@ -76,6 +76,8 @@ export interface Rules {
   readonly loggedRisks: boolean;
   /** A club that goes on from a copy logs new credential keys. */
   readonly restores: boolean;
+  /** The registrars can drop a slot that has yet to join an approved roll. */
+  readonly earlyRemovals: boolean;
   readonly olderCount: OlderCount;
 
   /** The most slots in a roll whose manifest gives no limit. */
@@ -126,6 +128,7 @@ export function rulesOf(version: number): Rules {
 
     loggedRisks: version >= 6,
     restores: version >= 6,
+    earlyRemovals: version >= 6,
     olderCount: {
       drawsTies: version < 6,
       surplusFirst: version < 6,

@@ -65,6 +65,7 @@ export const LOGS = [
   "v5/claims",
   "v5/unsealing",
   "v6/restore",
+  "v6/dropped",
 ];
 
 /** Returns a repeatable source of whole numbers below a bound. */

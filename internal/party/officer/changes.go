@@ -171,7 +171,7 @@ func Amendment(ctx context.Context, id *node.Identity) (Change, error) {
 	}
 	// The proposal is the later reading, so a list that comes in between is not taken for a dispute.
 	disputed := ""
-	if n := listed - p.Total() - p.Struck; n > 0 {
+	if n := listed - p.Total() - p.Struck - p.Dropped; n > 0 {
 		disputed = fmt.Sprintf(" The registrars disagree on the class of %s, who cannot vote until every registrar imports a list with the same class, and readmits them, unless that has been done. A registrar's 'hustings roll list --state struck' names them.", plural(n, "member"))
 	}
 	if p.Added+p.Struck == 0 {

@@ -84,11 +84,14 @@ func (v *boardView) note(e *election.Election, entry election.Entry) {
 		}
 	case *election.Removal:
 		v.Removals[x.Slot] |= 1 << x.Registrar
+		if x.Slot >= v.Size && v.isAskedByAll(x.Slot) {
+			v.Struck[x.Slot] = true
+		}
 	case *election.Approve:
 		v.Fixed = e.Has(election.KindAmend)
 	case *election.Amend:
-		for slot, askers := range v.Removals {
-			if bits.OnesCount(uint(askers)) == len(v.Lengths) && !v.claimed(slot) {
+		for slot := range v.Removals {
+			if v.isAskedByAll(slot) && !v.claimed(slot) {
 				v.Struck[slot] = true
 			}
 		}
@@ -159,8 +162,10 @@ func (v *boardView) isStriking(slot int, sent sending) bool {
 }
 
 // isLost reports whether a slot is struck, or will be by the officer's next amendment.
-func (v *boardView) isLost(slot int) bool {
-	return v.isStruck(slot) || bits.OnesCount(uint(v.Removals[slot])) == len(v.Lengths)
+func (v *boardView) isLost(slot int) bool { return v.isStruck(slot) || v.isAskedByAll(slot) }
+
+func (v *boardView) isAskedByAll(slot int) bool {
+	return bits.OnesCount(uint(v.Removals[slot])) == len(v.Lengths)
 }
 
 // state returns where a slot's member stands.

@@ -40,7 +40,14 @@ func (b *Book) publishIf(ctx context.Context, agreed func(context.Context) error
 	if err := b.Settle(ctx); err != nil {
 		return err
 	}
-	return b.publishAfter(ctx)
+	if err := b.publishAfter(ctx); err != nil {
+		return err
+	}
+	// The slots of another registrar's wrong list can be struck only once this one has listed them too.
+	if err := b.settle(ctx); err != nil {
+		return err
+	}
+	return b.warnOfSecondAmendment()
 }
 
 func (b *Book) publishAfter(ctx context.Context, earlier ...*record.Receipt) error {

@@ -84,7 +84,7 @@ func (b *Book) settle(ctx context.Context) error {
 	var due []request
 	for _, d := range duties {
 		switch {
-		case v.isDone(d) || v.claimed(d.Slot) || d.Slot >= v.Size || v.isEnding():
+		case v.isDone(d) || v.claimed(d.Slot) || b.isEarly(v, d) || v.isEnding():
 		case d.Version > 0:
 			holder, err := b.recalledFrom(d.Slot)
 			if err != nil {
@@ -112,6 +112,29 @@ func (b *Book) settle(ctx context.Context) error {
 		return nil
 	}
 	return b.db.Write(store.Change{Cleared: done})
+}
+
+// isEarly reports whether the board would refuse a duty's entry because its slot has yet to join the roll.
+func (b *Book) isEarly(v *boardView, d store.Duty) bool {
+	if d.Version == 0 && v.Fixed && b.id.Election.Rules().EarlyRemovals {
+		return d.Slot >= v.Lengths[v.self]
+	}
+	return d.Slot >= v.Size
+}
+
+// warnOfSecondAmendment tells of the strikes that an older poll takes only after an amendment has added their members.
+func (b *Book) warnOfSecondAmendment() error {
+	v := b.view()
+	if !v.Fixed || v.isEnding() || b.id.Election.Rules().EarlyRemovals {
+		return nil
+	}
+	duties, err := b.db.Duties()
+	early := slices.DeleteFunc(duties, func(d store.Duty) bool { return d.Version > 0 || v.isDone(d) || !b.isEarly(v, d) })
+	if len(early) > 0 {
+		b.warn(fmt.Errorf("tell the officer that this poll needs a second amendment, since under its older rules the next one adds members whom you have struck (%d). "+
+			"After that one, every registrar must run 'hustings roll publish', and the officer 'hustings officer amend' again, before the close. Otherwise those members count towards any quorum", len(early)))
+	}
+	return err
 }
 
 // recalledFrom returns the member whose code a duty replaces. The change that owed the duty stored them with it.

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"testing"
 
+	"hustings/internal/party/officer"
 	"hustings/internal/party/registrar"
 	"hustings/internal/protocol/election"
 	"hustings/internal/testkit/votertest"
@@ -199,4 +200,59 @@ func TestRebuiltAfterAStrikeWasTakenBack(t *testing.T) {
 	must(rebuilt.Import(listOf(annInA), confirmed(p.second.slotFile())))
 	rebuilt.vouch()
 	wantTally(t, rebuilt.send(everyone), 2, 0)
+}
+
+func TestOneAmendmentMendsAListThatWasTooLong(t *testing.T) {
+	const extra, late = "m2,Cy,cy@example.org,a\nm3,Di,di@example.org,b\n", "m4,Ed,ed@example.org,a\n"
+	for name, publishWrongList := range map[string]func(*poll){
+		"both published it":      func(p *poll) { p.relist(annInA + extra) },
+		"the first published it": func(p *poll) { p.first.publishAlone(annInA + extra) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			p := openClassedPoll(t, annInA)
+			effect := func() string { return must(officer.Amendment(t.Context(), p.Registrar(0))).Effect }
+			publishWrongList(p)
+			p.relist(annInA)
+			if got := effect(); got != "The roll has 2 members, and no change to it has the agreement of every registrar." {
+				t.Errorf("after the right list: %s", got)
+			}
+			p.relist(annInA + late)
+			if got := effect(); got != "The roll gains 1 member and loses 0, so that it has 3." {
+				t.Errorf("with a late member: %s", got)
+			}
+			amend(p)
+			for _, o := range []*office{p.first, p.second} {
+				if s := must(o.Status(t.Context())); s.Owed != 0 || s.Members[registrar.Struck] != 2 {
+					t.Errorf("the status is %+v", s)
+				}
+			}
+			if sent := p.finish(annInA + late + extra); sent != 6 {
+				t.Errorf("%d codes went to the late member and the two who were readmitted", sent)
+			}
+			check(p.claimAs("m2"))
+		})
+	}
+}
+
+func TestAnOlderPollAsksForASecondAmendment(t *testing.T) {
+	t.Parallel()
+	p := &poll{t: t, Poll: votertest.StartWithoutRoll(t, election.TestSmall, func(m *election.Manifest) { m.Version = 5 })}
+	p.first = newOffice(t, p.Registrar(0))
+	p.second = newOffice(t, p.Registrar(1))
+	const header = "id,name,email\n"
+	var warned string
+	p.first.Warn = func(err error) { warned += err.Error() }
+	p.relist(header + numbered(0, 2))
+	p.Open()
+	p.relist(header + numbered(0, 3))
+	p.finish(header + numbered(0, 2))
+	wantText(t, warned, "needs a second amendment")
+
+	warned = ""
+	check(p.first.Publish(t.Context()))
+	check(p.second.Publish(t.Context()))
+	if warned != "" {
+		t.Errorf("the warning stays: %s", warned)
+	}
+	wantText(t, must(officer.Amendment(t.Context(), p.Registrar(0))).Effect, "loses 1, so that it has 2")
 }

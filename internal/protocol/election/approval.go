@@ -22,11 +22,13 @@ type Proposal struct {
 	// Added and Struck count the changes that wait for the officer's Amend.
 	Added  int `json:"added"`
 	Struck int `json:"struck"`
+	// Dropped counts all the slots that every registrar has removed before they joined the roll.
+	Dropped int `json:"dropped,omitempty"`
 }
 
 // Fits reports whether a proposal from elsewhere has numbers that this election could have.
 func (p *Proposal) Fits(e *Election) bool {
-	numbers := append([]int{p.Added, p.Struck, p.Total()}, p.Members...)
+	numbers := append([]int{p.Added, p.Struck, p.Dropped, p.Total()}, p.Members...)
 	return len(p.Members) == len(e.Classes) && slices.Min(numbers) >= 0 && slices.Max(numbers) <= MaxMembers
 }
 
@@ -54,7 +56,7 @@ func (s *State) Proposal() *Proposal {
 }
 
 func (s *State) proposal() *Proposal {
-	p := &Proposal{Size: s.summary.Size, Roll: s.roll.hash, Members: slices.Clone(s.roll.waiting), Added: sum(s.roll.waiting)}
+	p := &Proposal{Size: s.summary.Size, Roll: s.roll.hash, Members: slices.Clone(s.roll.waiting), Added: sum(s.roll.waiting), Dropped: s.roll.dropped}
 	if s.roll.pendingRows > 0 {
 		p.Size-- // The last entry's rows are still being loaded, so a replica that has them all is further on.
 	}

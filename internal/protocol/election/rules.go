@@ -87,6 +87,8 @@ type Rules struct {
 	LoggedRisks bool
 	// Restores: a club that goes on from a copy logs new credential keys.
 	Restores bool
+	// EarlyRemovals: the registrars can drop a slot that has yet to join an approved roll.
+	EarlyRemovals bool
 	// OlderCount names the ways in which the count is not today's.
 	OlderCount count.Older
 
@@ -153,8 +155,9 @@ func newRules(version int) Rules {
 
 		Seals: version >= 5,
 
-		LoggedRisks: version >= 6,
-		Restores:    version >= 6,
+		LoggedRisks:   version >= 6,
+		Restores:      version >= 6,
+		EarlyRemovals: version >= 6,
 
 		ShuffleForm: min(version, lists.TallBands),
 		ResultForm:  resultForm(version),

@@ -47,6 +47,7 @@ func (w *Walk) meddleInPoll() {
 				w.offer(w.State.Proposal().Amend())
 			}
 		},
+		w.removeLateSlot,
 		func() { w.reissue(registrar, slot) },
 		func() { w.claim(slot) },
 		func() { w.ballot(slot) },
@@ -65,6 +66,17 @@ func (w *Walk) meddleInPoll() {
 			w.offer(&election.Image{File: file})
 		},
 	)
+}
+
+// removeLateSlot lists more slots, and asks to remove the last before any amendment.
+func (w *Walk) removeLateSlot() {
+	w.byRegistrars(func(int) election.Entry { return w.roll() })
+	slot := max(0, slices.Max(w.listed())-1)
+	w.byRegistrars(func(i int) election.Entry { return &election.Removal{Registrar: i, Slot: slot} })
+	if w.oneIn(2) {
+		w.offer(w.State.Proposal().Amend())
+		w.claim(slot)
+	}
 }
 
 // byRegistrars offers an entry from nearly every registrar.

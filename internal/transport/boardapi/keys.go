@@ -113,7 +113,7 @@ func (c *Client) Proposal(ctx context.Context) (*election.Proposal, error) {
 		},
 		compare: func(a, b *election.Proposal) int { return cmp.Compare(a.Size, b.Size) },
 		same: func(a, b *election.Proposal) bool {
-			return a.Roll == b.Roll && a.Added == b.Added && a.Struck == b.Struck && slices.Equal(a.Members, b.Members)
+			return a.Roll == b.Roll && a.Added == b.Added && a.Struck == b.Struck && a.Dropped == b.Dropped && slices.Equal(a.Members, b.Members)
 		},
 	}.best(ctx, c.replicas)
 	if best == nil {
