@@ -38,7 +38,7 @@ function describeContest(contest: ContestResult, margin?: Margin): string[] {
     motion && `needed ${motion.votes_needed} votes for, and ${motion.members_needed} members to take part`,
     motion?.chair && `votes left to the chair: ${motion.chair.votes}, ${at(DIRECTIONS, motion.chair.direction)}`,
     paper && `online and proved: ${paper.proved.papers}; on paper and only attested: ${paper.attested.papers}`,
-    paper && `the paper ballots ${paper.decided ? "DECIDED" : "did not decide"} the outcome`,
+    paper && describePaper(paper),
     tied && `seats undecided: ${undecided}, for which these are tied: ${tied.join(", ")}`,
     short && `papers spoiled by too few marks: ${short}`,
     withdrawn && `withdrawn: ${withdrawn.join(", ")}`,
@@ -115,4 +115,9 @@ export function describe({
   else if (election?.insecure) lines.push("VERIFIED, but on INSECURE groups, whose proofs prove nothing");
   else lines.push(paired.length > 0 ? `VERIFIED, but ${paired.length} shuffles only as half of a pair` : "VERIFIED");
   return lines.join("\n");
+}
+
+function describePaper({ proved, attested, decided }: NonNullable<ContestResult["paper"]>): string {
+  if (proved.papers === 0 && attested.papers > 0) return "the count rests on paper ballots ALONE";
+  return `the paper ballots ${decided ? "DECIDED" : "did not decide"} the outcome`;
 }

@@ -135,6 +135,8 @@ func (r *ContestResult) notePaper(notes *sentences, names []string) {
 	p := r.Paper
 	notes.say("Online ballots, which are proved: %d. Paper ballots, which are only attested: %d.", p.Proved.Papers, p.Attested.Papers)
 	switch {
+	case p.Proved.Papers == 0 && p.Attested.Papers > 0:
+		notes.say("There are no online ballots, so the count rests on paper ballots ALONE.")
 	case !p.Decided:
 		notes.say("Paper ballots did not decide it: the online ballots alone give the same outcome.")
 	case r.Rule == Motion && p.WinnersWithout[0] == For:
