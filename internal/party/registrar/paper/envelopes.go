@@ -2,6 +2,7 @@ package paper
 
 import (
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -78,8 +79,13 @@ func (v Envelope) name() string {
 	return v.Number
 }
 
-// plainNumber leaves out the zeros that a spreadsheet drops from a copy of a file.
-func plainNumber(number string) string { return strings.TrimLeft(number, "0") }
+// wholeNumber stops at two decimals, since three zeros may be thousands.
+var wholeNumber = regexp.MustCompile(`^(\d+)[.,]00?$`)
+
+// plainNumber leaves out the zeros that a spreadsheet drops from a copy of a file, and the decimals that it adds.
+func plainNumber(number string) string {
+	return strings.TrimLeft(wholeNumber.ReplaceAllString(number, "$1"), "0")
+}
 
 // spelling is the same however the codes were typed. slot is negative if they cannot be read.
 func (v Envelope) spelling(e *election.Election) (codes string, slot int) {

@@ -204,3 +204,19 @@ func FuzzEnvelopes(f *testing.F) {
 		}
 	})
 }
+
+func TestAResavedFileAddsNoEnvelope(t *testing.T) {
+	e := twoClasses(t).Election
+	numbered := func(number string) []paper.Envelope {
+		envelopes, err := paper.ReadEnvelopes(e, fmt.Appendf(nil, "envelope,code_1,code_2\n%q,a,b\n", number))
+		if err != nil {
+			t.Fatal(err)
+		}
+		return envelopes
+	}
+	for number, want := range map[string]int{"10": 1, "10.0": 1, "10,00": 1, "1": 2, "100": 2, "10.01": 2, "10,000": 2, "10.000": 2} {
+		if all, err := paper.Gather(e, numbered("010"), numbered(number), nil); err != nil || len(all) != want {
+			t.Errorf("010 and %s are %d envelopes: %v", number, len(all), err)
+		}
+	}
+}
