@@ -263,8 +263,8 @@ func TestACorrectedStreetErasesNoTown(t *testing.T) {
 	o.correct("id,address\nm0,\"11 Quay Street, Leith\"\n")
 }
 
-// Release 5.0.0 would have sent the new letter with no notice, so the upgrade owes another.
-func TestTheUpgradeTellsAMemberWhoseSlotChanged(t *testing.T) {
+// moveAfterALetter returns a poll in which m0 has had a letter, and then a new slot.
+func moveAfterALetter(t *testing.T) *poll {
 	p := newPostalPoll(t)
 	o := p.first
 	o.exported(everyone)
@@ -273,8 +273,23 @@ func TestTheUpgradeTellsAMemberWhoseSlotChanged(t *testing.T) {
 	check(o.Publish(t.Context()))
 	must(p.second.Import(list(p.rows), confirmed(o.slotFile())))
 	check(p.second.Publish(t.Context()))
-	o.exported(everyone)
+	return p
+}
+
+func TestTheUpgradeTellsAMemberWhoseSlotChanged(t *testing.T) {
+	o := moveAfterALetter(t).first
 	check(o.NoteUpgrade())
 	o.reopen()
 	wantText(t, fmt.Sprint(o.exported(everyone)), "will not count")
+}
+
+// The new letter may have gone with no notice, so another is owed. But the member may have posted the new paper, which counts.
+func TestNoNoticeDeniesAPaperOfTheNewSlot(t *testing.T) {
+	p := moveAfterALetter(t)
+	o := p.first
+	o.exported(everyone)
+	check(o.NoteUpgrade())
+	o.reopen()
+	wantText(t, fmt.Sprint(o.exported(everyone)), "may not count")
+	wantText(t, fmt.Sprint(o.rebuilt(p.rows).exported(only("m0"))), "may not count")
 }

@@ -145,7 +145,7 @@ func (c *comparison) followID(listed members.Listed, filings []filing, a *arriva
 			e := c.takeSlot(listed, f, filings, a)
 			// A folder that is lost may not have told the member what became of their earlier slot.
 			if i > 0 && c.book.db == nil && isPublished && c.book.id.Election.TakesPaper() {
-				c.change.Events = append(c.change.Events, c.book.event(paperStruck, e.Slot, 0, ""))
+				c.change.Events = append(c.change.Events, c.book.lateNotice(e.Slot, e.Slot < c.view.Size))
 			}
 			if hasVoted {
 				a.voters = append(a.voters, e)

@@ -186,6 +186,7 @@ func describe(e store.Event, confirmed bool) string {
 		quoted:           "The report shows " + code + ", so another is to be mailed in its place.",
 		paperUndecided:   "A return code from before " + code + " may have gone to a wrong name or address. The registrar must decide whether its paper counts.",
 		paperStruck:      "The member was given a new place on the roll, so a paper from an earlier letter does not count.",
+		paperMaybeStruck: "The member was once given a new place on the roll. A paper from a letter for the earlier place does not count.",
 		signedIn:         "Someone signed in as the member, and got " + code + ".",
 		askedForMail:     "Someone asked on the public form for " + code + " to be mailed again.",
 		askedForCopy:     "Someone asked on the public form for " + code + " to be written out again.",

@@ -16,6 +16,17 @@ type notice struct {
 	isHeeded bool
 }
 
+// paperMaybeStruck is paperStruck for a member who may already have had the new slot's letter, whose paper counts.
+const paperMaybeStruck State = "paper-maybe-struck"
+
+// lateNotice returns the event for a member who may not have been told what became of their earlier slot.
+func (b *Book) lateNotice(slot int, mayHaveNewPaper bool) store.Event {
+	if mayHaveNewPaper {
+		return b.event(paperMaybeStruck, slot, 0, "")
+	}
+	return b.event(paperStruck, slot, 0, "")
+}
+
 // A way is how something goes to a member.
 type way uint8
 
@@ -53,7 +64,7 @@ func (s *sending) applyToNotice(e store.Event) {
 	switch kind := State(e.Kind); kind {
 	case offered, drafted:
 		s.draft = afterNotice
-	case paperCancelled, paperStruck, paperUndecided:
+	case paperCancelled, paperStruck, paperMaybeStruck, paperUndecided:
 		s.draft = min(s.draft, beforeNotice)
 	case Mailed, Printed, Exported:
 		if s.draft == beforeNotice || s.draft == unnoted && kind == Exported {
@@ -69,9 +80,9 @@ func (n notice) after(e store.Event) notice {
 	switch kind := State(e.Kind); {
 	case kind == paperCancelled || kind == paperStruck:
 		return notice{paper: letter.Cancelled, version: version}
-	case kind == paperUndecided && n.isDue():
+	case (kind == paperUndecided || kind == paperMaybeStruck) && n.isDue():
 		return notice{paper: n.paper, version: version}
-	case kind == paperUndecided:
+	case kind == paperUndecided || kind == paperMaybeStruck:
 		return notice{paper: letter.Undecided, version: version}
 	case (kind == bounced || kind == delayed || kind == readdressed) && n.went == byMail:
 		n.went = noWay

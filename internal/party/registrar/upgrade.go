@@ -51,12 +51,12 @@ func (b *Book) reviewMoves(g gaps) (notices []store.Event, err error) {
 	}
 	for _, old := range superseded {
 		history, errOld := b.eventsOf(old.Slot)
-		m, _, err := b.find(old.ID())
+		m, since, err := b.find(old.ID())
 		if err := errors.Join(errOld, err); err != nil {
 			return nil, err
 		}
 		if b.mayHaveSentPaper(old, history, g) && !m.sent.hasEnvelope {
-			notices = append(notices, b.event(paperStruck, m.Slot, 0, ""))
+			notices = append(notices, b.lateNotice(m.Slot, b.mayHaveSentPaper(m.Entry, since, g)))
 		}
 	}
 	return notices, nil
