@@ -11,6 +11,7 @@ import (
 func TestNoOutcomeIsCreditedToOnlineBallotsIfThereAreNone(t *testing.T) {
 	for _, byLot := range []int{1, 2} {
 		r := count.ContestResult{Winners: []int{1}, Paper: &count.PaperResult{Attested: count.SetResult{Papers: 3}, Decided: byLot != 1, WinnersWithout: []int{byLot}}}
+		r.Stages = []count.Stage{{Votes: make([]count.Votes, 2)}}
 		notes := strings.Join(r.Notes([]string{"Alder", "Birch"}), " ")
 		if strings.Contains(notes, "online ballots alone") || !strings.Contains(notes, "no online ballots") {
 			t.Error(notes)
