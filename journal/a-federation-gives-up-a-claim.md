@@ -29,3 +29,14 @@ No rule can mend that under the same key. Let Ann reserve before the copy, and B
 | Issuers that hand lost claims back | A member whose ballot was lost too has erased their secret, and could then never vote. Handing back the ballots as well makes each issuer a replica. |
 | The issuer's saved log as a second memory | It is sealed late and never synced, and is in the same folder by default. |
 | Making the whole board wait for the issuers | Three lost issuers would then keep a whole log from being counted. |
+
+A second reader, a model, looked for a way through what devices hold, and for a way to notice the restore. None of these was built.
+
+| what lost | why |
+| --- | --- |
+| The ballot carries its claim's checkpoint | That dates the claim, and so ties the ballot to a few members. |
+| The device first hands that checkpoint to the claim side | That names the member just before their cast, which undoes a reservation. |
+| Each restart of the whole board is an entry, and a device claims again if a new one lies before its claim | This dates nothing, and would mend honest devices. It needs a new entry, a new answer to claims, and new wallets in both clients. |
+| Any of those three | Bo need only leave the step out. His ballot is then again just like Ann's, so one member can still void the election. |
+| An issuer that has no checkpoint counts as silent | It gets one only from a board that serves. So a power cut beside one wiped and two dead issuers would halt a poll that had lost nothing. An old copy would still pass. |
+| An anchor outside each folder, as a club has | The other nodes already are each node's anchor. To lose them all takes new machines or snapshots, which lose a local anchor too. |

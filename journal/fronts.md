@@ -39,7 +39,7 @@ HAProxy 2.6 ended a held connection to a paused front after 337, 352 and 342 ms,
 
 I had expected goroutines and locks to matter most. They were about 5%. The profile showed 151 µs in three signers' arithmetic, of which 19 were square roots that the claim already gives. All six nodes now take about 5 exchanges a claim, against a floor of 3.9 for the signers alone.
 Two runs of the middle row each stood still for about 4 s. Thirteen more runs, with every failure printed, did not, so the cause is unknown.
-For the sixth release it ran 87 more times, under a watchdog that prints every goroutine. One run stood still for 2.06 s, which was just too short for the watchdog. The 69 shorter runs that followed, with a limit of 1 s, never did. The cause is still unknown.
+For the sixth release it ran 87 more times, under a watchdog that prints every goroutine. One run stood still for 2.06 s, which was just too short for the watchdog. The 69 shorter runs that followed, with a limit of 1 s, never did. Nor did 75 runs in the test suite of groups, on shared cores. One of those seemed to, but its watchdog was left over from the benchmark's trial run. The cause is still unknown.
 
 The gathering issuer's own part is about 65 µs by that profile, which is two cores at 30,000 a second. That rate was not run. Between distant sites, the public listener's HTTP/2 window of 64 KiB would bind first: about 300 claims for each round trip between two issuers.
 
@@ -65,3 +65,4 @@ Five replicas, three issuers, eight fronts and five balancers shared three cores
 | a replica is paused | 728; 2,456 |
 
 In the second run, every voter was slow from 3 s into the replica's pause until 9 s after it ended. I did not find out why. With only three fronts and no balancer on those cores, two pauses of a replica gave 596 and 463 ms, and a kill 385.
+A later try had five replicas, eight fronts and four balancers on three cores, with six commands a second. Through three pauses of 8 s, no member waited over 0.8 s. That load is much lighter, so it does not rule out plain overload.
