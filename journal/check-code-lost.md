@@ -6,6 +6,6 @@
 
 **Fix.** The tab keeps the check code, encrypted under the voting codes, for five minutes. On the member's own device it is [kept only across a reload](closed-page-kept-the-check-code.md), and the results open in another tab. A lock by hand voids it.
 
-**Still open.** If every code came in a link to a shared device, the next person has all that the member has, so nothing can be kept. The receipt then says to write the code down first.
+**Links.** If every code came in a link to a shared device, the next person has them too, and this case first stayed open. The page now gives the member something that the history lacks: a PIN, beside their marks and their check code. The next person has three tries in 10,000. Asking for the marks again was rejected, since even a wrong guess at a motion would show the vote. A member who forgets the PIN, or reloads the receipt, still loses the check.
 
-**Test.** The tests of the check code in `web/test/aftercast.test.ts`. The one for links is expected to fail.
+**Test.** The tests of the check code in `web/test/aftercast.test.ts`.

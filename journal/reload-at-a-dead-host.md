@@ -8,5 +8,6 @@
 
 **Fix.** The page now shows the code after such a reservation. The shipped proxies give no answer at all while their node is down, so the browser keeps its copy.
 Having the proxy store the page was not taken, since it would have to write to disk.
+Behind any other proxy the member still needed the code. So a tab with a reserved ballot now adds `?open` to its address. A reload then replaces only that copy, and the link still opens its own, within the hour for which a browser keeps it. A service worker was rejected, since the manifest would not pin it.
 
-**Tests.** `TestProxiesKeepNoMembersAddress` and `web/test/closing.test.ts`.
+**Tests.** `TestProxiesKeepNoMembersAddress`, `web/test/aftercast.test.ts` and `web/test/closing.test.ts`.

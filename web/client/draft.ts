@@ -14,7 +14,7 @@ export class Draft {
   private loaded = false;
   private readonly blank: Marks;
   private readonly plainSize: number;
-  private readonly presence: Presence;
+  readonly presence: Presence;
 
   constructor(
     { shapes }: Election,

@@ -57,7 +57,7 @@ export const acrossLetters = new Note(() => localStorage, "hustings/v1/letters",
 /** It has a line once every code of the wallet with a tag has come in a link, and so is in this browser's history. */
 export const cameInLinks = (tag: string) => new Note(() => localStorage, `hustings/v1/linked/${tag}`, MONTH_MS);
 
-/** The tags of the members who have called this device their own, until one calls it shared or locks it by hand. */
+/** The tags of the members who have called this device their own, each until they lock it by hand, or anyone calls it shared. */
 export const ownDevice = new Note(() => localStorage, "hustings/v1/own", MONTH_MS);
 
 /** The codes of this tab's visit, typed or not, while the device is its member's own. */

@@ -6,6 +6,7 @@
  */
 import { xchacha20poly1305 } from "@noble/ciphers/chacha.js";
 import { managedNonce } from "@noble/ciphers/utils.js";
+import { sha256 } from "@noble/hashes/sha2.js";
 import { randomBytes } from "@noble/hashes/utils.js";
 import { fromHex, hex } from "../protocol/bytes.ts";
 import { AWAY_MS, lastLock } from "./memory.ts";
@@ -43,6 +44,11 @@ export class Presence {
   static forReload(): string {
     const { latest } = Presence;
     return latest && !latest.signal.aborted ? latest.offerUntil(Infinity) : takeCarried();
+  }
+
+  /** Four digits by which the member can show later that they were here. */
+  get pin(): string {
+    return String(BigInt(`0x${hex(sha256(fromHex(this.key)))}`) % 10_000n).padStart(4, "0");
   }
 
   seal(bytes: Uint8Array): Uint8Array {

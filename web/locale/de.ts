@@ -345,8 +345,10 @@ export const de: Messages = {
   checkCode: "Prüfcode",
   checkCodeCare:
     "Dieser Code zeigt allen, die ihn haben, Ihre Stimme. Behalten Sie ihn also für sich. Er steht nicht auf Ihrem Beleg und ist weg, sobald Sie diese Seite schließen oder sperren.",
-  checkCodeFirst:
-    "Notieren oder kopieren Sie zuerst diesen Code. Wenn Sie die Seite 10 Sekunden verlassen, ist er endgültig weg.",
+  pinNote:
+    "Merken Sie sich die PIN {pin}. Wenn sich die Seite nach der Stimmabgabe von selbst sperrt, holt die PIN fünf Minuten lang Ihren Prüfcode zurück.",
+  pinAsk: "Geben Sie Ihre PIN ein, um Ihren Prüfcode wieder zu sehen",
+  pinWrong: "Das ist nicht Ihre PIN. Sie haben insgesamt drei Versuche.",
   checkCodeAgain:
     "Um Ihren Prüfcode wieder zu sehen, gehen Sie jetzt zum Anfang und geben Sie den Code aus jedem Ihrer Schreiben ein.",
   checkCodeGoneTitle: "Wo ist mein Prüfcode?",

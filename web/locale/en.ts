@@ -331,7 +331,10 @@ export const en = {
   checkCode: "Check code",
   checkCodeCare:
     "This code shows your vote to anyone who has it, so keep it to yourself. It is not on your receipt, and it is gone once you close or lock this page.",
-  checkCodeFirst: "First write this code down or copy it. If you leave this page for 10 seconds, it is gone for good.",
+  pinNote:
+    "Remember the PIN {pin}. If this page locks by itself after you cast, the PIN brings back your check code for five minutes.",
+  pinAsk: "To see your check code again, type your PIN",
+  pinWrong: "That is not your PIN. You have three tries in all.",
   checkCodeAgain: "To see your check code again, go to the start now, and type the code from each of your letters.",
   checkCodeGoneTitle: "Where is my check code?",
   checkMissingTitle: "I have no check code",

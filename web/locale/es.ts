@@ -332,7 +332,10 @@ export const es: Messages = {
   checkCode: "Código de comprobación",
   checkCodeCare:
     "Este código muestra su voto a quien lo tenga, así que no lo comparta. No figura en su recibo, y desaparece cuando usted cierra o bloquea esta página.",
-  checkCodeFirst: "Primero anote o copie este código. Si sale de esta página 10 segundos, desaparece para siempre.",
+  pinNote:
+    "Recuerde el PIN {pin}. Si esta página se bloquea sola después de votar, el PIN le devuelve su código de comprobación durante cinco minutos.",
+  pinAsk: "Para ver de nuevo su código de comprobación, escriba su PIN",
+  pinWrong: "Ese no es su PIN. Tiene tres intentos en total.",
   checkCodeAgain:
     "Para ver de nuevo su código de comprobación, vaya ahora al inicio y escriba el código de cada una de sus cartas.",
   checkCodeGoneTitle: "¿Dónde está mi código de comprobación?",

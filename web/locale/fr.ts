@@ -339,7 +339,10 @@ export const fr: Messages = {
   checkCode: "Code de vérification",
   checkCodeCare:
     "Ce code révèle votre vote à quiconque le détient, gardez-le donc pour vous. Il ne figure pas sur votre reçu, et disparaît dès que vous fermez ou verrouillez cette page.",
-  checkCodeFirst: "Notez ou copiez d’abord ce code. Si vous quittez cette page 10 secondes, il disparaît pour de bon.",
+  pinNote:
+    "Retenez le code PIN {pin}. Si cette page se verrouille seule après votre vote, il vous rend votre code de vérification pendant cinq minutes.",
+  pinAsk: "Pour revoir votre code de vérification, saisissez votre code PIN",
+  pinWrong: "Ce n’est pas votre code PIN. Vous avez trois essais en tout.",
   checkCodeAgain:
     "Pour revoir votre code de vérification, revenez maintenant au début et saisissez le code de chacun de vos courriers.",
   checkCodeGoneTitle: "Où est mon code de vérification ?",

@@ -337,7 +337,10 @@ export const pt: Messages = {
   checkCode: "Código de verificação",
   checkCodeCare:
     "Este código mostra o seu voto a quem o tiver, por isso não o compartilhe. Ele não está no seu comprovante e some quando você fecha ou bloqueia esta página.",
-  checkCodeFirst: "Primeiro anote ou copie este código. Se você sair desta página por 10 segundos, ele some de vez.",
+  pinNote:
+    "Memorize o PIN {pin}. Se esta página se bloquear sozinha depois do voto, o PIN traz de volta o seu código de verificação por cinco minutos.",
+  pinAsk: "Para ver de novo o seu código de verificação, digite o seu PIN",
+  pinWrong: "Esse não é o seu PIN. Você tem três tentativas no total.",
   checkCodeAgain:
     "Para ver de novo o seu código de verificação, vá agora ao início e digite o código de cada uma das suas cartas.",
   checkCodeGoneTitle: "Onde está o meu código de verificação?",

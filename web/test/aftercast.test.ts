@@ -1,6 +1,9 @@
 /** What a member can still do after a lock, a reload or a loss of storage, in Chromium on real nodes. */
 import assert from "node:assert/strict";
+import { once } from "node:events";
 import { readFileSync } from "node:fs";
+import { createServer, request } from "node:http";
+import type { AddressInfo } from "node:net";
 import { test, type TestContext } from "node:test";
 import type { Page } from "playwright-core";
 import { de } from "../locale/de.ts";
@@ -83,28 +86,66 @@ test("typed codes bring the check code back after an absence, and not after a lo
   assert.equal(await unlock(page, member), 0);
 });
 
-/** Has a member vote by link on a shared device and look away. It returns how many check codes their codes then give. */
-async function checkCodesAfterLink(t: TestContext): Promise<number> {
+/** Takes a member by link to their review on a shared device. */
+async function reviewByLink(t: TestContext) {
   const member = cluster.member();
   const page = await open(t, member.link);
   await mark(page);
-  await cast(page);
-  await shows(page, "checkCodeFirst");
-  await lookAway(page);
-  return unlock(page, member);
+  const [pin = ""] = /\d{4}/.exec(await page.getByText("Remember the PIN").innerText()) ?? [];
+  return { member, page, pin };
+}
+
+async function typePin(page: Page, pin: string) {
+  await page.getByLabel(en.pinAsk).fill(pin);
+  await press(page, "continue");
 }
 
 test("codes that are in the history bring no check code back", async (t) => {
-  assert.equal(await checkCodesAfterLink(t), 0);
+  const { member, page } = await reviewByLink(t);
+  await cast(page);
+  await fact(page, "checkCode");
+  await lookAway(page);
+  assert.equal(await unlock(page, member), 0);
+  assert.equal(await page.getByText("Remember the PIN").count(), 0);
 });
 
-test(
-  "a member who came by link gets the check code back",
-  { todo: "the page cannot tell them from the next person" },
-  async (t) => {
-    assert.equal(await checkCodesAfterLink(t), 1);
-  },
-);
+test("a member who came by link gets the check code back with their PIN", async (t) => {
+  const { page, pin } = await reviewByLink(t);
+  await page.reload();
+  await cast(page);
+  const code = await fact(page, "checkCode");
+  for (let absences = 0; absences < 2; absences++) {
+    await lookAway(page);
+    await shows(page, "pinAsk");
+    const left = await page.evaluate(() => document.body.innerText + JSON.stringify([sessionStorage, localStorage]));
+    assert.ok(!left.includes(code) && !left.includes("Remember the PIN"));
+    await typePin(page, pin);
+    assert.equal(await fact(page, "checkCode"), code);
+  }
+});
+
+test("the PIN also serves a member who looked away during the cast", async (t) => {
+  const { page, pin } = await reviewByLink(t);
+  await page.route("**/ballot", (route) => route.abort());
+  await press(page, "cast");
+  await heading(page, en.castingTitle);
+  await lookAway(page);
+  await page.unrouteAll();
+  await typePin(page, pin);
+  assert.match(await fact(page, "checkCode"), /^\w{4}-/);
+});
+
+test("three wrong PINs end the check code, and so does a lock by hand", async (t) => {
+  for (const byHand of [false, true]) {
+    const { page, pin } = await reviewByLink(t);
+    await cast(page);
+    await fact(page, "checkCode");
+    await (byHand ? press(page, "leave") : lookAway(page));
+    for (const wrong of byHand ? [] : [1, 2, 3]) await typePin(page, String(Number(pin) + wrong));
+    await shows(page, byHand ? "leftVotedText" : "checkMissingText");
+    assert.equal(await page.getByLabel(en.pinAsk).or(page.locator(".check-code")).count(), 0);
+  }
+});
 
 test("on a member's own device, the check code outlasts a look at the results page", async (t) => {
   const page = await open(t, cluster.member().link);
@@ -248,6 +289,62 @@ test("on a member's own device, storage that is lost after the claim costs no vo
   await press(page, "continue");
   await mark(page);
   await cast(page);
+});
+
+test("in a household, one member's lock keeps another's marks, and their recovery files differ in name", async (t) => {
+  const [ann, bob] = [cluster.member(), cluster.member()];
+  const home = await device(browser);
+  t.after(() => home.close());
+  async function markOwn({ link }: Member) {
+    const page = await home.open(link);
+    await press(page, "startOwn");
+    await markFromFirst(page);
+    await shows(page, "cast");
+    return page;
+  }
+  async function castForFile(page: Page) {
+    const [file] = await Promise.all([page.waitForEvent("download"), cast(page)]);
+    return file.suggestedFilename();
+  }
+  await markOwn(ann);
+  const bobs = await markOwn(bob);
+  const bobsFile = await castForFile(bobs);
+  await press(bobs, "leave");
+  const anns = await home.open(ann.link);
+  await heading(anns, en.startTitle);
+  assert.equal(await anns.getByText(en.marksGone).count(), 0);
+  await press(anns, "continue");
+  while (await anns.getByRole("button", { name: en.next, exact: true }).isVisible()) await press(anns, "next");
+  await press(anns, "toReview");
+  assert.match(await anns.locator("main").innerText(), /Saltmarsh Pilots/);
+  assert.notEqual(await castForFile(anns), bobsFile);
+});
+
+test("a reload that meets a proxy's error leaves a member who has reserved their link", async (t) => {
+  const link = new URL(cluster.member().link);
+  const { hostname, port } = link;
+  let isDown = false;
+  const proxy = createServer((asked, response) => {
+    if (isDown) return void response.writeHead(502).end("Bad Gateway");
+    const { method, url: path, headers } = asked;
+    const onward = request({ hostname, port, method, path, headers }, (reply) =>
+      reply.pipe(response.writeHead(reply.statusCode ?? 502, reply.headers)),
+    );
+    asked.pipe(onward.on("error", () => response.destroy()));
+  }).listen(0, hostname);
+  t.after(() => proxy.close().closeAllConnections());
+  await once(proxy, "listening");
+  link.port = String((proxy.address() as AddressInfo).port);
+  const page = await open(t, link.href);
+  await press(page, "startOwn");
+  await markFromFirst(page);
+  await reserve(page);
+  await page.getByText("Your ballot is reserved").first().waitFor();
+  isDown = true;
+  assert.equal((await page.reload())?.status(), 502);
+  const again = await page.context().newPage();
+  assert.equal((await again.goto(link.href))?.status(), 200);
+  await shows(again, "resumed");
 });
 
 test("the review keeps its place after a change", async (t) => {

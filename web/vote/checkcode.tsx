@@ -12,7 +12,7 @@ function hasCheckLinks(board: Board): boolean {
   return new Set([...(board.election.manifest.page_addresses ?? []), ...nodes]).size > 1;
 }
 
-export function CheckCodeCard({ board, code, fleeting }: { board: Board; code: string; fleeting: boolean }) {
+export function CheckCodeCard({ board, code, pin }: { board: Board; code: string; pin?: string }) {
   const { t } = useText();
   const shown = useRef<HTMLDListElement>(null);
   const [copying, setCopying] = useState<"copied" | "copyYourself">();
@@ -27,7 +27,7 @@ export function CheckCodeCard({ board, code, fleeting }: { board: Board; code: s
   return (
     <section class="card screen-only">
       <h2>{t("checkTitle")}</h2>
-      {fleeting && <Notice tone="warn">{t("checkCodeFirst")}</Notice>}
+      {pin && <Notice tone="warn">{t("pinNote", { pin })}</Notice>}
       <p>{t(hasCheckLinks(board) ? "checkByLetter" : "checkByAddress")}</p>
       <dl class="facts check-code" ref={shown}>
         <Fact label="checkCode" wide>

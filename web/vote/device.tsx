@@ -19,6 +19,8 @@ export interface Device {
   readonly tag?: string;
   readonly own: boolean;
   readonly setOwn: (own: boolean) => void;
+  /** Takes back this member's word that it is their own. Those of the rest of a household stand. */
+  readonly disown: () => void;
 }
 
 const tagOf = (election: Election, codes: readonly TypedCode[]) => new Wallet(election, codes).tag();
@@ -71,14 +73,15 @@ export function useDevice(election: Election, codes?: readonly TypedCode[]): Dev
     },
     [codes, own],
   );
+  function keepOwners(tags: readonly string[]) {
+    ownDevice.write(tags);
+    setOwners(tags.join());
+  }
   return {
     tag,
     own,
-    setOwn(own) {
-      const tags = own && tag ? [...ownDevice.read(), tag] : [];
-      ownDevice.write(tags);
-      setOwners(tags.join());
-    },
+    setOwn: (own) => keepOwners(own && tag ? [...ownDevice.read(), tag] : []),
+    disown: () => keepOwners(ownDevice.read().filter((owner) => owner !== tag)),
   };
 }
 

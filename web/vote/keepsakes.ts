@@ -7,7 +7,8 @@ import type { Election } from "../protocol/manifest.ts";
 import { download } from "../ui/parts.tsx";
 import type { Text } from "../ui/text.tsx";
 
-export function saveRecoveryCode({ t, dir, wording }: Text, code: string): void {
+/** The name has part of the wallet's `tag`, so that one member's file never replaces another's. */
+export function saveRecoveryCode({ t, dir, wording }: Text, tag: string, code: string): void {
   const lines = [
     wording({}).text,
     t("recoveryNoReceipt"),
@@ -15,7 +16,7 @@ export function saveRecoveryCode({ t, dir, wording }: Text, code: string): void 
     t("recoveryText"),
     "",
   ];
-  download(`${t("recoveryFile")}.txt`, lines.join("\n"));
+  download(`${t("recoveryFile")} ${tag.slice(0, 6)}.txt`, lines.join("\n"));
 }
 
 export function saveReceipt({ t, dir, wording }: Text, { id }: Election, ballot: Proved<"ballot">, date: string): void {

@@ -7,6 +7,7 @@ import { keptCheckCode, lastLock } from "../client/memory.ts";
 import type { Voter } from "../client/voter.ts";
 import { fromHex, fromUtf8, hex, utf8 } from "../protocol/bytes.ts";
 import { useListeners } from "../ui/watch.ts";
+import { holdUnderPin } from "./pin.tsx";
 
 const lock = () => lastLock.read()[0] ?? "";
 
@@ -27,7 +28,7 @@ function readKept(voter: Voter, ballot: Proved<"ballot">): string | undefined {
   }
 }
 
-/** Returns a saved ballot's check code. None is kept for a wallet that is `exposed` to the next person. */
+/** Returns a saved ballot's check code. For a wallet that is `exposed` to the next person, only the PIN brings it back. */
 export function useCheckCode(voter: Voter, ballot: Proved<"ballot"> | undefined, own: boolean, exposed: boolean) {
   const kept = useMemo(() => (ballot && !exposed ? readKept(voter, ballot) : undefined), [ballot?.text]);
   const code = ballot && (voter.checkCode(ballot) ?? kept);
@@ -37,6 +38,7 @@ export function useCheckCode(voter: Voter, ballot: Proved<"ballot"> | undefined,
       if (!ballot || !code) return;
       const lines = exposed ? [] : [lockAtStart, hex(cipher(voter, ballot).encrypt(utf8(code)))];
       const keep = () => keptCheckCode(own).write(lines);
+      if (exposed) signal.addEventListener("abort", () => holdUnderPin(voter, code, lockAtStart));
       if (own) {
         // The tab stores the voting codes too, and a browser keeps what a closed tab stored. So this is only for a reload.
         keptCheckCode().write([]);

@@ -91,3 +91,18 @@ export function useScroll(tag: string, place: Place, shown: boolean): void {
     [screenOf(place), shown],
   );
 }
+
+/**
+ * Moves the tab to another address of the same page while that is `needed`. A reload replaces the browser's copy of an
+ * address even with a proxy's error, and a reserved ballot can be finished only from this host's page. So the copy that
+ * the member's link opens is kept out of its way.
+ */
+export function useSpareAddress(needed: boolean, place: Place): void {
+  useListeners(() => {
+    const address = new URL(location.href);
+    if (needed) address.searchParams.set("open", "");
+    else address.searchParams.delete("open");
+    if (address.href !== location.href && address.protocol !== "file:")
+      history.replaceState(history.state, "", address);
+  }, [needed, place]);
+}

@@ -26,7 +26,7 @@ export function useRecoveryFile(voter: Voter, own: boolean): () => Promise<void>
   const saved = useRef(false);
   return async () => {
     if (!own || voter.claimed || voter.saved() || saved.current) return;
-    saveRecoveryCode(text, await voter.recoveryCode());
+    saveRecoveryCode(text, voter.tag, await voter.recoveryCode());
     saved.current = true;
   };
 }
@@ -52,7 +52,7 @@ export function RecoveryCode({ voter }: { voter: Voter }) {
       </dl>
       <p class="muted">{t("recoveryText")}</p>
       <div class="actions">
-        <Action label="recoveryDownload" onClick={() => saveRecoveryCode(text, code)} />
+        <Action label="recoveryDownload" onClick={() => saveRecoveryCode(text, voter.tag, code)} />
       </div>
     </div>
   );

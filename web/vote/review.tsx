@@ -15,7 +15,7 @@ import { Marked } from "./marks.tsx";
 import { NewsNotice } from "./news.tsx";
 import { Steps } from "./screen.tsx";
 
-export function Review({ vote, poll, go }: BallotProps) {
+export function Review({ vote, poll, go, pin }: BallotProps & { pin?: string }) {
   const { t, wording, language } = useText();
   const { voter } = vote;
   const { election } = voter;
@@ -70,6 +70,7 @@ export function Review({ vote, poll, go }: BallotProps) {
         ))}
       </div>
       <NewsNotice vote={vote} poll={poll} />
+      {pin && <Notice tone="info">{t("pinNote", { pin })}</Notice>}
       <Form onSubmit={submit}>
         {hasBlank && (
           <Notice tone="warn" title={t("blankWarning")}>

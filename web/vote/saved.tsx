@@ -41,12 +41,12 @@ interface SavedProps {
   /** Whether a club, which may have lost the ballot, has not answered for it. */
   doubt?: boolean;
   checkCode?: string;
-  /** Whether the check code is gone for good once the page locks. */
-  exposed: boolean;
+  /** What brings the check code back once the page locks, if the voting codes will not. */
+  pin?: string;
   onForget: () => void;
 }
 
-export function SavedScreen({ board, tag, saved, doubt, checkCode, exposed, onForget }: SavedProps) {
+export function SavedScreen({ board, tag, saved, doubt, checkCode, pin, onForget }: SavedProps) {
   const text = useText();
   const { t } = text;
   const { ballot, which } = saved;
@@ -90,7 +90,7 @@ export function SavedScreen({ board, tag, saved, doubt, checkCode, exposed, onFo
         <h2>{t("receiptText")}</h2>
         <pre dir="ltr">{ballot.text}</pre>
       </section>
-      {checkCode ? <CheckCodeCard board={board} code={checkCode} fleeting={exposed} /> : <NoCheckCode />}
+      {checkCode ? <CheckCodeCard board={board} code={checkCode} pin={pin} /> : <NoCheckCode />}
       <section class="card screen-only">
         <h2>{t("forgetTitle")}</h2>
         <p>{t("forgetText")}</p>

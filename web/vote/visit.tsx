@@ -16,7 +16,7 @@ import { Deadline } from "./deadline.tsx";
 import type { Device } from "./device.tsx";
 import { useCheckCode } from "./keptcheck.ts";
 import { LateNews, News } from "./news.tsx";
-import { useNavigation, useScroll } from "./place.ts";
+import { useNavigation, useScroll, useSpareAddress } from "./place.ts";
 import { isOver } from "./pressing.ts";
 import { usePreload } from "./preload.ts";
 import { RecoveryCode, useRecoveryFile } from "./recovery.tsx";
@@ -90,8 +90,8 @@ export function Visit({
   const started = useRef(false);
   started.current ||= place.is !== "start" || voter.hasChosen || voter.claimed;
   const unbegun = inHistory && !started.current && (standing.is === "arriving" || standing.is === "marking");
-  const checkable = !!(exposed ? checkCode : heldCheckCode);
-  const stage = checkable ? "checkable" : unbegun ? "unbegun" : standing.is;
+  const pin = exposed ? voter.pin : undefined;
+  const stage = heldCheckCode ? "checkable" : unbegun ? "unbegun" : standing.is;
   useLayoutEffect(() => onStage(stage), [stage]);
   const begun = voter.claimed || standing.is === "casting";
   useNoteOfUse(board.election, codes, saved ? "voted" : begun ? "claimed" : undefined);
@@ -110,6 +110,7 @@ export function Visit({
   // A member who holds a credential can go on elsewhere only with its recovery code, which is gone once the page is locked.
   const [leaving, setLeaving] = useState(false);
   const holding = voter.claimed && !saved && !over;
+  useSpareAddress(holding && marking, place);
   function leave() {
     voter.setExposed(inHistory);
     const uncast = standing.is === "marking" || standing.is === "casting";
@@ -137,7 +138,7 @@ export function Visit({
           saved={standing.saved}
           doubt={standing.doubt}
           checkCode={checkCode}
-          exposed={exposed}
+          pin={pin}
           onForget={forget}
         />
       );
@@ -162,7 +163,7 @@ export function Visit({
     if (over) return <Closed vote={vote} />;
     const shared = { vote, poll, go };
     if (poll.phase === "early") return <Start {...shared} device={device} />;
-    if (place.is === "review") return <Review {...shared} />;
+    if (place.is === "review") return <Review {...shared} pin={pin} />;
     if (place.is === "contest" && place.index < voter.class.contests.length) {
       return (
         <ContestScreen key={place.index} {...shared} position={place.index} changing={!!place.changing}>
