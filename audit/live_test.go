@@ -122,7 +122,11 @@ func TestAFollowerGoesWithAReplicaThatMoves(t *testing.T) {
 		t.Fatal(err)
 	}
 	m.publish(files{"network": moved.Public().Bytes()})
-	wantResult(t, <-f.report, p)
+	report := <-f.report
+	wantResult(t, report, p)
+	if got := report.Servers; got[len(got)-1] != moved.Nodes[replica].Public {
+		t.Errorf("an export would ask only %v", got)
+	}
 }
 
 func TestAMirrorsAddressBookLeadsOnlyToAddressesThatAreSigned(t *testing.T) {

@@ -155,6 +155,13 @@ func (r *online) URLs() (urls []string) {
 	for _, peer := range r.peers[:r.logCopies] {
 		urls = append(urls, peer.URL)
 	}
+	if moved := r.moves.latest.Load(); moved != nil {
+		for _, first := range urls {
+			if now := moved.to[first]; now != "" {
+				urls = append(urls, now)
+			}
+		}
+	}
 	return urls
 }
 

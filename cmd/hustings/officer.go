@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"strings"
 	"time"
 
@@ -130,6 +131,11 @@ func newOpenCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		if status.Phase == election.Setup {
+			if err := confirmCertificates(cmd.Context(), p, confirm); err != nil {
+				return err
+			}
+		}
 		if unsent := officer.Unsent(p.Election, status); len(unsent) > 0 {
 			fmt.Fprintln(cmd.ErrOrStderr(), strings.Join(unsent, "\n"))
 			if status.Phase == election.Setup {
@@ -157,4 +163,13 @@ func newOpenCommand() *cobra.Command {
 		}
 		return nil
 	})
+}
+
+// confirmCertificates asks whether to go on if a node has no good certificate.
+func confirmCertificates(ctx context.Context, p party, confirm func(string) error) error {
+	faults := slices.DeleteFunc(officer.Unhealthy(ctx, p.Identity), func(err error) bool { return !officer.IsCertificateFault(err) })
+	if len(faults) == 0 {
+		return nil
+	}
+	return confirm(fmt.Sprintf("%v\nMembers cannot use a node until it has a good certificate. Approve the opening all the same?", errors.Join(faults...)))
 }

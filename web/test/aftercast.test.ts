@@ -349,6 +349,7 @@ test("a reload that meets a proxy's error leaves a member who has reserved their
 
 test("the review keeps its place after a change", async (t) => {
   const page = await open(t, cluster.member().link);
+  await page.setViewportSize({ width: 360, height: 500 }); // It must scroll even without the notice of few ballots.
   await mark(page);
   await shows(page, "cast");
   const change = page.getByRole("button", { name: "Change: Buy a second ferry" });

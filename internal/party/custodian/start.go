@@ -2,8 +2,11 @@ package custodian
 
 import (
 	"context"
+	"errors"
 
 	"hustings/internal/protocol/election"
+	"hustings/internal/transport/boardapi"
+	"hustings/internal/transport/hedge"
 )
 
 // start is what the board showed when a stand-in began.
@@ -14,6 +17,16 @@ type start struct {
 	completions int
 	// votedFor lists the mixers for which this custodian had voted to stand in.
 	votedFor []int
+}
+
+// awaitStart outlasts an outage of the board, until ctx ends.
+func (s StandIn) awaitStart(ctx context.Context) (start, error) {
+	found, err := s.readStart(ctx)
+	if !errors.Is(err, boardapi.ErrTooFew) {
+		return found, err
+	}
+	s.Log.Warn("waiting for the board", "error", err)
+	return hedge.Retry(ctx, func() (start, error) { return s.readStart(ctx) })
 }
 
 func (s StandIn) readStart(ctx context.Context) (start, error) {

@@ -2,7 +2,10 @@ package officer
 
 import (
 	"context"
+	"crypto/tls"
+	"errors"
 	"fmt"
+	"net"
 	"net/http"
 	"slices"
 	"strings"
@@ -143,6 +146,13 @@ func Unhealthy(ctx context.Context, id *node.Identity) []error {
 		return answer, err
 	})
 	return slices.DeleteFunc(errs, func(err error) bool { return err == nil })
+}
+
+// IsCertificateFault reports whether an error of Unhealthy is that of a node with a bad certificate, or with none.
+func IsCertificateFault(err error) bool {
+	_, isBad := errors.AsType[*tls.CertificateVerificationError](err)
+	failure, isNetwork := errors.AsType[*net.OpError](err)
+	return isBad || isNetwork && failure.Op == "remote error" // That is how a server's TLS alert comes.
 }
 
 // issuerPatience lets an issuer fetch the roll at 10 MB a second, which it may get while every other node fetches it too.

@@ -3,11 +3,15 @@ package registrar_test
 import (
 	"fmt"
 	"net/http"
+	"net/url"
+	"path/filepath"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/ncruces/go-sqlite3"
 
 	"hustings/internal/server/checklist"
 	"hustings/internal/transport/remote"
@@ -54,6 +58,40 @@ func TestTheWatchHearsWhySignInFails(t *testing.T) {
 	mend()
 	p.signIn(p.key, nil)
 	p.awaitWatch("")
+}
+
+// Another writer that never finishes holds up a sign-in as a hung disk does.
+func TestAFolderThatHangsIsATroubleOfSignIn(t *testing.T) {
+	t.Parallel()
+	p := startPortalPoll(t, numbered(0, 2))
+	path := filepath.ToSlash(filepath.Join(p.first.dir, "members.db"))
+	db := must(sqlite3.Open((&url.URL{Scheme: "file", OmitHost: true, Path: path, RawQuery: "vfs=hustings"}).String()))
+	mend := sync.OnceFunc(func() { check(db.Close()) })
+	check(db.Exec("PRAGMA busy_timeout = 600000; BEGIN IMMEDIATE"))
+	var member sync.WaitGroup
+	defer member.Wait()
+	defer mend()
+	member.Go(func() { p.signIn(p.key, nil) })
+	p.awaitWatch("folder does not answer")
+	mend()
+	p.awaitWatch("")
+}
+
+// The member who is refused first would have left a trouble of their own.
+func TestAPortalThatHangsIsATroubleAndOneRefusalIsNone(t *testing.T) {
+	t.Parallel()
+	p := startPortalPoll(t, numbered(0, 2))
+	p.signIn(p.key, map[string]any{"iat": 1000, "auth_time": 700})
+	mended := make(chan struct{})
+	p.answerTokens(func(w http.ResponseWriter, r *http.Request) {
+		<-mended
+		giveToken(w, r)
+	})
+	var member sync.WaitGroup
+	defer member.Wait()
+	defer close(mended)
+	member.Go(func() { p.signIn(p.key, nil) })
+	p.awaitWatch(": the portal keeps members waiting, and")
 }
 
 func refuseToken(w http.ResponseWriter, code string) {

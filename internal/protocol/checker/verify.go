@@ -163,6 +163,7 @@ func (c *checker) checkRecord(ctx context.Context, state *election.State) error 
 	server, online := c.copy.(Servers)
 	if online {
 		c.report.Servers = server.URLs()
+		defer func() { c.report.Servers = server.URLs() }() // Replicas may have moved by then.
 	}
 	live := online && server.Follows()
 	config := verifier.Config{State: state, Put: c.scratch.Put, Chunks: chunks, Scope: verifier.ScopeAll, Progress: c.Progress}

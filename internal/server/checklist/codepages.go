@@ -2,8 +2,11 @@ package checklist
 
 import (
 	"context"
+	"crypto/sha256"
+	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"strings"
 	"sync"
@@ -15,6 +18,9 @@ import (
 // codePagePatience is how long a code page, or its portal, may take to answer.
 const codePagePatience = 5 * time.Second
 
+// maxVisited bounds what is read of one answer.
+const maxVisited = 16 << 20
+
 // TroubleHeader is how a code page that still answers says that its registrar is failing members.
 const TroubleHeader = "Hustings-Trouble"
 
@@ -25,7 +31,7 @@ type CodePage struct {
 	Err error
 }
 
-// AskCodePages asks each page, and its portal, from this machine. No replica knows how they are.
+// AskCodePages asks each page, and its portal, from this machine.
 func AskCodePages(ctx context.Context, client *http.Client, pages []election.CodePage) []CodePage {
 	found := make([]CodePage, len(pages))
 	var asking sync.WaitGroup
@@ -38,22 +44,62 @@ func AskCodePages(ctx context.Context, client *http.Client, pages []election.Cod
 
 // askCodePage asks for what a member would, since a proxy may pass nothing else on.
 func askCodePage(ctx context.Context, client *http.Client, page election.CodePage) error {
-	err := CheckAnswers(ctx, client, page.Address+"/")
+	err := visit(ctx, client, page.Address+"/", func(answer *http.Response) error { return checkCodePage(answer, page) })
 	if err != nil {
 		return fmt.Errorf("check that 'hustings code-page' and 'hustings roll serve' both work: %w", err)
 	}
 	if page.Portal == "" {
 		return nil
 	}
-	err = CheckAnswers(ctx, client, strings.TrimSuffix(page.Portal, "/")+"/.well-known/openid-configuration")
+	settings := strings.TrimSuffix(page.Portal, "/") + "/.well-known/openid-configuration"
+	err = visit(ctx, client, settings, func(answer *http.Response) error { return checkSettings(answer, page.Portal) })
 	if err != nil {
 		return fmt.Errorf("check the portal: %w", err)
 	}
 	return nil
 }
 
-// CheckAnswers says why a browser would get no page at a URL.
-func CheckAnswers(ctx context.Context, client *http.Client, url string) error {
+// errOtherPage is the error of any answer but the one that members need. A notice of maintenance can have any status.
+var errOtherPage = errors.New("that is not the page that members need")
+
+func checkCodePage(answer *http.Response, page election.CodePage) error {
+	if trouble := answer.Header.Get(TroubleHeader); trouble != "" {
+		return fmt.Errorf("%.300s, and 'hustings roll serve' prints the cause", trouble)
+	}
+	// A page is "gone" once its registrar knows that the poll is ending.
+	if answer.StatusCode == http.StatusGone || page.Portal == "" && answer.StatusCode == http.StatusOK {
+		return nil
+	}
+	portal, err := answer.Location()
+	if answer.StatusCode != http.StatusSeeOther || err != nil || !strings.HasPrefix(portal.Query().Get("redirect_uri"), page.Address+"/") {
+		return errOtherPage
+	}
+	return nil
+}
+
+func checkSettings(answer *http.Response, portal string) error {
+	var settings struct {
+		Issuer string `json:"issuer"`
+	}
+	if answer.StatusCode != http.StatusOK || json.NewDecoder(answer.Body).Decode(&settings) != nil || settings.Issuer != portal {
+		return errOtherPage
+	}
+	return nil
+}
+
+// AskHost says why a browser would not get the voting page with a hash at an address.
+func AskHost(ctx context.Context, client *http.Client, address string, page election.Hash) error {
+	return visit(ctx, client, address, func(answer *http.Response) error {
+		served, err := io.ReadAll(answer.Body)
+		if err == nil && sha256.Sum256(served) != page {
+			return errOtherPage
+		}
+		return err
+	})
+}
+
+// visit asks for a URL as a new browser would, and has check judge the answer.
+func visit(ctx context.Context, client *http.Client, url string, check func(*http.Response) error) error {
 	ctx, cancel := context.WithTimeout(ctx, codePagePatience)
 	defer cancel()
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
@@ -61,16 +107,14 @@ func CheckAnswers(ctx context.Context, client *http.Client, url string) error {
 		return err
 	}
 	request.Close = true // An expired certificate or a firewall would spare a connection that is kept.
-	response, err := client.Do(request)
+	answer, err := client.Do(request)
 	if err != nil {
 		return err
 	}
-	// A page is "gone" once its registrar knows that the poll is ending.
-	if response.StatusCode >= http.StatusBadRequest && response.StatusCode != http.StatusGone {
-		err = fmt.Errorf("%s answers %d", url, response.StatusCode)
+	answer.Body = http.MaxBytesReader(nil, answer.Body, maxVisited)
+	defer answer.Body.Close()
+	if err := check(answer); err != nil {
+		return fmt.Errorf("%s answers %d: %w", url, answer.StatusCode, err)
 	}
-	if trouble := response.Header.Get(TroubleHeader); trouble != "" && err == nil {
-		err = fmt.Errorf("%.300s, and 'hustings roll serve' prints the cause", trouble)
-	}
-	return errors.Join(err, response.Body.Close())
+	return nil
 }

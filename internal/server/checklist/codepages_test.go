@@ -1,7 +1,9 @@
 package checklist
 
 import (
+	"crypto/sha256"
 	"errors"
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"strings"
@@ -13,13 +15,44 @@ import (
 	"hustings/internal/transport/remote"
 )
 
+func toPortal(w http.ResponseWriter, r *http.Request, status int) {
+	http.Redirect(w, r, "/auth?redirect_uri=http://"+r.Host+"/signed-in", status)
+}
+
+func giveSettings(w http.ResponseWriter, r *http.Request) {
+	fmt.Fprintf(w, `{"issuer": "http://%s/realm/"}`, r.Host)
+}
+
+func TestANoticeOfMaintenanceIsNoEntrance(t *testing.T) {
+	notice := http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, "<h1>Back soon</h1>") })
+	for name, maintenance := range map[string]http.Handler{"a notice": notice, "a redirect": http.RedirectHandler("/soon", http.StatusFound)} {
+		host := httptest.NewServer(maintenance)
+		if AskHost(t.Context(), remote.Direct, host.URL, election.Hash{1}) == nil {
+			t.Errorf("%s passes for the voting page", name)
+		}
+		host.Close()
+		for path, isNeeded := range map[string]bool{"/{$}": true, "/realm/": true, "/other": false} {
+			routes := http.NewServeMux()
+			routes.HandleFunc("/{$}", func(w http.ResponseWriter, r *http.Request) { toPortal(w, r, http.StatusSeeOther) })
+			routes.HandleFunc("/realm/", giveSettings)
+			routes.Handle("GET "+path, maintenance)
+			server := httptest.NewServer(routes)
+			err := askCodePage(t.Context(), remote.Direct, election.CodePage{Address: server.URL, Portal: server.URL + "/realm/"})
+			server.Close()
+			if isNeeded != (err != nil) {
+				t.Errorf("%s at %s gives %v", name, path, err)
+			}
+		}
+	}
+}
+
 // Every node is well throughout. The page loses its registrar and gets it back, and then the portal stops.
 func TestTheWatchSeesSignInFail(t *testing.T) {
 	var status atomic.Int64
-	page := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(int(status.Load())) }))
+	page := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { toPortal(w, r, int(status.Load())) }))
 	defer page.Close()
 	settings := http.NewServeMux()
-	settings.HandleFunc("/realm/.well-known/openid-configuration", func(http.ResponseWriter, *http.Request) {})
+	settings.HandleFunc("/realm/.well-known/openid-configuration", giveSettings)
 	portal := httptest.NewServer(settings)
 	defer portal.Close()
 
@@ -48,7 +81,7 @@ func TestEachLookAtAPageTakesANewConnection(t *testing.T) {
 	callers := make(chan string, 2)
 	page := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { callers <- r.RemoteAddr }))
 	defer page.Close()
-	if err := errors.Join(CheckAnswers(t.Context(), remote.Direct, page.URL), CheckAnswers(t.Context(), remote.Direct, page.URL)); err != nil {
+	if err := errors.Join(AskHost(t.Context(), remote.Direct, page.URL, sha256.Sum256(nil)), AskHost(t.Context(), remote.Direct, page.URL, sha256.Sum256(nil))); err != nil {
 		t.Fatal(err)
 	}
 	if first, second := <-callers, <-callers; first == second {

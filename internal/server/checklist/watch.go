@@ -40,6 +40,15 @@ func (look Look) isDelayCapped() bool {
 	return look.Status != nil && (slices.Contains(look.Status.Outage, "sign-in") || slices.Contains(look.Status.Outage, "hosts"))
 }
 
+// ending says why the trouble with a name has ended. The close mends no issuer or intake node.
+func (look Look) ending(name string) string {
+	isOfVoting := strings.Contains(name, " issuer:") || strings.Contains(name, " intake:")
+	if isOfVoting && look.Status != nil && look.Status.Phase >= election.Mixing {
+		return "The poll has closed, so this node is no longer watched. It may not have recovered."
+	}
+	return "This trouble is over."
+}
+
 // An Alert is the beginning or the end of a trouble.
 type Alert struct {
 	// Name is cannot-vote, count-stopped, few-voters or disk, or else down, fronts or certificate with a party, as in "down mixer:3",
@@ -85,7 +94,7 @@ func (w *Watch) Alerts(look Look) (due []Alert) {
 		if look.At.Sub(w.differs[name]) >= w.After || w.phase == election.Final || name == "cannot-vote" && look.isDelayCapped() {
 			message := fmt.Sprintf("%.1000s", oneLine(all[name]))
 			if now[name] == "" {
-				message = "This trouble is over. Its alert had said: " + message
+				message = look.ending(name) + " Its alert had said: " + message
 			}
 			due = append(due, Alert{name, now[name] != "", message})
 		}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -154,5 +155,17 @@ func TestTheWatchTellsAtOnceOfAnOutageWhoseDelayIsCapped(t *testing.T) {
 		if got := (&Watch{After: time.Minute}).Alerts(Look{At: time.Unix(1, 0), Status: s, List: &List{}, Free: 1, Size: 1}); len(got) != want {
 			t.Errorf("without %s, the first look gives %v", lacking, got)
 		}
+	}
+}
+
+func TestTheCloseDoesNotMendADeadIntakeNode(t *testing.T) {
+	var w Watch
+	look := func(phase election.Phase, state State) []Alert {
+		status := &boardapi.Status{Joined: true, Summary: election.Summary{Phase: phase}}
+		return w.Alerts(Look{Status: status, List: &List{Rows: []Row{{Party: election.Party{Role: election.Intake}, State: state}}}})
+	}
+	w.Told(look(election.Voting, Down)[0])
+	if alerts := look(election.Mixing, Finished); len(alerts) != 1 || strings.Contains(alerts[0].Message, "is over") {
+		t.Errorf("at the close, the watch says %v", alerts)
 	}
 }

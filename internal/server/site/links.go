@@ -87,20 +87,23 @@ func (h Hosts) Links(slot int, language string, codes ...string) Links {
 	return links
 }
 
-// Strands reports whether some letter has only dead links, given for each of the hosts whether it is down.
-func Strands(down []bool) bool {
+// Strands reports whether some letter has only dead links, given for each of the hosts whether it is down. Links to the
+// hosts that have moved are dead too. A letter that has no others counts only while one is down, since no wait would mend it.
+func Strands(down []bool, moved []int) bool {
 	var h Hosts
-	dead := map[string]bool{}
 	for i := range down {
 		h.Addresses = append(h.Addresses, strconv.Itoa(i))
-		dead[h.Addresses[i]] = down[i]
 	}
-	works := func(link Link) bool { return !dead[link.Address] }
+	host := func(link Link) int { return slices.Index(h.Addresses, link.Address) }
+	isDown := func(link Link) bool { return down[host(link)] }
+	works := func(link Link) bool { return !isDown(link) && !slices.Contains(moved, host(link)) }
 	for slot := range len(down) * len(down) { // Later slots repeat these letters.
-		if !down[slot%len(down)] {
+		if works(Link{Address: h.Addresses[slot%len(down)]}) {
 			continue
 		}
-		if !slices.ContainsFunc(h.Links(slot, "").Spare, works) {
+		letter := h.Links(slot, "")
+		links := append([]Link{letter.Own}, letter.Spare...)
+		if slices.ContainsFunc(links, isDown) && !slices.ContainsFunc(links, works) {
 			return true
 		}
 	}

@@ -72,3 +72,22 @@ func TestNoLinkLeadsToAGroupThatTakesBallots(t *testing.T) {
 		t.Errorf("the hosts are %q", h.Addresses)
 	}
 }
+
+func TestALinkToAHostThatHasMovedIsDead(t *testing.T) {
+	for name, c := range map[string]struct {
+		down  []bool
+		moved []int
+		want  bool
+	}{
+		"one is down":                    {[]bool{false, true}, nil, false},
+		"both are down":                  {[]bool{true, true}, nil, true},
+		"the one that has moved is down": {[]bool{false, true}, []int{1}, false},
+		"the other is down":              {[]bool{false, true}, []int{0}, true},
+		"a third works":                  {[]bool{false, true, false}, []int{0}, false},
+		"both have moved":                {[]bool{false, false}, []int{0, 1}, false},
+	} {
+		if got := site.Strands(c.down, c.moved); got != c.want {
+			t.Errorf("%s: got %t", name, got)
+		}
+	}
+}

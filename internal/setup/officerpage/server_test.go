@@ -121,11 +121,21 @@ name = "North"
 
 // Two tables with one name, or with none, could not be told apart by the settings that refer to them.
 func TestANameThatIsReferredToStaysItsOwn(t *testing.T) {
-	const text = "[[class]]\nid = \"north\"\n[[class]]\nid = \"south\"\n[[class]]\nid = \"unused\"\n[[contest]]\nclasses = [\"north\"]\n[[contest]]\nclasses = [\"south\"]\n"
+	const text = "[[class]]\nid = \"north\"\n[[class]]\nid = \"south\"\n[[class]]\nid = \"unused\"\n[[contest]]\nclasses = [\"north\"]\n[[contest]]\nclasses = [\"south\"]\n" +
+		"recommended = [\"Ann\"]\n[[contest.candidate]]\nname = \"Ann\"\n[[contest.candidate]]\nname = \"Bo\"\n" +
+		"[[group]]\nname = \"Society\"\n[[group]]\nname = \"Outsider\"\n[[resend]]\nregistrar = \"Society\"\n"
 	for _, edit := range []tomledit.Edit{
 		{Do: "set", Path: "class/0/id"},
 		{Do: "set", Path: "class/0/id", Value: "south"},
 		{Do: "set", Path: "class/2/id", Value: "south"},
+		{Do: "set", Path: "group/0/name"},
+		{Do: "set", Path: "group/0/name", Value: ""},
+		{Do: "set", Path: "group/0/name", Value: "Outsider"},
+		{Do: "set", Path: "group/1/name", Value: "Society"},
+		{Do: "set", Path: "contest/1/candidate/0/name"},
+		{Do: "set", Path: "contest/1/candidate/0/name", Value: ""},
+		{Do: "set", Path: "contest/1/candidate/0/name", Value: "Bo"},
+		{Do: "set", Path: "contest/1/candidate/1/name", Value: "Ann"},
 	} {
 		if got, err := apply(edit, text); err == nil {
 			t.Errorf("%v gives:\n%s", edit, got)

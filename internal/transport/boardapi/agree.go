@@ -23,11 +23,13 @@ type survey[T any] struct {
 	compare func(a, b *T) int
 	// same reports whether two answers agree on all that the caller will act on.
 	same func(a, b *T) bool
+	// least is how many replicas must agree on the answer.
+	least int
 }
 
 // best returns the most advanced answer that a second replica bears out, so that one
 // liar cannot be believed merely by claiming the longest log. If no two agree, it returns
-// the most advanced. If no replica answers, it returns nil and their errors.
+// the most advanced. If no replica answers, or fewer than least agree, it returns nil and their errors.
 func (s survey[T]) best(ctx context.Context, replicas []remote.Peer) (*T, []error) {
 	for end := time.Now().Add(agreePatience); ; {
 		answers, errs := parallel.Map(replicas, func(replica remote.Peer) (*T, error) { return s.ask(ctx, replica) })
@@ -40,9 +42,14 @@ func (s survey[T]) best(ctx context.Context, replicas []remote.Peer) (*T, []erro
 		second := slices.IndexFunc(answers, func(a *T) bool {
 			return a != answers[slices.IndexFunc(answers, func(b *T) bool { return s.same(a, b) })]
 		})
-		if len(answers) == 1 || second == 1 || time.Now().After(end) || !wait.Sleep(ctx, agreePause) {
-			agreed := answers[max(second, 0)]
-			return answers[slices.IndexFunc(answers, func(a *T) bool { return s.same(a, agreed) })], nil
+		agreeing := slices.DeleteFunc(slices.Clone(answers), func(a *T) bool { return !s.same(a, answers[max(second, 0)]) })
+		isSettled := (len(answers) == 1 || second == 1) && len(agreeing) >= s.least
+		if !isSettled && time.Now().Before(end) && wait.Sleep(ctx, agreePause) {
+			continue
 		}
+		if len(agreeing) < s.least {
+			return nil, errs
+		}
+		return agreeing[0], nil
 	}
 }

@@ -2,6 +2,7 @@ package boardapi_test
 
 import (
 	"encoding/json"
+	"errors"
 	"net/http"
 	"testing"
 
@@ -53,5 +54,19 @@ func TestOneReplicaCannotHideAnOutage(t *testing.T) {
 	}
 	if must(boardapi.BestStatus(t.Context(), []remote.Peer{replica(99), replica(50, "issuers"), replica(50, "issuers")})).Outage == nil {
 		t.Error("the liar was believed")
+	}
+}
+
+func TestTheRollIsNotTakenFromReplicasThatMayLag(t *testing.T) {
+	t.Parallel()
+	e := electiontest.New(t, electiontest.Config{Replicas: 5}).Election
+	lagging := recordtest.Serve(t, func(w http.ResponseWriter, _ *http.Request) {
+		_ = json.NewEncoder(w).Encode(election.Proposal{Size: 40, Members: []int{20}})
+	})
+	down := recordtest.Serve(t, http.NotFound)
+	for _, replicas := range [][]remote.Peer{{lagging, lagging, down, down, down}, {down, down, down, down, down}} {
+		if got, err := boardapi.NewClient(e, replicas).Proposal(t.Context()); !errors.Is(err, boardapi.ErrTooFew) {
+			t.Errorf("got %v and %v", got, err)
+		}
 	}
 }

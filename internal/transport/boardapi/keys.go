@@ -100,7 +100,7 @@ func (c *Client) keyEntries(ctx context.Context, query string, classes int) (ent
 }
 
 // Proposal returns the roll that the officer can now approve or amend. Nothing proves it,
-// but two replicas must agree on it, and the board refuses an entry that names a false one.
+// but a majority must agree on it, since fewer may all lag, and the board refuses an entry that names a false one.
 func (c *Client) Proposal(ctx context.Context) (*election.Proposal, error) {
 	const maxSize = 16 << 10
 	best, errs := survey[election.Proposal]{
@@ -115,9 +115,10 @@ func (c *Client) Proposal(ctx context.Context) (*election.Proposal, error) {
 		same: func(a, b *election.Proposal) bool {
 			return a.Roll == b.Roll && a.Added == b.Added && a.Struck == b.Struck && a.Dropped == b.Dropped && slices.Equal(a.Members, b.Members)
 		},
+		least: election.Majority(len(c.replicas)),
 	}.best(ctx, c.replicas)
 	if best == nil {
-		return nil, errors.Join(errors.New("no replica says what the roll is"), errors.Join(errs...))
+		return nil, errors.Join(fmt.Errorf("%w alike what the roll is", ErrTooFew), errors.Join(errs...))
 	}
 	return best, nil
 }

@@ -32,7 +32,7 @@ func (w *Watch) watchEntrance(ctx context.Context) {
 	for again := true; again && w.state.Summary().Phase < election.Mixing; again = wait.Sleep(ctx, entrancePoll) {
 		found := new(entrance)
 		found.hostsDown, _ = parallel.Map(w.e.PageAddresses, func(address string) (bool, error) {
-			return checklist.CheckAnswers(ctx, remote.Onlooker, address) != nil, nil
+			return checklist.AskHost(ctx, remote.Onlooker, address, w.e.Page) != nil, nil
 		})
 		for i, page := range checklist.AskCodePages(ctx, remote.Onlooker, portals) {
 			if page.Err != nil {
@@ -56,13 +56,17 @@ func (w *Watch) NoSignIn() []election.Owed {
 func (w *Watch) NoHost() bool {
 	if len(w.e.PageAddresses) > 0 || !w.e.Rules().Fronts {
 		found := w.entrance.Load()
-		return found != nil && site.Strands(found.hostsDown)
+		return found != nil && site.Strands(found.hostsDown, nil)
 	}
 	var down []bool
+	var moved []int
 	for _, n := range w.Issuers.nodes {
 		if n.listed && n.servesMembers {
+			if w.node.Addresses().Nodes[n.party].Unapproved() {
+				moved = append(moved, len(down))
+			}
 			down = append(down, n.silence() != "")
 		}
 	}
-	return site.Strands(down)
+	return site.Strands(down, moved)
 }

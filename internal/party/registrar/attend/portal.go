@@ -140,8 +140,10 @@ func (p *Portal) subjectOf(ctx context.Context, raw, nonce string, began time.Ti
 		return "", errors.New("the token was issued to another client")
 	case claims.AuthTime == 0 || token.IssuedAt.IsZero():
 		return "", errors.New("the token lacks auth_time or iat, so it may be for whoever last used that browser: the portal must obey max_age")
-	case sincePassword > min(time.Since(began)+rounding, maxSincePassword):
+	case sincePassword > maxSincePassword:
 		return "", fmt.Errorf("the password was given %v earlier, and not for this sign-in: the portal must obey max_age", sincePassword)
+	case sincePassword > time.Since(began)+rounding: // A page that has restarted does not know when a sign-in began.
+		return "", fmt.Errorf("%w: the password was given %v earlier, and perhaps not for this sign-in", errUnproved, sincePassword)
 	}
 	return token.Subject, nil
 }

@@ -17,6 +17,8 @@ const (
 	maxSignIns, maxQueued = 512, 20_000
 	// queueTime is how long one may wait. It is short, so that the portal is asked only about members who will still be there for its answer.
 	queueTime = 2 * time.Second
+	// hangTime is how long a member may wait for the portal, or for the registrar's folder, before that counts as a failure.
+	hangTime = 5 * time.Second
 	// troubleTime is how long one member's failure counts, unless another succeeds. It is long enough for the night watch to tell of it.
 	troubleTime = time.Minute
 )
@@ -24,8 +26,10 @@ const (
 // The troubles of sign-in, as the public reads them.
 const (
 	portalFails = "the portal does not answer the registrar, or refuses its id and secret"
+	portalHangs = "the portal keeps members waiting"
 	tokensFail  = "the portal's last token could not be accepted"
 	bookFails   = "the registrar cannot read or write its folder"
+	bookHangs   = "the registrar's folder does not answer"
 	crowded     = "more members are signing in than the portal can serve"
 )
 
@@ -82,7 +86,9 @@ func (s *signIns) check(ctx context.Context, in codepage.SignIn) (string, codepa
 		return "", codepage.Busy
 	}
 	defer s.turns.Release(1)
+	done := s.troubles.noteIfSlow(portalHangs, hangTime)
 	subject, err := s.identify(ctx, in, began)
+	done()
 	if err != nil {
 		s.warn("a sign-in was not proved", err)
 		return "", codepage.Unproved
@@ -132,7 +138,9 @@ func (s *signIns) identify(ctx context.Context, in codepage.SignIn, began time.T
 }
 
 func (s *signIns) link(subject string, in codepage.SignIn) (string, error) {
+	done := s.troubles.noteIfSlow(bookHangs, hangTime)
 	link, err := s.Book.SignIn(subject, in.Language, in.From)
+	done()
 	// A success ends nothing, since a member who has signed in before needs no write.
 	if isTrouble(err) {
 		s.troubles.note(bookFails, true, func(context.Context) bool {

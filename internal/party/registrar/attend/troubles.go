@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"hustings/internal/util/wait"
@@ -27,6 +28,18 @@ func (t *troubles) note(text string, isThere bool, lasts probe) {
 		t.probes.Store(text, &lasts)
 	} else {
 		t.probes.Delete(text)
+	}
+}
+
+// noteIfSlow notes a trouble unless done is called within some time. The trouble then lasts until it is.
+func (t *troubles) noteIfSlow(text string, patience time.Duration) (done func()) {
+	var isDone atomic.Bool
+	timer := time.AfterFunc(patience, func() {
+		t.note(text, true, func(context.Context) bool { return !isDone.Load() })
+	})
+	return func() {
+		isDone.Store(true)
+		timer.Stop()
 	}
 }
 

@@ -11,10 +11,10 @@ import (
 const (
 	// maxWaiting is the most requests that wait for the registrar, and maxCollected the most that it takes at once.
 	maxWaiting, maxCollected = 10_000, 500
-	// collectTime is how long Collect waits for a request.
-	collectTime = 5 * time.Second
-	// A registrar that has not collected for absenceTime counts as gone.
-	absenceTime = 30 * time.Second
+	// collectTime is how long Collect waits for a request, and so how late the page may hear of a trouble.
+	collectTime = time.Second
+	// A registrar that has not collected for absenceTime counts as gone. The replicas must see that before the last call.
+	absenceTime = 12 * time.Second
 )
 
 // An Offer is what the registrar tells its page each time that it collects.

@@ -92,11 +92,11 @@ type Link struct {
 
 // NewLink returns the link of a registrar that has a page.
 func NewLink(id *node.Identity) *Link {
-	const workers = 8
+	const workers, patience = 8, 15 * time.Second
 	transport := remote.NewTransport()
 	transport.MaxIdleConnsPerHost = workers + 1
 	l := &Link{id: id, address: id.Election.CodePageOf(id.Self.Index).Address}
-	l.client = &http.Client{Transport: transport, CheckRedirect: remote.NoRedirect, Timeout: 3 * collectTime}
+	l.client = &http.Client{Transport: transport, CheckRedirect: remote.NoRedirect, Timeout: patience}
 	l.answers = batch.New(batch.Options{Size: maxAnswers, Workers: workers, Pace: 10 * time.Millisecond}, func(answers []Answer) []error {
 		_, err := l.call(context.Background(), call{Answers: answers})
 		return slices.Repeat([]error{err}, len(answers))

@@ -253,3 +253,14 @@ func FuzzRequests(f *testing.F) {
 		}
 	})
 }
+
+// The last call comes 30 s after the closing time, and the replicas may need 13 s for a look.
+func TestADeadRegistrarShowsBeforeTheLastCall(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p := newPage(t, "https://portal.example")
+		time.Sleep(15 * time.Second)
+		if got := p.do(httptest.NewRequest(http.MethodGet, "https://codes.example/x/", nil)); got.Code != http.StatusServiceUnavailable {
+			t.Errorf("the page answers %d", got.Code)
+		}
+	})
+}
