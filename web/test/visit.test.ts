@@ -83,7 +83,7 @@ test("a member who is queued is told so, claims nothing, and is served by anothe
   assert.equal(claims.length, 0);
   open = origin;
   await heading(page, en.savedTitle);
-  assert.equal(claims[0], `${origin}/claim`);
+  assert.equal(claims[0]?.replace(/\?waited=\d+$/, ""), `${origin}/claim`);
   await context.close();
 });
 
