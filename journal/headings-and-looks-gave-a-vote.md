@@ -10,4 +10,6 @@
 
 **Tests.** `TestAHeadingKnowsTheWordsThatACellDoes` and `TestAWorkbooksLooksAreNotIgnored` failed without the fix.
 
-**A limit.** Colours, comments and a line through part of a cell's text are still not read.
+**What a tester of the fix found.** It refused a column "Former club", and missed "Year died", "Ineligible to vote" and a merged note. Those are now cases of the same tests.
+
+**A limit.** No list of words is complete. Colours, comments and a line through part of a cell's text are still not read.

@@ -8,6 +8,8 @@
 
 **Fix.** The key folder notes each mended paper's number, and accepting an older copy deletes that paper's readings. Where the key folder went back too, all readings are deleted. The papers still exist, so that costs only work.
 
-**Test.** `TestARestoreUndoesNoMending` failed without the fix, in both cases.
+**Test.** `TestARestoreUndoesNoMending` failed without the fix, in each case.
+
+**What it missed.** A tester of the fix, a model, restored a lost machine from its backup. The new key folder had no notes, which was taken to mean that nothing had been mended. It now counts as having gone back.
 
 **A limit.** A snapshot that nobody declares with `roll accept-copy` still undoes a mending.

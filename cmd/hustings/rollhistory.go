@@ -110,7 +110,7 @@ func newRollAcceptCopyCommand() *cobra.Command {
 		switch {
 		case !p.Election.TakesPaper():
 		case accepted:
-			fmt.Fprintln(cmd.ErrOrStderr(), "The desk's page \"Envelopes\" asks for any that the copy lacks, and nothing can be marked without them. Clerks must also key again any paper that was keyed or mended later.")
+			fmt.Fprintln(cmd.ErrOrStderr(), "The desk's page \"Envelopes\" asks for any that the copy lacks, and nothing can be marked without them. Clerks must also key again any paper that was keyed or mended later, and all of them if the key folder was lost.")
 		default:
 			fmt.Fprintln(cmd.ErrOrStderr(), "The copy may lack envelopes. Find the highest number that this desk has written on one, and give that, or 0, to 'hustings paper numbered'. Any papers must be keyed again.")
 		}

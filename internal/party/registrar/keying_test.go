@@ -129,6 +129,13 @@ func TestARestoreUndoesNoMending(t *testing.T) {
 		note       func(*office) error
 	}{
 		{"the roll alone", "1 [1] ", (*office).backUp, func(*office) error { return nil }},
+		{"a lost machine", "", func(o *office) func() {
+			restore := o.backUp()
+			return func() {
+				o.keys = o.t.TempDir()
+				restore()
+			}
+		}, func(*office) error { return nil }},
 		{"a snapshot", "", (*office).snapshot, (*office).NoteSnapshot},
 	} {
 		t.Run(c.name, func(t *testing.T) {

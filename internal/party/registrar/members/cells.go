@@ -143,7 +143,8 @@ var (
 // undress gives the id and the votes of a workbook's row their stored values, where the shown ones differ.
 func (h *header) undress(cells []string, stored []storedCell) error {
 	for _, c := range stored {
-		if c.doubt != "" && c.column < len(h.columns) && h.columns[c.column].Field != "" {
+		// Any column that is not expressly ignored can mark a member as gone.
+		if c.doubt != "" && c.column < len(h.columns) && (h.columns[c.column].Field != "" || c.doubt == mergedUpwards && !h.columns[c.column].told) {
 			return fmt.Errorf("%.40q is %s", h.columns[c.column].Heading, c.doubt)
 		}
 		if c.column >= min(len(h.columns), len(cells)) || h.columns[c.column].Field == "" {

@@ -18,7 +18,7 @@ import (
 var (
 	departureStems    = strings.Fields("deceased death inactive lapsed resign expelled suspended terminated verstorben décédé fallecido falecido overleden")
 	departureHeadings = strings.Fields("isdead datedied dod hasleft dateleft leftdate lefton leavingdate dateofleaving " +
-		"isexpired isarchived isdeleted cancellationdate terminationdate")
+		"isexpired isarchived isdeleted cancellationdate terminationdate dateofcancellation dateoftermination former formermember")
 	wordStart = regexp.MustCompile(`(\p{Ll})(\p{Lu})`)
 	denials   = slices.Concat(noes, strings.Fields("nein non nee não falsch faux falso onwaar"))
 	blanks    = slices.Concat(denials, strings.Fields("na none null nan 00000000 alive living"))
@@ -48,10 +48,11 @@ func (h *header) assignVetoes() {
 }
 
 // namesDeparture also holds for any heading that would mark a member as gone if it stood in their row.
+// "Former club" only says where they came from.
 func namesDeparture(heading string) bool {
 	word := simplify(heading)
 	found, hasOthers := weigh(wordStart.ReplaceAllString(heading, "$1 $2"))
-	return found > 0 && !hasOthers || slices.Contains(departureHeadings, word) ||
+	return found > 0 && !hasOthers && !strings.HasPrefix(word, "former") || slices.Contains(departureHeadings, word) ||
 		slices.ContainsFunc(departureStems, func(stem string) bool { return strings.Contains(word, stem) })
 }
 
@@ -155,7 +156,7 @@ var departureWords = func() map[string]force {
 
 var (
 	// fillers, and numbers, can stand beside such a word without changing whom it is about.
-	fillers = strings.Fields("a the member membership club society full life is has now in on since as of date january february march april may june july " +
+	fillers = strings.Fields("a the member membership club society full life is has now in on since as of at to vote date year january february march april may june july " +
 		"august september october november december jan feb mar apr jun jul aug sep sept oct nov dec")
 	phraseEnd   = regexp.MustCompile(`[()\[\],;:*|–—\n]| - `)
 	withinWords = strings.NewReplacer(".", "", "'", "", "’", "")

@@ -136,8 +136,8 @@ func TestEpitaphsAndForeignDenials(t *testing.T) {
 
 func TestAHeadingKnowsTheWordsThatACellDoes(t *testing.T) {
 	for cell, headings := range map[string][]string{
-		"2020-01-01": {"Date cancelled", "DateCeased", "Cancellation date", "Termination date", "Withdrawn", "DOD", "struck_off"},
-		"Yes":        {"Ineligible", "Non-voting", "Not eligible", "Ex-member", "Former member"},
+		"2020-01-01": {"Date cancelled", "DateCeased", "Cancellation date", "Termination date", "Withdrawn", "DOD", "struck_off", "cancelled_at", "deleted_at", "Date of cancellation", "Year died", "Year left"},
+		"Yes":        {"Ineligible", "Non-voting", "Not eligible", "Ex-member", "Former member", "Ineligible to vote", "Not eligible to vote"},
 		"No":         {"Entitled to vote", "Voting rights"},
 	} {
 		for _, heading := range headings {
@@ -146,7 +146,7 @@ func TestAHeadingKnowsTheWordsThatACellDoes(t *testing.T) {
 			}
 		}
 	}
-	for _, heading := range []string{"Consent withdrawn", "Direct debit cancelled", "Member since", "Date"} {
+	for _, heading := range []string{"Consent withdrawn", "Direct debit cancelled", "Member since", "Date", "Former club", "Former society", "Former membership"} {
 		if err := readWith(t, withCell(heading, "2020-01-01"), Options{}).Err(); err != nil {
 			t.Errorf("%s: got %v", heading, err)
 		}

@@ -158,7 +158,10 @@ func TestAWorkbooksLooksAreNotIgnored(t *testing.T) {
 	}
 	for want, file := range map[string]string{
 		`line 5: "Address" is merged`: merge("D4", "D5"),
-		"row 5 is hidden":             replace(`<row r="5"`, `<row ht="0" r="5"`),
+		`line 5: "Notes" is merged`: workbook(t, func(b *excelize.File) error {
+			return errors.Join(b.SetSheetCol("Sheet1", "E3", &[]string{"Notes", "Deceased"}), b.MergeCell("Sheet1", "E4", "E5"))
+		}),
+		"row 5 is hidden": replace(`<row r="5"`, `<row ht="0" r="5"`),
 		`line 5: "Name" is struck through`: workbook(t, func(b *excelize.File) error {
 			struck, err := b.NewStyle(&excelize.Style{Font: &excelize.Font{Strike: true}})
 			return errors.Join(err, b.SetCellStyle("Sheet1", "B5", "B5", struck))

@@ -33,6 +33,10 @@ func (d *DB) NoteMending(paper int) error {
 
 // dropOutdatedKeyings deletes those of each paper that may have been mended after a number of commits.
 func (d *DB) dropOutdatedKeyings(c *sqlite3.Conn, commits int64) error {
+	// A key folder that has lost the count has lost these notes too.
+	if _, err := d.count.read(); errors.Is(err, fs.ErrNotExist) {
+		return c.Exec(dropKeyings)
+	}
 	files, err := os.ReadDir(d.mendsDir())
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err

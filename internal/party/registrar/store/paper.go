@@ -48,9 +48,11 @@ func (d *DB) Keyings(first, last int, each func(Keying) error) error {
 	})
 }
 
+const dropKeyings = "DELETE FROM keyings"
+
 // DropKeyings deletes them all.
 func (d *DB) DropKeyings() error {
-	return d.counted(func(c *sqlite3.Conn) error { return c.Exec("DELETE FROM keyings") })
+	return d.counted(func(c *sqlite3.Conn) error { return c.Exec(dropKeyings) })
 }
 
 // CountKeyings returns the N of the last keying.
