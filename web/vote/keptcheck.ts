@@ -38,7 +38,7 @@ export function useCheckCode(voter: Voter, ballot: Proved<"ballot"> | undefined,
       if (!ballot || !code) return;
       const lines = exposed ? [] : [lockAtStart, hex(cipher(voter, ballot).encrypt(utf8(code)))];
       const keep = () => keptCheckCode(own).write(lines);
-      if (exposed) signal.addEventListener("abort", () => holdUnderPin(voter, code, lockAtStart));
+      if (exposed) holdUnderPin(voter, code, lockAtStart, signal);
       if (own) {
         // The tab stores the voting codes too, and a browser keeps what a closed tab stored. So this is only for a reload.
         keptCheckCode().write([]);

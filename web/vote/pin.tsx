@@ -17,9 +17,14 @@ const TRIES = 3;
 
 let held: { tag: string; pin: string; code: string; lock: string; until: number; tries: number } | undefined;
 
-/** Keeps a check code in this tab's memory. `lock` is the last lock by hand before the visit, and any later one voids it. */
-export function holdUnderPin({ tag, pin }: Voter, code: string, lock: string): void {
-  held = { tag, pin, code, lock, until: Date.now() + CHECK_CODE_MS, tries: TRIES };
+/**
+ * Keeps a check code in this tab's memory, and its time starts again when the `visit` ends. `lock` is the last lock by
+ * hand before that visit, and any later one voids the code.
+ */
+export function holdUnderPin({ tag, pin }: Voter, code: string, lock: string, visit: AbortSignal): void {
+  const kept = { tag, pin, code, lock, until: Date.now() + CHECK_CODE_MS, tries: TRIES };
+  held = kept;
+  visit.addEventListener("abort", () => (kept.until = Date.now() + CHECK_CODE_MS));
 }
 
 export function dropPinned(): void {

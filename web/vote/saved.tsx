@@ -11,6 +11,7 @@ import { usePageLink } from "../ui/site.tsx";
 import { useText } from "../ui/text.tsx";
 import { CheckCodeCard, NoCheckCode } from "./checkcode.tsx";
 import { saveReceipt } from "./keepsakes.ts";
+import { PinForm } from "./pin.tsx";
 import { Message } from "./screen.tsx";
 
 const WORDS = {
@@ -90,6 +91,7 @@ export function SavedScreen({ board, tag, saved, doubt, checkCode, pin, onForget
         <h2>{t("receiptText")}</h2>
         <pre dir="ltr">{ballot.text}</pre>
       </section>
+      {!checkCode && <PinForm board={board} tag={tag} />}
       {checkCode ? <CheckCodeCard board={board} code={checkCode} pin={pin} /> : <NoCheckCode />}
       <section class="card screen-only">
         <h2>{t("forgetTitle")}</h2>

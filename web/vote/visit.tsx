@@ -91,7 +91,8 @@ export function Visit({
   started.current ||= place.is !== "start" || voter.hasChosen || voter.claimed;
   const unbegun = inHistory && !started.current && (standing.is === "arriving" || standing.is === "marking");
   const pin = exposed ? voter.pin : undefined;
-  const stage = heldCheckCode ? "checkable" : unbegun ? "unbegun" : standing.is;
+  const checkable = !!(exposed ? checkCode : heldCheckCode);
+  const stage = checkable ? "checkable" : unbegun ? "unbegun" : standing.is;
   useLayoutEffect(() => onStage(stage), [stage]);
   const begun = voter.claimed || standing.is === "casting";
   useNoteOfUse(board.election, codes, saved ? "voted" : begun ? "claimed" : undefined);
