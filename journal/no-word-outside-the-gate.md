@@ -11,7 +11,7 @@ If such a crowd outlasts the deadline, the poll stays open for all of [the time 
 
 **What was tried.** Fronts that greet everyone whom their processors can take ran `backlog-cut-small` once. The slowest 10 s served 54% of a limit of 397, and the backlog took 164 s to drain. With the gate as it is, that was 93% of 498, and 63 s. So the change was not kept.
 
-**What was only weighed.** A short page that says to wait would cost a handshake of about 0.4 ms for each try. The judge's members try a link every 12 s, so 25,000 of them would take 0.8 of the nodes' three cores.
+**A second try** [failed too](backlogs-on-reserved-cores.md). A short page that says to wait costs a handshake of about 0.4 ms for each try. The judge's members try a link every 12 s, so 25,000 of them would take 0.8 of the nodes' three cores.
 At ten times the limit, one handshake for each newcomer would take 4 ms for each voter served, where the issuers now spend about 2.5 ms in all.
 
 A page that is [hosted elsewhere](../docs/hosting.md) does not pass this gate.
