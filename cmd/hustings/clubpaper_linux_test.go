@@ -117,12 +117,15 @@ func TestAClubsCopyKeepsNoKeyedPaper(t *testing.T) {
 	c := startPaperClub(t, "")
 	c.awaitOpening()
 	c.closeAndMark("1," + c.returnCodeOf("1") + "\n")
-	desk, address := c.startDesk()
-	for _, clerk := range []string{"Pat", "Sam"} {
-		c.run("club", "hustings roll desk add "+clerk+" --keys keys/registrar >../password")
-		c.keyAt(address, c.read("password"), 1, 1)
+	key := func(clerks ...string) {
+		desk, address := c.startDesk()
+		for _, clerk := range clerks {
+			c.run("club", "hustings roll desk add "+clerk+" --keys keys/registrar >../password")
+			c.keyAt(address, c.read("password"), 1, 1)
+		}
+		c.check(desk.stop())
 	}
-	c.check(desk.stop())
+	key("Pat", "Sam")
 	c.contains(c.run("club", keyed), "Papers written: 1")
 	c.stop()
 	c.run("", "cp -a club copy")
@@ -130,4 +133,37 @@ func TestAClubsCopyKeepsNoKeyedPaper(t *testing.T) {
 	c.pauseOnCopy()
 	c.contains(c.read("said"), "key every paper again")
 	c.contains(c.run("club", keyed), "Papers written: 0")
+	key("Una", "Val")
+	c.restart("The club is paused")
+	c.contains(c.run("club", keyed), "Papers written: 1")
+}
+
+// The copy replaces the code once more than the lost machine did, so the two number their versions differently.
+func TestARepeatedCancellationSparesThePaperThatFollowedIt(t *testing.T) {
+	c := startPaperClub(t, "")
+	c.keepCopy()
+	stolen := c.returnCodeOf("1")
+	c.roll("reissue 1 --cancel-paper")
+	posted := c.returnCodeOf("1")
+	c.pauseOnCopy()
+	c.roll("reissue 1")
+	c.roll("reissue 1 --cancel-paper")
+	c.resume()
+	c.closeWith(fmt.Sprintf("1,%s\n2,%s\n", stolen, posted))
+	c.decide(map[string]string{"2": "keep"})
+	c.contains(c.mark(), "1,set aside,", "2,open")
+}
+
+func TestARestoreCancelsNoPaperThatTheLostMachineKept(t *testing.T) {
+	c := startPaperClub(t, "")
+	posted := c.returnCodeOf("1")
+	c.keepCopy()
+	c.write("members.csv", strings.Replace(c.read("members.csv"), "1 Old Road", "1 Old Road HB1 2CD", 1))
+	c.roll("import ../members.csv --keep-papers --replace 1")
+	c.pauseOnCopy()
+	c.resume()
+	c.closeWith("1," + posted + "\n")
+	c.refused("club", c.marking(), "paper decide keep")
+	c.run("club", "hustings paper decide keep 1 --keys keys/registrar --yes")
+	c.contains(c.mark(), "1,open")
 }

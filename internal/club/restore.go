@@ -93,7 +93,7 @@ func (c *club) settle(ctx context.Context, owed duties) error {
 			return err
 		}
 	}
-	if owed.Settlement && poll.Phase < election.Final {
+	if owed.NewKeys && owed.Settlement && poll.Phase < election.Final {
 		if err := c.withBook((*registrar.Book).ForgetKeyings); err != nil {
 			return err
 		}

@@ -66,6 +66,9 @@ func (c *club) enrol(ctx context.Context, phase election.Phase) error {
 		c.describe(list)
 		o := registrar.ImportOptions{SkipProblems: c.Reading.Lenient}
 		o.Show = c.confirmer().Show
+		if c.paused {
+			o.Papers = registrar.AskAboutPapers
+		}
 		if book.Len() > 0 {
 			o.Confirmer = c.confirmer()
 		}

@@ -55,11 +55,15 @@ func (b *Book) knowsWhereItWent(c returnedCode, g gaps) bool {
 
 // isCancelledSinceCopy reports whether a slot has a cancellation that a lost machine may not have shared.
 func (b *Book) isCancelledSinceCopy(slot int, history []store.Event) bool {
-	shared := 0
+	return int(sumUp(history).cancelled) > b.sharedVersion(slot)
+}
+
+// sharedVersion returns the last version of a slot's code that every history has.
+func (b *Book) sharedVersion(slot int) int {
 	if restores := b.restores(); len(restores) > 0 {
-		shared = restores[0].Versions[slot]
+		return restores[0].Versions[slot]
 	}
-	return int(sumUp(history).cancelled) > shared
+	return 0
 }
 
 // listDoubts returns a line for each code about which a person has yet to decide.

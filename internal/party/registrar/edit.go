@@ -190,6 +190,8 @@ func (e *edit) settlePapers(m member, exposed exposure) {
 	case e.papers == KeepPapers:
 		record(paperSpared, m.version+1)
 		return
+	case e.papers == AskAboutPapers:
+		exposed = exposure{mayHavePaper: true}
 	}
 	if exposed.papers > 0 {
 		record(paperCancelled, exposed.papers)

@@ -38,6 +38,8 @@ type PaperChoice string
 const (
 	KeepPapers   PaperChoice = "keep"
 	CancelPapers PaperChoice = "cancel"
+	// AskAboutPapers leaves them undecided, since a person may have given their choice to a folder that is lost.
+	AskAboutPapers PaperChoice = "ask"
 )
 
 // oldestReturnCode is the first version that an envelope may hold. A cancellation stands even if the board never takes the new code.
@@ -96,7 +98,11 @@ func (b *Book) paperRoll(envelopes []paper.Envelope) (roll paper.Roll, unexplain
 		}
 		m := v.member(store.Entry{Slot: own.Slot}, sumUp(history))
 		oldest[own.Slot] = m.oldestReturnCode()
-		if b.decisionOn(own, history) == codeCancelled {
+		if _, isInClub := known[own.Slot]; isInClub && len(b.restores()) > 0 {
+			// A lost machine numbered its later versions otherwise, so checkDoubts asks about those.
+			oldest[own.Slot] = min(m.oldestReturnCode(), b.sharedVersion(own.Slot)+1)
+		}
+		if own.Version < m.oldestReturnCode() && !b.isLost(own) || b.decisionOn(own, history) == codeCancelled {
 			cancelled[own.Slot] = append(cancelled[own.Slot], own)
 		}
 		_, refusal := paper.Check(b.id, roll, envelope.Codes)
