@@ -20,3 +20,5 @@ Testers of the club's fixes, models, found the first two of these and suspected 
 **Cost.** A guess again passes unasked once in 2⁵⁶ for a member, and causes a question once in 2⁴⁰. A guess at a late slot is tried for every member. Two sets of details share a label once in 2¹⁶. Each envelope at a club's desk takes three passes over the table of members.
 
 **Limits.** A stolen paper still counts if the operator does not repeat its cancellation, and its member posts no other. Nothing that is left shows the theft. A club before version 6 makes its release's codes until its first move or restore.
+
+Those name only a slot, which the lost machine may have given to someone else, so a late member's is set aside. `TestReleasedClubCountsALateMembersPaper` is expected to fail.

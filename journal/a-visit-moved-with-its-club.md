@@ -9,3 +9,5 @@ Found by a tester of a member's journey, a model.
 **Fix.** A move or an accepted copy empties the note. The club then checks its URL again, and takes a new visit at any time, since it may start in its grace period, when it sends no codes.
 
 **Test.** `TestAVisitDoesNotMoveWithItsClub`.
+
+**Still open.** The old machine keeps its own visit. If it is only cut off, it cannot tell that from a network which never let it reach its URL, so it closes and declares a second result. `TestACutOffClubDeclaresNoSecondResult` is expected to fail. To ask for a fresh visit at the close would cure it, but no such club could then close unattended.

@@ -10,4 +10,4 @@ Found by a tester of a member's journey, a model.
 
 **Test.** `TestAWalletShowsNoOtherMembersReceipt` reads both mails.
 
-**A limit.** `vote --check` asks only about the slot, so it still says that nobody has used a void code.
+**Later.** `vote --check` asked only about the slot, so it said that nobody had used a void code. Until the close, a club now gives the key of the slot's code, and the command compares it. `TestTheCheckKnowsACodeThatARestoreVoided` failed before. After the close it still speaks only of the slot.

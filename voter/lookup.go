@@ -179,6 +179,8 @@ func (c *Client) CheckCodes(ctx context.Context, codes []Code) error {
 			refusal.Store(&Refusal{Reason: NotOnRoll, Message: "these codes are not on the roll"})
 		case slices.ContainsFunc(codes, replaced):
 			refusal.Store(&Refusal{Reason: OldCode, Message: "one of these codes has been replaced"})
+		case c.e.IsClub() && status.CodeKey != nil && len(codes) == 1 && !slices.Equal(status.CodeKey, c.e.CodeKeys(codes)[0][:]):
+			refusal.Store(&Refusal{Reason: OldCode, Message: "this code no longer works, as happens if the club has gone on from a copy"})
 		default:
 			return status, nil
 		}

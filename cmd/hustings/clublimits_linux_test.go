@@ -64,3 +64,29 @@ func TestEveryLostHistoryPausesAClub(t *testing.T) {
 		t.Error("the club does not pause")
 	}
 }
+
+// The old machine was taken for dead. It can reach neither the URL nor the backup, and its visit still stands.
+func TestACutOffClubDeclaresNoSecondResult(t *testing.T) {
+	bugtest.Expect(t, "journal/a-visit-moved-with-its-club.md", "has declared a second result")
+	c := startPlainClub(t, 3, true, "Leave this running")
+	c.write("club/visited", c.url())
+	c.keepCopy()
+	c.vote(0)
+	c.stop()
+	c.onMachine("new")
+	c.flags = " --dir copy --accept-risk " + logName.FindStringSubmatch(c.refusal(" --dir copy"))[1]
+	c.restart("The club is paused")
+	c.run("copy", "hustings officer stop --keys keys/officer --yes; hustings club resume --keys keys/officer --yes")
+	c.await("the result", func() bool { return strings.Contains(c.read("said"), "Publish ") })
+	c.stop()
+	c.onMachine("state")
+	c.flags = c.elsewhere()
+	c.restart("Leave this running")
+	c.run("club", "hustings officer stop --keys keys/officer --yes")
+	c.await("the old machine", func() bool {
+		return strings.Contains(c.read("said"), "Publish ") || strings.Contains(c.read("said"), "members cannot reach")
+	})
+	if strings.Contains(c.read("said"), "Publish ") {
+		t.Error("the old machine has declared a second result")
+	}
+}

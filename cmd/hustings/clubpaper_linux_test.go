@@ -161,9 +161,32 @@ func TestARestoreCancelsNoPaperThatTheLostMachineKept(t *testing.T) {
 	c.write("members.csv", strings.Replace(c.read("members.csv"), "1 Old Road", "1 Old Road HB1 2CD", 1))
 	c.roll("import ../members.csv --keep-papers --replace 1")
 	c.pauseOnCopy()
+	c.flags = " --replace 1"
+	c.restart("The club is paused")
 	c.resume()
 	c.closeWith("1," + posted + "\n")
 	c.refused("club", c.marking(), "paper decide keep")
 	c.run("club", "hustings paper decide keep 1 --keys keys/registrar --yes")
 	c.contains(c.mark(), "1,open")
+}
+
+func TestARestoredClubTakesNoStrikeAfterTheStop(t *testing.T) {
+	c := startPaperClub(t, "")
+	c.keepCopy()
+	c.pauseOnCopy()
+	c.run("club", "hustings officer stop --keys keys/officer --yes; sed -i /Cole/d ../members.csv")
+	c.refused("club", "hustings roll import ../members.csv --strike 1 --keys keys/registrar --yes", "no member can be struck")
+}
+
+func TestTheCheckKnowsACodeThatARestoreVoided(t *testing.T) {
+	c := startPlainClub(t, 3, true, "Leave this running")
+	c.keepCopy()
+	void := c.replacementFor("00001")
+	c.pauseOnCopy()
+	good := c.replacementFor("00001")
+	c.resume()
+	c.refused("", c.voting("voter", void, "--check"), "no longer works")
+	c.contains(c.run("", c.voting("voter", good, "--check")), "Nobody has used")
+	c.finish()
+	c.contains(c.run("", c.voting("voter", good, "--check")), "Nobody has used")
 }

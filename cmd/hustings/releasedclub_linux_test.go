@@ -18,16 +18,19 @@ func TestReleasedClubFinishes(t *testing.T) {
 	t.Parallel()
 	for version := 1; version <= lastReleased; version++ {
 		t.Run(fmt.Sprint("version", version), func(t *testing.T) {
-			withReleasedClub(t, version, (*plainClub).finishOldClub)
+			withReleasedClub(t, version, "", (*plainClub).finishOldClub)
 		})
 	}
 }
 
 // withReleasedClub takes turns with other processes, since a released club's manifest fixes its port.
-func withReleasedClub(t *testing.T, version int, use func(c *plainClub, codes []string)) {
+func withReleasedClub(t *testing.T, version int, kind string, use func(c *plainClub, codes []string)) {
 	c := newPlainClub(t, 0, true)
 	c.public = fmt.Sprint("http://127.0.0.1:2140", version)
-	archive, err := filepath.Abs(fmt.Sprintf("testdata/released/club%d.tar.gz", version))
+	if kind == "paper" {
+		c.public = fmt.Sprint("http://127.0.0.1:2141", version)
+	}
+	archive, err := filepath.Abs(fmt.Sprintf("testdata/released/club%d%s.tar.gz", version, kind))
 	c.check(err)
 	turn := flock.New(archive)
 	c.check(turn.Lock())
@@ -42,7 +45,7 @@ func withReleasedClub(t *testing.T, version int, use func(c *plainClub, codes []
 // The copy holds the second member's unused claim, and the third member's lost credential takes its place.
 func TestReleasedClubCountsNobodyTwice(t *testing.T) {
 	bugtest.Expect(t, "journal/credential-outlives-its-claim.md", "has two ballots")
-	withReleasedClub(t, 5, func(c *plainClub, codes []string) {
+	withReleasedClub(t, 5, "", func(c *plainClub, codes []string) {
 		c.keepCopy()
 		c.run("", c.voting("voter-3", codes[2], "--claim-only"))
 		c.pauseOnCopy()
@@ -53,6 +56,21 @@ func TestReleasedClubCountsNobodyTwice(t *testing.T) {
 		}
 		c.refused("", c.voting("voter-2", codes[1], "--mark rules=for"), "no claim left")
 		t.Error("one member has two ballots")
+	})
+}
+
+func TestReleasedClubCountsALateMembersPaper(t *testing.T) {
+	bugtest.Expect(t, "journal/a-paper-followed-its-slot.md", "paper is set aside")
+	withReleasedClub(t, 5, "paper", func(c *plainClub, _ []string) {
+		c.keepCopy()
+		c.run("", "echo 5,Late Comer,late@members.example >>members.csv")
+		c.roll("import ../members.csv")
+		posted := c.returnCodeOf("5")
+		c.pauseOnCopy()
+		c.resume()
+		if marked := c.closeAndMark("1," + posted + "\n"); !strings.Contains(marked, "1,open") {
+			t.Errorf("the late member's paper is set aside:\n%s", marked)
+		}
 	})
 }
 

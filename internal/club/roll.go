@@ -66,11 +66,11 @@ func (c *club) enrol(ctx context.Context, phase election.Phase) error {
 		c.describe(list)
 		o := registrar.ImportOptions{SkipProblems: c.Reading.Lenient}
 		o.Show = c.confirmer().Show
-		if c.paused {
-			o.Papers = registrar.AskAboutPapers
-		}
 		if book.Len() > 0 {
 			o.Confirmer = c.confirmer()
+		}
+		if c.paused {
+			o.Papers = registrar.AskAboutPapers
 		}
 		d, err := book.Import(ctx, list, o)
 		if err != nil || phase != election.Setup && !d.Changes() {

@@ -21,12 +21,14 @@ function cardName({ cards }: Election, party: string): string {
 }
 
 /** Says whether members can vote at this moment, and why a poll is still open after its closing time. */
-function Service({ status }: { status: Status }) {
+function Service({ election, status }: { election: Election; status: Status }) {
   const { phase, can_vote, outage = [], held_for, ended } = status;
   const { t, list } = useText();
   const overdue = !held_for && status.deadline > 0 && secondsUntil(status.deadline) < 0;
   const known = Object.entries(OUTAGES).slice(0, isBoardOut(status) ? 2 : undefined);
   const missing = known.filter(([role]) => outage.includes(role));
+  // In a club, missing servers may mean that it is paused after a loss of ballots.
+  const mayReassure = missing.length > 0 && !isClub(election.manifest);
   return (
     <>
       {can_vote && phase === "voting" && (
@@ -36,7 +38,7 @@ function Service({ status }: { status: Status }) {
       )}
       {outage.length > 0 && (
         <Notice tone="bad" title={t(status.still_casting || missing.length === 0 ? "someCannotVote" : "cannotVote")}>
-          {missing.length > 0 && t("cannotVoteText", { names: list(missing.map(([, name]) => t(name))) })}
+          {mayReassure && t("cannotVoteText", { names: list(missing.map(([, name]) => t(name))) })}
         </Notice>
       )}
       {held_for && !ended && <Notice tone="warn">{t(held_for === "outage" ? "heldOpenText" : "heldGraceText")}</Notice>}
@@ -72,7 +74,7 @@ export function PhasePanel({ election, status, stale }: { election: Election; st
         {over && seen.closed > 0 && <Fact label="closedAt">{time(seen.closed)}</Fact>}
       </dl>
       <div role="status" class="stack tight">
-        {!stale && <Service status={status} />}
+        {!stale && <Service election={election} status={status} />}
       </div>
       {step === "phaseClosing" && <p>{t("lastCallText", { time: duration(grace_seconds) })}</p>}
       {step === "phaseMixing" && <p>{t("mixingText")}</p>}

@@ -81,12 +81,13 @@ export async function startClub(
       }
     },
     /** Goes on with --accept-risk from the copy that `putBack` leaves in the club's place. */
-    async restore(putBack: () => void) {
+    async restore(putBack: () => void, whilePaused?: () => Promise<void>) {
       await this.restart(async () => {
         putBack();
         await once(start().child, "close");
         args.push("--accept-risk", /--accept-risk (\d+-\w+)/.exec(said)?.[1] ?? assert.fail(said));
       }, "The club is paused");
+      await whilePaused?.();
       await this.resume();
     },
     async resume() {

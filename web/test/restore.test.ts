@@ -96,7 +96,12 @@ test("after a restore, each member's page ends with exactly one counted ballot",
   await reserve(orphaned);
   await shows(orphaned, "claimed");
 
-  await club.restore(putBack);
+  await club.restore(putBack, async () => {
+    const paused = await (await device(browser)).open(`${club.url}/board`);
+    await paused.getByText(/(can|cannot) vote just now/).waitFor();
+    assert.doesNotMatch(await paused.locator("body").innerText(), /receipt are safe/);
+    await paused.close();
+  });
   await cast(orphaned);
   await heading(
     await kept

@@ -87,3 +87,22 @@ func (s *State) LastRestore() *Restore {
 	}
 	return nil
 }
+
+// ClubCodeKey returns the key of the present code in a club's slot, until the close. It is nil for any other slot or election.
+// A code that a restore has voided can have the same slot and version, so only this tells the two apart.
+func (s *State) ClubCodeKey(slot int) ([]byte, error) {
+	if !s.e.Has(KindRestore) {
+		return nil, nil
+	}
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	if slot < 0 || slot >= s.roll.size || s.roll.keys == nil {
+		return nil, nil
+	}
+	places := s.roll.keyPlaces(&Claim{Slot: slot, Versions: []byte{byte(s.roll.version(slot, 0))}})
+	keys, err := readKeys([][]keyPlace{places})
+	if err != nil {
+		return nil, err
+	}
+	return keys[0][0][:], nil
+}

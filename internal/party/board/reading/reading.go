@@ -200,6 +200,10 @@ func (s *Server) serveSlot(w http.ResponseWriter, req *http.Request) error {
 	}
 	slot := s.State.Slot(int(n))
 	status := boardapi.SlotStatus{OnRoll: slot.OnRoll, Struck: slot.Struck, Versions: append([]int{}, slot.Versions...)}
+	status.CodeKey, err = s.State.ClubCodeKey(int(n))
+	if err != nil {
+		return err
+	}
 	fewest := s.State.FewestBallots(slot.Class)
 	if slot.OnRoll && fewest < election.EnoughBallots {
 		status.FewBallots = &fewest
