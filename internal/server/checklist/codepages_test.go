@@ -9,8 +9,10 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 
 	"hustings/internal/protocol/election"
+	"hustings/internal/testkit/bugtest"
 	"hustings/internal/transport/boardapi"
 	"hustings/internal/transport/remote"
 )
@@ -44,6 +46,31 @@ func TestANoticeOfMaintenanceIsNoEntrance(t *testing.T) {
 			}
 		}
 	}
+}
+
+// inMemory answers without a network, so that a test's own clock can be used.
+type inMemory struct{ http.Handler }
+
+func (m inMemory) RoundTrip(r *http.Request) (*http.Response, error) {
+	w := httptest.NewRecorder()
+	m.ServeHTTP(w, r)
+	return w.Result(), nil
+}
+
+func TestAPortalWithNoPasswordFormIsNoEntrance(t *testing.T) {
+	bugtest.Expect(t, "journal/maintenance-passed-for-health.md", "a portal with no password form looks well")
+	routes := http.NewServeMux()
+	routes.HandleFunc("/{$}", func(w http.ResponseWriter, r *http.Request) { toPortal(w, r, http.StatusSeeOther) })
+	routes.HandleFunc("/realm/.well-known/openid-configuration", func(w http.ResponseWriter, _ *http.Request) {
+		fmt.Fprint(w, `{"issuer": "http://club.example/realm/", "authorization_endpoint": "http://club.example/auth"}`)
+	})
+	routes.HandleFunc("/auth", func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusServiceUnavailable) })
+	page := election.CodePage{Address: "http://club.example", Portal: "http://club.example/realm/"}
+	synctest.Test(t, func(t *testing.T) {
+		if askCodePage(t.Context(), &http.Client{Transport: inMemory{routes}, CheckRedirect: remote.NoRedirect}, page) == nil {
+			t.Error("a portal with no password form looks well")
+		}
+	})
 }
 
 // Every node is well throughout. The page loses its registrar and gets it back, and then the portal stops.
