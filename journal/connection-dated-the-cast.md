@@ -13,3 +13,5 @@
 **Test.** `TestNoConnectionLastsFromTheClaimToTheCast`.
 
 **Cost.** A member whose claim was slow can wait up to 15 s more.
+
+**What the fix missed.** A tester of it, a model, gave `vote` a replica's URL, as the guide does. The connection that asked there for `start` was never closed, and matched 28 of 30 members. `TestAHostThatIsNoFrontKeepsNoConnection` failed before that was mended.

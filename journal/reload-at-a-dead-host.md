@@ -11,3 +11,5 @@ Having the proxy store the page was not taken, since it would have to write to d
 Behind any other proxy the member still needed the code. So a tab with a reserved ballot now adds `?open` to its address. A reload then replaces only that copy, and the link still opens its own, within the hour for which a browser keeps it. A service worker was rejected, since the manifest would not pin it.
 
 **Tests.** `TestProxiesKeepNoMembersAddress`, `web/test/aftercast.test.ts` and `web/test/closing.test.ts`.
+
+**What that broke, and is open.** A tester of it, a model, found that the browser has no copy for the address with `?open`. So at a dead host, Back or a restored tab shows an error, where it showed the page. The link still works. Fetching that address at the reservation would tell the host its time. The fix stays, since the old fault left a member with no link that worked. A test in `aftercast.test.ts` is expected to fail.

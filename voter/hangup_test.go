@@ -4,6 +4,9 @@ import (
 	"context"
 	"net"
 	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -53,5 +56,26 @@ func TestNoConnectionLastsFromTheClaimToTheCast(t *testing.T) {
 	must(wallet.Vote(b.ctx, must(b.Encrypt(someMarks)), time.Second))
 	if gaps != 2 {
 		t.Errorf("it waited %d times", gaps)
+	}
+}
+
+func TestAHostThatIsNoFrontKeepsNoConnection(t *testing.T) {
+	t.Parallel()
+	b := newSession(t, votertest.Start(t, election.TestSmall).Open())
+	host := httptest.NewUnstartedServer(httputil.NewSingleHostReverseProxy(must(url.Parse(b.URL(election.Board, 0)))))
+	var open atomic.Int64
+	host.Config.ConnState = func(_ net.Conn, state http.ConnState) {
+		open.Add(map[http.ConnState]int64{http.StateNew: 1, http.StateClosed: -1}[state])
+	}
+	host.Start()
+	defer host.Close()
+	must(voter.Start(b.ctx, host.URL, b.ID.String(), true))
+	// A connection that is merely forgotten would idle for longer.
+	ctx, cancel := context.WithTimeout(b.ctx, 20*time.Second)
+	defer cancel()
+	for open.Load() > 0 {
+		if !wait.Sleep(ctx, 10*time.Millisecond) {
+			t.Fatalf("%d connections stay open", open.Load())
+		}
 	}
 }

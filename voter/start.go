@@ -27,7 +27,7 @@ type start struct {
 func Start(ctx context.Context, url, identity string, allowInsecure bool) (Config, error) {
 	s := &start{url: strings.TrimRight(url, "/"), http: NewHTTPClient()}
 	config, err := s.read(ctx, identity, allowInsecure)
-	if err != nil {
+	if err != nil || config.start == nil {
 		s.http.CloseIdleConnections()
 	}
 	return config, err

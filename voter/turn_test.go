@@ -8,6 +8,7 @@ import (
 	"hustings/internal/protocol/election"
 	"hustings/internal/testkit/votertest"
 	"hustings/internal/transport/hedge"
+	"hustings/internal/util/wait"
 	"hustings/voter"
 )
 
@@ -21,7 +22,14 @@ func TestAClaimStatesItsWaitForTheTurn(t *testing.T) {
 		}
 		return http.DefaultTransport.RoundTrip(r)
 	})})
-	issuer := must(device.AskTurn(b.ctx, voter.AnyNode, new(voter.Place)))
+	issuer, err := device.AskTurn(b.ctx, voter.AnyNode, new(voter.Place))
+	// Fronts that have just started may not know yet that ballots can be saved.
+	for err != nil && wait.Sleep(b.ctx, 100*time.Millisecond) {
+		issuer, err = device.AskTurn(b.ctx, voter.AnyNode, new(voter.Place))
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
 	time.Sleep(hedge.AnswerTime)
 	must(device.Obtain(b.ctx, must(device.NewClaim(b.ctx, voter.NewSecret(), b.NextMember())), issuer))
 }

@@ -114,12 +114,13 @@ test("a member who came by link gets the check code back with their PIN", async 
   await page.reload();
   await cast(page);
   const code = await fact(page, "checkCode");
-  for (let absences = 0; absences < 2; absences++) {
+  const inArabicDigits = pin.replace(/\d/g, (digit) => String.fromCharCode(0x660 + Number(digit)));
+  for (const typed of [pin, inArabicDigits]) {
     await lookAway(page);
     await shows(page, "pinAsk");
     const left = await page.evaluate(() => document.body.innerText + JSON.stringify([sessionStorage, localStorage]));
     assert.ok(!left.includes(code) && !left.includes("Remember the PIN"));
-    await typePin(page, pin);
+    await typePin(page, typed);
     assert.equal(await fact(page, "checkCode"), code);
   }
 });
@@ -320,7 +321,7 @@ test("in a household, one member's lock keeps another's marks, and their recover
   assert.notEqual(await castForFile(anns), bobsFile);
 });
 
-test("a reload that meets a proxy's error leaves a member who has reserved their link", async (t) => {
+async function reserveAtAHostThatDies(t: TestContext) {
   const link = new URL(cluster.member().link);
   const { hostname, port } = link;
   let isDown = false;
@@ -341,6 +342,17 @@ test("a reload that meets a proxy's error leaves a member who has reserved their
   await reserve(page);
   await page.getByText("Your ballot is reserved").first().waitFor();
   isDown = true;
+  return { page, link };
+}
+
+test("a reserved ballot's own address opens at a dead host", { todo: "only the link has a stored copy" }, async (t) => {
+  const { page } = await reserveAtAHostThatDies(t);
+  const again = await page.context().newPage();
+  assert.equal((await again.goto(page.url()))?.status(), 200);
+});
+
+test("a reload that meets a proxy's error leaves a member who has reserved their link", async (t) => {
+  const { page, link } = await reserveAtAHostThatDies(t);
   assert.equal((await page.reload())?.status(), 502);
   const again = await page.context().newPage();
   assert.equal((await again.goto(link.href))?.status(), 200);

@@ -7,6 +7,7 @@ import type { Board } from "../client/board.ts";
 import { AWAY_MS, CHECK_CODE_MS, lastLock } from "../client/memory.ts";
 import { onAbsence, onLock } from "../client/tabs.ts";
 import type { Voter } from "../client/voter.ts";
+import { plainCharacters } from "../protocol/code.ts";
 import { Field, Form } from "../ui/forms.tsx";
 import { Notice } from "../ui/parts.tsx";
 import { useText } from "../ui/text.tsx";
@@ -55,7 +56,7 @@ export function PinForm({ board, tag }: { board: Board; tag?: string }) {
   function submit() {
     if (!typed.trim()) return; // A second tap spends no try.
     const kept = heldFor(tag);
-    const right = kept?.pin === typed.trim();
+    const right = kept?.pin === plainCharacters(typed);
     if (right) setCode(kept.code);
     else if (kept) kept.tries--;
     setWrong(!right);
