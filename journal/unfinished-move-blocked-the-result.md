@@ -9,3 +9,5 @@
 **Fix.** A restored book may owe what it can no longer post. Decisions cover each of a member's slots that still works.
 
 **Tests.** `TestAnUnfinishedMoveBlocksNoRestoreAfterTheClose` and `TestAPaperOfAnUnfinishedMoveCanBeDecided` failed without the fix.
+
+**What the fix broke.** A tester of it, a model, found that an old copy took any strike after the close, to no effect. It now takes only one that the log shows, or one of a slot that it lacked. The first test covers that too.

@@ -297,9 +297,9 @@ func (e *edit) checkInTime() error {
 }
 
 // mayRepeat reports whether a lost folder may have owed the same when the poll closed. A restored book must then owe it too, or it could mark no envelope.
-// A club's log goes back with its book, so that needs nothing repeated.
 func (e *edit) mayRepeat(duty store.Duty) bool {
-	return e.book.db == nil || e.gaps.forgotten > 0 && len(e.book.restores()) == 0 && duty.Version == 0
+	wasOwed := duty.Version == 0 && (e.view.isAsked(duty.Slot) || duty.Slot >= e.facts.Owned)
+	return e.book.db == nil || e.gaps.forgotten > 0 && wasOwed
 }
 
 var errOvertaken = fmt.Errorf("%w, or their code was sent or used: try again, and stop any long mailing first", store.ErrChanged)
