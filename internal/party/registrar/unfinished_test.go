@@ -21,13 +21,13 @@ func TestAnUnfinishedMoveBlocksNoRestoreAfterTheClose(t *testing.T) {
 	check(p.claim(first, second))
 	p.Close()
 	restore()
-	_, err := p.second.Import(listOf(strings.Replace(annInA, boRow, "", 1)), confirmed(nil))
-	wantError(t, err, "no member can be struck")
 	for _, o := range []*office{p.second, newOffice(t, p.second.id)} {
 		if _, err := o.Import(listOf(annInB), confirmed(p.first.slotFile())); err != nil {
 			t.Error(err)
 		}
 	}
+	_, err := p.second.Import(listOf(strings.Replace(annInB, boRow, "", 1)), confirmed(nil))
+	wantError(t, err, "no member can be struck")
 }
 
 func TestAPaperOfAnUnfinishedMoveCanBeDecided(t *testing.T) {
