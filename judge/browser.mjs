@@ -36,7 +36,7 @@ async function vote(page, { links, rankings, reloads }) {
     for (const candidate of ranking) await press(`C${candidate}`);
     await press(contest + 1 < rankings.length ? "Next" : "Review my ballot");
   }
-  const sent = reloads && page.waitForRequest(`**${reloads}`);
+  const sent = reloads && page.waitForRequest((request) => new URL(request.url()).pathname === reloads);
   await Promise.all([sent, press("Cast my ballot")]);
   // Each address keeps its own progress, so the member stays with the link that answered, as the guide says.
   if (reloads) await page.reload().catch(() => open(page, [link]));
