@@ -63,3 +63,5 @@ Two tests are gone. `TestAReservationWaitsItsTurn` was expected to fail, and dem
 `power` is stricter, since it now fails if three replicas do not resume within 20 s. `TestANameThatIsReferredToStaysItsOwn` now covers groups and candidates. The last review had found both gaps.
 `TestAPaperFromBetweenTwoRestoresCounts` is no longer expected to fail. Nor is the browser's test that a member who came by link gets their check code back, though they now need a PIN for it.
 The other changes are as strict as before. They rename a test, add cases, share code, follow a changed signature, size or default, or give a mock a truer answer.
+
+Another model read the change to `browser.mjs`, and found it as strict: it waits for the same request, whatever its query.

@@ -44,3 +44,18 @@ By the medians, the mix takes 5% more processor time, and the result 12% longer.
 | 6 | new | 121 | 186 | 528 | 143 | 5.1 | 2 |
 
 In that pair every figure is within 2%, so the earlier differences were probably the host's. A mix of millions, where the mixers' own checks may weigh more, was not timed.
+
+## A fourth time, with one line for claims and turns
+
+This is cb6038c1.
+
+| run | code | median wait, ms | p99, ms | nodes' processor time a voter, ms | close to verified, s | closing time to verified, s | waiting for the host's cores, s |
+| --- | --- | --: | --: | --: | --: | --: | --: |
+| 1 | 5.0.0 | 137 | 354 | 5.42 | 5.17 | 6.38 | 31 |
+| 2 | new | 123 | 191 | 5.12 | 4.97 | 7.06 | 1 |
+| 3 | 5.0.0 | 121 | 185 | 5.06 | 4.87 | 6.20 | 2 |
+| 4 | new | 137 | 248 | 5.29 | 5.14 | 7.25 | 47 |
+| 5 | 5.0.0 | 122 | 204 | 5.07 | 4.84 | 6.94 | 9 |
+| 6 | new | 120 | 183 | 5.11 | 5.05 | 7.16 | 1 |
+
+The waits follow the host. Counted from the closing time, the result is later in all three pairs, by 0.2 to 1.1 s. A new device receives 105.8 KB, where it received 101.3.
