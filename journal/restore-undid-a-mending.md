@@ -12,4 +12,8 @@
 
 **What it missed.** A tester of the fix, a model, restored a lost machine from its backup. The new key folder had no notes, which was taken to mean that nothing had been mended. It now counts as having gone back.
 
-**A limit.** A snapshot that nobody declares with `roll accept-copy` still undoes a mending.
+**A snapshot that nobody declares** still undid a mending, and the wrong reading could be attested. The desk's [sealed note to the replicas](a-snapshot-forgot-envelopes.md) now holds the time of its last mending, and no agreed paper changes until most replicas have that. A book that lacks that very mending marks and attests nothing before `roll accept-copy`. A count of mendings would not do, since a later one would make it up. `TestASnapshotUndoesNoMendingUnnoticed` failed without this.
+
+**Cost.** A mending takes two more requests to each replica. It already needed the board.
+
+**A limit.** As with envelopes, nothing shows the loss if the replicas go back too.

@@ -150,6 +150,7 @@ func TestARepeatedCancellationSparesThePaperThatFollowedIt(t *testing.T) {
 	c.roll("reissue 1 --cancel-paper")
 	c.resume()
 	c.closeWith(fmt.Sprintf("1,%s\n2,%s\n", stolen, posted))
+	c.refused("club", "hustings paper decide keep "+stolen+" --keys keys/registrar --yes", "cannot be kept")
 	c.decide(map[string]string{"2": "keep"})
 	c.contains(c.mark(), "1,set aside,", "2,open")
 }

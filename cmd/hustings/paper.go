@@ -108,7 +108,7 @@ func readEnvelopes(e *election.Election, args []string) ([]paper.Envelope, error
 // checkHandCount compares a registrar's total with the envelopes themselves, before it is shown.
 // Nothing else can reveal a bureau's file that nobody was given, or all that a snapshot has lost.
 func checkHandCount(ctx context.Context, cmd *cobra.Command, book *registrar.Book, typed string, marking *paper.Marking) (err error) {
-	loss := book.CheckLastEnvelope(ctx)
+	loss := book.CheckDeposit(ctx)
 	if loss != nil && !errors.Is(loss, registrar.ErrNeedsHandCount) {
 		return loss
 	}

@@ -120,7 +120,11 @@ func newRollAcceptCopyCommand() *cobra.Command {
 
 // acceptSnapshot is for a copy that agrees with its key folder.
 func acceptSnapshot(dir string, p party, confirm func(string) error) error {
-	if err := confirm("This folder has every change that the key folder counts. May both have gone back together, as in a snapshot of the machine?"); err != nil {
+	question := "May both have gone back together, as in a snapshot of the machine?"
+	if p.Election.TakesPaper() {
+		question = "If you go on, every paper must be keyed again. " + question
+	}
+	if err := confirm("This folder has every change that the key folder counts. " + question); err != nil {
 		return err
 	}
 	book, err := registrar.Open(dir, p.files.KeyDir, p.Identity)

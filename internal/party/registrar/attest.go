@@ -34,7 +34,7 @@ func (b *Book) Reconcile(ctx context.Context, batch *paper.Batch) (*paper.Return
 	if err != nil {
 		return nil, err
 	}
-	if err := b.CheckLastEnvelope(ctx); err != nil {
+	if err := b.CheckDeposit(ctx); err != nil {
 		return nil, err
 	}
 	register, err := b.register()

@@ -33,11 +33,13 @@ const (
 var ErrNeedsHandCount = errors.New("this folder may have gone back to a snapshot: have the clerks scan the desk's envelopes again, " +
 	"count them by hand, and give that number to 'hustings paper mark' as --counted")
 
-// A deposit says which envelope was a desk's last.
+// A deposit says which envelope and which mending were a desk's last.
 type deposit struct {
 	// Time is in nanoseconds since 1970.
 	Time, Number int64
 	Codes        [sha256.Size]byte
+	// Mended is the time of the mending, or 0.
+	Mended int64
 }
 
 func fetchDeposit(ctx context.Context, replica remote.Peer) (sealed []byte, err error) {
@@ -57,12 +59,13 @@ func (b *Book) openDeposit(sealed []byte) (d deposit, isInBook bool, err error) 
 	if err := binary.Read(bytes.NewReader(plain), binary.BigEndian, &d); err != nil {
 		return d, false, err
 	}
-	isInBook, err = b.accountsFor(d)
-	return d, isInBook, err
+	hasEnvelope, errEnvelope := b.knowsOfEnvelope(d)
+	hasMending, errMending := b.knowsOfMending(d.Mended)
+	return d, hasEnvelope && hasMending, errors.Join(errEnvelope, errMending)
 }
 
-// accountsFor reports whether the book has a deposit's envelope, has written it off, or has been compared with a hand count since.
-func (b *Book) accountsFor(d deposit) (bool, error) {
+// knowsOfEnvelope reports whether the book has a deposit's envelope, has written it off, or has been compared with a hand count since.
+func (b *Book) knowsOfEnvelope(d deposit) (bool, error) {
 	held, err := b.db.EnvelopeUpTo(int(d.Number))
 	if err != nil || int64(held.N) == d.Number && (held.Codes == "" || sha256.Sum256([]byte(held.Codes)) == d.Codes) {
 		return true, err
@@ -84,14 +87,19 @@ func (b *Book) nextDeposit(held []byte) (sealed []byte, err error) {
 		return nil, err
 	}
 	own, errChannel := b.id.Channel(b.id.Self)
+	mendings, errMendings := b.mendings()
 	last, err := b.db.EnvelopeUpTo(math.MaxInt32)
-	if err := errors.Join(errChannel, err); err != nil {
+	if err := errors.Join(errChannel, errMendings, err); err != nil {
 		return nil, err
 	}
-	next := deposit{time.Now().UnixNano(), int64(last.N), sha256.Sum256([]byte(last.Codes))}
-	if next.Number == 0 || next.Number == earlier.Number && next.Codes == earlier.Codes {
+	next := deposit{Time: earlier.Time, Number: int64(last.N), Codes: sha256.Sum256([]byte(last.Codes))}
+	if len(mendings) > 0 {
+		next.Mended = mendings[len(mendings)-1]
+	}
+	if next.Number == 0 && next.Mended == 0 || next == earlier {
 		return nil, nil
 	}
+	next.Time = time.Now().UnixNano()
 	plain, _ := binary.Append(nil, binary.BigEndian, next) // Every field has a fixed size.
 	return own.Seal(nil, plain, []byte(depositLabel)), nil
 }
@@ -114,8 +122,8 @@ func (b *Book) renewDeposit(ctx context.Context, replica remote.Peer) error {
 	}
 }
 
-// DepositLastEnvelope returns nil once most replicas would show the loss of any envelope that the book now has.
-func (b *Book) DepositLastEnvelope(ctx context.Context) error {
+// Deposit returns nil once most replicas would show the loss of any envelope or mending that the book now has.
+func (b *Book) Deposit(ctx context.Context) error {
 	_, err := askMost(ctx, b.id.Peers(election.Board), func(replica remote.Peer) (struct{}, error) {
 		// The slower replicas get it too.
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), 2*depositTimeout)
@@ -130,7 +138,7 @@ func (b *Book) DepositLastEnvelope(ctx context.Context) error {
 func (b *Book) depositWhenDue(ctx context.Context) {
 	for b.id.Election.TakesPaper() && wait.Sleep(ctx, followEvery) {
 		if !b.isDeposited.Load() {
-			_ = b.DepositLastEnvelope(ctx) // The next round tries again, and keepUp warns of the outage.
+			_ = b.Deposit(ctx) // The next round tries again, and keepUp warns of the outage.
 		}
 	}
 }
@@ -162,7 +170,7 @@ func askMost[T any](ctx context.Context, replicas []remote.Peer, ask func(remote
 	return nil, fmt.Errorf("too few replicas answer: %w", err)
 }
 
-// lostDeposit returns the latest deposit whose envelope the book lacks, or the zero value.
+// lostDeposit returns the latest deposit whose envelope or mending the book lacks, or the zero value.
 func (b *Book) lostDeposit(ctx context.Context) (latest deposit, err error) {
 	lost, err := askMost(ctx, b.id.Peers(election.Board), func(replica remote.Peer) (deposit, error) {
 		sealed, err := fetchDeposit(ctx, replica)
@@ -183,11 +191,18 @@ func (b *Book) lostDeposit(ctx context.Context) (latest deposit, err error) {
 	return latest, err
 }
 
-// CheckLastEnvelope returns ErrNeedsHandCount if the book lacks an envelope that its desk has recorded, and nobody has counted since.
-func (b *Book) CheckLastEnvelope(ctx context.Context) error {
+// CheckDeposit fails if the book lacks something that its desk has done. If that is an envelope, the error is ErrNeedsHandCount.
+func (b *Book) CheckDeposit(ctx context.Context) error {
 	lost, err := b.lostDeposit(ctx)
-	if err != nil || lost.Number == 0 {
+	if err != nil || lost == (deposit{}) {
 		return err
+	}
+	hasMending, err := b.knowsOfMending(lost.Mended)
+	if err != nil {
+		return err
+	}
+	if !hasMending {
+		return errLostMending
 	}
 	return fmt.Errorf("the desk once recorded an envelope %d that the roll lacks, so %w", lost.Number, ErrNeedsHandCount)
 }

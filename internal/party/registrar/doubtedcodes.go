@@ -42,6 +42,11 @@ func (b *Book) isLost(code paper.Code) bool {
 	return code.Version > b.view().Versions[code.Slot] || code.Era != b.era(code.Slot, code.Version)
 }
 
+// isSurelyCancelled reports whether this book both made a code and cancelled it.
+func (b *Book) isSurelyCancelled(code paper.Code, history []store.Event) bool {
+	return code.Version < int(sumUp(history).cancelled) && !b.isLost(code)
+}
+
 // knowsWhereItWent reports whether the book has ever had the details that a code went to.
 func (b *Book) knowsWhereItWent(c returnedCode, g gaps) bool {
 	// If only the book has gone back, the log shows each replacement, and those are put to a person already.
@@ -141,6 +146,13 @@ func (b *Book) decideCodes(words []string, cancel bool) (events []store.Event, i
 		codes, err := b.checkGenuine(typed)
 		if err != nil {
 			return nil, nil, err
+		}
+		history, err := b.eventsOf(codes[0].Slot)
+		if err != nil {
+			return nil, nil, err
+		}
+		if !cancel && b.isSurelyCancelled(codes[0], history) {
+			return nil, nil, fmt.Errorf("return code %s was cancelled on this machine, so it cannot be kept", word)
 		}
 		events = append(events, b.event(decision, codes[0].Slot, codes[0].Version, codes[0].Format(b.id.Election)))
 	}

@@ -54,7 +54,7 @@ func (o *office) recordEnvelope(codes ...string) error {
 	if err != nil {
 		return err
 	}
-	return o.DepositLastEnvelope(o.t.Context())
+	return o.Deposit(o.t.Context())
 }
 
 func newPaperPoll(t *testing.T) *poll { return newPaperPollOf(t, 4) }

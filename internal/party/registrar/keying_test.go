@@ -203,3 +203,28 @@ func TestARepeatedEnvelopeFormRepeatsItsAnswer(t *testing.T) {
 	}
 	wantText(t, ann.visit("/envelopes", ann.envelopeForm(codes)), "already recorded, as envelope 1")
 }
+
+// Nobody declares the snapshot, and clerks mend another paper after it.
+func TestASnapshotUndoesNoMendingUnnoticed(t *testing.T) {
+	p, ann, bo := markedPoll(t)
+	o := p.first
+	for _, c := range []clerk{ann, bo} {
+		c.key(1, 1)
+		c.key(2, 1)
+	}
+	mend := func(number int) {
+		desk := o.openDesk()
+		o.signIn(desk, "Ann").key(number, 2, "sure", fmt.Sprint(number))
+		wantText(t, o.signIn(desk, "Bo").key(number, 2), "two clerks agree")
+	}
+	goBack := o.snapshot()
+	mend(2)
+	must(o.Reconcile(t.Context(), p.votesFor(1, 2)))
+	goBack()
+	wantError(t, o.Attest(t.Context(), p.votesFor(1, 1)), "accept-copy")
+	mend(1)
+	wantError(t, o.Attest(t.Context(), p.votesFor(2, 1)), "accept-copy")
+	check(o.NoteSnapshot())
+	check(o.CountEnvelopes(0))
+	check(o.Attest(t.Context(), p.votesFor(1, 2)))
+}

@@ -77,7 +77,7 @@ func (b *Book) Key(ctx context.Context, next paper.Keying, seen int) (keyed pape
 	}
 	b.hasKeyed.Store(true)
 	if keyed.Agreed {
-		if err := b.db.NoteMending(next.Number); err != nil {
+		if err := b.noteMending(ctx, next.Number); err != nil {
 			return keyed, err
 		}
 	}

@@ -121,7 +121,7 @@ func (b *Book) MarkEnvelopes(ctx context.Context, filed []paper.Envelope) (*pape
 	if err != nil {
 		return nil, err
 	}
-	if err := b.CheckLastEnvelope(ctx); err != nil {
+	if err := b.CheckDeposit(ctx); err != nil {
 		return nil, err
 	}
 	if err := b.prepareToMark(ctx, marking); err != nil {

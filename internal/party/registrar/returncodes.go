@@ -102,7 +102,7 @@ func (b *Book) paperRoll(envelopes []paper.Envelope) (roll paper.Roll, unexplain
 			// A lost machine numbered its later versions otherwise, so checkDoubts asks about those.
 			oldest[own.Slot] = min(m.oldestReturnCode(), b.sharedVersion(own.Slot)+1)
 		}
-		if own.Version < m.oldestReturnCode() && !b.isLost(own) || b.decisionOn(own, history) == codeCancelled {
+		if b.isSurelyCancelled(own, history) || b.decisionOn(own, history) == codeCancelled {
 			cancelled[own.Slot] = append(cancelled[own.Slot], own)
 		}
 		_, refusal := paper.Check(b.id, roll, envelope.Codes)

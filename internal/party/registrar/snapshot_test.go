@@ -76,7 +76,7 @@ func TestASnapshotLosesNoEnvelopeThatNoReplicaHeardOf(t *testing.T) {
 		}
 	}
 	goBackAgain()
-	wantError(t, p.first.CheckLastEnvelope(t.Context()), "an envelope 1 that the roll lacks")
+	wantError(t, p.first.CheckDeposit(t.Context()), "an envelope 1 that the roll lacks")
 }
 
 // The note of envelope 1 reaches the replicas again after that of envelope 2, as when two clerks work at once.
@@ -96,7 +96,7 @@ func TestASlowNoteHidesNoEnvelope(t *testing.T) {
 		must(remote.Call(ctx, replica.Client, replica.URL+boardapi.DepositReplacing(nil), note, boardapi.MaxDepositSize, time.Minute))
 	}
 	goBack()
-	wantError(t, o.CheckLastEnvelope(ctx), "an envelope 2 that the roll lacks")
+	wantError(t, o.CheckDeposit(ctx), "an envelope 2 that the roll lacks")
 }
 
 func TestASnapshotLosesNoLateEnvelopeUnnoticed(t *testing.T) {

@@ -109,7 +109,7 @@ func (d *desk) recordEnvelope(w http.ResponseWriter, r *http.Request, p page) {
 func (d *desk) deposit(ctx context.Context, number int) (instruction string) {
 	ctx, cancel := context.WithTimeoutCause(ctx, depositPatience, errors.New("they are too slow"))
 	defer cancel()
-	if err := d.Book.DepositLastEnvelope(ctx); err != nil {
+	if err := d.Book.Deposit(ctx); err != nil {
 		return fmt.Sprintf(" Only this machine knows of envelope %d so far. Keep it apart from the others, and record it again later, "+
 			"until this sentence no longer appears. For the registrar: %v.", number, err)
 	}
