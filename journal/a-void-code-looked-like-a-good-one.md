@@ -10,4 +10,6 @@ Found by a tester of a member's journey, a model.
 
 **Test.** `TestAWalletShowsNoOtherMembersReceipt` reads both mails.
 
-**Later.** `vote --check` asked only about the slot, so it said that nobody had used a void code. Until the close, a club now gives the key of the slot's code, and the command compares it. `TestTheCheckKnowsACodeThatARestoreVoided` failed before. After the close it still speaks only of the slot.
+**Later.** `vote --check` asked only about the slot, so it said that nobody had used a void code. A club now gives the key of the slot's code, and the command compares it. `TestTheCheckKnowsACodeThatARestoreVoided` failed before.
+
+**After the close** it still spoke only of the slot, since the close dropped the roll's keys. A club now keeps them, which costs their memory until it stops. The same test asks again after the result, and after a restart.

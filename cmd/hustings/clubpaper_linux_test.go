@@ -189,5 +189,8 @@ func TestTheCheckKnowsACodeThatARestoreVoided(t *testing.T) {
 	c.refused("", c.voting("voter", void, "--check"), "no longer works")
 	c.contains(c.run("", c.voting("voter", good, "--check")), "Nobody has used")
 	c.finish()
+	c.refused("", c.voting("voter", void, "--check"), "no longer works")
+	c.restart("Publish ")
+	c.refused("", c.voting("voter", void, "--check"), "no longer works")
 	c.contains(c.run("", c.voting("voter", good, "--check")), "Nobody has used")
 }

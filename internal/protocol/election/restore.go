@@ -88,7 +88,7 @@ func (s *State) LastRestore() *Restore {
 	return nil
 }
 
-// ClubCodeKey returns the key of the present code in a club's slot, until the close. It is nil for any other slot or election.
+// ClubCodeKey returns the key of the present code in a club's slot. It is nil for any other slot or election.
 // A code that a restore has voided can have the same slot and version, so only this tells the two apart.
 func (s *State) ClubCodeKey(slot int) ([]byte, error) {
 	if !s.e.Has(KindRestore) {

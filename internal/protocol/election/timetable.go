@@ -99,7 +99,9 @@ func (x *Close) fields(c *codec)         { number(c, &x.Deadline, 6) }
 func (x *Close) check(s *State) *Refusal { return s.checkDeadline(x.Deadline) }
 
 func (*Close) apply(s *State) {
-	s.roll.keys = nil // No claim can follow.
+	if !s.e.Has(KindRestore) { // No claim can follow, so only ClubCodeKey still needs the keys.
+		s.roll.keys = nil
+	}
 	s.summary.Phase = Mixing
 }
 

@@ -177,7 +177,7 @@ type SlotStatus struct {
 	Struck bool `json:"struck"`
 	// Versions holds the version of each registrar's current code.
 	Versions []int `json:"versions"`
-	// CodeKey is the key of the first registrar's current code. Only a club gives it, until the close.
+	// CodeKey is the key of the first registrar's current code. Only a club gives it.
 	CodeKey []byte `json:"code_key,omitempty"`
 	// FewBallots is the number of ballots in the emptiest box of the slot's class, if that box is thin.
 	FewBallots *int `json:"few_ballots,omitempty"`
