@@ -160,6 +160,9 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	defer lock.Close()
+	if _, err := readVisit(c.Dir); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
 	c.anchor, err = openAnchor(c.Dir, c.Anchor, c.e)
 	if err != nil {
 		return err

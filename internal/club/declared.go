@@ -14,11 +14,11 @@ import (
 	"hustings/internal/util/wait"
 )
 
-// declaredFile is an empty file beside an anchor or its copy, which says that the election has a result.
-const declaredFile = "declared"
+// declaredFile is beside an anchor or its copy. Whatever it holds, it says that the election has a result.
+const declaredFile, declaredText = "declared", "hustings-declared 1\n"
 
 func noteResultIn(dir string) error {
-	return durable.WriteFile(filepath.Join(dir, declaredFile), nil, 0o600)
+	return durable.WriteFile(filepath.Join(dir, declaredFile), []byte(declaredText), 0o600)
 }
 
 func hasResultIn(dir string) (bool, error) {

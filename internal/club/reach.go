@@ -2,26 +2,20 @@ package club
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"io/fs"
 	"net/http"
-	"os"
-	"path/filepath"
 	"time"
 
 	"hustings/internal/protocol/election"
 	"hustings/internal/server/node"
-	"hustings/internal/util/durable"
 	"hustings/internal/util/wait"
 )
 
 // Some networks do not let a machine reach its own public URL. The officer can then show that
-// members reach it, by opening visitPath from outside. visitedFile holds the URL that was shown to work.
+// members reach it, by opening visitPath from outside.
 const (
-	visitPath   = "/reach"
-	visitedFile = "visited"
-	visitWait   = 45 * time.Second
+	visitPath = "/reach"
+	visitWait = 45 * time.Second
 )
 
 // reach says why members cannot reach the club, as far as this machine can tell.
@@ -29,7 +23,7 @@ func (c *club) reach(ctx context.Context) error {
 	if err := c.twin.Load(); err != nil {
 		return err
 	}
-	if visited, err := os.ReadFile(c.path(visitedFile)); err == nil && string(visited) == c.Public {
+	if visited, err := readVisit(c.Dir); err == nil && visited == c.Public {
 		return c.front.CheckCertificate(ctx)
 	}
 	asker, replica := c.ids[election.Officer], election.Party{Role: election.Board}
@@ -65,24 +59,10 @@ func (c *club) awaitReach(ctx context.Context) error {
 	}
 }
 
-// voidVisit is for a folder that may be on another machine, of which the visit shows nothing. The empty file asks for another.
-func voidVisit(dir string) error {
-	path := filepath.Join(dir, visitedFile)
-	if _, err := os.Stat(path); errors.Is(err, fs.ErrNotExist) {
-		return nil
-	}
-	return durable.WriteFile(path, nil, 0o600)
-}
-
-func (c *club) hasVoidVisit() bool {
-	visited, err := os.Stat(c.path(visitedFile))
-	return err == nil && visited.Size() == 0
-}
-
 func (c *club) serveVisit(w http.ResponseWriter, r *http.Request) {
 	if !c.expectsVisit.Load() && !c.hasVoidVisit() {
 		http.NotFound(w, r)
-	} else if err := durable.WriteFile(c.path(visitedFile), []byte(c.Public), 0o600); err != nil {
+	} else if err := writeVisit(c.Dir, c.Public); err != nil {
 		c.front.Refuse(w, r, err)
 	} else {
 		fmt.Fprintln(w, "Members can reach the club at this address.")

@@ -1,0 +1,54 @@
+package club
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"path/filepath"
+	"strings"
+
+	"hustings/internal/util/durable"
+)
+
+// visitedFile holds the URL that a visitor has shown to work. One with no URL asks for another visit.
+// Releases up to the fifth wrote no first line.
+const (
+	visitedFile    = "visited"
+	visitedFormat  = "hustings-visited "
+	visitedHeader  = visitedFormat + "1\n"
+	maxVisitedSize = 1 << 16
+)
+
+func readVisit(dir string) (url string, err error) {
+	path := filepath.Join(dir, visitedFile)
+	data, err := durable.ReadFile(path, maxVisitedSize)
+	if err != nil {
+		return "", err
+	}
+	url = strings.TrimPrefix(string(data), visitedHeader)
+	if strings.HasPrefix(url, visitedFormat) {
+		return "", fmt.Errorf("%s has another version than 1, which this release reads: use a later release", path)
+	}
+	return url, nil
+}
+
+func writeVisit(dir, url string) error {
+	return durable.WriteFile(filepath.Join(dir, visitedFile), []byte(visitedHeader+url), 0o600)
+}
+
+// voidVisit is for a folder that may be on another machine, of which the visit shows nothing.
+func voidVisit(dir string) error {
+	_, err := readVisit(dir)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	if err != nil {
+		return err
+	}
+	return writeVisit(dir, "")
+}
+
+func (c *club) hasVoidVisit() bool {
+	url, err := readVisit(c.Dir)
+	return err == nil && url == ""
+}
