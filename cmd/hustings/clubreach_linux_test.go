@@ -8,6 +8,8 @@ import (
 	"strings"
 	"testing"
 
+	"hustings/internal/protocol/election"
+	"hustings/internal/server/node"
 	"hustings/internal/server/node/selfsigned"
 )
 
@@ -62,4 +64,16 @@ func TestAVisitDoesNotMoveWithItsClub(t *testing.T) {
 	})
 	c.contains(c.read("said"), "does not answer from this machine")
 	c.contains(c.get("http://"+net.JoinHostPort(c.hosts["club"], "18081")+"/reach"), "Members can reach")
+}
+
+// The desk is such a command, and runs for days.
+func TestACommandFindsARestartedClubAtOnce(t *testing.T) {
+	c := startPlainClub(t, 3, true, "Leave this running")
+	files := node.Files{Manifest: c.path("club/manifest.json"), Network: c.path("club/network.json"), KeyDir: c.path("club/keys/registrar")}
+	id, err := files.Load(election.Registrar)
+	c.check(err)
+	c.restart("Leave this running")
+	conn, err := id.Dial(t.Context(), election.Party{Role: election.Board})
+	c.check(err)
+	c.check(conn.Close())
 }

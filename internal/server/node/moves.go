@@ -112,15 +112,27 @@ func (id *Identity) suspectMove() {
 	}
 }
 
-// lookForMoves also reads the address book's file again, since a club writes new ports there at each start.
 func (id *Identity) lookForMoves() error {
-	network, err := addressbook.ReadNetwork(id.book.file)
-	if err == nil {
-		id.book.changes.Lock()
-		id.book.latest.Store(network.Follow(id.Election, id.Addresses().Moves()))
-		id.book.changes.Unlock()
+	return errors.Join(id.rereadBook(), id.SwapMoves(context.Background()))
+}
+
+// findClub keeps a club's command up to date, since a club writes new ports to the address book's file at each start.
+func (id *Identity) findClub() error {
+	if id.book.file == "" || id.book.followed.Load() || !id.Election.IsClub() {
+		return nil
 	}
-	return errors.Join(err, id.SwapMoves(context.Background()))
+	return id.rereadBook()
+}
+
+func (id *Identity) rereadBook() error {
+	id.book.changes.Lock()
+	defer id.book.changes.Unlock()
+	network, err := addressbook.ReadNetwork(id.book.file)
+	if err != nil {
+		return err
+	}
+	id.book.latest.Store(network.Follow(id.Election, id.Addresses().Moves()))
+	return nil
 }
 
 func askBook(ctx context.Context, replica remote.Peer, path string, body []byte) (*addressbook.Network, error) {
