@@ -15,3 +15,5 @@ Testers of the latest fixes and of a member's journey, both models, found these.
 **A limit.** A ballot does not name its key, so all keys that the log lacks look alike. They pause the club once. To pause for each would let one old receipt stop the poll again and again. A further such loss gets no pause, though the declaration already says that ballots may be missing.
 
 Two cures were weighed and left. To change the key once for each such receipt would restart the club for every member of a lost history, as with any copy from before a move. A receipt's proof dates the fork only if no hash in it covers both the last restore and a lost entry. A whole cure needs the receipt or its wallet to name its restore, which changes a format.
+
+A later reading found no small cure either, and wrote no code. To remember each receipt that has paused the club would end the repeats, but every member of one lost history would still stop the poll until the operator came. A receipt's index rules out a new loss only if it is before the last restore, and a lost history is usually the longer. `TestEveryLostHistoryPausesAClub` is expected to fail.

@@ -11,3 +11,5 @@ Found by a tester of a member's journey, a model.
 **Test.** `TestAVisitDoesNotMoveWithItsClub`.
 
 **Still open.** The old machine keeps its own visit. If it is only cut off, it cannot tell that from a network which never let it reach its URL, so it closes and declares a second result. `TestACutOffClubDeclaresNoSecondResult` is expected to fail. To ask for a fresh visit at the close would cure it, but no such club could then close unattended.
+
+A later reading found no small cure either, and wrote no code. Members' requests cannot stand in for the visit, since a poll in which everyone has voted early is as quiet as one that is cut off. Nor can the backup, which may be locked away. Either rule would keep a sound club from its result.

@@ -90,3 +90,20 @@ func TestACutOffClubDeclaresNoSecondResult(t *testing.T) {
 		t.Error("the old machine has declared a second result")
 	}
 }
+
+// The operator does not repeat the cancellation, and only the thief's envelope comes back.
+func TestAPaperThatWasCancelledAfterTheCopyIsNotOpened(t *testing.T) {
+	bugtest.Expect(t, "journal/a-restore-forgets-a-cancellation.md", "is opened unasked")
+	c := startPaperClub(t, "")
+	stolen := c.returnCodeOf("1")
+	c.keepCopy()
+	c.roll("reissue 1 --cancel-paper")
+	c.pauseOnCopy()
+	c.resume()
+	c.closeWith("1," + stolen + "\n")
+	c.write("out.csv", "")
+	c.run("club", c.marking()+" || true")
+	if strings.Contains(c.read("out.csv"), "1,open") {
+		t.Error("the cancelled paper is opened unasked")
+	}
+}
