@@ -4,8 +4,11 @@ package main
 
 import (
 	"math/rand/v2"
+	"os"
+	"regexp"
 	"slices"
 	"strings"
+	"syscall"
 )
 
 // allSay waits until each of some replicas has some words in its account of what it waits for.
@@ -40,6 +43,37 @@ func noMixers(c *cluster) {
 	c.up(all...)
 	c.recovers(all...)
 	c.stopPoll()
+}
+
+// twoGone follows the runbook when only three replicas return, which is no hearing under the plain quorum.
+func twoGone(c *cluster) {
+	o := c.order()
+	gone, left := o[0][1:]+","+o[1][1:], o[2:]
+	say("case", "kill -9 all five; three return, without the leader %s and %s", o[0], o[1])
+	c.kill(boards...)
+	sleep(2)
+	c.up(left...)
+	c.expect(!c.healthy(20, left...), "set-up the three replicas wait for the others")
+	say("step", "OPERATORS restart %v with --without %s --accept-risk", left, gone)
+	for _, name := range left {
+		c.signal(syscall.SIGTERM, name)
+		c.start(name, "--without", gone, c.consent(name))
+	}
+	c.expect(c.healthy(30, left...), "D46 three replicas resume within 30 s of --without")
+	sayFor(event{K: "promised", Who: "D46"}, "the three go on alone")
+	sleep(15)
+	say("case", "the two return with their old disks")
+	c.up(o[:2]...)
+	c.recovers(boards...)
+	sleep(3)
+	c.stopPoll()
+}
+
+// consent returns --accept-risk, with the name that a replica gave its log when it stopped.
+func (c *cluster) consent(replica string) string {
+	sleep(0.5) // Its last lines are still in the pipe.
+	names := regexp.MustCompile(`"log":"(\d+-\w+)"`).FindAllSubmatch(must(os.ReadFile(c.path(replica+".log"))), -1)
+	return "--accept-risk=" + string(names[len(names)-1][1])
 }
 
 // slowDisks stalls the disk of every replica and mixer, each in a rhythm of its own.
