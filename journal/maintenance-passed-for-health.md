@@ -8,4 +8,4 @@
 
 **Test.** `TestANoticeOfMaintenanceIsNoEntrance`.
 
-**A limit.** A portal that serves its settings and no password form still looks well. So does a notice with the status 200 in place of a lost-code form. `TestAPortalWithNoPasswordFormIsNoEntrance` shows the first, and is expected to fail.
+**A limit.** A portal that serves its settings and no password form still looks well. `TestAPortalWithNoPasswordFormIsNoEntrance` shows that, and is expected to fail.

@@ -81,7 +81,9 @@ func TestAFolderThatHangsIsATroubleOfSignIn(t *testing.T) {
 func TestAPortalThatHangsIsATroubleAndOneRefusalIsNone(t *testing.T) {
 	t.Parallel()
 	p := startPortalPoll(t, numbered(0, 2))
-	p.signIn(p.key, map[string]any{"iat": 1000, "auth_time": 700})
+	_, header := p.get("/", "")
+	header.Set("Set-Cookie", strings.Replace(header.Get("Set-Cookie"), "began=", "began=0", 1)) // A restart of the page voids its stamp too.
+	p.endSignIn(header, p.key, map[string]any{"iat": 1000, "auth_time": 700})
 	mended := make(chan struct{})
 	p.answerTokens(func(w http.ResponseWriter, r *http.Request) {
 		<-mended
@@ -91,7 +93,19 @@ func TestAPortalThatHangsIsATroubleAndOneRefusalIsNone(t *testing.T) {
 	defer member.Wait()
 	defer close(mended)
 	member.Go(func() { p.signIn(p.key, nil) })
-	p.awaitWatch(": the portal keeps members waiting, and")
+	p.awaitWatch("the portal keeps members waiting")
+	if _, header := p.get("/", ""); strings.Contains(header.Get(checklist.TroubleHeader), "token") {
+		t.Errorf("the page says that %s", header.Get(checklist.TroubleHeader))
+	}
+}
+
+func TestAPortalThatReusesAYoungSessionIsATrouble(t *testing.T) {
+	t.Parallel()
+	p := startPortalPoll(t, numbered(0, 2))
+	if status, link := p.signIn(p.key, map[string]any{"iat": 1000, "auth_time": 700}); link != "" {
+		t.Errorf("got %d and a link", status)
+	}
+	p.awaitWatch("token could not be accepted")
 }
 
 func refuseToken(w http.ResponseWriter, code string) {

@@ -229,6 +229,11 @@ func (p *portalPoll) get(path, cookie string) (status int, header http.Header) {
 // signIn goes through the page as a browser does, with a token under a key that has some claims of its own.
 func (p *portalPoll) signIn(key *ecdsa.PrivateKey, own map[string]any) (status int, link string) {
 	_, header := p.get("/", "")
+	return p.endSignIn(header, key, own)
+}
+
+// endSignIn is signIn for a browser that the page has sent to the portal with a header.
+func (p *portalPoll) endSignIn(header http.Header, key *ecdsa.PrivateKey, own map[string]any) (status int, link string) {
 	query := must(url.Parse(header.Get("Location"))).Query()
 	claims := map[string]any{"iss": p.portal.URL, "aud": "hustings", "sub": "m0", "nonce": query.Get("nonce"), "exp": time.Now().Add(time.Hour).Unix()}
 	claims["iat"] = time.Now().Unix()

@@ -67,14 +67,26 @@ func checkCodePage(answer *http.Response, page election.CodePage) error {
 		return fmt.Errorf("%.300s, and 'hustings roll serve' prints the cause", trouble)
 	}
 	// A page is "gone" once its registrar knows that the poll is ending.
-	if answer.StatusCode == http.StatusGone || page.Portal == "" && answer.StatusCode == http.StatusOK {
+	if answer.StatusCode == http.StatusGone {
 		return nil
+	}
+	if page.Portal == "" {
+		return checkForm(answer)
 	}
 	portal, err := answer.Location()
 	if answer.StatusCode != http.StatusSeeOther || err != nil || !strings.HasPrefix(portal.Query().Get("redirect_uri"), page.Address+"/") {
 		return errOtherPage
 	}
 	return nil
+}
+
+// checkForm looks for the field in which a member asks for a lost code.
+func checkForm(answer *http.Response) error {
+	served, err := io.ReadAll(answer.Body)
+	if err == nil && (answer.StatusCode != http.StatusOK || !strings.Contains(string(served), `name="member"`)) {
+		return errOtherPage
+	}
+	return err
 }
 
 func checkSettings(answer *http.Response, portal string) error {

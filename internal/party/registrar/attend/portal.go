@@ -119,7 +119,7 @@ func (p *Portal) redeem(ctx context.Context, s codepage.SignIn) (string, error) 
 
 // subjectOf checks an ID token as OpenID Connect Core 3.1.3.7 says, and returns who has given their password since the sign-in began.
 // It reads no claim that a user could edit, such as an email address.
-func (p *Portal) subjectOf(ctx context.Context, raw, nonce string, began time.Time) (string, error) {
+func (p *Portal) subjectOf(ctx context.Context, raw string, in codepage.SignIn, began time.Time) (string, error) {
 	token, err := p.verifier.Verify(ctx, raw)
 	if err != nil {
 		return "", err
@@ -133,16 +133,17 @@ func (p *Portal) subjectOf(ctx context.Context, raw, nonce string, began time.Ti
 	}
 	// Both times are by the portal's clock, which therefore need not be right.
 	sincePassword := token.IssuedAt.Sub(time.Unix(int64(claims.AuthTime), 0))
+	isEarlier := sincePassword > time.Since(began)+rounding
 	switch {
-	case token.Nonce != nonce:
+	case token.Nonce != in.Nonce():
 		return "", fmt.Errorf("%w: its token is for another sign-in", errUnproved)
 	case claims.Party != p.config.ClientID && (claims.Party != "" || len(token.Audience) > 1):
 		return "", errors.New("the token was issued to another client")
 	case claims.AuthTime == 0 || token.IssuedAt.IsZero():
 		return "", errors.New("the token lacks auth_time or iat, so it may be for whoever last used that browser: the portal must obey max_age")
-	case sincePassword > maxSincePassword:
+	case sincePassword > maxSincePassword, isEarlier && in.AgeIsKnown:
 		return "", fmt.Errorf("the password was given %v earlier, and not for this sign-in: the portal must obey max_age", sincePassword)
-	case sincePassword > time.Since(began)+rounding: // A page that has restarted does not know when a sign-in began.
+	case isEarlier: // A page that has restarted does not know when a sign-in began.
 		return "", fmt.Errorf("%w: the password was given %v earlier, and perhaps not for this sign-in", errUnproved, sincePassword)
 	}
 	return token.Subject, nil

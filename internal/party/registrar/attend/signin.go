@@ -132,7 +132,7 @@ func (s *signIns) identify(ctx context.Context, in codepage.SignIn, began time.T
 	if err != nil {
 		return "", err
 	}
-	subject, err = s.Portal.subjectOf(ctx, raw, in.Nonce(), began)
+	subject, err = s.Portal.subjectOf(ctx, raw, in, began)
 	s.troubles.note(tokensFail, isTrouble(err), isRecent)
 	return subject, err
 }

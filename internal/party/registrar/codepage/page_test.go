@@ -17,6 +17,7 @@ import (
 	"golang.org/x/oauth2"
 
 	"hustings/internal/protocol/election"
+	"hustings/internal/server/checklist"
 )
 
 var (
@@ -261,6 +262,30 @@ func TestADeadRegistrarShowsBeforeTheLastCall(t *testing.T) {
 		time.Sleep(15 * time.Second)
 		if got := p.do(httptest.NewRequest(http.MethodGet, "https://codes.example/x/", nil)); got.Code != http.StatusServiceUnavailable {
 			t.Errorf("the page answers %d", got.Code)
+		}
+	})
+}
+
+// answering is a host with no network, so that a test's own clock can be used.
+type answering http.HandlerFunc
+
+func (serve answering) RoundTrip(r *http.Request) (*http.Response, error) {
+	w := httptest.NewRecorder()
+	serve(w, r)
+	return w.Result(), nil
+}
+
+func TestTheWatchTellsTheFormFromANotice(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p := newPage(t, "")
+		look := func(host answering) error {
+			return checklist.AskCodePages(t.Context(), &http.Client{Transport: host}, []election.CodePage{p.spec})[0].Err
+		}
+		if err := look(p.ServeHTTP); err != nil {
+			t.Errorf("the form is taken for a trouble: %v", err)
+		}
+		if look(func(w http.ResponseWriter, _ *http.Request) { http.Error(w, "Back soon", http.StatusOK) }) == nil {
+			t.Error("a notice passes for the form")
 		}
 	})
 }

@@ -42,8 +42,10 @@ type SignIn struct {
 	Language string `json:"language"`
 	From     string `json:"from"`
 	// Age is how long ago the browser was sent to the portal, as the registrar collects the sign-in.
-	Age   time.Duration `json:"age_ns"`
-	began time.Time
+	Age time.Duration `json:"age_ns"`
+	// AgeIsKnown is false if the page has restarted since then. Age then counts from the browser's return.
+	AgeIsKnown bool `json:"age_is_known,omitempty"`
+	began      time.Time
 }
 
 // Nonce ties the portal's token to the browser's cookie.
@@ -115,13 +117,13 @@ func (p *Page) stamp(at time.Time) string {
 }
 
 // stamped returns the time in a stamp. One that is forged, or from before a restart, gives the present, which lets no earlier password pass.
-func (p *Page) stamped(stamp string) time.Time {
+func (p *Page) stamped(stamp string) (_ time.Time, isKnown bool) {
 	text, _, _ := strings.Cut(stamp, " ")
 	at, err := time.Parse(time.RFC3339Nano, text)
 	if err != nil || !hmac.Equal([]byte(stamp), []byte(p.stamp(at))) {
-		return time.Now()
+		return time.Now(), false
 	}
-	return at
+	return at, true
 }
 
 // kept returns what beginSignIn left with a browser, or nothing.
@@ -148,7 +150,7 @@ func (p *Page) endSignIn(w http.ResponseWriter, r *http.Request) {
 		p.show(w, r, kept, unfinished)
 		return
 	}
-	s.began = p.stamped(kept.Get("began"))
+	s.began, s.AgeIsKnown = p.stamped(kept.Get("began"))
 	http.SetCookie(w, p.cookie("", -1))
 	link, failure := p.askRegistrar(r, s)
 	if link == "" {
