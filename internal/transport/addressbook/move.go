@@ -59,11 +59,20 @@ func (n *Network) TakeOver(e *election.Election, p election.Party, key ed25519.P
 // so a replica that asked an issuer for its checkpoint might reach a replica, and wait for ever.
 func (n *Network) CheckUnshared(p election.Party) error {
 	for other, a := range n.Nodes {
-		if a.Public != "" && a.Public == n.Nodes[p].Public && other.Role != p.Role {
+		if a.Public != "" && oneSpelling(a.Public) == oneSpelling(n.Nodes[p].Public) && other.Role != p.Role {
 			return fmt.Errorf("%s has the same URL as %s: give each its own host name, port or path", p, other)
 		}
 	}
 	return nil
+}
+
+// oneSpelling gives the same text for a plain URL with and without its scheme's own port.
+func oneSpelling(url string) string {
+	port := ":80/"
+	if strings.HasPrefix(url, "https:") {
+		port = ":443/"
+	}
+	return strings.Replace(url+"/", port, "/", 1)
 }
 
 func (n *Network) with(p election.Party, a Address) *Network {

@@ -178,3 +178,19 @@ func TestAReplicaCannotMoveToAnIssuersURL(t *testing.T) {
 		t.Error("it has moved there")
 	}
 }
+
+func TestADefaultPortMakesNoOtherURL(t *testing.T) {
+	board, issuer := election.Party{Role: election.Board}, election.Party{Role: election.Issuer}
+	for urls, isShared := range map[[2]string]bool{
+		{"https://a.example", "https://a.example:443"}:   true,
+		{"http://a.example:80/x", "http://a.example/x"}:  true,
+		{"https://a.example", "https://a.example:4430"}:  false,
+		{"https://a.example", "https://a.example:80"}:    false,
+		{"https://a.example", "https://a.example:443/x"}: false,
+	} {
+		network := addressbook.Network{Nodes: map[election.Party]addressbook.Address{board: {Public: urls[0]}, issuer: {Public: urls[1]}}}
+		if err := network.CheckUnshared(board); isShared != (err != nil) {
+			t.Errorf("%q give %v", urls, err)
+		}
+	}
+}
