@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"github.com/gofrs/flock"
+
+	"hustings/internal/testkit/bugtest"
 )
 
 // TestABureausPapers has two registrars take a scanning bureau's files, and a chair who joins with their group.
@@ -90,6 +92,33 @@ func TestAClubSignsForAKilledCommandsPapers(t *testing.T) {
 	c.restart("")
 	c.check(turn.Close())
 	c.await("the result", func() bool { return strings.Contains(c.read("said"), "Verified") })
+}
+
+// The officer agrees to the papers, and their machine goes off before the registrars have attested. Every node runs on.
+func TestHeldPapersOutlastTheirSignersMachine(t *testing.T) {
+	bugtest.Expect(t, "journal/held-papers-need-a-running-signer.md", "the papers do not appear")
+	const officer = "officer.society"
+	registrars := []string{"vote.society", "vote.scrutineer"}
+	e := newTrio(t)
+	meeting := time.Now().Add(2 * time.Minute).UTC()
+	times := fmt.Sprintf("\ncloses = %q\nhold_result_until = %q\n# ", meeting.Add(-time.Second).Format(time.RFC3339), meeting.Format(time.RFC3339))
+	e.join("\ncloses = ", times, "# [paper]\n# ", "[paper]\n")
+	e.open()
+	e.vote("for")
+	e.run(officer, "hustings officer stop --yes")
+	e.await("the shuffles", func() bool { return strings.Contains(e.run(officer, "hustings status "+e.replica()), "stay sealed") })
+	e.run(officer, "kill -9 $(cat pid)")
+	e.begin(officer, "hustings officer papers --none --yes")
+	e.says(officer, "Leave this running")
+	e.run(officer, "kill -9 $(cat pid)")
+	time.Sleep(time.Until(meeting))
+	for _, machine := range registrars {
+		e.run(machine, "hustings paper attest --none --yes")
+	}
+	if _, err := e.try(officer, "timeout 10 hustings results --follow "+e.replica()); err != nil {
+		e.run(officer, "hustings officer papers --none --yes")
+		t.Error("the papers do not appear until the officer's command is given again")
+	}
 }
 
 // The log stands still while a result is held, so only the book can show that the copy is older.
