@@ -39,7 +39,7 @@ The fifth release had shortened its manual, and had changed conditions on one pa
 
 | no. | what is less | what it would take |
 | --- | --- | --- |
-| D52 | The README lists slow service after a long outage. | Whether this release's fixes end it takes a run of the judge's `backlog`. |
+| D52 | The README lists slow service after a long outage. | The judge's backlogs [held on reserved cores](backlogs-on-reserved-cores.md), but `tenfold-issuers` did not. Finding why takes a run with the load on another machine. |
 | D57 | A replica's restart renews a registrar's allowance for uploads. | Some allowance must stay, since a blob is uploaded before its entry. It now [holds before the approval too](unbounded-uploads-in-the-set-up.md). |
 
 D61 was only ever a measurement. The figures now name their release, and the judge no longer keeps a copy of them.
