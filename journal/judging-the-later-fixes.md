@@ -1,6 +1,6 @@
 # Judging the sixth release's later fixes
 
-A model that wrote none of the fixes made these runs, after [the first ones on this release](judging-the-sixth-release.md).
+A model that wrote none of the fixes made these runs, after [the first ones on this release](judging-the-first-fixes.md).
 Each scenario had as many cores as it asks for, on a machine whose load was about 20 to 340. Those that the fixes touch went first, and then those that had not yet run. No scenario's limit, timing or load was changed.
 
 ## Runs

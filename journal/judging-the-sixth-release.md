@@ -1,61 +1,161 @@
-# Judging the sixth release's fixes
+# Judging the sixth release
 
-A model that wrote none of the fixes made these runs. [The earlier runs](judging-the-final-code.md) were of the fifth release, and [later ones](judging-the-later-fixes.md) fill many of the gaps named here.
-They had six cores, which other builds and tests sometimes shared, on a machine whose load was 50 to 580. Each scenario was to run once, in a set order, for as long as there was time. Three ran twice, for the reasons below.
+A model that wrote none of the fixes made these runs. Three series came before, on [the first fixes](judging-the-first-fixes.md), [the later ones](judging-the-later-fixes.md) and [the one line](judging-the-one-line.md).
+No scenario's limit, timing or load was changed, and none was repeated because it had failed. Each had as many cores as it asks for.
 
-## Runs
+The set `all` ran once on e6526c56, on 21 cores, while CI had others. A script started its scenarios one by one, the widest first, and then `closing`, `liars` and those that this release had never met.
+Of its 144 scenarios, 54 held, 3 controls failed as they must, and 2 failed: `backlog-drain`, `slow`. The other 85 have no verdict, and are named at the end.
+Outside the controls, no receipt was lost, nobody voted twice, and no reader saw a fork.
+Later commits, from 98c609c5 on, have not been judged.
 
-Fixes came between the runs, so most did not run on the last code. Of 49 runs, 43 held, two controls failed as they must, and four broke a check. Outside `control`, no receipt was lost, nobody voted twice, and no reader saw a fork.
+## What broke
 
-| the product's commit | held | other verdicts |
-| --- | --- | --- |
-| 2cefb566, before the new rules for outages | `roll`, `withdrawal` | |
-| 51f5517f | `custodians`, `held`, `false-fronts`, `late-members`, `sites-lost`, `issuers-apart`, `reserved`, `crowded-stop`, `last-all`, `weak-close` | |
-| 894f1a5d | `cheats`, `browsers`, `serving-out`, `issuer-out`, `last-outage`, `one-far`, `slow-close` | `page-out` broke D147. `third-issuer` broke D44 and D49. |
-| 609c3e9d | `page-out`, `third-issuer`, `turns-long`, `false-proof`, `unseen-issuers`, `unseen-intakes`, `starved-last`, `starved-pause`, `flaky-close`, `liar-dead`, `stale` | |
-| 5013b94d | `starved-turns`, `true-mixed`, `true-cut`, `random-close`, `liars-two` | `crowded-close` broke D11. `held-control` failed as it must. |
-| 6c4e1b18 | `twin-stale`, `forger-overload`, `halt-as-leader`, `far`, `turns-short`, `true-pause`, `last-outage-quiet`, and `roll` again, since it had run only on the earliest code | `torn` broke D49. `control` failed as it must. |
+**`slow` broke B11.** The result came 154.7 s after the close, and the limit is 150 s. It was right, and all 43,666 receipts held.
+Mixer 5, on a link of 2 Mbit/s, released its proof after 27 s, but that reached the record only after 51 s. The others had voted to move it to the end after 45 s. So it shuffled again, both boxes fell back to full decryptions, and it had verified the new chain only after 140 s.
+The cores were full for 6% of the time, so this is the product's delay. `narrow` had as many attempts and moves, and held with 129.5 s for 39,087 ballots. The fifth release was not run for comparison. There is no fix.
 
-That is 28 of the 43 scenarios of `closing`, 6 of the 28 of `liars`, and 27 of the 82 of `standard`. The older backlogs, `nuisance` and `crowd-out` need more cores, and there was no time for the rest.
-Of the new scenarios, `reopen`, `one-node`, `ceiling`, `backlog-close` and `backlog-stop` have not run in their present form.
+**`backlog-drain` broke D52 twice.** Its slowest 10 s served 74% of the limit, and 12,304 devices still waited after 180 s. All 116,251 got receipts, within 30 s of the last arrival.
+The nodes' cores were full, and served about 510 a second while 431 came. To drain in time they needed the whole of their measured limit, so there is no margin.
+The core speed was 50 when the limit was measured, and 33 to 57 afterwards. Other work may thus have cost some of it, but that was not shown. The generators kept up. There is no fix.
 
-## The four that broke a check
+**`torn` broke D49 in the first of two runs before the set.** One recovery took about 53 s, where 40 s are allowed, on two cores that were full for 78% of the time.
+In the second half of that wait, seven questions got no answer within a second, and one issuer once said that it was overloaded. This looks like [the known fault](torn-on-two-cores.md).
+The second run held, and its slowest recovery took 32 s. D10 held in both.
 
-**`crowded-close` found a bug that is open.** Twenty nodes on one core served about 45 members a second, while 300 a second came, up to 3,000 at once. All 4,095 who began in time got receipts.
-But the close came 215 s after the deadline, where the judge allows 110 s and then sends no more members. At least 3,673 who began over 30 s late were counted.
-Nodes that turn claims away serve newcomers as readily as those who return, so the last of those who were in time waited for over 166 s. Served first, they would have needed about 70 s. The scenario was not run on the fifth release.
+`revenant` held before the set, but had no result in the 240 s for which a mixer ran twice. The runbook forbids that, and the scenario asks for a result only once the copy is stopped. It came 13 s later.
 
-**`torn` missed its time for recovery once in four tries.** The twenty nodes did not all answer within one round until 53 s after the repair, and the limit is 40 s. In the second half of that limit, the only failures were four questions that got no answer within a second.
-Its two cores were 91 to 99% busy then. The fifth release's programs missed the same limit in their one run, so the cause seems to be too few cores, and no new fault. The scenario was left as it is. All 7,876 receipts held.
+## Backlogs
 
-**`third-issuer` first ran before its fix.** So it has been seen to fail without the fix, and to hold with it.
+The limit is the new devices a second that the run measured, and its load follows that. The slowest 10 s must serve 80% of it.
 
-**`page-out` was the judge's mistake.** The night watch did alert, but in other words than the judge looked for. It now looks for the alert's name.
+| scenario | limit, a second | slowest 10 s | drained after | verdict |
+| --- | --- | --- | --- | --- |
+| `backlog-cut` | 1,043 | 85% | 105 s | held |
+| `backlog-cut-small` | 482 | 95% | 63 s | held |
+| `backlog-down` | 431 | 106% | 57 s | held |
+| `backlog-drain` | 574 | 74% | not in 180 s | broke D52 |
+| `backlog-long` | 359 | 109% | 154 s | held |
+| `backlog-series` | 414 | No backlog stood. | 33 s | held |
+| `tenfold` | 236 | 99% |  | held |
+| `tenfold-issuers` | 404 | 82% |  | held |
+
+`tenfold-issuers` held narrowly, with no fix since [it broke](backlogs-on-reserved-cores.md), so that bug stays open.
 
 ## Changes to the judge
 
-A tester of whole histories, a model, wrote the delayed links, the torn writes, the checks of refusals and look-ups, and most of the new scenarios. Its scenario with real fronts behind HAProxy had never finished a run, and was left out.
-No older scenario's limit, timing or load changed.
+**The device is as strict as it was.** cdafdbe6 had let it go on loading the election after 5 s, once `torn` had broken D10. That made a fault test easier to pass. `load.go` is now exactly as at a36f742a, and all my runs with a verdict had that device.
+Real devices are more patient, so a break of D10 by these alone need not mean that a member would lose their vote.
 
-| blind spot | now |
-| --- | --- |
-| In `cheats`, nobody named the mixer with the false proof. | `false-proof` has that cheat alone, and the checker must name it. |
-| Nothing showed that an early share would be seen. | `held-control` must break D84, and did. |
-| D12 was said to assume that the host is a replica. | Only the list was out of date. The scenarios hit the issuers. |
-| `false-fronts` was said to tell the page no lie. | It already told nine, and each fired. |
-| No poll closed on starved cores. | The three `starved-*` give up half of their cores after the set-up. Two of them were still full for only a tenth of the time, so `crowded-stop` and `crowded-close` overload theirs. |
+**`--without` is judged again.** No scenario had used it since 65088133 made `power` stricter. The new `power-plain` kills all five replicas under the plain quorum and brings back three. They must first wait, and then resume within 30 s of the flag. It was not seen to fail on a faulty build.
 
 ## Changes to existing tests
 
-The removed and changed lines of the Go and TypeScript tests from b317e9f4 to 6c4e1b18 were read. These became less strict.
+The removed and changed lines of the Go and TypeScript tests, their data and the judge were read from 258b00ea to 0fab8e69. This review did not run the Go and TypeScript tests.
 
-| change | finding |
-| --- | --- |
-| Both checkers' tests count the reference election `r86` by version 5's rule. | [The new rule](ers97-deferred-surplus.md) gives other stages than the reference. The rulebook's model election gives the same output under both rules, so it supports neither. |
-| `TestASilentRelayHoldsUpNoMail` has a patience of 10 s in place of 3 s. | Its commit gives no reason. |
-| The checkers' reports on random logs were compared in full only for verified records. | This is mended. |
-| The page may have 97 KB in place of 92. | [The fixes](the-page-grew-with-its-fixes.md) had then taken it to 94. The limit on a whole visit is the same. |
-| Two refusals of overvotes in a file of papers, and a check of whom the officer waits for, are gone. | They seem to follow changed behaviour. That was not confirmed. |
-| Tests of papers, seals and changes ran only on version 5. | This is mended. |
+| test | change | finding |
+| --- | --- | --- |
+| `TestAPortalThatHangsIsATroubleAndOneRefusalIsNone` | Its refused sign-in now has a void stamp. It no longer demands that the hanging portal is the first trouble named, but that no trouble mentions a token. | The match is slightly looser, since another kind of trouble could now come first. It still catches a refused token that counts as a trouble. The old case is now meant to be a trouble, which `TestAPortalThatReusesAYoungSessionIsATrouble` demands. |
+| `TestASnapshotLosesNoEnvelopeThatNoReplicaHeardOf`, `TestASlowNoteHidesNoEnvelope` and `recordEnvelope` | They call `CheckDeposit` and `Deposit` by their new names. | They are as strict. |
 
-D10 and D11 now name the limited wait for sign-in and for the page's hosts. The README lists a breach of D69 as a known issue.
+Every other change to those tests only adds lines.
+
+## Every run
+
+### Before the set
+
+These ran on the product of c6327013, on 11 cores.
+
+| scenario | verdict | voters | receipts | cores full | seconds |
+| --- | --- | --- | --- | --- | --- |
+| `held-clocks` | held | 4,872 | 4,872 | 3% | 116 |
+| `long-split` | stopped for lack of time | | | | 194 |
+| `middle-both` | held | 2,672 | 2,672 | 21% | 50 |
+| `middle-down` | held | 2,763 | 2,763 | 18% | 57 |
+| `middle-one` | held | 2,689 | 2,689 | 37% | 48 |
+| `mixers` | held | 29,170 | 29,170 | 83% | 122 |
+| `no-mixers` | held | 4,456 | 4,456 | 21% | 80 |
+| `old-keys` | held | 22,826 | 22,826 | 36% | 112 |
+| `pair-kill` | held | 2,708 | 2,708 | 29% | 46 |
+| `pair-old-disk` | held | 2,644 | 2,644 | 17% | 45 |
+| `pair-pause` | held | 2,688 | 2,688 | 19% | 54 |
+| `power-plain` | held | 13,413 | 13,413 | 12% | 115 |
+| `queued-stop` | held | 2,469 | 2,469 | 3% | 126 |
+| `revenant` | held | 102,908 | 102,908 | 90% | 448 |
+| `torn` | **broke D49** | 9,441 | 9,441 | 78% | 277 |
+| `torn`, again | held | 12,173 | 12,173 | 83% | 312 |
+| `two-mixers` | held | 18,705 | 18,705 | 57% | 82 |
+| `within-steps` | held | 101,501 | 101,501 | 90% | 261 |
+
+I also stopped `nuisance` and `quiet` within 20 s on 258b00ea. Like `long-split`, they would not have ended in the time that I had.
+An author of the fixes began `all` on c6327013 with the patient device, and stopped it. `backlog-cut` had held at a limit of 389, and `backlog-long` and `backlog-close` were under way.
+
+### The set `all`, on e6526c56
+
+| scenario | verdict | voters | receipts | cores full | seconds |
+| --- | --- | --- | --- | --- | --- |
+| `backlog-close` | held | 3,123 | 3,123 | 0% | 132 |
+| `backlog-cut` | held | 128,002 | 128,002 | 0% | 319 |
+| `backlog-cut-small` | held | 44,318 | 44,318 | 0% | 249 |
+| `backlog-down` | held | 37,695 | 37,695 | 0% | 229 |
+| `backlog-drain` | **broke D52** | 116,251 | 116,251 | 0% | 439 |
+| `backlog-long` | held | 86,081 | 86,081 | 0% | 386 |
+| `backlog-series` | held | 26,088 | 26,088 | 0% | 172 |
+| `backlog-stop` | held | 3,137 | 3,137 | 1% | 132 |
+| `board-out` | held | 17,792 | 17,792 | 9% | 144 |
+| `browsers` | held | 5,397 | 5,397 | 12% | 167 |
+| `ceiling` | held | 7,734 | 7,734 | 1% | 121 |
+| `chaos` | held | 23,468 | 23,468 | 4% | 449 |
+| `clocks-ghost` | held | 5,792 | 5,792 | 6% | 145 |
+| `clocks-late` | held | 6,271 | 6,271 | 4% | 155 |
+| `control` | fails, as it must: broke B5 B6 B9 D6 D8 D15 | 7,972 | 8,562 | 6% | 69 |
+| `control-stale` | fails, as it must: broke B5 B9 B11 D6 D8 D10 D15 D21 D47 D49 | 1,331 | 1,331 | 0% | 309 |
+| `control-two` | fails, as it must: broke B5 B9 B11 D6 D8 D15 D47 | 4,645 | 4,658 | 0% | 216 |
+| `crowd-out` | held | 30,835 | 30,835 | 1% | 190 |
+| `crowded-close` | held | 10,210 | 10,210 | 0% | 171 |
+| `false-fronts` | held | 16,561 | 16,561 | 3% | 217 |
+| `far` | held | 139 | 139 | 1% | 137 |
+| `faults` | held | 133,397 | 133,397 | 55% | 368 |
+| `full` | held | 31,135 | 31,135 | 12% | 175 |
+| `full-strict` | held | 31,644 | 31,644 | 16% | 174 |
+| `intake-out` | held | 25,973 | 25,973 | 4% | 187 |
+| `issuer-out` | held | 20,821 | 20,821 | 4% | 163 |
+| `issuers-apart` | held | 2 | 1 | 0% | 237 |
+| `late-members` | held | 48 | 48 | 0% | 97 |
+| `long-split` | held | 5,728 | 5,728 | 3% | 216 |
+| `loops` | held | 37,046 | 37,046 | 50% | 240 |
+| `loops-strict` | held | 37,323 | 37,323 | 41% | 243 |
+| `narrow` | held | 39,087 | 39,087 | 20% | 223 |
+| `nuisance` | held | 34,127 | 34,127 | 6% | 203 |
+| `one-far` | held | 64 | 64 | 0% | 96 |
+| `one-node` | held | 1,783 | 1,783 | 0% | 216 |
+| `page-out` | held | 2 | 1 | 0% | 237 |
+| `quiet` | held | 10 | 10 | 1% | 1,549 |
+| `random-close` | held | 191 | 191 | 1% | 166 |
+| `reopen` | held | 7,492 | 7,492 | 3% | 235 |
+| `reserved` | held | 2 | 0 | 5% | 47 |
+| `saved-logs` | held | 99,999 | 99,999 | 82% | 262 |
+| `saved-states` | held | 70,906 | 70,906 | 39% | 254 |
+| `serving-out` | held | 2 | 1 | 0% | 237 |
+| `sites-lost` | held | 134 | 134 | 4% | 106 |
+| `slow` | **broke B11** | 43,666 | 43,666 | 6% | 412 |
+| `slow-close` | held | 66 | 66 | 0% | 97 |
+| `split-close` | held | 16,889 | 16,889 | 4% | 193 |
+| `splits` | held | 49,579 | 49,579 | 5% | 312 |
+| `starved-pause` | held | 1 | 1 | 7% | 137 |
+| `starved-turns` | held | 41 | 41 | 55% | 95 |
+| `tenfold` | held | 74,431 | 74,431 | 0% | 415 |
+| `tenfold-issuers` | held | 126,566 | 126,566 | 0% | 509 |
+| `true-cut` | held | 1 | 1 | 0% | 135 |
+| `true-mixed` | held | 1 | 1 | 1% | 149 |
+| `true-pause` | held | 1 | 1 | 1% | 133 |
+| `turns-long` | held | 41 | 41 | 5% | 89 |
+| `unseen-hiccups` | held | 2 | 2 | 8% | 195 |
+| `unseen-intakes` | held | 2 | 2 | 8% | 175 |
+| `unseen-issuers` | held | 2 | 2 | 4% | 184 |
+
+### Without a verdict on e6526c56
+
+The set was still running when this was written.
+
+- Judged before the set, as above: `held-clocks`, `middle-both`, `middle-down`, `middle-one`, `mixers`, `no-mixers`, `old-keys`, `pair-kill`, `pair-old-disk`, `pair-pause`, `power-plain`, `queued-stop`, `revenant`, `torn`, `two-mixers`, `within-steps`.
+- Not judged in this series: `blackout`, `cheats`, `clocks`, `close`, `crowded-stop`, `custodians`, `custodians-paired`, `disk`, `dripping`, `false-proof`, `false-witnesses`, `flaky-close`, `forger`, `forger-cut-off`, `forger-cut-two`, `forger-dead`, `forger-long`, `forger-overload`, `halt-as-follower`, `halt-as-follower-dead`, `halt-as-leader`, `halt-as-leader-dead`, `held`, `held-control`, `lame-restart`, `last-all`, `last-blip`, `last-host`, `last-issuers`, `last-outage`, `last-outage-quiet`, `liar`, `liar-cut-off`, `liar-cut-two`, `liar-dead`, `liar-overload`, `liar-stale`, `liars-two`, `middle-power`, `moves`, `no-mixers-strict`, `one-way`, `pair-cut`, `pair-long`, `pair-one-way`, `pair-power`, `pair-rollback`, `pair-wipe`, `power`, `replaced`, `roll`, `rolling`, `slow-disks`, `stale`, `starved-last`, `third-issuer`, `three-lost`, `three-lost-late`, `three-lost-one`, `three-stale`, `turns-short`, `twin-split-2`, `twin-split-4`, `twin-split-5`, `twin-stale`, `twins`, `twins-two`, `weak-close`, `withdrawal`.

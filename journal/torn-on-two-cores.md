@@ -1,6 +1,6 @@
 # The scenario `torn` misses its 40 s on two cores
 
-**Who found it.** A model that ran the judge. The fifth release [misses that limit too](judging-the-sixth-release.md).
+**Who found it.** A model that ran the judge. The fifth release [misses that limit too](judging-the-first-fixes.md).
 
 **How it shows.** After a power cut, the twenty nodes do not all answer `/healthz` in one round within 40 s. Of two more runs, the first held, with recoveries of 7 to 25 s. The second missed the limit twice.
 
@@ -20,5 +20,5 @@ A throwaway scenario tried all three side by side. It killed every node for 30 s
 All eight runs of `hustings vote` and all three members in Chromium got their receipts, the last of them 27 s before the last call. Thirty of the judge's own voters were refused, which is as many devices as it has at once.
 That run also reported D9, since the judge's readers could not read the last call over those links.
 
-So the judge's device was wrong. It now keeps a slow try going beside the next one, on the same schedule and under the same checks.
+So the judge's device is less patient than a real one. For a while it kept a slow try going beside the next, but that made the checks easier to pass, and [was undone](judging-the-sixth-release.md#changes-to-the-judge).
 A real member whose every request stays silent until the last call is [still refused](no-deadline-waits-for-all.md).
