@@ -17,3 +17,5 @@
 **Cost.** A mending takes two more requests to each replica. It already needed the board.
 
 **A limit.** As with envelopes, nothing shows the loss if the replicas go back too.
+
+**A lead, from a tester's reading.** If `keys/` goes back to before a mending and `roll/` further still, `roll accept-copy` keeps the outdated reading, and the replicas' note is then ignored. Nobody has shown or fixed that.

@@ -8,7 +8,6 @@ import (
 )
 
 // A club is killed just after its opening, started again at once, and stopped by its officer.
-// It used to take that for the longest outage, wait 68 s, and not say why.
 func TestClubExplainsAShortWait(t *testing.T) {
 	c := startPlainClub(t, 3, true, "Leave this running")
 	c.await("the chart", func() bool {

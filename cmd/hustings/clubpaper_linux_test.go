@@ -5,6 +5,8 @@ import (
 	"net/url"
 	"strings"
 	"testing"
+
+	"hustings/internal/testkit/bugtest"
 )
 
 // These tests post papers that a club made in a history which it has lost.
@@ -111,31 +113,53 @@ func TestTheAnchorCoversWorkBesideAStoppedClub(t *testing.T) {
 	c.restart("Leave this running")
 }
 
-// Clerks may have mended the paper since the copy.
-func TestAClubsCopyKeepsNoKeyedPaper(t *testing.T) {
-	const keyed = "hustings paper keyed --out ../papers.csv --keys keys/registrar"
+const keyedCommand = "hustings paper keyed --out ../papers.csv --keys keys/registrar"
+
+func (c *plainClub) keyFirstPaper(clerks ...string) {
+	desk, address := c.startDesk()
+	for _, clerk := range clerks {
+		c.run("club", "hustings roll desk add "+clerk+" --keys keys/registrar >../password")
+		c.keyAt(address, c.read("password"), 1, 1)
+	}
+	c.check(desk.stop())
+}
+
+func TestMovingAPausedClubKeepsItsKeyedPapers(t *testing.T) {
+	bugtest.Expect(t, "journal/moving-a-paused-club-erases-keying.md", "the move has erased the keyed paper")
 	c := startPaperClub(t, "")
 	c.awaitOpening()
 	c.closeAndMark("1," + c.returnCodeOf("1") + "\n")
-	key := func(clerks ...string) {
-		desk, address := c.startDesk()
-		for _, clerk := range clerks {
-			c.run("club", "hustings roll desk add "+clerk+" --keys keys/registrar >../password")
-			c.keyAt(address, c.read("password"), 1, 1)
-		}
-		c.check(desk.stop())
+	c.stop()
+	c.run("", "cp -a club copy")
+	c.restart("The result waits")
+	c.pauseOnCopy()
+	c.keyFirstPaper("Pat", "Sam")
+	c.contains(c.run("club", keyedCommand), "Papers written: 1")
+	c.stop()
+	c.run("", "hustings club move moved")
+	c.flags = " --dir moved --yes"
+	c.restart("The club is paused")
+	if strings.Contains(c.run("moved", keyedCommand), "Papers written: 0") {
+		t.Error("the move has erased the keyed paper")
 	}
-	key("Pat", "Sam")
-	c.contains(c.run("club", keyed), "Papers written: 1")
+}
+
+// Clerks may have mended the paper since the copy.
+func TestAClubsCopyKeepsNoKeyedPaper(t *testing.T) {
+	c := startPaperClub(t, "")
+	c.awaitOpening()
+	c.closeAndMark("1," + c.returnCodeOf("1") + "\n")
+	c.keyFirstPaper("Pat", "Sam")
+	c.contains(c.run("club", keyedCommand), "Papers written: 1")
 	c.stop()
 	c.run("", "cp -a club copy")
 	c.restart("The result waits")
 	c.pauseOnCopy()
 	c.contains(c.read("said"), "key every paper again")
-	c.contains(c.run("club", keyed), "Papers written: 0")
-	key("Una", "Val")
+	c.contains(c.run("club", keyedCommand), "Papers written: 0")
+	c.keyFirstPaper("Una", "Val")
 	c.restart("The club is paused")
-	c.contains(c.run("club", keyed), "Papers written: 1")
+	c.contains(c.run("club", keyedCommand), "Papers written: 1")
 }
 
 // The copy replaces the code once more than the lost machine did, so the two number their versions differently.
