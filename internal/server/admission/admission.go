@@ -74,12 +74,10 @@ type Handler[E election.Entry] struct {
 	final   recent.Map[election.Hash, *job]
 	// calls counts the entries in line that have been given a place, and called those of them that have yet to take it.
 	calls, called int
-	absent        map[election.Hash]absentee[E]
 	// failed is when the node last turned a voter away, or answered one too slowly.
 	failed time.Time
-	// refused is when it last turned one away, and returning holds the voters who may come and are not among the absent.
-	refused   time.Time
-	returning hedge.Returning
+	// refused is when it last turned one away.
+	refused time.Time
 	// answered is when work last ended with an answer, and served when that was a success.
 	answered, served time.Time
 	// unserved is when work last ended without an answer, if there has been no success since it began.
@@ -92,7 +90,6 @@ type Handler[E election.Entry] struct {
 // job is the work on one entry. Its outcome is set when done closes.
 type job struct {
 	id     election.Hash
-	since  time.Time // that of its first arrival
 	began  time.Time
 	place  *list.Element
 	done   chan struct{}
@@ -105,9 +102,9 @@ type job struct {
 func New[E election.Entry](n *node.Node, kind election.Kind, size int, contentType string, work Work[E]) *Handler[E] {
 	h := &Handler[E]{
 		node: n, kind: kind, size: size, contentType: []string{contentType}, work: work,
-		running: map[election.Hash]*job{}, absent: map[election.Hash]absentee[E]{},
-		final: recent.Map[election.Hash, *job]{Size: cachedAnswers},
-		queue: queue{asking: map[*wait.Place]bool{}, turns: turns{unused: map[node.Connection][]*turn{}}},
+		running: map[election.Hash]*job{},
+		final:   recent.Map[election.Hash, *job]{Size: cachedAnswers},
+		queue:   queue{asking: map[*wait.Place]bool{}, turns: turns{unused: map[node.Connection][]*turn{}}},
 	}
 	factory := promauto.With(n.Metrics)
 	h.answers = factory.NewCounterVec(prometheus.CounterOpts{
@@ -201,20 +198,20 @@ func (h *Handler[E]) read(r *http.Request) (entry E, raw []byte, err error) {
 var errPanicked = remote.Problemf(remote.Busy, "this node failed on the request: try another")
 
 func (h *Handler[E]) run(ctx context.Context, j *job, a arrival[E]) {
-	defer h.finish(j, a)
+	defer h.finish(j)
 	ctx, cancel := context.WithTimeout(ctx, hedge.WorkTime)
 	defer cancel()
 	j.answer, j.err = h.work(ctx, a.entry, a.raw)
 }
 
-func (h *Handler[E]) finish(j *job, a arrival[E]) {
+func (h *Handler[E]) finish(j *job) {
 	took := time.Since(j.began)
 	h.seconds.Observe(took.Seconds())
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	delete(h.running, j.id)
 	h.byAge.Remove(j.place)
-	h.noteOutcome(j, a, took)
+	h.noteOutcome(j, took)
 	// Other refusals are not cached, because some, such as "too early", stop being true.
 	if j.err == nil || errors.As(j.err, new(*boardapi.TakenError)) {
 		h.final.Put(j.id, j)
@@ -224,11 +221,10 @@ func (h *Handler[E]) finish(j *job, a arrival[E]) {
 }
 
 // noteOutcome needs the lock.
-func (h *Handler[E]) noteOutcome(j *job, a arrival[E], took time.Duration) {
+func (h *Handler[E]) noteOutcome(j *job, took time.Duration) {
 	now := time.Now()
 	if outcome(j.err) == "busy" {
 		h.failed = now
-		h.noteAbsent(a)
 		if !h.served.After(j.began) {
 			h.unserved = now
 		}
@@ -262,13 +258,9 @@ func (h *Handler[E]) behind() bool {
 func (h *Handler[E]) Crowd() node.Crowd {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	waited := max(h.line.Waited(), h.longestAbsence(), h.returning.Waited())
-	for _, j := range h.running {
-		waited = max(waited, time.Since(j.since))
-	}
 	return node.Crowd{
 		Unserved: time.Since(h.unserved) < unservedTime, Overloaded: time.Since(h.refused) < recoveryTime, Slow: h.behind(),
-		WaitedMS: waited.Milliseconds(), Answered: h.answered,
+		Answered: h.answered,
 	}
 }
 

@@ -205,7 +205,7 @@ func TestANodeUnderACrowdTakesOnlyWhatItCanFinish(t *testing.T) {
 	})
 }
 
-// The node serves 200 a second, and 600 newcomers keep coming. Those of one second try once more, half a minute later.
+// The node serves 200 a second, and 600 newcomers keep coming. Those of one second try once more, half a minute later, and say how long they have waited.
 func TestThoseWhoWereTurnedAwayGoBeforeNewcomers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const limit, crowd = 200, 600
@@ -220,7 +220,7 @@ func TestThoseWhoWereTurnedAwayGoBeforeNewcomers(t *testing.T) {
 					return
 				}
 				time.Sleep(30 * time.Second)
-				if d.sendClaim(slot).Code != http.StatusOK {
+				if d.sendAfter(t.Context(), slot, 30*time.Second) != http.StatusOK {
 					again.Add(1)
 				}
 			})
@@ -250,18 +250,11 @@ func TestSlowAnswersAreToldApartFromNone(t *testing.T) {
 		} {
 			go d.sendClaim(slot)
 			time.Sleep(step.takes)
-			if waited := d.Crowd().WaitedMS; waited < step.takes.Milliseconds() {
-				t.Errorf("step %d: the longest wait is %d ms", slot, waited)
-			}
 			outcomes <- step.outcome
 			synctest.Wait()
 			if c := d.Crowd(); c.Slow != step.slow || c.Unserved != step.unserved || c.Overloaded {
 				t.Errorf("step %d: %+v", slot, c)
 			}
-		}
-		time.Sleep(time.Minute)
-		if waited := d.Crowd().WaitedMS; waited != 0 {
-			t.Errorf("a voter who never came back has waited for %d ms", waited)
 		}
 	})
 }

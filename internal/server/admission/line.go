@@ -27,34 +27,22 @@ type arrival[E election.Entry] struct {
 func (h *Handler[E]) join(ctx context.Context, a arrival[E], from node.Connection) (j *job, mine bool) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	came := time.Now()
 	if asked := h.turns.use(from); asked.Before(a.since) {
 		a.since = asked
-	}
-	if earlier, back := h.absent[a.id]; back && earlier.since.Before(a.since) {
-		a.since = earlier.since
 	}
 	if h.find(a.id) == nil && !h.awaitPlace(ctx, a.since) {
 		if ctx.Err() == nil { // A device that hangs up has been served elsewhere.
 			h.failed = time.Now()
 			h.refused = h.failed
-			h.noteAbsent(a)
 		}
 		return nil, false
 	}
 	defer h.callNext()
-	delete(h.absent, a.id)
-	if h.line.Len() == 0 && !h.crowded() { // Anyone can state a wait, and must not hold the poll open by that alone.
-		a.since = came
-	}
-	if waited := time.Since(a.since); waited > hedge.RoundTime { // Others who have waited as long may be just behind.
-		h.returning.Note(waited, hedge.RoundTime)
-	}
 	j = h.find(a.id)
 	if j != nil {
 		return j, false
 	}
-	j = &job{id: a.id, since: a.since, began: time.Now(), done: make(chan struct{}), err: errPanicked}
+	j = &job{id: a.id, began: time.Now(), done: make(chan struct{}), err: errPanicked}
 	j.place = h.byAge.PushBack(j)
 	h.running[a.id] = j
 	return j, true

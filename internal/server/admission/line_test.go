@@ -7,14 +7,12 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"golang.org/x/time/rate"
 
-	"hustings/internal/protocol/election"
 	"hustings/internal/transport/hedge"
 	"hustings/internal/util/wait"
 )
@@ -51,8 +49,8 @@ func TestAWaitElsewhereCounts(t *testing.T) {
 		if status := d.sendAfter(t.Context(), 1, 0); status != http.StatusServiceUnavailable {
 			t.Errorf("a newcomer got %d while others waited", status)
 		}
-		if status := d.sendAfter(t.Context(), 2, time.Hour); status != http.StatusOK || d.Crowd().WaitedMS < time.Hour.Milliseconds() {
-			t.Errorf("after an hour's wait a member got %d, and the node says %+v", status, d.Crowd())
+		if status := d.sendAfter(t.Context(), 2, time.Hour); status != http.StatusOK {
+			t.Errorf("after an hour's wait a member got %d", status)
 		}
 		if status := d.sendAfter(t.Context(), 3, -time.Second); status != http.StatusBadRequest {
 			t.Errorf("a wait of less than nothing got %d", status)
@@ -77,54 +75,8 @@ func TestAClaimLeavesTheLineWithItsMember(t *testing.T) {
 		d.sendAfter(ctx, stuck, 0)
 		close(release)
 		time.Sleep(time.Second)
-		if c := d.Crowd(); d.calls.Load() != stuck || c.WaitedMS != 0 {
-			t.Errorf("the work ran %d times, and the node says %+v", d.calls.Load(), c)
-		}
-	})
-}
-
-func TestThePollWaitsForAnAbsenteeUntilTheyAreServedElsewhere(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		release := make(chan struct{})
-		d := newHandler(t, func(context.Context) error {
-			<-release
-			return nil
-		})
-		var served atomic.Bool
-		go d.ForgetServed(func(context.Context, *election.Claim) bool { return served.Load() })(t.Context()) //nolint:errcheck // It never fails.
-		for slot := range 200 {
-			go d.sendClaim(slot)
-		}
-		time.Sleep(2 * hedge.AnswerTime)
-		status := d.sendAfter(t.Context(), 200, time.Minute)
-		close(release)
-		time.Sleep(30 * time.Second)
-		if waited := d.Crowd().WaitedMS; status != http.StatusServiceUnavailable || waited != 93_000 {
-			t.Errorf("a member who got %d has waited for %d ms", status, waited)
-		}
-		served.Store(true)
-		time.Sleep(2 * time.Second)
-		if waited := d.Crowd().WaitedMS; waited != 0 {
-			t.Errorf("a member who has been served has waited for %d ms", waited)
-		}
-	})
-}
-
-// Otherwise anyone could hold an idle poll open.
-func TestAStatedWaitCountsOnlyInACrowd(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		d := newHandler(t, func(context.Context) error {
-			time.Sleep(3 * time.Second)
-			return &election.Refusal{Reason: election.Forged}
-		})
-		var wg sync.WaitGroup
-		defer wg.Wait()
-		for second := range 10 {
-			wg.Go(func() { d.sendAfter(t.Context(), second%4, time.Hour) })
-			time.Sleep(time.Second)
-			if waited := d.Crowd().WaitedMS; waited > 3000 {
-				t.Fatalf("a node with no line says that a member has waited for %d ms", waited)
-			}
+		if d.calls.Load() != stuck {
+			t.Errorf("the work ran %d times", d.calls.Load())
 		}
 	})
 }

@@ -2,7 +2,6 @@ package admission
 
 import (
 	"context"
-	"errors"
 	"math"
 	"time"
 
@@ -41,8 +40,6 @@ type Room struct {
 	callEntries func()
 
 	*queue
-	// returning holds those who have left the line, to claim or to rest.
-	returning hedge.Returning
 	// formed is when the line was last empty, and stood when it had last stood for an AnswerTime.
 	formed, stood time.Time
 	// ample is when it last held a quarter of a window, and ampleSize is that window's size.
@@ -115,9 +112,6 @@ func (r *Room) Wait(ctx context.Context, from node.Connection, waited time.Durat
 	}
 	delete(r.asking, place)
 	r.callEntries()
-	if errors.Is(ctx.Err(), context.DeadlineExceeded) { // A device that hangs up has been called elsewhere.
-		r.returning.Note(time.Since(place.Since), hedge.ReturnTime(time.Since(place.Since)))
-	}
 	return false
 }
 
@@ -172,7 +166,7 @@ func (r *Room) call(w Window, elapsed time.Duration) {
 	r.callEntries()
 	for ; due > 0 && r.nextAsks(); due-- {
 		delete(r.asking, r.line.First())
-		r.returning.Note(r.line.Call(), hedge.RoundTime)
+		r.line.Call()
 		r.callEntries()
 	}
 }
@@ -182,6 +176,5 @@ func (r *Room) With(c node.Crowd) node.Crowd {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	c.Slow = c.Slow || time.Since(r.stood) < recoveryTime
-	c.WaitedMS = max(c.WaitedMS, r.returning.Waited().Milliseconds())
 	return c
 }

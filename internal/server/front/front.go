@@ -98,7 +98,7 @@ func (f *Front) Health() error {
 // Run does the front's own work until ctx ends.
 func (f *Front) Run(ctx context.Context) error {
 	tasks, ctx := errgroup.WithContext(ctx)
-	for _, task := range []func(context.Context) error{f.follow, f.loadSite, f.room.Run, f.claims.ForgetServed(f.isClaimed)} {
+	for _, task := range []func(context.Context) error{f.follow, f.loadSite, f.room.Run} {
 		tasks.Go(func() error { return task(ctx) })
 	}
 	return tasks.Wait()

@@ -5,7 +5,6 @@ import (
 	"context"
 	"net/http"
 
-	"hustings/internal/protocol/election"
 	"hustings/internal/server/admission"
 	"hustings/internal/server/node"
 	"hustings/internal/transport/frontapi"
@@ -34,12 +33,6 @@ func (f *Front) wanted(devices int) float64 {
 		return 0
 	}
 	return f.room.Wanted()
-}
-
-// isClaimed reports whether a claim's slot is known to be used.
-func (f *Front) isClaimed(ctx context.Context, claim *election.Claim) bool {
-	status, err := f.backend.Slot(ctx, claim.Slot, false)
-	return err == nil && status.Claimed
 }
 
 var errUnready = remote.Problemf(remote.Busy, "this front's issuer cannot sign now")

@@ -40,11 +40,9 @@ func (l *Line) Leave(p *Place) bool {
 	return true
 }
 
-// Call calls the first in a line that is not empty, and returns how long they have waited.
-func (l *Line) Call() time.Duration {
-	p := heap.Pop(&l.places).(*Place)
-	close(p.Called)
-	return time.Since(p.Since)
+// Call calls the first in a line that is not empty.
+func (l *Line) Call() {
+	close(heap.Pop(&l.places).(*Place).Called)
 }
 
 // First returns the place that is called next, or nil.
@@ -57,14 +55,6 @@ func (l *Line) First() *Place {
 
 // Len returns how many wait.
 func (l *Line) Len() int { return len(l.places) }
-
-// Waited returns how long the first has waited, or 0.
-func (l *Line) Waited() time.Duration {
-	if len(l.places) == 0 {
-		return 0
-	}
-	return time.Since(l.places[0].Since)
-}
 
 // places implements heap.Interface.
 type places []*Place
