@@ -38,7 +38,15 @@ func (x *Withdraw) fields(c *codec) {
 
 func (x *Withdraw) key() uniqueKey { return keyFor(KindWithdraw, 0, x.Contest, x.Candidate) }
 
-func (x *Withdraw) check(s *State) *Refusal { return s.checkConsent(x) }
+func (x *Withdraw) check(s *State) *Refusal { return cmp.Or(s.checkTakesChanges(), s.checkConsent(x)) }
+
+// checkTakesChanges refuses a change that would leave members less than the grace period in which to see it.
+func (s *State) checkTakesChanges() *Refusal {
+	if s.e.Rules().ChangesEndWithPoll && !s.timetable.takesChanges() {
+		return refuse(TooLate, "too late for a withdrawal or correction: they end at the closing time, or when the officer stops the poll")
+	}
+	return nil
+}
 
 func (x *Withdraw) apply(s *State) {
 	s.changes.withdrawals = append(s.changes.withdrawals, x)
@@ -140,7 +148,21 @@ func (x *Correct) fields(c *codec) {
 func (x *Correct) key() uniqueKey { return keyFor(KindCorrect, 0, 0, x.Number) }
 
 func (x *Correct) check(s *State) *Refusal {
-	return cmp.Or(s.e.CheckCorrection(x, s.changes.corrections), s.checkConsent(x))
+	var reworded *Refusal
+	if s.e.Rules().FixedMotions {
+		reworded = s.e.CheckRewording(x, s.summary.Ballots)
+	}
+	return cmp.Or(s.checkTakesChanges(), reworded, s.e.CheckCorrection(x, s.changes.corrections), s.checkConsent(x))
+}
+
+// CheckRewording refuses a correction of a motion's title or text, in any language, once the log holds ballots.
+// Those cannot be cast again, so they would count for words that their members never saw.
+func (e *Election) CheckRewording(x *Correct, ballots int) *Refusal {
+	if ballots == 0 || x.Contest == WholeElection || e.Contests[x.Contest].Rule != count.Motion {
+		return nil
+	}
+	return refuse(TooLate, "the motion %s cannot be reworded, since ballots have been saved under its present words: "+
+		"to put other words to the members, hold a new vote", e.Contests[x.Contest].ID)
 }
 
 // CheckCorrection refuses a correction, of a place that exists, that may not follow the earlier Correct entries.

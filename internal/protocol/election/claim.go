@@ -29,12 +29,13 @@ type ClaimTerms struct {
 	// Deadline is 0 until a poll has been extended after a last call. From then on it is a closing time later
 	// than that call's, so a claim that was refused as late can never enter the log. It is not there before version 4.
 	Deadline int64
+	// Stamp is needed after the last call, and allowed before it, in an election that HasStamps.
+	Stamp *Stamp
 }
 
 const (
-	claimSlotSize     = 4
-	claimChangesSize  = 4
-	claimDeadlineSize = 6
+	claimSlotSize    = 4
+	claimChangesSize = 4
 )
 
 // Kind implements Entry.
@@ -50,11 +51,17 @@ func (x *Claim) fields(c *codec) {
 	c.fixed(x.Blinded[:])
 	c.root(&x.Root)
 	c.fixed(x.Proof[:])
-	if c.e.Rules().DatedClaims && (x.Deadline != 0 || c.decoding && len(c.data) > 0) {
-		number(c, &x.Deadline, claimDeadlineSize)
-		if x.Deadline == 0 {
-			c.fail("has the deadline 0")
-		}
+	if !c.e.Rules().DatedClaims || x.Deadline == 0 && x.Stamp == nil && (!c.decoding || len(c.data) == 0) {
+		return
+	}
+	number(c, &x.Deadline, timeSize)
+	if c.decoding && len(c.data) == StampSize {
+		x.Stamp = new(Stamp)
+	}
+	if x.Stamp != nil {
+		x.Stamp.fields(c)
+	} else if x.Deadline == 0 {
+		c.fail("has the deadline 0")
 	}
 }
 
@@ -63,6 +70,9 @@ func (e *Election) ClaimSizes() (undated, most int) {
 	claim := Claim{Versions: make([]byte, len(e.Registrars))}
 	undated = len(e.Encode(&claim))
 	claim.Deadline = 1
+	if e.HasStamps() {
+		claim.Stamp = new(Stamp)
+	}
 	return undated, len(e.Encode(&claim))
 }
 
@@ -113,6 +123,9 @@ func (e *Election) ClaimTailSize() int {
 }
 
 func (x *Claim) check(s *State) *Refusal {
+	if s.summary.Phase == Closing && (x.Stamp == nil || !s.timetable.Schedule().Timely(x.Stamp.Time)) {
+		return refuse(TooLate, "too late for a claim: the last call has passed, and it has no stamp from before the closing time")
+	}
 	if s.setup.keys == nil {
 		return refuse(TooEarly, "too early for a claim: the election's keys are not ready")
 	}
@@ -127,7 +140,7 @@ func (x *Claim) check(s *State) *Refusal {
 	if x.Class != s.roll.class(x.Slot) {
 		return refuse(Forged, "the claim is for another class than the roll gives slot %d", x.Slot)
 	}
-	if s.e.Rules().DatedClaims && s.lastCall != 0 && x.Deadline <= s.lastCall {
+	if s.e.Rules().DatedClaims && s.reopened != 0 && x.Deadline <= s.reopened {
 		return refuse(OutOfOrder, "the claim was made before the poll was extended: make it again for the new closing time")
 	}
 	if s.e.Rules().ClaimsNameChanges && x.Changes != s.summary.Changes {
@@ -174,14 +187,18 @@ func (k *ClassKeys) NewClaim(codes []Code, blinded blindsig.Blinded, terms Claim
 	if err != nil {
 		return nil, err
 	}
-	claim := &Claim{Class: k.Class.Index, Slot: codes[0].Slot, Blinded: blinded, Root: e.rootOf(blinded), ClaimTerms: terms}
-	for _, c := range codes {
-		claim.Versions = append(claim.Versions, byte(c.Version))
-	}
+	claim := &Claim{Class: k.Class.Index, Slot: codes[0].Slot, Versions: versionsOf(codes), Blinded: blinded, Root: e.rootOf(blinded), ClaimTerms: terms}
 	secrets := e.codeSecrets(codes)
 	s := k.claimStatement(claim, schnorr.Publics(e.Group, secrets))
 	claim.Proof = schnorr.Prove(e.Group, s.Transcript, secrets, s.Publics)
 	return claim, nil
+}
+
+func versionsOf(codes []Code) (versions []byte) {
+	for _, c := range codes {
+		versions = append(versions, byte(c.Version))
+	}
+	return versions
 }
 
 func (k *ClassKeys) claimStatement(c *Claim, codeKeys []group.Element) schnorr.Statement {
@@ -194,6 +211,9 @@ func (k *ClassKeys) claimStatement(c *Claim, codeKeys []group.Element) schnorr.S
 	t.Append("blinded", c.Blinded[:])
 	if c.Deadline != 0 {
 		t.AppendUint64("deadline", uint64(c.Deadline))
+	}
+	if c.Stamp != nil {
+		t.Append("stamp", c.Stamp.Bytes())
 	}
 	return schnorr.Statement{Transcript: t, Publics: codeKeys, Proof: c.Proof}
 }
@@ -234,5 +254,6 @@ func (k *Keys) checkClaimProofs(claims []*Claim, codeKeys [][]group.Element) ver
 	}
 	verdicts := make(verdicts, len(claims))
 	verdicts.note(schnorr.VerifyBatch(k.e.Group, statements), "the claim is not signed under the slot's voting codes")
+	k.e.checkStamps(verdicts, claims, codeKeys)
 	return verdicts
 }

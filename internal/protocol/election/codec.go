@@ -73,7 +73,7 @@ func list[T any](c *codec, items *[]T, n int) []T {
 	return *items
 }
 
-func number[T int | int64](c *codec, v *T, size int) {
+func number[T ~int | int64](c *codec, v *T, size int) {
 	if c.decoding {
 		*v = 0
 		for _, b := range c.take(size) {
@@ -86,6 +86,29 @@ func number[T int | int64](c *codec, v *T, size int) {
 	}
 	for i := size - 1; i >= 0; i-- {
 		c.data = append(c.data, byte(*v>>(8*i)))
+	}
+}
+
+// timeSize is the length of a time.
+const timeSize = 6
+
+// flags is one byte, whose lowest bit is the first flag.
+func (c *codec) flags(flags ...*bool) {
+	bits := 0
+	for i, flag := range flags {
+		if *flag {
+			bits |= 1 << i
+		}
+	}
+	number(c, &bits, 1)
+	if !c.decoding {
+		return
+	}
+	for i, flag := range flags {
+		*flag = bits>>i&1 == 1
+	}
+	if bits>>len(flags) != 0 {
+		c.fail("has an unknown flag")
 	}
 }
 

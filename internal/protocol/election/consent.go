@@ -36,7 +36,7 @@ func (x *Consent) check(s *State) *Refusal {
 	if len(s.changes.consents[x.Registrar]) == MaxConsents {
 		return refuse(TooLarge, "a registrar can agree to at most %d changes", MaxConsents)
 	}
-	return nil
+	return s.checkTakesChanges()
 }
 
 func (x *Consent) apply(s *State) {

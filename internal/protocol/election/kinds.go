@@ -57,6 +57,8 @@ const (
 	KindRestore               Kind = 80
 	KindReplicaRisk           Kind = 81
 	KindIssuerRisk            Kind = 82
+	KindReport                Kind = 90
+	KindPostpone              Kind = 91
 )
 
 // kinds says what each kind is called, which version of the record first has it, who
@@ -119,6 +121,8 @@ var kinds = [256]struct {
 	KindRestore:               {"restore", 6, Issuer, Approved, Closing, blank[Restore]},
 	KindReplicaRisk:           {"replica-risk", 6, Board, Setup, Mixing, func() Entry { return &Risk{Party: Party{Role: Board}} }},
 	KindIssuerRisk:            {"issuer-risk", 6, Issuer, Setup, Mixing, func() Entry { return &Risk{Party: Party{Role: Issuer}} }},
+	KindReport:                {"report", 7, Board, Voting, Closing, blank[Report]},
+	KindPostpone:              {"postpone", 7, Board, Voting, Voting, blank[Postpone]},
 }
 
 func blank[T any, P interface {
@@ -139,7 +143,7 @@ func (k Kind) String() string {
 func (k Kind) Author() Role { return kinds[k].author }
 
 // Joint reports whether a majority of the replicas sign entries of this kind together.
-func (k Kind) Joint() bool { return k.Author() == Board && k != KindReplicaRisk }
+func (k Kind) Joint() bool { return k.Author() == Board && k != KindReplicaRisk && k != KindReport }
 
 // ParseKind returns the kind that String calls name.
 func ParseKind(name string) (Kind, error) {

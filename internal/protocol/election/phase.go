@@ -52,8 +52,9 @@ func (p *Phase) UnmarshalText(text []byte) error {
 }
 
 // admits refuses a kind of entry outside its phases.
-func (p Phase) admits(kind Kind) *Refusal {
-	switch info := &kinds[kind]; {
+func (s *State) admits(kind Kind) *Refusal {
+	switch info, p := &kinds[kind], s.summary.Phase; {
+	case kind == KindClaim && p == Closing && s.e.HasStamps():
 	case p < info.first:
 		return refuse(TooEarly, "too early for a %s entry: %s", kind, phaseFacts[p])
 	case p > info.last:

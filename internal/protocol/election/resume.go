@@ -60,6 +60,7 @@ func Resume(e *Election, poll ClosedPoll) (*State, error) {
 		return nil, errors.New("the closed poll lacks its keys or its close")
 	}
 	s.notices = append(s.notices, Notice{Index: poll.Summary.Size - 1, Entry: &Close{poll.Summary.Deadline}})
+	s.timetable.Follow(s.notices[len(s.notices)-1])
 	s.summary = poll.Summary
 	s.turnout = poll.Turnout
 	if s.turnout == nil { // Releases that knew only one class saved none.

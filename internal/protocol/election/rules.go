@@ -7,7 +7,7 @@ import (
 
 // Version is the version of the manifest and record that new elections get.
 // Those of every earlier version, from 1, still load.
-const Version = 6
+const Version = 7
 
 // Rules names each way in which the versions of the record differ. No other code looks
 // at a manifest's version. docs/older-versions.md says the same for a reader of the specification.
@@ -61,7 +61,7 @@ type Rules struct {
 
 	// MemberLimit: the manifest may give the most slots that its roll can have.
 	MemberLimit bool
-	// MaxDelay: the manifest may limit how long an outage of sign-in or of the hosts puts off the close.
+	// MaxDelay: the manifest may limit how long outages put off the closing time.
 	MaxDelay bool
 	// SignedWords: every node can bring a device the replicas' signed words on the latest changes.
 	SignedWords bool
@@ -89,6 +89,16 @@ type Rules struct {
 	Restores bool
 	// EarlyRemovals: the registrars can drop a slot that has yet to join an approved roll.
 	EarlyRemovals bool
+
+	// OwnTests: each replica times the close by its own test votes, which no entry shows.
+	OwnTests bool
+	// LoggedTests: replicas log their test votes, which fix the timetable, and stamped members may claim after the last call.
+	LoggedTests bool
+	// ChangesEndWithPoll: withdrawals and corrections end at the closing time or the stop.
+	ChangesEndWithPoll bool
+	// FixedMotions: the log refuses to reword a motion once it holds a ballot.
+	FixedMotions bool
+
 	// OlderCount names the ways in which the count is not today's.
 	OlderCount count.Older
 
@@ -159,6 +169,11 @@ func newRules(version int) Rules {
 		Restores:      version >= 6,
 		EarlyRemovals: version >= 6,
 
+		OwnTests:           version == 6,
+		LoggedTests:        version >= 7,
+		ChangesEndWithPoll: version >= 7,
+		FixedMotions:       version >= 7,
+
 		ShuffleForm: min(version, lists.TallBands),
 		ResultForm:  resultForm(version),
 	}
@@ -226,6 +241,8 @@ func (e *Election) Has(kind Kind) bool {
 		return e.Rules().Restores && e.IsClub()
 	case KindReplicaRisk, KindIssuerRisk:
 		return e.Rules().LoggedRisks
+	case KindReport, KindPostpone:
+		return e.HasStamps()
 	}
 	return kinds[kind].create != nil && kinds[kind].since <= e.Version
 }

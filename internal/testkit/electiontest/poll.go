@@ -67,6 +67,8 @@ type Poll struct {
 	keys     map[election.Party]*partykey.Key
 	shares   [][]dkg.Scalar // by class, then by issuer
 	mixes    []*verifier.Mix
+	// reported is the time of the log's last report.
+	reported int64
 }
 
 // New makes every party's key and the manifest. The log is empty.
@@ -194,6 +196,8 @@ func (p *Poll) apply(checked ...election.Checked) {
 func (p *Poll) note(c election.Checked) {
 	p.Entries = append(p.Entries, c.Raw)
 	switch entry := c.Entry.(type) {
+	case *election.Report:
+		p.reported = entry.At
 	case *election.Roll:
 		p.State.LoadRoll(p.Read(entry.Keys))
 	case *election.Ballot:
@@ -322,14 +326,6 @@ func (p *Poll) Rolls() map[string][]byte {
 		}
 	}
 	return rolls
-}
-
-// Close posts the last call and the close, and returns the first list.
-func (p *Poll) Close() election.Blob {
-	p.t.Helper()
-	deadline := p.State.Summary().Deadline
-	p.Post(&election.LastCall{Deadline: deadline}, &election.Close{Deadline: deadline})
-	return p.FirstList()
 }
 
 // FirstList stores the box's ciphertexts of the ballots so far.

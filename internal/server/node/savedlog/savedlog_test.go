@@ -211,7 +211,7 @@ func TestASavedLogGivesTheSameState(t *testing.T) {
 
 func TestASavedLogKeepsAClaimAfterAnExtension(t *testing.T) {
 	f := newFixture(t, electiontest.Config{})
-	f.Post(&election.LastCall{Deadline: f.Closes}, &election.Extend{Deadline: f.Closes + 60})
+	f.Post(f.AwaitLastCall(), &election.Extend{Deadline: f.Closes + 60})
 	f.Vote(count.Marks{{1}, {2}, {count.For}})
 	f.replay(t, f.open(t, f.fill(t, f.open(t, nil, 0)), math.MaxInt64))
 }

@@ -11,14 +11,21 @@ import (
 )
 
 // A votersBlock gathers the body of a block of voters. A use is its kind, its class, and its four-byte slot or its credential.
+// A claim whose Stamper is not 0 has that number with the bit stamperFlag in place of its kind.
 type votersBlock struct {
 	count        uint32
 	uses, extras []byte
 }
 
+const stamperFlag = 0x80
+
 func (v *votersBlock) add(use election.Use, extra []byte) {
 	v.count++
-	v.uses = append(v.uses, byte(use.Kind), use.Class)
+	first := byte(use.Kind)
+	if use.Stamper != 0 {
+		first = stamperFlag | use.Stamper
+	}
+	v.uses = append(v.uses, first, use.Class)
 	if use.Kind == election.KindClaim {
 		v.uses = binary.BigEndian.AppendUint32(v.uses, use.Slot)
 	} else {
@@ -56,6 +63,9 @@ func parseVoters(body cryptobyte.String, uses []election.Use) (_ []election.Use,
 func readUse(body *cryptobyte.String, use *election.Use) bool {
 	if !body.ReadUint8((*byte)(&use.Kind)) || !body.ReadUint8(&use.Class) {
 		return false
+	}
+	if use.Kind >= stamperFlag {
+		use.Kind, use.Stamper = election.KindClaim, byte(use.Kind-stamperFlag)
 	}
 	if use.Kind == election.KindClaim {
 		return body.ReadUint32(&use.Slot)
