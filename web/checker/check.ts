@@ -7,7 +7,7 @@
 import { sha256 } from "@noble/hashes/sha2.js";
 import { equalBytes, hex, join, split } from "../protocol/bytes.ts";
 import { readSpelling, spell, SpellingError } from "../protocol/code.ts";
-import { at, sum } from "../protocol/lists.ts";
+import { at } from "../protocol/lists.ts";
 import { checkTheRest, loadElection, partyName, type Election } from "../protocol/manifest.ts";
 import { margins } from "../protocol/margin.ts";
 import { resultDigest, type Result } from "../protocol/result.ts";
@@ -22,7 +22,7 @@ import type { Log } from "./log.ts";
 import { lotSeed } from "./lot.ts";
 import { RecordCopy } from "./record.ts";
 import { replay } from "./replay.ts";
-import type { Progress, Report } from "./report.ts";
+import type { Extension, Progress, Report } from "./report.ts";
 import { Generators } from "./shuffle.ts";
 import { Unfinished, type Source } from "./sources.ts";
 import { Workers, type Thread } from "./workers.ts";
@@ -82,14 +82,24 @@ async function readLog(record: RecordCopy, election: Election, options: Options)
   return entries;
 }
 
-function summarize({ size, phase, poll, risks: logged }: Log): Report["log"] {
-  const [claims, ballots] = [
-    sum(poll.turnout.map((each) => each.claims)),
-    sum(poll.turnout.map((each) => each.ballots)),
-  ];
-  const { repeatedRandomness } = poll;
-  const risks = logged.map((e) => ({ party: partyName(e.role, e.party), kind: e.cause, at: e.at, entries: e.entries }));
-  return { entries: size, phase, claims, ballots, unusedCredentials: claims - ballots, repeatedRandomness, risks };
+function extension(e: Log["extensions"][number]): Extension {
+  const start = { entry: e.index, closes: e.deadline };
+  return e.kind === "extend"
+    ? { ...start, cause: "officer" }
+    : { ...start, cause: e.cause, from: e.from, until: e.until };
+}
+
+function summarize({ election, size, phase, poll, risks, extensions, stampedClaims }: Log): Report["log"] {
+  const { claims, ballots } = poll.totals;
+  return {
+    ...{ entries: size, phase, claims, ballots, unusedCredentials: claims - ballots },
+    repeatedRandomness: poll.repeatedRandomness,
+    risks: risks.map((e) => ({ party: partyName(e.role, e.party), kind: e.cause, at: e.at, entries: e.entries })),
+    extensions: extensions.map(extension),
+    stamped_claims: election.cards.issuer
+      .map(({ name }, i) => ({ party: partyName("issuer", i), group: name, claims: at(stampedClaims, i) }))
+      .filter((each) => each.claims > 0),
+  };
 }
 
 function countPapers(

@@ -3,12 +3,15 @@ import { hex } from "../protocol/bytes.ts";
 import { kindNumber, parseEntry, verifySignatures, type Entry, type Kind, type Logged } from "../protocol/entry.ts";
 import { demand, Failure } from "../protocol/failure.ts";
 import { LAST_TIME, type Election } from "../protocol/manifest.ts";
+import { at } from "../protocol/lists.ts";
+import { hasStamps, isTimely } from "../protocol/stamp.ts";
 import { Ceremony } from "./ceremony.ts";
 import { Escrow } from "./escrow.ts";
 import { Mix } from "./mix.ts";
 import { Poll, type VoteChecker } from "./poll.ts";
 import { Roll } from "./roll.ts";
 import { Seal } from "./seal.ts";
+import { Timetable } from "./timetable.ts";
 import { Wording } from "./wording.ts";
 
 export type Phase = "unstarted" | "setup" | "approved" | "voting" | "closing" | "mixing" | "final";
@@ -64,16 +67,35 @@ function approve({ ceremony, roll, escrow }: Log, entry: Entry<"approve">): void
   roll.approve(entry);
 }
 
-function extend(log: Log, { deadline }: Entry<"extend">): void {
+function claim(log: Log, entry: Logged<Entry<"claim">>): void {
+  const late = log.phase === "closing";
+  const { stamp } = entry;
+  demand(!late || hasStamps(log.election), "L3", "no claim may stand in the phase closing");
+  demand(!late || (stamp && isTimely(stamp, log.timetable.closingTime)), "W1", "the claim has no timely stamp");
+  log.poll.claim(entry, log.wording.changeCount);
+  if (late && stamp) log.stampedClaims[stamp.issuer] = at(log.stampedClaims, stamp.issuer) + 1;
+}
+
+function extend(log: Log, entry: Logged<Entry<"extend">>): void {
+  const { deadline } = entry;
   demand(log.deadline !== 0, "L22", "the poll has been stopped");
   demand(deadline > log.deadline && deadline <= LAST_TIME, "L22", "the deadline is not a later one");
+  if (log.phase === "closing") [log.phase, log.poll.reopened] = ["voting", log.deadline];
   log.deadline = deadline;
-  if (log.phase === "closing") log.phase = "voting";
+  log.timetable.extend(deadline);
+  log.extensions.push(entry);
+}
+
+function postpone(log: Log, entry: Logged<Entry<"postpone">>): void {
+  log.timetable.postpone(entry);
+  log.deadline = entry.deadline;
+  log.extensions.push(entry);
 }
 
 function stop(log: Log): void {
   demand(log.election.manifest.closes_by_hand, "L23", "the manifest allows no stop");
   log.deadline = 0;
+  log.timetable.stop();
 }
 
 function matchDeadline(log: Log, { deadline }: Entry<"end" | "last-call" | "close">): void {
@@ -82,7 +104,33 @@ function matchDeadline(log: Log, { deadline }: Entry<"end" | "last-call" | "clos
 
 function lastCall(log: Log, entry: Entry<"last-call">): void {
   matchDeadline(log, entry);
-  log.poll.lastCall = entry.deadline;
+  demand(!hasStamps(log.election) || log.timetable.lastCallIsDue, "W6", "the reports do not call for the last call");
+  log.timetable.lastCall();
+}
+
+function close(log: Log, entry: Entry<"close">): void {
+  matchDeadline(log, entry);
+  const due = !hasStamps(log.election) || log.timetable.closeIsDue(log.poll.totals);
+  demand(due, "W7", "the reports do not call for the close");
+}
+
+function end(log: Log, entry: Entry<"end">): void {
+  matchDeadline(log, entry);
+  log.timetable.end();
+}
+
+/** Makes check O13, and returns the rest of the rules on changes. */
+function changing({ election, timetable, wording }: Log): Wording {
+  demand(!election.rules.changesEndWithPoll || timetable.takesChanges, "O13", "the time for changes is over");
+  return wording;
+}
+
+function correct(log: Log, entry: Entry<"correct">): void {
+  const { rules, manifest } = log.election;
+  const wording = changing(log);
+  const fixed = rules.fixedMotions && log.poll.hasBallots && manifest.contests[entry.contest]?.rule === "motion";
+  demand(!fixed, "O14", "the motion has had votes under its present words");
+  wording.correct(entry, needsConsent(log));
 }
 
 /** Tells whether a withdrawal or correction needs every registrar. From the opening on, a ballot may be on its way. */
@@ -116,11 +164,7 @@ const RULES: { readonly [K in Kind]: Rule<Entry<K>> } = {
   },
   approve: { phases: SETUP, begins: "approved", apply: approve },
   open: { phases: ["approved"], begins: "voting" },
-  claim: {
-    phases: UNTIL_LAST_CALL,
-    uniqueKey: (e) => [e.slot],
-    apply: (log, e) => log.poll.claim(e, log.wording.changeCount),
-  },
+  claim: { phases: UNTIL_CLOSE, uniqueKey: (e) => [e.slot], apply: claim },
   ballot: {
     phases: ["voting", "closing"],
     uniqueKey: (e) => [hex(e.credential)],
@@ -129,7 +173,7 @@ const RULES: { readonly [K in Kind]: Rule<Entry<K>> } = {
   extend: { phases: UNTIL_CLOSE, oldPhases: UNTIL_LAST_CALL, uniqueKey: forDeadline, apply: extend },
   stop: { phases: ["voting"], apply: stop },
   "last-call": { phases: ["voting"], begins: "closing", uniqueKey: forDeadline, apply: lastCall },
-  close: { phases: ["closing"], begins: "mixing", apply: matchDeadline },
+  close: { phases: ["closing"], begins: "mixing", apply: close },
   attempt: { phases: MIXING, uniqueKey: numbered, apply: (log, e) => log.mix.attempt(e) },
   completion: { phases: MIXING, uniqueKey: numbered, apply: (log, e) => log.mix.completion(e) },
   abandon: { phases: MIXING, uniqueKey: numbered, apply: (log, e) => log.mix.abandon(e) },
@@ -156,24 +200,20 @@ const RULES: { readonly [K in Kind]: Rule<Entry<K>> } = {
   withdraw: {
     phases: UNTIL_CLOSE,
     uniqueKey: (e) => [e.contest, e.candidate],
-    apply: (log, e) => log.wording.withdraw(e, needsConsent(log)),
+    apply: (log, e) => changing(log).withdraw(e, needsConsent(log)),
   },
-  correct: {
-    phases: UNTIL_CLOSE,
-    uniqueKey: (e) => [e.number],
-    apply: (log, e) => log.wording.correct(e, needsConsent(log)),
-  },
+  correct: { phases: UNTIL_CLOSE, uniqueKey: (e) => [e.number], apply: correct },
   consent: {
     phases: UNTIL_CLOSE,
     uniqueKey: (e) => [e.party, hex(e.change.subarray(0, 16))],
-    apply: (log, e) => log.wording.consent(e),
+    apply: (log, e) => changing(log).consent(e),
   },
   delivery: {
     phases: UNTIL_LAST_CALL,
     uniqueKey: (e) => [e.party, e.number],
     apply: (log, e) => log.wording.delivery(e),
   },
-  end: { phases: ["voting", "closing"], uniqueKey: forDeadline, apply: matchDeadline },
+  end: { phases: ["voting", "closing"], uniqueKey: forDeadline, apply: end },
   restart: { phases: [...UNTIL_CLOSE, "mixing"], uniqueKey: (e) => [e.epoch] },
   "shares-digest": { phases: MIXING, uniqueKey: inBox, apply: (log, e) => log.mix.sharesDigest(e) },
   slice: { phases: MIXING, uniqueKey: inBox, apply: (log, e) => log.mix.slice(e) },
@@ -200,6 +240,12 @@ const RULES: { readonly [K in Kind]: Rule<Entry<K>> } = {
   },
   "replica-risk": risk,
   "issuer-risk": risk,
+  report: {
+    phases: ["voting", "closing"],
+    uniqueKey: (e) => [e.party, e.at],
+    apply: (log, e) => log.timetable.report(e, log.poll.totals),
+  },
+  postpone: { phases: ["voting"], uniqueKey: forDeadline, apply: postpone },
 };
 
 export class Log {
@@ -207,6 +253,10 @@ export class Log {
   phase: Phase = "unstarted";
   result?: Entry<"result">;
   readonly risks: Risk[] = [];
+  readonly extensions: Logged<Entry<"extend" | "postpone">>[] = [];
+  /** The claims after a last call, by the issuer that stamped them. */
+  readonly stampedClaims: number[];
+  readonly timetable: Timetable;
   readonly ceremony: Ceremony;
   readonly escrow: Escrow;
   readonly roll: Roll;
@@ -229,6 +279,8 @@ export class Log {
     this.mix = new Mix(election, this.poll, this.escrow);
     this.wording = new Wording(election.manifest);
     this.seal = new Seal(election, this.roll);
+    this.timetable = new Timetable(election);
+    this.stampedClaims = election.cards.issuer.map(() => 0);
     this.deadline = election.manifest.closes;
   }
 

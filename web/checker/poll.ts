@@ -4,7 +4,7 @@ import { byBox } from "../protocol/classes.ts";
 import type { Entry, Logged } from "../protocol/entry.ts";
 import { demand, required } from "../protocol/failure.ts";
 import type { JointKeys } from "../protocol/keys.ts";
-import { at } from "../protocol/lists.ts";
+import { at, sum } from "../protocol/lists.ts";
 import type { Election } from "../protocol/manifest.ts";
 import type { Ceremony } from "./ceremony.ts";
 import type { Roll } from "./roll.ts";
@@ -22,8 +22,8 @@ export class Poll {
   excess?: number;
   /** The number of ballots with a ciphertext that starts with the same element as an earlier one. */
   repeatedRandomness = 0;
-  /** The deadline of the latest last call, or 0. */
-  lastCall = 0;
+  /** The deadline of the latest last call that an extension has followed, or 0. */
+  reopened = 0;
   private readonly firstElements = new Set<string>();
 
   constructor(
@@ -34,6 +34,11 @@ export class Poll {
   ) {
     this.papers = election.boxes.map(() => []);
     this.turnout = election.classes.map(() => ({ claims: 0, ballots: 0 }));
+  }
+
+  get totals(): { claims: number; ballots: number } {
+    const total = (field: "claims" | "ballots") => sum(this.turnout.map((each) => each[field]));
+    return { claims: total("claims"), ballots: total("ballots") };
   }
 
   get hasBallots(): boolean {
@@ -49,7 +54,7 @@ export class Poll {
     const upToDate = current.every(({ version }, i) => version === versions[i]);
     demand(upToDate, "L15", "a code is not the current one");
     demand(entry.class === this.roll.classOf(slot), "C5", "the roll gives the slot another class");
-    const inTime = !this.election.rules.datedClaims || this.lastCall === 0 || entry.deadline > this.lastCall;
+    const inTime = !this.election.rules.datedClaims || this.reopened === 0 || entry.deadline > this.reopened;
     demand(inTime, "L31", "the claim was made before the poll was extended");
     const whole = !this.election.rules.claimsNameChanges || entry.changes === changes;
     demand(whole, "L32", `the claim names ${entry.changes} withdrawals and corrections, and the log has ${changes}`);

@@ -17,6 +17,15 @@ export interface Progress {
   readonly total: number;
 }
 
+export interface Extension {
+  readonly entry: number;
+  readonly closes: number;
+  readonly cause: "officer" | "outage" | "entrance";
+  /** The break that led to it, unless the officer made it. */
+  readonly from?: number;
+  readonly until?: number;
+}
+
 /** What a check found, as plain JSON. A failed check leaves out what it did not reach. */
 export interface Report {
   /** `unfinished` shows nothing wrong: no source supplied some file, or the election has no result yet. */
@@ -45,6 +54,10 @@ export interface Report {
     readonly repeatedRandomness: number;
     /** Each time that an operator went on from a log that may have lacked saved ballots. */
     readonly risks: readonly { party: string; kind: string; at: number; entries: number }[];
+    /** Each move of the closing time, with its cause. Times are in seconds since 1970. */
+    readonly extensions: readonly Extension[];
+    /** The claims after the last call, for each issuer that stamped any. */
+    readonly stamped_claims: readonly { party: string; group: string; claims: number }[];
   };
   /** For each box, the authors of its valid chain, in order. */
   chains?: readonly (readonly string[])[];

@@ -1,4 +1,4 @@
-/** The cryptography of claims and ballots (L16 to L20), which is checked for many of one class at a time. */
+/** The cryptography of claims and ballots (L16 to L20, W2 and W3), which is checked for many of one class at a time. */
 import { ballotContexts, claimContexts } from "../protocol/ballot.ts";
 import { firstFalseEquation, firstFalseSignature, type Equation, type Signed } from "../protocol/batch.ts";
 import { hex, join } from "../protocol/bytes.ts";
@@ -11,6 +11,7 @@ import type { JointKeys } from "../protocol/keys.ts";
 import { at } from "../protocol/lists.ts";
 import type { Election } from "../protocol/manifest.ts";
 import { readProof } from "../protocol/schnorr.ts";
+import { arrivalContext, verifyStamp } from "../protocol/stamp.ts";
 import { within } from "./fault.ts";
 
 /** A claim or a ballot that the log's other rules allow. */
@@ -59,12 +60,18 @@ export function firstFalseVote(election: Election, batch: Votes): FalseVote | un
   }
 
   function readClaim(claim: Entry<"claim">, { index, codeKeys }: Vote): void {
-    const { slot, versions, blinded, root, proof } = claim;
+    const { slot, versions, blinded, root, proof, stamp } = claim;
     const { terms } = within("L16", () =>
       readProof(group, claimContext(slot, versions, blinded, claim), codeKeys, proof),
     );
     proofs.push({ index, check: "L16", message: unproved, terms });
     readPoint(blinded, root, "L17");
+    if (!stamp) return;
+    verifyStamp(election, stamp, slot);
+    const arrival = within("W3", () =>
+      readProof(group, arrivalContext(election, slot, versions), codeKeys, stamp.proof),
+    );
+    proofs.push({ index, check: "W3", message: unproved, terms: arrival.terms });
   }
 
   function readBallot(entry: Entry<"ballot">, { index }: Vote): void {

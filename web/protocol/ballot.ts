@@ -1,6 +1,6 @@
 /** The two entries that a voter makes: the claim and the ballot (log.md). */
 import { join, uint } from "./bytes.ts";
-import type { Code } from "./code.ts";
+import { orderCodes, type Code } from "./code.ts";
 import { encrypt } from "./elgamal.ts";
 import { kindNumber } from "./entry.ts";
 import { decodeAllProper, encodeAll } from "./group.ts";
@@ -9,6 +9,7 @@ import { at } from "./lists.ts";
 import type { Election } from "./manifest.ts";
 import type { Marks } from "./marks.ts";
 import { prove } from "./schnorr.ts";
+import type { Stamp } from "./stamp.ts";
 import { Transcript } from "./transcript.ts";
 
 /** Starts the transcript of a voter's proof. From version 2 on, it binds the class and the issuers' key for it. */
@@ -24,16 +25,19 @@ export interface Terms {
   readonly changes: number;
   /** It is 0 unless the poll was extended after a last call. */
   readonly deadline: number;
+  /** It is needed after the last call, and allowed before it. */
+  readonly stamp?: Stamp;
 }
 
 /** Returns a function that gives the transcript of any claim of one class. */
 export function claimContexts(election: Election, keys: JointKeys) {
   const context = voterContext("claim", election, keys);
-  return (slot: number, versions: Uint8Array, blinded: Uint8Array, { changes, deadline }: Terms) => {
+  return (slot: number, versions: Uint8Array, blinded: Uint8Array, { changes, deadline, stamp }: Terms) => {
     const own = context.copy().append("slot", slot).append("versions", versions);
     if (election.rules.claimsNameChanges) own.append("changes", changes);
     own.append("blinded", blinded);
-    return deadline ? own.append("deadline", deadline) : own;
+    if (deadline) own.append("deadline", deadline);
+    return stamp ? own.append("stamp", stamp.bytes) : own;
   };
 }
 
@@ -63,17 +67,12 @@ export function makeClaim(
   blinded: Uint8Array,
   terms: Terms = { changes: 0, deadline: 0 },
 ): Uint8Array {
-  const ordered = [...codes].sort((a, b) => a.registrar - b.registrar);
-  const slot = ordered[0]?.slot ?? 0;
-  const complete = ordered.length === election.cards.registrar.length;
-  if (!complete || ordered.some((code, i) => code.registrar !== i || code.slot !== slot || code.class !== keys.class)) {
-    throw new RangeError("a claim needs one code from each registrar, all of one member");
-  }
-  const versions = Uint8Array.from(ordered, (code) => code.version);
-  const secrets = ordered.map((code) => code.secret);
+  const { slot, class: own, versions, secrets } = orderCodes(election, codes);
+  if (own !== keys.class) throw new RangeError("the codes are for another class than the keys");
   const proof = prove(election.suite.group, claimContexts(election, keys)(slot, versions, blinded, terms), secrets);
   const changes = election.rules.claimsNameChanges ? [uint(4, terms.changes)] : [];
-  const end = terms.deadline ? [proof, uint(6, terms.deadline)] : [proof];
+  const end = terms.deadline || terms.stamp ? [proof, uint(6, terms.deadline)] : [proof];
+  if (terms.stamp) end.push(terms.stamp.bytes);
   return join([
     head("claim", election, keys),
     uint(4, slot),

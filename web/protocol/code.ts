@@ -63,6 +63,18 @@ export function readSpelling(typed: string, size = SIZE): Uint8Array {
   return numberToBytesBE(value, size);
 }
 
+/** Returns what a proof needs of a member's codes. It throws a RangeError unless there is one from each registrar. */
+export function orderCodes({ cards }: Election, codes: readonly Code[]) {
+  const ordered = [...codes].sort((a, b) => a.registrar - b.registrar);
+  const [slot, own] = [ordered[0]?.slot ?? 0, ordered[0]?.class ?? 0];
+  const complete = ordered.length === cards.registrar.length;
+  if (!complete || ordered.some((code, i) => code.registrar !== i || code.slot !== slot || code.class !== own)) {
+    throw new RangeError("a member needs one code from each registrar, all for one slot");
+  }
+  const versions = Uint8Array.from(ordered, (code) => code.version);
+  return { slot, class: own, versions, secrets: ordered.map((code) => code.secret) };
+}
+
 const headOf = (code: Uint8Array) => Number(bytesToNumberBE(code.subarray(0, 5)));
 
 /** Returns the slot that a code names. It needs no election, and so cannot tell a mistyped code. */

@@ -5,6 +5,7 @@ import { isClub } from "./hosts.ts";
 import { at, generate, majority } from "./lists.ts";
 import { LAST_TIME, type Election, type Role } from "./manifest.ts";
 import { isSignature } from "./signature.ts";
+import { hasStamps, readStamp, STAMP_SIZE } from "./stamp.ts";
 
 /** What a correct entry has in place of a contest, for the election's title. */
 export const NO_CONTEST = 255;
@@ -135,10 +136,11 @@ function claim(f: Fields) {
     root: f.root(),
     proof: f.take(64),
   };
-  if (f.done || !f.election.rules.datedClaims) return { ...start, deadline: 0 };
-  const dated = { ...start, ...deadline(f) };
-  demand(dated.deadline > 0, "L1", "a claim has the deadline 0");
-  return dated;
+  const bare = f.done || !f.election.rules.datedClaims;
+  const deadline = bare ? 0 : f.uint(6);
+  const stamp = bare || f.done ? undefined : readStamp(f.election, f.take(STAMP_SIZE));
+  demand(bare || deadline > 0 || stamp, "L1", "a claim has the deadline 0");
+  return { ...start, deadline, stamp };
 }
 
 function ballot(f: Fields) {
@@ -180,6 +182,22 @@ function risk(f: Fields) {
   const time = f.uint(6);
   demand(time <= LAST_TIME, "L1", "the time of a risk is past the year 9999");
   return { cause, at: time, entries: f.uint(4) };
+}
+
+const FACTS = ["open", "works", "empty", "fresh"] as const;
+
+function report(f: Fields) {
+  const [time, bits] = [f.uint(6), f.uint(1)];
+  demand(time <= LAST_TIME * 1000, "L1", "the time of a report is past the year 9999");
+  demand(bits >> FACTS.length === 0, "L1", "a report has an unknown fact");
+  return { at: time, facts: FACTS.filter((_, i) => (bits >> i) & 1) };
+}
+
+const BREAKS = ["outage", "entrance"] as const;
+
+function postpone(f: Fields) {
+  const start = { ...deadline(f), cause: required(BREAKS[f.uint(1)], "L1", "the cause of a postponement is unknown") };
+  return { ...start, from: f.uint(6), until: f.uint(6) };
 }
 
 /** Each kind's number, its author, and the fields that follow the author's index. */
@@ -234,11 +252,15 @@ const KINDS = {
   restore: [80, "issuer", (f) => ({ salt: f.take(16), keys: f.election.classes.map(() => f.take(96)) })],
   "replica-risk": [81, "board", risk],
   "issuer-risk": [82, "issuer", risk],
+  report: [90, "board", report],
+  postpone: [91, "board", postpone],
 } as const satisfies Record<string, readonly [number, Role | "voter", (f: Fields) => object]>;
 
 export type Kind = keyof typeof KINDS;
 
-export function electionHas({ rules, hasSeal, manifest }: Election, kind: Kind): boolean {
+export function electionHas(election: Election, kind: Kind): boolean {
+  const { rules, hasSeal, manifest } = election;
+  if (kind === "report" || kind === "postpone") return hasStamps(election);
   if (kind === "unseal") return hasSeal;
   if (kind === "marks" || kind === "attest" || kind === "papers") return !!manifest.return_address;
   if (kind === "restore") return rules.restores && isClub(manifest);
@@ -283,7 +305,7 @@ export function parseEntry(election: Election, bytes: Uint8Array): Entry {
   const kind = required(KIND_NAMES.get(f.uint(1)), "L1", "the kind of entry is unknown");
   const [, role, read] = KINDS[kind];
   demand(electionHas(election, kind), "L1", "this election has no such kind of entry");
-  const joint = role === "board" && kind !== "replica-risk";
+  const joint = role === "board" && kind !== "replica-risk" && kind !== "report";
   const party = role === "officer" || joint || role === "voter" ? 0 : f.index(role);
   const fields = read(f);
   const body = bytes.subarray(0, f.offset);

@@ -2,7 +2,7 @@
 import type { OlderCount } from "./marks.ts";
 
 /** The version that new elections get. */
-export const VERSION = 6;
+export const VERSION = 7;
 
 /** The forms that the shuffle's proof has had. */
 export type ShuffleForm = "one-band" | "bands" | "tall-bands";
@@ -53,7 +53,7 @@ export interface Rules {
 
   /** The manifest may give the most slots that its roll can have. */
   readonly memberLimit: boolean;
-  /** The manifest may limit how long an outage of sign-in or of the hosts puts off the close. */
+  /** The manifest may limit how long outages put off the closing time. */
   readonly maxDelay: boolean;
   /** The board has at most seven replicas, and the manifest may choose its quorum. */
   readonly boardQuorum: boolean;
@@ -79,6 +79,13 @@ export interface Rules {
   /** The registrars can drop a slot that has yet to join an approved roll. */
   readonly earlyRemovals: boolean;
   readonly olderCount: OlderCount;
+
+  /** Replicas log their test votes, which fix the timetable, and stamped members may claim after the last call. */
+  readonly loggedTests: boolean;
+  /** Withdrawals and corrections end at the closing time or the stop. */
+  readonly changesEndWithPoll: boolean;
+  /** The log refuses to reword a motion once it holds a ballot. */
+  readonly fixedMotions: boolean;
 
   /** The most slots in a roll whose manifest gives no limit. */
   readonly defaultSlots: number;
@@ -135,6 +142,10 @@ export function rulesOf(version: number): Rules {
       freshLots: version < 6,
       reopenExcuses: version < 6,
     },
+
+    loggedTests: version >= 7,
+    changesEndWithPoll: version >= 7,
+    fixedMotions: version >= 7,
 
     defaultSlots: version === 5 ? 1e8 : version >= 4 ? 2e7 : 1e9,
     mostVotes: version >= 5 ? 9e13 : 1e13,

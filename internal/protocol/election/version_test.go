@@ -8,8 +8,8 @@ import (
 )
 
 func TestLaterManifestIsRefusedForItsVersion(t *testing.T) {
-	_, err := election.Load([]byte(`{"title": {"en": "A field of another type"}, "version": 7}`), false)
-	if err == nil || !strings.Contains(err.Error(), "has version 7") {
+	_, err := election.Load([]byte(`{"title": {"en": "A field of another type"}, "version": 99}`), false)
+	if err == nil || !strings.Contains(err.Error(), "has version 99") {
 		t.Errorf("got %v", err)
 	}
 	for _, text := range []string{`{"version": 1}`, `{}`, `{"version": "2"}`, `damaged`} {
