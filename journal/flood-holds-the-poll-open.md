@@ -13,3 +13,5 @@ So a person decides. The status says that the poll is held for an outage and nam
 That is on the record, and needs no issuer or intake node. A flood that cuts the replicas from one another still stops the board itself.
 
 `TestAFloodDoesNotHoldThePollOpen` gives the timetable what the replicas would hear in such a flood, and is expected to fail.
+
+Since [test votes close the poll](test-votes-close-the-poll.md), such a flood lets newcomers in for at most `max_delay`. It still puts off the count.

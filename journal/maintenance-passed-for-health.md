@@ -8,4 +8,4 @@
 
 **Test.** `TestANoticeOfMaintenanceIsNoEntrance`.
 
-**A limit.** A portal that serves its settings and no password form still looks well. `TestAPortalWithNoPasswordFormIsNoEntrance` shows that, and is expected to fail.
+**A limit.** A portal that serves its settings and no password form still looked well, until [the look went as far as the form](one-member-was-an-outage-of-sign-in.md).

@@ -28,4 +28,4 @@ The same holds for a stated wait, since an honest device may have spent its wait
 A lost vote is the worse of the two, so both members are served. The time is bounded by the size of the trouble that the replicas saw: the outage's length, or ten times the crowd's age. The officer's end closes the poll sooner.
 I weighed ending the wait after an outage once no node reports a line. That would lose the members who queue where no node sees them, at a balancer or a narrow link, so it stays.
 
-`TestNewcomersAloneDoNotHoldThePollOpen` has both cases, and is expected to fail.
+`TestNewcomersAloneDoNotHoldThePollOpen` had both cases as an expected failure, until stamps told the two members apart and [test votes](test-votes-close-the-poll.md) replaced this rule.

@@ -8,4 +8,4 @@
 
 **Test.** `TestADeadRegistrarShowsBeforeTheLastCall`, `TestAFolderThatHangsIsATroubleOfSignIn` and `TestAPortalThatHangsIsATroubleAndOneRefusalIsNone`.
 
-**Cost.** A portal that always takes over 5 s puts off the close by `max_delay`. A failure in the last 10 to 15 s before the last call is still seen too late. `TestALateFailureOfSignInPutsOffTheLastCall` shows that, and is expected to fail.
+**Cost.** A portal that always takes over 5 s puts off the close by `max_delay`. A failure in the last 10 to 15 s before the last call is still seen too late. `TestALateFailureOfSignInPutsOffTheLastCall` showed that, until the last call came to need a [test vote](test-votes-close-the-poll.md) from after the cutoff.

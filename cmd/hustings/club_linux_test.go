@@ -129,7 +129,7 @@ func TestAClubsResultDoesNotWaitForItsMail(t *testing.T) {
 func TestAClubThatRestartsInItsLastCallMailsCodesAfterAnExtension(t *testing.T) {
 	c := newPlainClub(t, 3, true)
 	closes := fmt.Sprintf(`closes = "%s UTC"`, time.Now().Add(90*time.Second).UTC().Format(time.DateTime))
-	c.write("election.toml", strings.NewReplacer("closes_by_hand = true", "closes_by_hand = false", `grace = "1s"`, `grace = "75s"`).
+	c.write("election.toml", strings.NewReplacer("closes_by_hand = true", "closes_by_hand = false", `grace = "0s"`, `grace = "75s"`).
 		Replace(regexp.MustCompile(`(?m)^closes = .*$`).ReplaceAllString(c.read("election.toml"), closes)))
 	c.restart("Leave this running")
 	c.run("club", "hustings roll reissue --yes 00001 --keys keys/registrar")

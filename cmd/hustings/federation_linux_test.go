@@ -20,7 +20,7 @@ title = "Harbour federation"
 opens = "2020-01-01 09:00 Europe/London"
 closes = "2090-06-01 17:00 Europe/London"
 closes_by_hand = true
-grace = "1s"
+grace = "0s"
 
 [[class]]
 id = "north"

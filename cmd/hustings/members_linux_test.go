@@ -22,7 +22,7 @@ logo = "logo.png"
 opens = "2020-01-01 09:00 America/Los_Angeles"
 closes = "2040-05-04 20:00 America/Los_Angeles"
 closes_by_hand = true
-grace = "1s"
+grace = "0s"
 class = [{id = "people", title = "People", open_votes = true}, {id = "societies", title = "Societies", weight = 250, open_votes = true}]
 translations.es = {"Have your say." = "Opine."}
 mail.en.greeting = "Ahoy {name}!"

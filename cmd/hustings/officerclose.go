@@ -19,7 +19,8 @@ func newExtendCommand() *cobra.Command {
 		Use:   "extend --until TIME",
 		Short: "Move the closing time later",
 		Long: "Move the closing time later, in public on the record. It cannot be moved back. It can be done\n" +
-			"until the poll has closed, even in the grace period. Members' codes stay the same.",
+			"until the poll has closed, even in the grace period. Members' codes stay the same.\n" +
+			"If newcomers are kept out near the new time, the replicas can again move it by up to max_delay.",
 		Example: `  hustings officer extend --until "2030-05-04 18:00 Europe/London"`,
 	}
 	var closes time.Time
@@ -41,7 +42,8 @@ func newStopCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "stop",
 		Short: "End the poll now, if the election file set closes_by_hand",
-		Long: "End the poll now. This cannot be undone. Members who have claimed their credential get the grace period to finish.\n" +
+		Long: "End the poll now. This cannot be undone. Members who have opened their ballot get the grace period to finish,\n" +
+			"or in a poll of version 6 those who have claimed their credential. With a grace period of 0, it closes at once.\n" +
 			"It asks first if so few have voted in a ballot box that the result may show their votes.",
 	}
 	confirm := yesFlag(cmd)
@@ -60,7 +62,7 @@ func newStopCommand() *cobra.Command {
 		if err := officer.Stop(ctx, p.Identity); err != nil {
 			return err
 		}
-		fmt.Fprintln(cmd.ErrOrStderr(), officer.Closing)
+		fmt.Fprintln(cmd.ErrOrStderr(), officer.AfterStop(p.Election))
 		return nil
 	})
 }
@@ -69,9 +71,9 @@ func newEndCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "end",
 		Short: "End a poll that an outage holds open past its closing time",
-		Long: "A poll does not close while too few issuers or intake nodes are working. If they will never\n" +
-			"return, this lets it close without them, in public on the record. Members who came in time\n" +
-			"and were not served lose their votes.",
+		Long: "A poll does not close while the replicas' test votes fail, as when too few issuers or intake nodes work.\n" +
+			"If they will never return, this lets it close after one grace period without them, in public on the record.\n" +
+			"Members who came in time and were not served lose their votes.",
 	}
 	return changeCommand(cmd, election.Officer, func(ctx context.Context, id *node.Identity, _ []string) (officer.Change, error) {
 		return officer.Ending(ctx, id)

@@ -53,6 +53,7 @@ import (
 	"hustings/internal/server/sizing"
 	"hustings/internal/transport/addressbook"
 	"hustings/internal/transport/boardapi"
+	"hustings/internal/transport/testvote"
 	"hustings/internal/util/durable"
 	"hustings/internal/util/wait"
 )
@@ -116,7 +117,7 @@ func (c *club) runBoard(ctx context.Context, n *node.Node) error {
 		return err
 	}
 	return board.Run(ctx, n, board.Options{
-		AskCondition: c.askCondition, Known: c.known(), Anchor: c.anchor.advance,
+		AskCondition: c.askCondition, Visit: c.visit, Known: c.known(), Anchor: c.anchor.advance,
 		// A paused club has no issuer or mixer to wait for, and Known holds the issuer's head.
 		Paused: c.paused, AcceptRisk: c.paused,
 		DeclineExcess: len(risks) > 0 && !c.e.Has(election.KindRestore),
@@ -387,10 +388,10 @@ func (c *club) openNodes(log *slog.Logger) (nodes map[election.Role]*node.Node, 
 		}
 	}
 	front := nodes[election.Board]
-	for _, pattern := range []string{"GET /start", "GET /ready", "POST /claim"} {
+	for _, pattern := range []string{"GET /start", "GET /ready", "POST /claim", "GET " + testvote.ClaimPath} {
 		front.Public.Handle(pattern, c.unlessPaused(front, nodes[election.Issuer].Public))
 	}
-	for _, pattern := range []string{"POST /ballot", "GET /changes"} {
+	for _, pattern := range []string{"POST /ballot", "GET /changes", "GET " + testvote.BallotPath} {
 		front.Public.Handle(pattern, c.unlessPaused(front, nodes[election.Intake].Public))
 	}
 	if c.e.Has(election.KindRestore) {

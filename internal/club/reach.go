@@ -4,10 +4,12 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"net/http/httptest"
 	"time"
 
 	"hustings/internal/protocol/election"
 	"hustings/internal/server/node"
+	"hustings/internal/transport/remote"
 	"hustings/internal/util/wait"
 )
 
@@ -23,7 +25,7 @@ func (c *club) reach(ctx context.Context) error {
 	if err := c.twin.Load(); err != nil {
 		return err
 	}
-	if visited, err := readVisit(c.Dir); err == nil && visited == c.Public {
+	if c.wasVisited() {
 		return c.front.CheckCertificate(ctx)
 	}
 	asker, replica := c.ids[election.Officer], election.Party{Role: election.Board}
@@ -31,6 +33,31 @@ func (c *club) reach(ctx context.Context) error {
 		return err
 	}
 	return asker.AskHealth(ctx, replica)
+}
+
+func (c *club) wasVisited() bool {
+	visited, err := readVisit(c.Dir)
+	return err == nil && visited == c.Public
+}
+
+// visit brings a test vote to a node. If this machine cannot reach its own public URL, the test begins behind that.
+func (c *club) visit(ctx context.Context, to election.Party, use func(remote.Peer) error) error {
+	if !c.wasVisited() && c.twin.Load() == nil {
+		return c.front.Visit(ctx, to, use)
+	}
+	if err := c.reach(ctx); err != nil {
+		return err
+	}
+	return use(remote.Peer{URL: c.Public, Client: &http.Client{Transport: inProcess{c.front.Public}}})
+}
+
+// inProcess hands each request to a handler.
+type inProcess struct{ http.Handler }
+
+func (p inProcess) RoundTrip(r *http.Request) (*http.Response, error) {
+	w := httptest.NewRecorder()
+	p.ServeHTTP(w, r)
+	return w.Result(), nil
 }
 
 // askCondition returns a node's condition. Every node runs in this process, behind the replica's public listener.

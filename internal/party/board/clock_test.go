@@ -2,11 +2,9 @@ package board
 
 import (
 	"slices"
-	"sync"
 	"testing"
 	"time"
 
-	"hustings/internal/party/board/timetable"
 	"hustings/internal/protocol/election"
 	"hustings/internal/testkit/electiontest"
 )
@@ -47,39 +45,41 @@ func TestAReplicaThatCannotServeTakesBackItsEndorsement(t *testing.T) {
 	c.eventually("it endorses nothing", func() bool { return !c.at(0).mesh.Endorsement(0).Due })
 }
 
-// Voters keep coming after the closing time, and would hold open a poll that believed in an outage.
-func TestClocksThatWerePutRightDoNotHoldThePollOpen(t *testing.T) {
+// Three clocks are wrong, one at a time. A time in the future could never be taken back, and one in the past would look like a break.
+func TestWrongClocksLeaveNoTimeInTheLog(t *testing.T) {
 	for _, wrong := range []time.Duration{50 * time.Minute, -50 * time.Minute} {
 		t.Run(wrong.String(), func(t *testing.T) {
 			t.Parallel()
-			const late = 100
-			c := openPoll(t, electiontest.Config{Members: late}, Options{})
-			voters := c.newVoters(late)
+			c := openPoll(t, electiontest.Config{Edit: closingIn(100*time.Second, time.Minute)}, Options{})
 			for i := range 3 {
 				c.setClocks(wrong, i)
-				c.eventually("the chart has a wrong time", func() bool {
-					chart := c.at(i).reporter.Status().Turnout
-					return len(chart) > 0 && time.Until(time.Unix(chart[len(chart)-1].Time, 0)).Abs() > wrong.Abs()/2
-				})
-				c.stop(i)
+				before := len(c.reportsOf(i))
+				c.eventually("it reports", func() bool { return len(c.reportsOf(i)) > before+1 })
 				c.setClocks(0, i)
-				c.start(i)
-				c.audit()
-			}
-			var coming sync.WaitGroup
-			defer coming.Wait()
-			for _, v := range voters {
-				if c.at(3).state.Summary().Phase > election.Voting {
-					return
+				for _, report := range c.reportsOf(i) {
+					if off := time.Until(time.UnixMilli(report.At)); off.Abs() > wrong.Abs()/2 {
+						t.Fatalf("replica %d has logged a time that is off by %v", i+1, off)
+					}
 				}
-				if c.at(3).state.Summary().Claims > 1 {
-					c.setClocks(time.Hour, c.all()...)
-				}
-				coming.Go(func() { _, _ = c.submitTo(3, patience, v.claim) }) // Only its effect on the timetable matters.
-				time.Sleep(timetable.QuietTime / 5)
+				time.Sleep(time.Second) // The others hear that it is right again.
 			}
-			t.Errorf("the poll took %d late claims, and is still open", c.at(3).state.Summary().Claims)
 		})
+	}
+}
+
+func (c *cluster) reportsOf(replica int) (reports []*election.Report) {
+	for _, notice := range c.at(replica).state.Notices(0) {
+		if report, ok := notice.Entry.(*election.Report); ok && report.Replica == replica {
+			reports = append(reports, report)
+		}
+	}
+	return reports
+}
+
+func closingIn(left, grace time.Duration) func(*election.Manifest) {
+	return func(m *election.Manifest) {
+		m.Closes = time.Now().Add(left).Unix()
+		m.GraceSeconds = int64(grace.Seconds())
 	}
 }
 

@@ -10,11 +10,9 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"sync/atomic"
 	"testing"
 	"time"
 
-	"hustings/internal/party/board/health"
 	"hustings/internal/protocol/chunk"
 	"hustings/internal/protocol/chunk/chunktest"
 	"hustings/internal/protocol/count"
@@ -161,31 +159,6 @@ func (c *cluster) listPublicURLs(role election.Role) {
 	c.audit()
 }
 
-func TestOneDeadHostPutsOffTheLastCallButNotForLong(t *testing.T) {
-	t.Parallel()
-	c := openPoll(t, electiontest.Config{Replicas: 3}, Options{AskCondition: unreachable(health.Replica(2))})
-	c.listPublicURLs(election.Board)
-	c.expectSpareTime()
-}
-
-func TestOneDeadIssuerPutsOffTheLastCallButNotForLong(t *testing.T) {
-	t.Parallel()
-	c := openPoll(t, electiontest.Config{Replicas: 3, Issuers: 3}, Options{AskCondition: unreachable(election.Party{Role: election.Issuer})})
-	c.listPublicURLs(election.Issuer)
-	c.expectSpareTime()
-}
-
-func TestADeadWebServerPutsOffTheLastCallButNotForLong(t *testing.T) {
-	t.Parallel()
-	host := httptest.NewServer(http.NotFoundHandler())
-	host.Close()
-	c := openPoll(t, electiontest.Config{Replicas: 3, Edit: func(m *election.Manifest) {
-		m.Page = election.Hash{1}
-		m.PageAddresses = []string{host.URL + "/"}
-	}}, Options{})
-	c.expectSpareTime()
-}
-
 // unreachable returns an Options.AskCondition for which one node is down.
 func unreachable(down election.Party) func(context.Context, election.Party) (node.Condition, error) {
 	return func(_ context.Context, p election.Party) (node.Condition, error) {
@@ -194,40 +167,6 @@ func unreachable(down election.Party) func(context.Context, election.Party) (nod
 		}
 		return node.Condition{}, nil
 	}
-}
-
-// expectSpareTime checks that the poll stays open just after its closing time, and closes later.
-func (c *cluster) expectSpareTime() {
-	c.t.Helper()
-	c.setClocks(time.Until(time.Unix(c.at(0).state.Summary().Deadline+2, 0)), c.all()...)
-	time.Sleep(time.Second + brief)
-	if s := c.at(0).reporter.Status(); s.Phase != election.Voting {
-		c.t.Fatalf("members may still be on their way to another node, and the phase is %s", s.Phase)
-	}
-	c.setClocks(2*time.Hour, c.all()...)
-	c.awaitPhase(election.Mixing, 0)
-}
-
-// From version 5 on, members need no replica.
-func TestAnOlderPollStaysOpenWhileNoReplicasPublicURLAnswers(t *testing.T) {
-	t.Parallel()
-	var reachable atomic.Int64
-	c := openPoll(t, electiontest.Config{Version: 4, Replicas: 3}, Options{AskCondition: func(_ context.Context, p election.Party) (node.Condition, error) {
-		if int64(p.Index) >= reachable.Load() {
-			return node.Condition{}, errors.New("no route")
-		}
-		return node.Condition{}, nil
-	}})
-	c.listPublicURLs(election.Board)
-	c.setClocks(2*time.Hour, c.all()...)
-	// The command casts only once a majority of replicas have said how the poll stands.
-	for ; reachable.Load() < 2; reachable.Add(1) {
-		time.Sleep(time.Second + brief)
-		if s := c.at(0).reporter.Status(); s.Phase != election.Voting || s.CanVote || s.HeldFor != boardapi.HeldForOutage {
-			t.Fatalf("voters can reach %d replicas, and the status is %+v", reachable.Load(), s)
-		}
-	}
-	c.awaitPhase(election.Mixing, 0)
 }
 
 // An intake node that is overloaded says that it is unwell, and goes on saving ballots.

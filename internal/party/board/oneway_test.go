@@ -12,7 +12,7 @@ func TestReplicasThatCallOnlyOneWayAreAnOutage(t *testing.T) {
 	t.Parallel()
 	c := openPoll(t, electiontest.Config{Replicas: 3}, Options{})
 	isOut := func(i int) bool {
-		return c.at(i).health.Check() != nil && slices.Contains(c.at(i).health.Lacking(), "board")
+		return c.at(i).health.Check() != nil && !c.at(i).keeper.BoardWorks()
 	}
 	for _, pairs := range [][][2]int{{{0, 1}, {1, 2}, {2, 0}}, {{0, 1}, {0, 2}, {1, 2}}} {
 		c.refuse(pairs...)
@@ -26,7 +26,7 @@ func TestReplicasThatCallOnlyOneWayAreAnOutage(t *testing.T) {
 	// A node that reaches only the first replica must not think that it reaches the board.
 	c.refuse([2]int{0, 1}, [2]int{0, 2})
 	c.eventually("only the replica that calls nobody is unwell", func() bool {
-		return c.at(0).health.Check() != nil && c.at(0).health.Lacking() == nil && c.at(1).health.CannotVote() == nil
+		return c.at(0).health.Check() != nil && c.at(0).keeper.BoardWorks() && c.at(1).health.CannotVote() == nil
 	})
 	c.post(c.newVoters(1)[0].claim)
 }

@@ -19,7 +19,7 @@
 //
 // This package joins the parts, each of which has a package: pending makes batches, hotstuff orders them and
 // has checkpoints signed, and ledger applies and stores them. Package blobs holds the bulk data, and counting checks the mix.
-// Packages services and health judge whether members can vote, timetable says when the poll closes, and
+// Packages services and health judge whether members can vote, timetable tries test votes and says when the poll closes, and
 // endorsing signs what is due, which gossip carries. Packages reading, throttle and reporting serve readers.
 //
 // Beside its votes, the log is the replica's only state. A start replays it, mostly from the shorter copy in its saved log.
@@ -99,6 +99,8 @@ type Options struct {
 	Clock func() time.Time
 	// AskCondition, if set, takes the place of asking a node at its public URL.
 	AskCondition services.Asker
+	// Visit, if set, takes the place of a test vote's new connection to a node's public URL.
+	Visit services.Visitor
 	// Page is the file with the election's voting page, for a program whose own is another.
 	Page string
 	// WrapStream lets another program stand between this replica and its streams to the others.
@@ -143,6 +145,7 @@ type replica struct {
 	counter  *counting.Counter
 	services *services.Watch
 	chart    *timetable.Chart
+	keeper   *timetable.Keeper
 	health   *health.Monitor
 	outlook  *outlook.Server
 	endorser *endorsing.Endorser
@@ -198,7 +201,11 @@ func open(n *node.Node, options Options) (*replica, error) {
 	if options.AskCondition == nil {
 		options.AskCondition = n.AskCondition
 	}
-	r.services, r.chart = services.New(n, r.state, options.AskCondition), timetable.LoadChart(n.DataDir, r.now)
+	if options.Visit == nil {
+		options.Visit = n.Visit
+	}
+	r.services = services.New(n, r.state, options.AskCondition, options.Visit)
+	r.chart = timetable.LoadChart(n.DataDir, r.now)
 	// A killed process may have renamed files, and not synced the folder. A power cut would take back what this start relies on.
 	if err := durable.SyncDir(n.DataDir); err != nil {
 		return nil, err
@@ -251,7 +258,7 @@ func (r *replica) openRest(options Options) error {
 	}
 	wakeEndorser := wait.NewSignal()
 	endorsements := upgrade.At(r.node, upgrade.Endorsements, options.WrapStream)
-	r.mesh = gossip.New(gossip.Config{Node: r.node, Joined: &r.joined, Endorsed: wakeEndorser, Dial: endorsements.Dial})
+	r.mesh = gossip.New(gossip.Config{Node: r.node, Joined: &r.joined, Now: r.now, Endorsed: wakeEndorser, Dial: endorsements.Dial})
 	endorsements.Serve(r.mesh.Accept)
 	if r.blobs, err = blobs.Open(r.node, r.state); err != nil {
 		return err
@@ -268,14 +275,19 @@ func (r *replica) openRest(options Options) error {
 		Election: r.e, Quorum: hotstuff.QuorumOf(r.e), Log: r.log, State: r.state, Member: r.member, Mesh: r.mesh, Services: r.services,
 		Joined: r.joined.Load, Applied: r.appliedSize, Signed: r.signedSize, Fetched: func() int64 { return r.fetched.Load() + r.blobs.Progress() },
 	}
+	r.keeper = &timetable.Keeper{
+		Election: r.e, Self: r.self, Key: r.key, Log: r.log, State: r.state, Now: r.now, Agreed: r.mesh.Agreed,
+		BoardWorks: func() bool { return r.health.Works() || r.health.Vouched() }, TestVote: r.services.TestVote, Submit: r.pending.Submit,
+	}
+	r.health.TestFailure = r.keeper.Failure
 	r.endorser = &endorsing.Endorser{
-		Election: r.e, Self: r.self, Key: r.key, Log: r.log, Now: r.now, State: r.state, Mesh: r.mesh, Pending: r.pending, Counter: r.counter,
-		Services: r.services, Chart: r.chart, Health: r.health, Wake: wakeEndorser,
+		Election: r.e, Self: r.self, Key: r.key, Now: r.now, State: r.state, Mesh: r.mesh, Pending: r.pending, Counter: r.counter,
+		Keeper: r.keeper, Health: r.health, Wake: wakeEndorser,
 		RisksLogged: r.risksLogged.Load, Unchecked: r.uncheckedSize, Paused: options.Paused,
 	}
 	r.reporter = &reporting.Reporter{
 		Monitor: r.health, Node: r.node, Now: r.now, Swarm: r.blobs.Swarm, Counter: r.counter, Chart: r.chart,
-		Replayed: r.replayed.Load, Unchecked: r.uncheckedSize, Held: r.endorser.Held, GraceLeft: r.endorser.GraceLeft, SilentIssuers: r.silentIssuers,
+		Replayed: r.replayed.Load, Unchecked: r.uncheckedSize, Keeper: r.keeper, SilentIssuers: r.silentIssuers,
 	}
 	r.metrics = newMetrics(r)
 	r.node.Health, r.node.Lacks = r.health.Check, func() error { return cmp.Or(r.lacksPage(), r.blobs.Lacks(), r.lacksScrub()) }
@@ -305,7 +317,7 @@ func (r *replica) run(ctx context.Context) error {
 		}
 		start(r.member.Run, r.surveyIssuers, r.abandonIfLost, r.runPublisher, r.runCheckpointSaver, r.pending.Run, r.runChecker)
 		start(r.runSaver, r.store.Scrub)
-		start(r.thinEvidence, r.health.Run, r.endorser.Run, r.services.RunMixers,
+		start(r.thinEvidence, r.health.Run, r.keeper.Run, r.endorser.Run, r.services.RunMixers,
 			func(ctx context.Context) error { return r.blobs.Run(ctx, r.applied.Watch) },
 			func(ctx context.Context) error { return r.counter.Run(ctx, r.endorser.Wake) },
 			func(ctx context.Context) error {

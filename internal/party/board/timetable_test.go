@@ -1,17 +1,15 @@
 package board
 
 import (
-	"context"
 	"errors"
 	"os"
 	"path/filepath"
-	"sync/atomic"
+	"slices"
 	"testing"
 	"time"
 
 	"hustings/internal/party/board/timetable"
 	"hustings/internal/protocol/election"
-	"hustings/internal/server/node"
 	"hustings/internal/testkit/electiontest"
 )
 
@@ -51,45 +49,17 @@ func TestAChartThatCannotBeSavedStopsNoReplica(t *testing.T) {
 	c.audit(c.vote(v, 0)()...)
 }
 
-// Operators often end an outage by a restart. Devices that have waited for 20 s may be 28 s from their next try.
-func TestARestartDoesNotForgetTheOutageBeforeIt(t *testing.T) {
-	t.Parallel()
-	const outage = 20 * time.Second
-	var out atomic.Bool
-	c := openPoll(t, electiontest.Config{Replicas: 1, Intakes: 1, Edit: func(m *election.Manifest) { m.GraceSeconds = 1 }},
-		Options{AskCondition: func(context.Context, election.Party) (node.Condition, error) {
-			if out.Load() {
-				return node.Condition{}, errors.New("no route")
-			}
-			return node.Condition{}, nil
-		}})
-	c.listPublicURLs(election.Intake)
-	c.eventually("members can vote", func() bool { return c.at(0).reporter.Status().CanVote })
-	time.Sleep(brief)
-	out.Store(true)
-	c.eventually("the outage shows", func() bool { return !c.at(0).reporter.Status().CanVote })
-	c.post(c.Sign(&election.Stop{}))
-	time.Sleep(outage)
-	c.stop(0)
-	out.Store(false)
-	restarted := time.Now()
-	c.start(0)
-	c.awaitPhase(election.Closing, 0)
-	if time.Since(restarted) < outage {
-		t.Errorf("the last call came %v after an outage of %v", time.Since(restarted), outage)
-	}
-}
-
 // Three followers are away for a moment, one at a time and again and again. Voting never stops.
 func TestAbsencesDoNotAddUp(t *testing.T) {
 	t.Parallel()
-	const grace = 15 * time.Second
-	c := openPoll(t, electiontest.Config{Edit: func(m *election.Manifest) { m.GraceSeconds = int64(grace.Seconds()) }}, Options{})
+	c := openPoll(t, electiontest.Config{Edit: closingIn(30*time.Second, 15*time.Second)}, Options{})
 	const steady = 0
-	c.post(c.Sign(&election.Stop{}))
+	c.eventually("every replica reports", func() bool {
+		return !slices.ContainsFunc(c.all(), func(i int) bool { return c.reportsOf(i) == nil })
+	})
 	for turn, end := 0, time.Now().Add(patience); c.at(steady).state.Summary().Phase == election.Voting; turn++ {
-		if time.Now().After(end) {
-			t.Fatalf("there is no last call after %d absences: %s", turn, c.at(steady).reporter.Status().Waiting)
+		if s := c.at(steady).reporter.Status(); time.Now().After(end) || s.Postponements != nil {
+			t.Fatalf("after %d absences, the poll is postponed %v: %s", turn, s.Postponements, s.Waiting)
 		}
 		c.partition([]int{others(steady)[turn%3]})
 		time.Sleep(3500 * time.Millisecond)

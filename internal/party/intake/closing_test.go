@@ -35,7 +35,7 @@ func awaitStatus(p *votertest.Poll, wanted func(*boardapi.Status) bool) *boardap
 }
 
 // outage stops the first n nodes of a role, and then brings the closing time. It returns
-// when the poll has stayed open for longer than its grace periods.
+// when the poll has stayed open for longer than one with nobody left would.
 func outage(t *testing.T, p *votertest.Poll, role election.Role, n int) (starts []func()) {
 	for i := range n {
 		starts = append(starts, p.Stop(role, i))
@@ -47,7 +47,7 @@ func outage(t *testing.T, p *votertest.Poll, role election.Role, n int) (starts 
 	var text strings.Builder
 	status := awaitStatus(p, func(*boardapi.Status) bool { return true })
 	c.Check(status.WriteText(&text))
-	if status.Phase != election.Voting || !strings.Contains(text.String(), string(role)+":3 has yet to serve voters") {
+	if status.Phase != election.Closing || !strings.Contains(text.String(), string(role)+":3 has yet to serve voters") {
 		t.Fatalf("during the outage the status is:\n%s", &text)
 	}
 	return starts

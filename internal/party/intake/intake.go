@@ -18,6 +18,7 @@ import (
 	"hustings/internal/server/node"
 	"hustings/internal/transport/boardapi"
 	"hustings/internal/transport/hedge"
+	"hustings/internal/transport/testvote"
 	"hustings/internal/util/batch"
 )
 
@@ -44,6 +45,7 @@ func Run(ctx context.Context, n *node.Node) error {
 	n.Public.HandleFunc("GET /changes", n.Answer(in.serveChanges))
 	n.Public.HandleFunc("GET /ballot/{credential}", n.Answer(in.serveBallot))
 	n.Public.HandleFunc("GET /entry/{index}", n.Answer(in.serveEntry))
+	n.Public.HandleFunc("GET "+testvote.BallotPath, n.Answer(in.serveTest))
 	n.Health = in.checking.Ready
 	n.Crowd = handler.Crowd
 	return n.Serve(ctx, in.fetchKeys, in.changes.Run)

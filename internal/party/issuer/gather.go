@@ -92,8 +92,7 @@ func (is *issuer) gather(ctx context.Context, c record.Checkpoint, claims []clai
 	for _, claim := range claims {
 		message = record.AppendBundle(message, claim.raw)
 	}
-	plan := hedge.Plan{First: rand.IntN(len(is.channels)), Need: need, Skip: func(other int) bool { return other == is.Self.Index }}
-	shares, failures := hedge.Gather(ctx, is.others, plan, func(other int) ([]byte, error) {
+	shares, failures := hedge.Gather(ctx, is.others, is.gatherPlan(), func(other int) ([]byte, error) {
 		// A call is not cancelled when a faster issuer has answered, since that may close its connection.
 		shares, err := is.ask(context.Background(), other, "/shares", message, len(claims)*shareSize, gatherTimeout)
 		if err != nil {
@@ -118,6 +117,11 @@ func (is *issuer) gather(ctx context.Context, c record.Checkpoint, claims []clai
 		err = fmt.Errorf("%w; %s: %s", err, issuerParty(other), failure.Error())
 	}
 	return nil, err
+}
+
+// gatherPlan asks as many other issuers as make a threshold with this one.
+func (is *issuer) gatherPlan() hedge.Plan {
+	return hedge.Plan{First: rand.IntN(len(is.channels)), Need: is.Election.IssuerThreshold - 1, Skip: func(other int) bool { return other == is.Self.Index }}
 }
 
 // shareRequestSize is the most bytes in another issuer's request for shares.

@@ -36,13 +36,18 @@ func (is *issuer) sign(ctx context.Context, upTo record.Checkpoint, claims []cla
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(is.halted, cancel)()
-	if err := is.awaitReady(ctx); err != nil {
-		return nil, err
-	}
-	if err := is.follower.waitFor(ctx, upTo); err != nil {
+	if err := is.awaitLog(ctx, upTo); err != nil {
 		return nil, err
 	}
 	return is.signQueue.Do(ctx, claims)
+}
+
+// awaitLog waits until the issuer is ready, and has read the log up to a checkpoint.
+func (is *issuer) awaitLog(ctx context.Context, upTo record.Checkpoint) error {
+	if err := is.awaitReady(ctx); err != nil {
+		return err
+	}
+	return is.follower.waitFor(ctx, upTo)
 }
 
 // awaitReady waits until the issuer has caught up and holds its shares, unless it has halted.

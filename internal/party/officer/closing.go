@@ -69,8 +69,24 @@ func Extension(ctx context.Context, id *node.Identity, closes time.Time, sure bo
 	return c, nil
 }
 
-// Closing says what follows Stop or an Ending.
-const Closing = "The poll is ending. The count follows by itself after the grace period."
+// AfterStop says what follows Stop.
+func AfterStop(e *election.Election) string {
+	if !e.HasTests() {
+		return "The poll closes now, and the count follows by itself."
+	}
+	return fmt.Sprintf("The poll is ending, and lets nobody else in. If any member has begun and not finished, they get the grace period of %s, "+
+		"and the poll closes once no vote has come for a little over a minute. Otherwise it closes now. The count follows by itself.",
+		formatLength(int64(e.GraceSeconds)))
+}
+
+// afterEnd says what follows an Ending.
+func afterEnd(e *election.Election) string {
+	if !e.HasTests() {
+		return AfterStop(e)
+	}
+	return fmt.Sprintf("The poll is ending, and lets nobody else in. It closes within the grace period of %s, whatever works. The count follows by itself.",
+		formatLength(int64(e.GraceSeconds)))
+}
 
 // Stop ends the poll now, where the manifest allows it.
 func Stop(ctx context.Context, id *node.Identity) error {
@@ -112,7 +128,7 @@ func Ending(ctx context.Context, id *node.Identity) (Change, error) {
 	case err != nil:
 		return Change{}, err
 	case !id.Election.Has(election.KindEnd):
-		return Change{}, errors.New("an election of version 1 has no entry for this: have the replicas' operators take the missing nodes' public URLs out of their address books, and restart")
+		return Change{}, errors.New("an election of version 1 needs no such step: it closes at its closing time, whatever works")
 	case current.Phase < election.Voting:
 		return Change{}, errors.New("the poll has not opened")
 	case current.Phase >= election.Mixing && !current.Ended:
@@ -121,5 +137,5 @@ func Ending(ctx context.Context, id *node.Identity) (Change, error) {
 		return Change{}, fmt.Errorf("the poll cannot be ended before its closing time, which is %s", FormatTime(current.Deadline, time.Local))
 	}
 	question := fmt.Sprintf("Members who have not been served will lose their votes. Unused credentials: %d. End the poll?", current.Claims-current.Ballots)
-	return Change{Entry: &election.End{Deadline: current.Deadline}, Effect: Closing, Question: question}, nil
+	return Change{Entry: &election.End{Deadline: current.Deadline}, Effect: afterEnd(id.Election), Question: question}, nil
 }

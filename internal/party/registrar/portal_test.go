@@ -51,9 +51,11 @@ func TestTheWatchHearsWhySignInFails(t *testing.T) {
 		refuseToken(w, "invalid_grant")
 	})
 	p.signIn(p.key, nil)
-	for probes.Load() < 2 && p.Cluster().Ctx.Err() == nil {
-		wait.Sleep(t.Context(), 50*time.Millisecond)
+	if trouble := p.trouble(); probes.Load() != 1 || trouble != "" {
+		t.Errorf("after one member's failure the registrar has tried %d times, and the page says %q", probes.Load(), trouble)
 	}
+	p.signIn(p.key, nil)
+	p.signIn(p.key, nil)
 	p.awaitWatch("portal")
 	mend()
 	p.signIn(p.key, nil)
@@ -99,13 +101,30 @@ func TestAPortalThatHangsIsATroubleAndOneRefusalIsNone(t *testing.T) {
 	}
 }
 
-func TestAPortalThatReusesAYoungSessionIsATrouble(t *testing.T) {
+func TestAPortalThatReusesSessionsIsATroubleButNotForOneMember(t *testing.T) {
 	t.Parallel()
 	p := startPortalPoll(t, numbered(0, 2))
-	if status, link := p.signIn(p.key, map[string]any{"iat": 1000, "auth_time": 700}); link != "" {
-		t.Errorf("got %d and a link", status)
+	reuse := func(member string) {
+		if status, link := p.signIn(p.key, map[string]any{"sub": member, "iat": 1000, "auth_time": 700}); link != "" {
+			t.Errorf("got %d and a link", status)
+		}
 	}
-	p.awaitWatch("token could not be accepted")
+	for range 5 {
+		reuse("one")
+	}
+	if trouble := p.trouble(); trouble != "" {
+		t.Errorf("after one member's failures the page says %q", trouble)
+	}
+	reuse("two")
+	reuse("three")
+	p.awaitWatch("could not be accepted")
+}
+
+// trouble returns what the page says, once it has had the registrar's next word.
+func (p *portalPoll) trouble() string {
+	wait.Sleep(p.t.Context(), 2500*time.Millisecond)
+	_, header := p.get("/", "")
+	return header.Get(checklist.TroubleHeader)
 }
 
 func refuseToken(w http.ResponseWriter, code string) {

@@ -199,6 +199,7 @@ func startPortalPoll(t testing.TB, rows string, methods ...string) *portalPoll {
 			"id_token_signing_alg_values_supported": settings.Algorithms, "token_endpoint_auth_methods_supported": methods,
 		}))
 	})
+	routes.HandleFunc("GET /auth", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, "<form></form>") })
 	p.answerTokens(giveToken)
 	routes.HandleFunc("POST /token", func(w http.ResponseWriter, r *http.Request) { (*p.tokens.Load())(w, r) })
 	p.portal = httptest.NewServer(routes)

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/url"
 	"strings"
 	"sync"
 	"time"
@@ -44,7 +45,11 @@ func AskCodePages(ctx context.Context, client *http.Client, pages []election.Cod
 
 // askCodePage asks for what a member would, since a proxy may pass nothing else on.
 func askCodePage(ctx context.Context, client *http.Client, page election.CodePage) error {
-	err := visit(ctx, client, page.Address+"/", func(answer *http.Response) error { return checkCodePage(answer, page) })
+	var portal *url.URL
+	err := visit(ctx, client, page.Address+"/", func(answer *http.Response) (err error) {
+		portal, err = checkCodePage(answer, page)
+		return err
+	})
 	if err != nil {
 		return fmt.Errorf("check that 'hustings code-page' and 'hustings roll serve' both work: %w", err)
 	}
@@ -53,6 +58,9 @@ func askCodePage(ctx context.Context, client *http.Client, page election.CodePag
 	}
 	settings := strings.TrimSuffix(page.Portal, "/") + "/.well-known/openid-configuration"
 	err = visit(ctx, client, settings, func(answer *http.Response) error { return checkSettings(answer, page.Portal) })
+	if err == nil && portal != nil {
+		err = askPortal(ctx, client, page, portal)
+	}
 	if err != nil {
 		return fmt.Errorf("check the portal: %w", err)
 	}
@@ -62,22 +70,21 @@ func askCodePage(ctx context.Context, client *http.Client, page election.CodePag
 // errOtherPage is the error of any answer but the one that members need. A notice of maintenance can have any status.
 var errOtherPage = errors.New("that is not the page that members need")
 
-func checkCodePage(answer *http.Response, page election.CodePage) error {
-	if trouble := answer.Header.Get(TroubleHeader); trouble != "" {
-		return fmt.Errorf("%.300s, and 'hustings roll serve' prints the cause", trouble)
+// checkCodePage returns the address at the portal to which the page sends a member, if it does.
+func checkCodePage(answer *http.Response, page election.CodePage) (portal *url.URL, err error) {
+	switch trouble := answer.Header.Get(TroubleHeader); {
+	case trouble != "":
+		err = fmt.Errorf("%.300s, and 'hustings roll serve' prints the cause", trouble)
+	case answer.StatusCode == http.StatusGone: // Its registrar knows that the poll is ending.
+	case page.Portal == "":
+		err = checkForm(answer)
+	default:
+		portal, err = answer.Location()
+		if answer.StatusCode != http.StatusSeeOther || err != nil || !strings.HasPrefix(portal.Query().Get("redirect_uri"), page.Address+"/") {
+			return nil, errOtherPage
+		}
 	}
-	// A page is "gone" once its registrar knows that the poll is ending.
-	if answer.StatusCode == http.StatusGone {
-		return nil
-	}
-	if page.Portal == "" {
-		return checkForm(answer)
-	}
-	portal, err := answer.Location()
-	if answer.StatusCode != http.StatusSeeOther || err != nil || !strings.HasPrefix(portal.Query().Get("redirect_uri"), page.Address+"/") {
-		return errOtherPage
-	}
-	return nil
+	return portal, err
 }
 
 // checkForm looks for the field in which a member asks for a lost code.
@@ -111,10 +118,10 @@ func AskHost(ctx context.Context, client *http.Client, address string, page elec
 }
 
 // visit asks for a URL as a new browser would, and has check judge the answer.
-func visit(ctx context.Context, client *http.Client, url string, check func(*http.Response) error) error {
+func visit(ctx context.Context, client *http.Client, address string, check func(*http.Response) error) error {
 	ctx, cancel := context.WithTimeout(ctx, codePagePatience)
 	defer cancel()
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, address, nil)
 	if err != nil {
 		return err
 	}
@@ -126,7 +133,8 @@ func visit(ctx context.Context, client *http.Client, url string, check func(*htt
 	answer.Body = http.MaxBytesReader(nil, answer.Body, maxVisited)
 	defer answer.Body.Close()
 	if err := check(answer); err != nil {
-		return fmt.Errorf("%s answers %d: %w", url, answer.StatusCode, err)
+		place, _, _ := strings.Cut(address, "?")
+		return fmt.Errorf("%s answers %d: %w", place, answer.StatusCode, err)
 	}
 	return nil
 }

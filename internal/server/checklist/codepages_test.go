@@ -9,10 +9,8 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 
 	"hustings/internal/protocol/election"
-	"hustings/internal/testkit/bugtest"
 	"hustings/internal/transport/boardapi"
 	"hustings/internal/transport/remote"
 )
@@ -20,6 +18,8 @@ import (
 func toPortal(w http.ResponseWriter, r *http.Request, status int) {
 	http.Redirect(w, r, "/auth?redirect_uri=http://"+r.Host+"/signed-in", status)
 }
+
+func giveForm(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, `<form method="post"></form>`) }
 
 func giveSettings(w http.ResponseWriter, r *http.Request) {
 	fmt.Fprintf(w, `{"issuer": "http://%s/realm/"}`, r.Host)
@@ -33,10 +33,11 @@ func TestANoticeOfMaintenanceIsNoEntrance(t *testing.T) {
 			t.Errorf("%s passes for the voting page", name)
 		}
 		host.Close()
-		for path, isNeeded := range map[string]bool{"/{$}": true, "/realm/": true, "/other": false} {
+		for path, isNeeded := range map[string]bool{"/{$}": true, "/realm/": true, "/auth": true, "/other": false} {
 			routes := http.NewServeMux()
 			routes.HandleFunc("/{$}", func(w http.ResponseWriter, r *http.Request) { toPortal(w, r, http.StatusSeeOther) })
 			routes.HandleFunc("/realm/", giveSettings)
+			routes.HandleFunc("/auth", giveForm)
 			routes.Handle("GET "+path, maintenance)
 			server := httptest.NewServer(routes)
 			err := askCodePage(t.Context(), remote.Direct, election.CodePage{Address: server.URL, Portal: server.URL + "/realm/"})
@@ -54,29 +55,65 @@ type inMemory struct{ http.Handler }
 func (m inMemory) RoundTrip(r *http.Request) (*http.Response, error) {
 	w := httptest.NewRecorder()
 	m.ServeHTTP(w, r)
-	return w.Result(), nil
+	answer := w.Result()
+	answer.Request = r
+	return answer, nil
 }
 
 func TestAPortalWithNoPasswordFormIsNoEntrance(t *testing.T) {
-	bugtest.Expect(t, "journal/maintenance-passed-for-health.md", "a portal with no password form looks well")
-	routes := http.NewServeMux()
-	routes.HandleFunc("/{$}", func(w http.ResponseWriter, r *http.Request) { toPortal(w, r, http.StatusSeeOther) })
-	routes.HandleFunc("/realm/.well-known/openid-configuration", func(w http.ResponseWriter, _ *http.Request) {
-		fmt.Fprint(w, `{"issuer": "http://club.example/realm/", "authorization_endpoint": "http://club.example/auth"}`)
-	})
-	routes.HandleFunc("/auth", func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusServiceUnavailable) })
-	page := election.CodePage{Address: "http://club.example", Portal: "http://club.example/realm/"}
-	synctest.Test(t, func(t *testing.T) {
-		if askCodePage(t.Context(), &http.Client{Transport: inMemory{routes}, CheckRedirect: remote.NoRedirect}, page) == nil {
-			t.Error("a portal with no password form looks well")
+	text := func(status int, body string) http.HandlerFunc {
+		return func(w http.ResponseWriter, _ *http.Request) {
+			w.WriteHeader(status)
+			fmt.Fprint(w, body)
 		}
-	})
+	}
+	to := func(address string) http.HandlerFunc { return http.RedirectHandler(address, http.StatusFound).ServeHTTP }
+	for name, c := range map[string]struct {
+		portal http.HandlerFunc
+		works  bool
+	}{
+		"a form":                       {giveForm, true},
+		"a script that draws one":      {text(http.StatusOK, `<div id="app"></div><script src="/app.js"></script>`), true},
+		"a form behind a cookie":       {withCookie(to("/form")), true},
+		"an error":                     {text(http.StatusServiceUnavailable, "<form>"), false},
+		"a notice":                     {text(http.StatusOK, "<h1>Back soon</h1>"), false},
+		"a refusal":                    {to("/signed-in?error=temporarily_unavailable"), false},
+		"a loop":                       {to("/auth"), false},
+		"another host without TLS":     {withCookie(to("http://127.0.0.2/form")), false},
+		"a step that lacks its cookie": {to("/form"), false},
+	} {
+		routes := http.NewServeMux()
+		routes.HandleFunc("/{$}", func(w http.ResponseWriter, r *http.Request) { toPortal(w, r, http.StatusSeeOther) })
+		routes.HandleFunc("/realm/.well-known/openid-configuration", giveSettings)
+		routes.HandleFunc("/auth", c.portal)
+		routes.HandleFunc("/signed-in", giveForm)
+		routes.HandleFunc("/form", func(w http.ResponseWriter, r *http.Request) {
+			if len(r.Cookies()) > 0 || r.URL.Hostname() == "127.0.0.2" {
+				giveForm(w, r)
+			}
+		})
+		page := election.CodePage{Address: "http://club.example", Portal: "http://club.example/realm/"}
+		err := askCodePage(t.Context(), &http.Client{Transport: inMemory{routes}, CheckRedirect: remote.NoRedirect}, page)
+		if c.works != (err == nil) {
+			t.Errorf("a portal that answers with %s gives %v", name, err)
+		}
+	}
+}
+
+func withCookie(next http.HandlerFunc) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("Set-Cookie", "session=1")
+		next(w, r)
+	}
 }
 
 // Every node is well throughout. The page loses its registrar and gets it back, and then the portal stops.
 func TestTheWatchSeesSignInFail(t *testing.T) {
 	var status atomic.Int64
-	page := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { toPortal(w, r, int(status.Load())) }))
+	routes := http.NewServeMux()
+	routes.HandleFunc("/{$}", func(w http.ResponseWriter, r *http.Request) { toPortal(w, r, int(status.Load())) })
+	routes.HandleFunc("/auth", giveForm)
+	page := httptest.NewServer(routes)
 	defer page.Close()
 	settings := http.NewServeMux()
 	settings.HandleFunc("/realm/.well-known/openid-configuration", giveSettings)

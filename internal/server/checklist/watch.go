@@ -37,7 +37,8 @@ type Look struct {
 
 // isDelayCapped reports an outage that puts off the close only for a time, in which the officer must extend the poll.
 func (look Look) isDelayCapped() bool {
-	return look.Status != nil && (slices.Contains(look.Status.Outage, "sign-in") || slices.Contains(look.Status.Outage, "hosts"))
+	isCapped := func(part string) bool { return part == "sign-in" || part == "hosts" || part == "test-votes" }
+	return look.Status != nil && slices.ContainsFunc(look.Status.Outage, isCapped)
 }
 
 // ending says why the trouble with a name has ended. The close mends no issuer or intake node.
@@ -51,7 +52,7 @@ func (look Look) ending(name string) string {
 
 // An Alert is the beginning or the end of a trouble.
 type Alert struct {
-	// Name is cannot-vote, count-stopped, few-voters or disk, or else down, fronts or certificate with a party, as in "down mixer:3",
+	// Name is cannot-vote, count-stopped, few-voters, extended or disk, or else down, fronts or certificate with a party, as in "down mixer:3",
 	// or page or codes with an address.
 	Name    string
 	Began   bool
@@ -91,7 +92,7 @@ func (w *Watch) Alerts(look Look) (due []Alert) {
 		if w.differs[name].IsZero() {
 			w.differs[name] = look.At
 		}
-		if look.At.Sub(w.differs[name]) >= w.After || w.phase == election.Final || name == "cannot-vote" && look.isDelayCapped() {
+		if look.At.Sub(w.differs[name]) >= w.After || w.phase == election.Final || name == "extended" || name == "cannot-vote" && look.isDelayCapped() {
 			message := fmt.Sprintf("%.1000s", oneLine(all[name]))
 			if now[name] == "" {
 				message = look.ending(name) + " Its alert had said: " + message
@@ -124,6 +125,9 @@ func (w *Watch) troubles(look Look) map[string]string {
 		if w.phase >= election.Mixing {
 			delete(w.told, "few-voters") // The close does not mend it, so its end is not told.
 		}
+		if w.phase > election.Voting {
+			delete(w.told, "extended")
+		}
 		if w.phase < election.Final {
 			w.noteElection(found, look)
 		}
@@ -150,6 +154,9 @@ func (w *Watch) noteElection(found map[string]string, look Look) {
 	}
 	if s.Outage != nil || !s.Joined || s.Phase < election.Voting && look.At.Unix() > s.Opens {
 		found[w.heldUp()] = "The election is held up. " + waiting
+	}
+	if s.Phase == election.Voting && (s.Postponements != nil || s.Deadline != 0 && s.Schedule.Closing > s.Deadline) {
+		found["extended"] = "A break in voting has moved the closing time. " + s.Waiting
 	}
 	// Every box is thin at first. Halfway through the poll there is still time to remind members, or to extend it.
 	if look.At.Unix() >= (s.Opens+s.Deadline)/2 {

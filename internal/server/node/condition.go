@@ -16,7 +16,7 @@ import (
 // ConditionPath is where a node answers with its Condition.
 const ConditionPath = "/condition"
 
-// A Condition is the facts from which the replicas judge whether members can vote. The zero value says that all is well.
+// A Condition is the facts from which the replicas tell people and devices whether members can vote. The zero value says that all is well.
 type Condition struct {
 	// Fault says why the node cannot do its own part, however few members come.
 	Fault string `json:"fault,omitempty"`
@@ -33,8 +33,6 @@ type Crowd struct {
 	Overloaded bool `json:"overloaded,omitempty"`
 	// Slow says that answers take longer than hedge.AnswerTime, or fail.
 	Slow bool `json:"slow,omitempty"`
-	// WaitedMS is the longest that a member has waited who is still to be served, or 0.
-	WaitedMS int64 `json:"waited_ms,omitempty"`
 	// Answered is when a claim or ballot last got its answer.
 	Answered time.Time `json:"-"`
 }
@@ -64,7 +62,6 @@ func (n *Node) ConditionBehind(listening *Node) Condition {
 	}
 	c.Unreached = n.Unreached()
 	c.Crowd = n.Crowd()
-	c.WaitedMS = max(c.WaitedMS, listening.limiter.gate.waited().Milliseconds())
 	if listening.limiter.gate.health() != nil {
 		c.Overloaded = true
 		c.Slow = true

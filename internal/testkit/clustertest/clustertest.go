@@ -174,16 +174,23 @@ func (c *Cluster) StartBoard() {
 func (c *Cluster) StartReplica(i int) {
 	acceptRisk := c.AcceptRisk
 	c.StartNode(election.Party{Role: election.Board, Index: i}, func(ctx context.Context, n *node.Node) error {
-		return board.Run(ctx, n, board.Options{AcceptRisk: acceptRisk, AskCondition: func(ctx context.Context, p election.Party) (condition node.Condition, err error) {
-			if _, ok := c.started.Load(p.Role); !ok {
-				return condition, nil // The test does without this role, so the poll must not wait for it.
-			}
-			// It asks the node itself, since a test may put a liar at the public URL.
-			itself := remote.Peer{Client: http.DefaultClient, URL: "http://" + c.public[p].Addr().String()}
-			err = remote.CallJSON(ctx, itself, node.ConditionPath, 4<<10, patience, &condition)
-			return condition, err
-		}})
+		return board.Run(ctx, n, board.Options{AcceptRisk: acceptRisk, AskCondition: c.askCondition, Visit: c.visit})
 	})
+}
+
+func (c *Cluster) askCondition(ctx context.Context, p election.Party) (condition node.Condition, err error) {
+	err = c.visit(ctx, p, func(itself remote.Peer) error {
+		return remote.CallJSON(ctx, itself, node.ConditionPath, 4<<10, patience, &condition)
+	})
+	return condition, err
+}
+
+// visit asks the node itself, since a test may put a liar at the public URL.
+func (c *Cluster) visit(_ context.Context, p election.Party, use func(remote.Peer) error) error {
+	if _, ok := c.started.Load(p.Role); !ok {
+		return nil // The test does without this role, so the poll must not wait for it.
+	}
+	return use(remote.Peer{Client: http.DefaultClient, URL: "http://" + c.public[p].Addr().String()})
 }
 
 // Submit puts a signed entry on the board.

@@ -56,7 +56,7 @@ type Status struct {
 	// Codes holds each registrar's word on how many codes it has sent. Version 1 has none.
 	Codes []election.Delivery `json:"codes,omitempty"`
 	// CanVote says that the poll is open, and that any member could finish voting now. If the poll is open
-	// and that is not so, Outage lists what too few work of: "board", "mixers", "issuers" or "intakes".
+	// and that is not so, Outage lists what too few work of: "board", "mixers", "issuers", "intakes", "hosts", "sign-in" or "test-votes".
 	CanVote bool     `json:"can_vote"`
 	Outage  []string `json:"outage,omitempty"`
 	// StillCasting says that ballots are being saved despite the outage, as they are in an overload.
@@ -65,6 +65,10 @@ type Status struct {
 	HeldOpen bool `json:"held_open"`
 	HeldFor  Hold `json:"held_for,omitempty"`
 	record.Closing
+	// Schedule has the poll's times. In version 6 its closing time is this replica's own, and may be later than the Deadline.
+	Schedule election.Schedule `json:"schedule"`
+	// Postponements lists the moves of the closing time that breaks in voting have caused, from version 7 on.
+	Postponements []Postponement `json:"postponements,omitempty"`
 	// Troubles names the peers that fail to supply this replica with bulk data.
 	Troubles []relay.Trouble `json:"troubles,omitempty"`
 	// Turnout is what this replica saw at some moments of the poll, oldest first.
@@ -82,14 +86,27 @@ type Status struct {
 	CountRests bool `json:"count_rests,omitempty"`
 }
 
+// A Postponement moved the closing time to Deadline, because of a break between From and Until. All three are in seconds.
+type Postponement struct {
+	Deadline int64  `json:"deadline"`
+	Cause    string `json:"cause"`
+	From     int64  `json:"from"`
+	Until    int64  `json:"until"`
+}
+
+func (p Postponement) String() string {
+	utc := func(second int64) string { return time.Unix(second, 0).UTC().Format(time.DateTime + " UTC") }
+	return fmt.Sprintf("to %s, because %s from %s to %s", utc(p.Deadline), p.Cause, utc(p.From), utc(p.Until))
+}
+
 // Hold is a reason why a poll is still open after its closing time.
 type Hold string
 
 // The reasons, in the order in which they follow one another.
 const (
 	HeldForOutage  Hold = "outage"  // some or all members cannot vote now
-	HeldForGrace   Hold = "grace"   // members can vote again, and have not had a grace period yet, or time to try again
-	HeldForBacklog Hold = "backlog" // members who waited through the outage are still coming
+	HeldForGrace   Hold = "grace"   // in version 6, members can vote again, and get time for that
+	HeldForBacklog Hold = "backlog" // the grace period is over, and members who were waiting are still being served
 )
 
 // AskClosing returns the median of the times that the replicas give. It fails only if none answers.
@@ -276,8 +293,13 @@ func (s *Status) WriteText(w io.Writer) error {
 		fmt.Fprintf(table, "voting\tMEMBERS WHO HAVE NOT SIGNED IN CANNOT VOTE NOW\n")
 	} else if slices.Equal(s.Outage, []string{"hosts"}) {
 		fmt.Fprintf(table, "voting\tSOME OR ALL MEMBERS FIND NO VOTING PAGE NOW\n")
+	} else if slices.Equal(s.Outage, []string{"test-votes"}) {
+		fmt.Fprintf(table, "voting\tTEST VOTES FAIL, so some or all members cannot vote now\n")
 	} else if s.Outage != nil {
 		fmt.Fprintf(table, "voting\tNO MEMBER CAN VOTE NOW\n")
+	}
+	for _, p := range s.Postponements {
+		fmt.Fprintf(table, "extended\t%s\n", p)
 	}
 	fmt.Fprintf(table, "turnout\t%d members, %d claims, %d ballots\n\n", s.Members, s.Claims, s.Ballots)
 	for i, d := range s.Codes {

@@ -92,14 +92,3 @@ type Ready struct {
 	// Poll is as in a Start. It is absent unless it has more entries than the device knows.
 	Poll json.RawMessage `json:"poll,omitempty"`
 }
-
-// DoorPath is where a front answers with a Door. With ClosingQuery, it first waits up to a second for the last call.
-const DoorPath, ClosingQuery = "/door", "closing"
-
-// A Door is a group's word to the replicas' test votes.
-type Door struct {
-	// Stamps says that a member who came now would get a stamp.
-	Stamps bool `json:"stamps"`
-	// Empty says that the last call has come, and that every slot which this group has ever stamped has claimed.
-	Empty bool `json:"empty"`
-}

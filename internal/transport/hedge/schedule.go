@@ -28,9 +28,8 @@ const (
 	LongestGap  = time.Minute
 	shortestGap = time.Second
 	// FirstLinkWait is how long a member is taken to wait for a link in their letter before they try the next.
-	// The wait then doubles, up to lastLinkWait.
+	// The wait then doubles.
 	FirstLinkWait = 3 * time.Second
-	lastLinkWait  = 4 * FirstLinkWait
 
 	// passTime is how long two nodes that stay silent keep a device from asking a third.
 	passTime = FirstHedge + 2*FirstHedge
@@ -41,9 +40,8 @@ const (
 	visitSteps = 5
 	// VisitTime lets a member load the page from the third link, after two that stay silent, and then claim, although each
 	// step meets two silent nodes. It has an AnswerTime each for the page, a second opinion on the poll, and the claim.
+	// A poll of version 6 has no stamps, so its last call waits that long.
 	VisitTime = FirstLinkWait + 2*FirstLinkWait + visitSteps*passTime + 3*AnswerTime
-	// LateVisitTime lets a member who has been trying their links for some time reach the third, and then claim.
-	LateVisitTime = 3*lastLinkWait + FirstHedge + RoundTime
 )
 
 // ReadyHedge is the first wait for a front's word on the turn, for a device that has measured a round trip.
@@ -81,4 +79,5 @@ func (r *Rounds) Gap() time.Duration {
 func gapLimit(waited time.Duration) time.Duration { return min(max(waited, shortestGap), LongestGap) }
 
 // ReturnTime is how long after an outage of some length every device that waited through it has been served.
+// The quiet that the close waits for outlasts its greatest value.
 func ReturnTime(outage time.Duration) time.Duration { return Linger + gapLimit(outage) + RoundTime }

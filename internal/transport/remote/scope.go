@@ -3,6 +3,7 @@ package remote
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net"
 	"net/http"
 	"net/netip"
@@ -109,6 +110,17 @@ func CheckMove(from, to string, others []string) error {
 		return nil
 	}
 	return checkScope(target, others, writtenScope)
+}
+
+// CheckLink judges an address to which a server sends its visitor. Another host must have TLS, and be no nearer to this machine than that server.
+func CheckLink(ctx context.Context, server string, to *url.URL) error {
+	if hostOf(to.String()) == hostOf(server) {
+		return nil
+	}
+	if to.Scheme != "https" || resolvedScope(ctx, to.String()) < max(resolvedScope(ctx, server), machineScope) {
+		return fmt.Errorf("it leads to %.100s, which lacks TLS or is a private address", to.Host)
+	}
+	return nil
 }
 
 // IsName reports whether an address has a host name, which CheckMove cannot judge.

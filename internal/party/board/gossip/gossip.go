@@ -6,10 +6,9 @@ import (
 	"context"
 	"crypto/ed25519"
 	"net"
-	"reflect"
+	"slices"
 	"time"
 
-	"hustings/internal/party/board/timetable"
 	"hustings/internal/protocol/election"
 	"hustings/internal/server/hotstuff/stream"
 	"hustings/internal/server/node"
@@ -34,18 +33,8 @@ type Endorsement struct {
 	Serving bool
 	// Hung says that the replica's disk takes no writes, so that it is as good as down.
 	Hung bool `json:",omitzero"`
-	// Nonce is drawn afresh at each start, and at the end of each outage that the replica counts.
-	Nonce uint64
-	// Account is nil unless the replica sees voters served.
-	Account *Account `json:",omitempty"`
-}
-
-// An Account says for how long a replica will keep the poll open.
-type Account struct {
-	Stage timetable.Stage
-	Waits timetable.Waits
-	// Nonces holds each replica's Nonce, as it was heard before the waits were worked out.
-	Nonces []uint64
+	// Clock is the sender's time in milliseconds, which is set as each message leaves.
+	Clock int64 `json:",omitzero"`
 }
 
 // A peerView is what was last heard from a replica.
@@ -58,6 +47,8 @@ type peerView struct {
 type Config struct {
 	Node   *node.Node
 	Joined *wait.Value[bool]
+	// Now is this replica's clock.
+	Now func() time.Time
 	// Endorsed is raised when an endorsement has come.
 	Endorsed wait.Signal
 	// Dial opens a stream that the other replica passes to its [Mesh.Accept].
@@ -90,7 +81,7 @@ func New(cfg Config) *Mesh {
 
 // Endorse tells the others this replica's endorsement.
 func (m *Mesh) Endorse(own Endorsement) {
-	if !reflect.DeepEqual(own, m.Endorsement(m.self)) {
+	if own != m.Endorsement(m.self) {
 		m.peers[m.self].Set(peerView{Endorsement: own})
 	}
 }
@@ -137,4 +128,21 @@ func (m *Mesh) Serving() (replicas int) {
 		}
 	}
 	return replicas
+}
+
+// Agreed returns the time that the clocks of a majority of the replicas have reached, if so many are heard.
+// For example, of five clocks that read 9, 9, 10, 60 and 60, it is 10.
+func (m *Mesh) Agreed() (_ time.Time, known bool) {
+	clocks := []time.Time{m.Now().Round(0)}
+	for replica := range m.peers {
+		if view := m.peers[replica].Load(); replica != m.self && m.Hears(replica) {
+			clocks = append(clocks, time.UnixMilli(view.Clock).Add(time.Since(view.heard)))
+		}
+	}
+	majority := election.Majority(len(m.peers))
+	if len(clocks) < majority {
+		return time.Time{}, false
+	}
+	slices.SortFunc(clocks, time.Time.Compare)
+	return clocks[len(clocks)-majority], true
 }

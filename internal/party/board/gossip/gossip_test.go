@@ -7,7 +7,6 @@ import (
 	"io"
 	"log/slog"
 	"net"
-	"reflect"
 	"slices"
 	"testing"
 	"testing/synctest"
@@ -18,12 +17,12 @@ import (
 	"hustings/internal/util/wait"
 )
 
-var sample = Endorsement{Due: true, Signature: [64]byte{63: 3}, Nonce: 4, Account: &Account{Nonces: []uint64{4, 5}}}
+var sample = Endorsement{Due: true, Signature: [64]byte{63: 3}, Clock: 4}
 
 func newMesh(self int) *Mesh {
 	e := &election.Election{Manifest: election.Manifest{Replicas: make([]election.Card, 2)}}
 	n := &node.Node{Identity: &node.Identity{Election: e, Self: election.Party{Role: election.Board, Index: self}}, Log: slog.New(slog.DiscardHandler)}
-	return New(Config{Node: n, Joined: new(wait.Value[bool]), Endorsed: wait.NewSignal()})
+	return New(Config{Node: n, Joined: new(wait.Value[bool]), Now: func() time.Time { return time.UnixMilli(sample.Clock) }, Endorsed: wait.NewSignal()})
 }
 
 // The others count a replica as up, and use its signature on a close, only while it endorses.
@@ -40,7 +39,7 @@ func TestAReplicaEndorsesOnlyWhileItHasJoined(t *testing.T) {
 		for _, joined := range []bool{false, true, false} {
 			from.Joined.Set(joined)
 			time.Sleep(2 * silence)
-			if to.Hears(0) != joined || joined && !reflect.DeepEqual(to.Endorsement(0), sample) {
+			if to.Hears(0) != joined || joined && to.Endorsement(0) != sample {
 				t.Errorf("with joined %v, the other has %+v", joined, to.peers[0].Load())
 			}
 		}

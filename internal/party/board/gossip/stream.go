@@ -58,6 +58,7 @@ func (m *Mesh) feed(ctx context.Context, replica int, conn net.Conn) error {
 				return ctx.Err()
 			}
 			own, changed := m.peers[m.self].Watch()
+			own.Clock = m.Now().UnixMilli()
 			message, err := json.Marshal(own.Endorsement)
 			if err != nil {
 				return err

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"hustings/internal/protocol/election"
+	"hustings/internal/protocol/record"
 	"hustings/internal/server/node"
 	"hustings/internal/transport/remote"
 )
@@ -37,18 +38,11 @@ func (s *Shortage) addIfOwed(part string, owed []election.Owed) {
 	}
 }
 
-// Lacking returns the parts for want of which no member could finish a vote, here or through the replicas that
-// vouch for the board. That is an outage, which puts off the close for as long as it lasts. It needs no voter to have tried.
-func (m *Monitor) Lacking() []string { return m.outage(m.Works() || m.Vouched()).Parts }
-
-// Outage is the same, by what this replica sees for itself.
-func (m *Monitor) Outage() Shortage { return m.outage(m.Works()) }
-
-func (m *Monitor) outage(boardWorks bool) (s Shortage) {
-	if !boardWorks {
+// Outage returns the parts for want of which no member could finish a vote, by what this replica sees. It needs no voter to have tried.
+func (m *Monitor) Outage() (s Shortage) {
+	if !m.Works() {
 		s.add("board", OwedByReplicas("start, or be reachable", m.Mesh.OutOfTouch()))
 	}
-	s.addIfOwed("board", m.Services.Replicas.Lacking())
 	if m.needsMixers() {
 		s.addIfOwed("mixers", m.lackingMixers())
 	}
@@ -59,9 +53,7 @@ func (m *Monitor) outage(boardWorks bool) (s Shortage) {
 	return s
 }
 
-// Barred reports whether members are kept out by something that one party could bring about.
-func (m *Monitor) Barred() bool { return m.withEntrance(Shortage{}).Parts != nil }
-
+// withEntrance adds what keeps members out, and one party could bring about.
 func (m *Monitor) withEntrance(s Shortage) Shortage {
 	issuersWork := m.Services.Issuers.Works()
 	if issuersWork && m.Election.OneGroupTakesClaims() {
@@ -77,28 +69,16 @@ func (m *Monitor) withEntrance(s Shortage) Shortage {
 	return s
 }
 
-// Trouble is what people are told of: an outage, a barred entrance, or an overload in which members are turned away.
+// Trouble is what people are told of: an outage, a barred entrance, an overload in which members are turned away,
+// or test votes that fail although every node says that it is well.
 func (m *Monitor) Trouble() Shortage {
 	s := m.withEntrance(m.Outage())
 	s.addIfOwed("issuers", m.Services.Issuers.Overloaded())
 	s.addIfOwed("intakes", m.Services.Intakes.Overloaded())
+	if s.Parts == nil && m.TestFailure() != nil {
+		s.add("test-votes", nil)
+	}
 	return s
-}
-
-// HostsOut reports whether so many nodes may be down that a member finds the page at none of their links.
-func (m *Monitor) HostsOut() bool {
-	if m.Election.Rules().Fronts && m.Services.Issuers.Lacking() != nil {
-		return true
-	}
-	return m.Check() != nil && !m.Vouched() || m.Services.Replicas.Lacking() != nil
-}
-
-// WaitingSince returns the time since which members who could still be served have been waiting, or zero.
-func (m *Monitor) WaitingSince() time.Time {
-	if m.State.Summary().Phase == election.Voting {
-		return m.Services.Issuers.WaitingSince()
-	}
-	return m.Services.Intakes.WaitingSince()
 }
 
 // Casting reports whether a ballot was saved just now.
@@ -113,6 +93,8 @@ func (m *Monitor) CannotVote() error {
 		return fmt.Errorf("the poll is not open: the phase is %s", phase)
 	case parts == "":
 		return nil
+	case parts == "test-votes":
+		return fmt.Errorf("every node says that it is well, but test votes fail: %.400s", record.Printable(fmt.Sprint(m.TestFailure())))
 	case m.Casting():
 		return fmt.Errorf("ballots are still being saved, but some members cannot vote now, because too few of these keep up: %s", parts)
 	case m.Outage().Parts == nil:
@@ -139,7 +121,7 @@ func (m *Monitor) ServeCanCast(w http.ResponseWriter, _ *http.Request) error {
 
 // CannotCast says why no ballot could follow a claim now, or is nil. Nodes that are merely
 // overloaded count as working here. Otherwise a crowd would wait until they were idle, and then swamp them again.
-// A replica keeps devices waiting only in what it counts as an outage, so the poll does not close on them.
+// While devices are kept waiting here, test votes fail too, so the poll does not close on them.
 func (m *Monitor) CannotCast() error {
 	switch phase := m.State.Summary().Phase; {
 	case !phase.Polling():

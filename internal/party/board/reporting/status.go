@@ -26,12 +26,11 @@ type Reporter struct {
 	Swarm   *relay.Swarm
 	Counter *counting.Counter
 	Chart   *timetable.Chart
+	Keeper  *timetable.Keeper
 	// Replayed reports whether the replica has read its own log.
 	Replayed func() bool
-	// Unchecked, Held and GraceLeft are as in package endorsing.
+	// Unchecked is as in package endorsing.
 	Unchecked func() int64
-	Held      func() boardapi.Hold
-	GraceLeft func() time.Duration
 	// SilentIssuers lists the issuers that have not told this start which checkpoint they saw last.
 	SilentIssuers func() []int
 
@@ -79,9 +78,14 @@ func (r *Reporter) Status() boardapi.Status {
 		s.Outage = r.Trouble().Parts
 		s.CanVote = s.Outage == nil
 		s.StillCasting = s.Outage != nil && casting
-		s.HeldFor = r.heldFor(s.Summary, r.Outage().Parts)
+		s.HeldFor = r.heldFor(s.Summary)
 	}
-	s.HeldOpen, s.Closing = s.HeldFor != "", r.Chart.Closing.Load()
+	s.HeldOpen = s.HeldFor != ""
+	s.Closing = r.Chart.Closing.Load()
+	s.Schedule = r.Keeper.Schedule()
+	for _, p := range r.Keeper.Postponements() {
+		s.Postponements = append(s.Postponements, boardapi.Postponement{Deadline: p.Deadline, Cause: p.Cause.Words(), From: p.From, Until: p.Until})
+	}
 	return s
 }
 
@@ -120,21 +124,8 @@ func (r *Reporter) electionWaits(s election.Summary, mix verifier.Status, castin
 	if roll := r.State.Proposal(); roll.Added+roll.Struck > 0 {
 		amendment = officer(fmt.Sprintf("amend the roll, to add %d and strike %d as every registrar asks", roll.Added, roll.Struck))
 	}
-	if outage := r.Outage(); outage.Parts != nil && !s.Ended && s.Phase.Polling() {
-		if casting {
-			return "Ballots are still being saved, but some members cannot vote now. The poll will not close until they have had a grace period.", outage.Owed
-		}
-		return "No member can vote now. The poll will not close until they have had a grace period.", outage.Owed
-	}
-	if trouble := r.Trouble(); trouble.Parts != nil && !s.Ended && s.Phase.Polling() {
-		return fmt.Sprintf("Some or all members cannot vote now, because these are down or overloaded: %s. The poll waits for them only for a limited time, so the officer may have to extend it.",
-			trouble), trouble.Owed
-	}
-	if r.heldFor(s, nil) == boardapi.HeldForBacklog {
-		return "The closing time has passed, and members who were waiting are still being served.", nil
-	}
-	if r.heldFor(s, nil) == boardapi.HeldForGrace {
-		return fmt.Sprintf("Voting was interrupted, so members get time to try again before the poll closes: about %v more.", r.GraceLeft()), nil
+	if words, owed := r.troubleWaits(casting); words != "" && !s.Ended && s.Phase.Polling() {
+		return words, owed
 	}
 	switch s.Phase {
 	case election.Unstarted, election.Setup:
@@ -148,14 +139,12 @@ func (r *Reporter) electionWaits(s election.Summary, mix verifier.Status, castin
 		}
 		return "The poll is due to open.", r.unendorsed("sign the opening")
 	case election.Voting:
-		if now < s.Deadline && r.Election.ClosesByHand {
-			return "Members may vote until " + utc(s.Deadline) + ", or until the officer stops the poll.", amendment
-		} else if now < s.Deadline {
-			return "Members may vote until " + utc(s.Deadline) + ".", amendment
+		if now < r.Keeper.Schedule().Closing && s.Deadline != 0 {
+			return r.votingWords(s), amendment
 		}
-		return "The closing time has passed. The last call follows once members have had a grace period without an outage.", r.unendorsed("sign the last call")
+		return "The closing time has passed, and the last call follows.", r.unendorsed("sign the last call")
 	case election.Closing:
-		return "Members who hold a credential may still cast, for the grace period.", r.unendorsed("sign the close")
+		return r.closingWords(), r.unendorsed("sign the close")
 	case election.Mixing:
 		return r.mixWaits(mix)
 	}
@@ -180,13 +169,3 @@ func (r *Reporter) unendorsed(what string) []election.Owed {
 
 func utc(seconds int64) string { return time.Unix(seconds, 0).UTC().Format("2006-01-02 15:04:05 UTC") }
 
-// heldFor says what is keeping the poll open past its closing time, if anything is.
-func (r *Reporter) heldFor(s election.Summary, outage []string) boardapi.Hold {
-	switch {
-	case !s.Phase.Polling() || r.Now().Unix() < s.Deadline:
-		return ""
-	case outage != nil && !s.Ended || !r.Serving():
-		return boardapi.HeldForOutage
-	}
-	return r.Held()
-}

@@ -27,8 +27,13 @@ type entrance struct {
 	noSignIn []election.Owed
 }
 
+// portals returns the code pages at which members sign in.
+func (w *Watch) portals() []election.CodePage {
+	return slices.DeleteFunc(slices.Clone(w.e.CodePages), func(page election.CodePage) bool { return page.Portal == "" })
+}
+
 func (w *Watch) watchEntrance(ctx context.Context) {
-	portals := slices.DeleteFunc(slices.Clone(w.e.CodePages), func(page election.CodePage) bool { return page.Portal == "" })
+	portals := w.portals()
 	for again := true; again && w.state.Summary().Phase < election.Mixing; again = wait.Sleep(ctx, entrancePoll) {
 		found := new(entrance)
 		found.hostsDown, _ = parallel.Map(w.e.PageAddresses, func(address string) (bool, error) {
@@ -54,7 +59,7 @@ func (w *Watch) NoSignIn() []election.Owed {
 
 // NoHost reports whether every link in some member's letter is dead.
 func (w *Watch) NoHost() bool {
-	if len(w.e.PageAddresses) > 0 || !w.e.Rules().Fronts {
+	if len(w.e.PageAddresses) > 0 {
 		found := w.entrance.Load()
 		return found != nil && site.Strands(found.hostsDown, nil)
 	}

@@ -37,8 +37,7 @@ type answer struct {
 }
 
 // newService returns the service of a role, which never needs more nodes than the address
-// book lists. In version 1 the officer cannot end a poll, so the operators stop it waiting
-// for nodes that are gone by removing their URLs.
+// book lists.
 func (w *Watch) newService(role election.Role, need int) *Service {
 	s, listed := new(Service), 0
 	for i, url := range w.node.Network.URLs(w.e, role) {
@@ -137,22 +136,9 @@ func (s *Service) Slow() bool {
 	return s.need > 0 && !(s.Works() && slices.ContainsFunc(s.usable(), func(a answer) bool { return !a.Slow }))
 }
 
-// WaitingSince returns the time since which members have been waiting at most of the usable nodes, or zero.
-// One node cannot bring that time forward, and a member who waits at only a few is served by another.
-func (s *Service) WaitingSince() time.Time {
-	usable := s.usable()
-	var times []time.Time
-	for _, a := range usable {
-		if a.WaitedMS > 0 {
-			times = append(times, a.asked.Add(-time.Duration(a.WaitedMS)*time.Millisecond))
-		}
-	}
-	most := election.Majority(len(usable))
-	if len(times) < most {
-		return time.Time{}
-	}
-	slices.SortFunc(times, time.Time.Compare)
-	return times[most-1]
+// listed returns the nodes that have a public URL.
+func (s *Service) listed() []*serviceNode {
+	return slices.DeleteFunc(slices.Clone(s.nodes), func(n *serviceNode) bool { return !n.listed })
 }
 
 // Status returns the status of each node.

@@ -18,7 +18,7 @@ import (
 	"hustings/internal/util/wait"
 )
 
-// The log holds no times, so each replica records the turnout chart, and when the poll closed, by its own clock.
+// The log dates no claim or ballot, so each replica records the turnout chart, and when the poll closed, by its own clock.
 const (
 	turnoutVersion = 1
 	// turnoutPoints is about how many points span the poll so far.
@@ -33,8 +33,6 @@ type turnoutChart struct {
 	Points  json.RawMessage `json:"points"`
 	CRC     uint32          `json:"crc"`
 	record.Closing
-	// Unserved is how many seconds before the last point an outage began that has not been made up for.
-	Unserved int64 `json:"unserved,omitzero"`
 }
 
 // TurnoutFile is the file of a data folder that holds the chart.
@@ -44,8 +42,6 @@ const TurnoutFile = "turnout.json"
 type Chart struct {
 	Points  wait.Value[[]boardapi.Turnout]
 	Closing wait.Value[record.Closing]
-	// Served is the timetable's LastServed, which the chart keeps across a restart.
-	Served wait.Value[time.Time]
 
 	path string
 	now  func() time.Time
@@ -62,22 +58,15 @@ func LoadChart(dir string, now func() time.Time) *Chart {
 		c.Points.Set(points)
 		c.Closing.Set(chart.Closing)
 	}
-	if len(points) > 0 {
-		c.Served.Set(time.Now().Add(time.Unix(points[len(points)-1].Time-max(chart.Unserved, 0), 0).Sub(now())))
-	}
 	return c
 }
 
 func (c *Chart) save() error {
-	points, served := c.Points.Load(), c.Served.Load()
-	text, err := json.Marshal(points)
+	text, err := json.Marshal(c.Points.Load())
 	if err != nil {
 		return err
 	}
 	chart := turnoutChart{Version: turnoutVersion, Points: text, CRC: crc32.ChecksumIEEE(text), Closing: c.Closing.Load()}
-	if len(points) > 0 && !served.IsZero() {
-		chart.Unserved = max(points[len(points)-1].Time-c.now().Add(time.Until(served)).Unix(), 0)
-	}
 	data, err := json.Marshal(chart)
 	if err != nil {
 		return err
@@ -113,7 +102,6 @@ func (c *Chart) Run(ctx context.Context, state *election.State, joined func() bo
 		if !running {
 			break
 		}
-		// The first point is saved at once. A run that finds none must take it that a long outage has just ended.
 		if len(c.Points.Load()) > 0 && time.Since(saved) > turnoutSave {
 			save()
 			saved = time.Now()

@@ -2,6 +2,9 @@ package attend
 
 import (
 	"context"
+	"crypto/rand"
+	"encoding/base64"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"net/http"
@@ -147,4 +150,18 @@ func (p *Portal) subjectOf(ctx context.Context, raw string, in codepage.SignIn, 
 		return "", fmt.Errorf("%w: the password was given %v earlier, and perhaps not for this sign-in", errUnproved, sincePassword)
 	}
 	return token.Subject, nil
+}
+
+// claimedSubject tells apart the accounts whose tokens were refused, and is no proof of anything. It is random for a token that names none.
+func claimedSubject(raw string) string {
+	var claims struct {
+		Subject string `json:"sub"`
+	}
+	_, rest, _ := strings.Cut(raw, ".")
+	payload, _, _ := strings.Cut(rest, ".")
+	text, err := base64.RawURLEncoding.DecodeString(payload)
+	if err != nil || json.Unmarshal(text, &claims) != nil || claims.Subject == "" {
+		return rand.Text()
+	}
+	return claims.Subject
 }

@@ -19,15 +19,13 @@ const (
 	queueTime = 2 * time.Second
 	// hangTime is how long a member may wait for the portal, or for the registrar's folder, before that counts as a failure.
 	hangTime = 5 * time.Second
-	// troubleTime is how long one member's failure counts, unless another succeeds. It is long enough for the night watch to tell of it.
-	troubleTime = time.Minute
 )
 
 // The troubles of sign-in, as the public reads them.
 const (
 	portalFails = "the portal does not answer the registrar, or refuses its id and secret"
 	portalHangs = "the portal keeps members waiting"
-	tokensFail  = "the portal's last token could not be accepted"
+	tokensFail  = "the portal's tokens for several members could not be accepted"
 	bookFails   = "the registrar cannot read or write its folder"
 	bookHangs   = "the registrar's folder does not answer"
 	crowded     = "more members are signing in than the portal can serve"
@@ -37,6 +35,8 @@ type signIns struct {
 	*attendant
 	turns    *semaphore.Weighted
 	troubles troubles
+	// unanswered holds the sign-ins for which the portal gave no token, and unaccepted the accounts whose tokens were bad.
+	unanswered, unaccepted streak
 }
 
 // serveSignIns goes on after the result, since a member's browser shows their receipt only to all of their codes.
@@ -86,9 +86,9 @@ func (s *signIns) check(ctx context.Context, in codepage.SignIn) (string, codepa
 		return "", codepage.Busy
 	}
 	defer s.turns.Release(1)
-	done := s.troubles.noteIfSlow(portalHangs, hangTime)
+	slow := time.AfterFunc(hangTime, func() { s.doubtPortal(ctx, portalHangs, in) })
 	subject, err := s.identify(ctx, in, began)
-	done()
+	slow.Stop()
 	if err != nil {
 		s.warn("a sign-in was not proved", err)
 		return "", codepage.Unproved
@@ -112,29 +112,44 @@ func (s *signIns) awaitTurn(ctx context.Context) bool {
 	if err != nil {
 		s.warn("members are asked to sign in later", errors.New(crowded))
 		last := time.Now()
-		s.troubles.note(crowded, true, func(context.Context) bool { return time.Since(last) < retryEvery })
+		s.troubles.note(crowded, func(context.Context) bool { return time.Since(last) < retryEvery })
 	}
 	return err == nil
 }
 
 func (s *signIns) identify(ctx context.Context, in codepage.SignIn, began time.Time) (subject string, err error) {
 	raw, err := s.Portal.redeem(ctx, in)
-	if errors.Is(err, errUnproved) {
-		return "", err
+	if isTrouble(err) {
+		s.doubtPortal(ctx, portalFails, in)
 	}
-	// Only a member can show that the portal makes good tokens again. None may come, so a trouble also ends with time.
-	asked := time.Now()
-	isRecent := func(context.Context) bool { return time.Since(asked) < troubleTime }
-	s.troubles.note(portalFails, err != nil, func(ctx context.Context) bool {
-		_, err := s.Portal.redeem(ctx, codepage.SignIn{Grant: "none", Verifier: in.Nonce()})
-		return isTrouble(err) || isRecent(ctx)
-	})
 	if err != nil {
 		return "", err
 	}
+	s.unanswered.end()
+	s.troubles.end(portalFails)
 	subject, err = s.Portal.subjectOf(ctx, raw, in, began)
-	s.troubles.note(tokensFail, isTrouble(err), isRecent)
+	if err == nil {
+		s.unaccepted.end()
+		s.troubles.end(tokensFail)
+	} else if isTrouble(err) {
+		s.unaccepted.add(claimedSubject(raw))
+		s.troubles.check(ctx, tokensFail, func(context.Context) bool { return s.unaccepted.isLong() })
+	}
 	return subject, err
+}
+
+// doubtPortal takes a sign-in that the portal has failed. That is a trouble only if others failed as well, or the registrar's own try does.
+func (s *signIns) doubtPortal(ctx context.Context, trouble string, in codepage.SignIn) {
+	s.unanswered.add(in.Ticket)
+	s.troubles.check(ctx, trouble, func(ctx context.Context) bool {
+		if s.unanswered.isLong() {
+			return true
+		}
+		ctx, cancel := context.WithTimeout(ctx, hangTime)
+		defer cancel()
+		_, err := s.Portal.redeem(ctx, codepage.SignIn{Grant: "none", Verifier: in.Nonce()})
+		return isTrouble(err)
+	})
 }
 
 func (s *signIns) link(subject string, in codepage.SignIn) (string, error) {
@@ -143,7 +158,7 @@ func (s *signIns) link(subject string, in codepage.SignIn) (string, error) {
 	done()
 	// A success ends nothing, since a member who has signed in before needs no write.
 	if isTrouble(err) {
-		s.troubles.note(bookFails, true, func(context.Context) bool {
+		s.troubles.note(bookFails, func(context.Context) bool {
 			_, err := s.Book.SignIn(subject, "", "")
 			return isTrouble(err)
 		})

@@ -23,11 +23,14 @@ type troubles struct {
 	probes sync.Map
 }
 
-func (t *troubles) note(text string, isThere bool, lasts probe) {
-	if isThere {
-		t.probes.Store(text, &lasts)
-	} else {
-		t.probes.Delete(text)
+func (t *troubles) note(text string, lasts probe) { t.probes.Store(text, &lasts) }
+
+func (t *troubles) end(text string) { t.probes.Delete(text) }
+
+// check notes a trouble if its probe finds it now.
+func (t *troubles) check(ctx context.Context, text string, isThere probe) {
+	if isThere(ctx) {
+		t.note(text, isThere)
 	}
 }
 
@@ -35,7 +38,7 @@ func (t *troubles) note(text string, isThere bool, lasts probe) {
 func (t *troubles) noteIfSlow(text string, patience time.Duration) (done func()) {
 	var isDone atomic.Bool
 	timer := time.AfterFunc(patience, func() {
-		t.note(text, true, func(context.Context) bool { return !isDone.Load() })
+		t.note(text, func(context.Context) bool { return !isDone.Load() })
 	})
 	return func() {
 		isDone.Store(true)
@@ -62,4 +65,40 @@ func (t *troubles) String() string {
 	}
 	slices.Sort(texts)
 	return strings.Join(texts, "; ")
+}
+
+const (
+	// longStreak failures in a row are taken for the portal's fault. Fewer may be members' own, as when one signs in twice within seconds.
+	longStreak = 3
+	// streakTime is how long a streak counts after its last failure. Only a member can show that it is over, and none may come.
+	// It is long enough for the night watch to tell of it.
+	streakTime = time.Minute
+)
+
+// A streak counts who has failed since the last success. The zero value is empty. It is safe for concurrent use.
+type streak struct {
+	mu     sync.Mutex
+	failed []string
+	last   time.Time
+}
+
+func (s *streak) add(who string) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if len(s.failed) < longStreak && !slices.Contains(s.failed, who) {
+		s.failed = append(s.failed, who)
+	}
+	s.last = time.Now()
+}
+
+func (s *streak) end() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.failed = nil
+}
+
+func (s *streak) isLong() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return len(s.failed) == longStreak && time.Since(s.last) < streakTime
 }

@@ -19,6 +19,7 @@ import (
 	"hustings/internal/transport/boardapi"
 	"hustings/internal/transport/hedge"
 	"hustings/internal/transport/remote"
+	"hustings/internal/transport/testvote"
 )
 
 // An Issuer is a Backend that takes claims in batches.
@@ -29,7 +30,7 @@ type Issuer interface {
 }
 
 // passedOn are the requests of other parties that a front hands to its issuer. Each is sealed or signed, or is public.
-var passedOn = []string{"POST /shares", "POST /head", "GET /checkpoint", "GET /risks/issuer"}
+var passedOn = []string{"POST /shares", "POST /head", "GET /checkpoint", "GET /risks/issuer", "GET " + testvote.ClaimPath, "POST " + testvote.SignPath}
 
 type server struct {
 	issuer    Issuer
