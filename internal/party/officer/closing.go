@@ -76,7 +76,7 @@ func AfterStop(e *election.Election) string {
 	}
 	return fmt.Sprintf("The poll is ending, and lets nobody else in. If any member has begun and not finished, they get the grace period of %s, "+
 		"and the poll closes once no vote has come for a little over a minute. Otherwise it closes now. The count follows by itself.",
-		formatLength(int64(e.GraceSeconds)))
+		formatLength(e.GraceSeconds))
 }
 
 // afterEnd says what follows an Ending.
@@ -85,7 +85,7 @@ func afterEnd(e *election.Election) string {
 		return AfterStop(e)
 	}
 	return fmt.Sprintf("The poll is ending, and lets nobody else in. It closes within the grace period of %s, whatever works. The count follows by itself.",
-		formatLength(int64(e.GraceSeconds)))
+		formatLength(e.GraceSeconds))
 }
 
 // Stop ends the poll now, where the manifest allows it.

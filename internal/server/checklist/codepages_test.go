@@ -67,7 +67,9 @@ func TestAPortalWithNoPasswordFormIsNoEntrance(t *testing.T) {
 			fmt.Fprint(w, body)
 		}
 	}
-	to := func(address string) http.HandlerFunc { return http.RedirectHandler(address, http.StatusFound).ServeHTTP }
+	to := func(address string) http.HandlerFunc {
+		return http.RedirectHandler(address, http.StatusFound).ServeHTTP
+	}
 	for name, c := range map[string]struct {
 		portal http.HandlerFunc
 		works  bool

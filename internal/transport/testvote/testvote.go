@@ -1,5 +1,5 @@
 // Package testvote is what a replica and a node say to each other in a test vote, which takes a member's
-// path without a claim or a ballot. docs/specification/http.md gives the formats.
+// path without a claim or a ballot. A door is an issuer that serves members, with its fronts. docs/specification/http.md gives the formats.
 //
 //  1. A test begins with a replica's signed ticket, so no stranger can make the issuers work.
 //  2. A door passes it if as many issuers sign the ticket as a credential needs, each having read the log that far.
@@ -26,8 +26,10 @@ import (
 )
 
 const (
-	// ClaimPath is where a door answers with Signatures, and BallotPath where an intake node answers with a checkpoint.
-	ClaimPath, BallotPath = "/test/claim", "/test/ballot"
+	// ClaimPath is where a door answers with Signatures.
+	ClaimPath = "/test/claim"
+	// BallotPath is where an intake node answers with a checkpoint.
+	BallotPath = "/test/ballot"
 	// SignPath is where an issuer gives its signature to the door's issuer.
 	SignPath = "/test/sign"
 

@@ -168,4 +168,3 @@ func (r *Reporter) unendorsed(what string) []election.Owed {
 }
 
 func utc(seconds int64) string { return time.Unix(seconds, 0).UTC().Format("2006-01-02 15:04:05 UTC") }
-

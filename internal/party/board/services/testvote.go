@@ -89,7 +89,7 @@ type trial struct {
 	*Watch
 	ticket testvote.Ticket
 	// closing is the closing time, and admitting says that the last call has not come.
-	closing int64
+	closing   int64
 	admitting bool
 
 	asking sync.WaitGroup

@@ -135,7 +135,9 @@ func (c *club) expect(what string, got, want time.Duration) {
 	}
 }
 
-func (c *club) allowance() time.Duration { return time.Duration(c.keeper.Schedule().Allowance) * time.Second }
+func (c *club) allowance() time.Duration {
+	return time.Duration(c.keeper.Schedule().Allowance) * time.Second
+}
 
 func bothVersions(t *testing.T, grace time.Duration, test func(*club)) {
 	t.Parallel()
@@ -290,7 +292,8 @@ func TestTheOfficersEndNeedsNoTestToPass(t *testing.T) {
 	bothVersions(t, grace, func(c *club) {
 		c.world = func(time.Duration) services.Test { return services.Test{Entrance: errDown, Path: errDown} }
 		c.post(c.NewVoters(1)[0].Claim)
-		if c.runUntil(3 * time.Hour); c.lastCall != 0 {
+		c.runUntil(3 * time.Hour)
+		if c.lastCall != 0 {
 			c.t.Fatalf("in an outage, the last call came at %v", c.lastCall)
 		}
 		c.post(&election.End{Deadline: c.Closes})
