@@ -25,12 +25,13 @@ type Claim struct {
 	codes      []Code
 	terms      election.ClaimTerms // those of Entry
 	shown      shownPaper
+	stamp      *Stamp
 	renewed    atomic.Pointer[[]byte]
 	credential Credential
 	request    *blindsig.Request
 }
 
-// Sent returns the entry that Obtain sent last. It differs from Entry once the ballot paper has changed, or the poll has been extended after a last call.
+// Sent returns the entry that Obtain sent last. It differs from Entry if it needs its stamp, the ballot paper has changed, or the poll has been extended after a last call.
 func (c *Claim) Sent() []byte {
 	if renewed := c.renewed.Load(); renewed != nil {
 		return *renewed
@@ -42,6 +43,9 @@ func (c *Claim) Sent() []byte {
 // result of Client.Wording for a language. No claim is then logged after a change that they have not seen.
 // Without it, the claim accepts any change.
 func (c *Claim) Expect(shown *Wording, language string) { c.shown = shownPaper{shown, language} }
+
+// Carry lets Obtain claim after the closing time, with what Client.GetStamp has returned. Call it before Obtain.
+func (c *Claim) Carry(stamp *Stamp) { c.stamp = stamp }
 
 // Credential is a key pair whose public key the issuers have signed.
 type Credential struct {
@@ -120,26 +124,31 @@ func (c *connection) blindBatch(secrets []Secret) []*Claim {
 // call, or the ballot paper has changed, Obtain signs the claim again, unless Claim.Expect forbids that.
 func (c *Client) Obtain(ctx context.Context, claim *Claim, first int) (Credential, error) {
 	since := c.issuers.useTurn()
-	for {
+	for late := false; ; {
 		known := c.news.Load()
 		if claim.shown.differs(c.e, known.entries) {
 			return Credential{}, ErrChanged
 		}
-		entry := claim.Entry
-		if known.terms != claim.terms {
-			renewed, err := c.signClaim(claim, known.terms)
+		entry, terms := claim.Entry, known.terms
+		if claim.stamp != nil && (late || c.mayNeedStamp()) {
+			terms.Stamp = claim.stamp
+		}
+		if terms != claim.terms {
+			renewed, err := c.signClaim(claim, terms)
 			if err != nil {
 				return Credential{}, err
 			}
 			entry = renewed
 			claim.renewed.Store(&renewed)
 		}
-		credential, err := c.obtain(ctx, claim, &exchange[shares]{
-			nodes: c.issuers, board: c.board, path: "/claim", entry: entry, first: first, since: since,
-			read: c.readShares, proves: c.provesOfClaim(known.terms), good: map[int]shares{}, done: map[int]bool{},
-		})
-		refusal, ok := errors.AsType[*Refusal](err)
-		if !ok || !asksForNewTerms(refusal.Reason) {
+		x := &exchange[shares]{
+			nodes: c.issuers, board: c.board, path: "/claim", entry: entry, first: first, since: since, lacksStamp: terms.Stamp != claim.stamp,
+			read: c.readShares, proves: c.provesOfClaim(terms), good: map[int]shares{}, done: map[int]bool{},
+		}
+		credential, err := c.obtain(ctx, claim, x)
+		if errors.Is(err, errNeedsStamp) {
+			late = true
+		} else if refusal, ok := errors.AsType[*Refusal](err); !ok || !asksForNewTerms(refusal.Reason) {
 			return credential, err
 		}
 	}
@@ -152,12 +161,16 @@ func asksForNewTerms(reason election.Reason) bool {
 
 // provesOfClaim returns the exchange's proves for a claim under some terms.
 func (c *Client) provesOfClaim(terms election.ClaimTerms) func(context.Context, election.Reason) bool {
+	stamped := terms.Stamp != nil
+	terms.Stamp = nil
 	over := func(entry election.Entry) bool {
 		call, ok := entry.(*election.LastCall)
 		return entry.Kind() == election.KindClose || ok && (call.Deadline >= terms.Deadline || call.Deadline == 0)
 	}
 	return func(ctx context.Context, reason election.Reason) bool {
 		switch {
+		case reason == TooLate && stamped:
+			return c.logHas(ctx, election.KindClose)
 		case reason == TooLate && terms.Deadline == 0:
 			return c.logHas(ctx, election.KindLastCall, election.KindClose)
 		case reason == TooLate:

@@ -37,6 +37,11 @@ func Example() {
 		log.Fatal(err)
 	}
 
+	// From now on the member is in time, even if the poll closes while they choose.
+	if err := wallet.Open(ctx); err != nil {
+		log.Fatal(err)
+	}
+
 	// The third candidate and then the first in one contest, and yes to a motion.
 	encryption, err := client.EncryptFor(code.Slot, voter.Marks{{3, 1}, {voter.For}})
 	if err != nil {

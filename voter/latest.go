@@ -21,7 +21,7 @@ func (c *connection) askForLatest(ctx context.Context) (*news, error) {
 	}
 	if !c.e.Rules().SignedWords { // Its nodes may still run an earlier release, whose devices ask most of the groups.
 		entries, unlisted := askClaimSide(ctx, c, func(side *boardapi.Client) ([]election.Entry, error) {
-			return side.AllEntries(ctx, boardapi.PollKinds...)
+			return side.AllEntries(ctx, boardapi.PollKinds(c.e)...)
 		})
 		if unlisted == nil {
 			return c.note(entries), nil
@@ -69,7 +69,7 @@ func (c *connection) noteLatest(ctx context.Context, node *boardapi.Client, nonc
 	}
 	count := latest.Entries()
 	if len(c.news.Load().entries) < count {
-		entries, err := node.AnyEntries(ctx, boardapi.PollKinds...)
+		entries, err := node.AnyEntries(ctx, boardapi.PollKinds(c.e)...)
 		if err != nil {
 			return nil, err
 		}
@@ -88,7 +88,7 @@ func (c *connection) askAnyone(ctx context.Context) (*news, error) {
 		return nil, err
 	}
 	entries, err := askClaimSide(ctx, c, func(side *boardapi.Client) ([]election.Entry, error) {
-		return side.AnyEntries(ctx, boardapi.PollKinds...)
+		return side.AnyEntries(ctx, boardapi.PollKinds(c.e)...)
 	})
 	if err != nil {
 		return nil, err

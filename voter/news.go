@@ -51,7 +51,7 @@ func (c *connection) noteList(list []byte) (*news, error) {
 		if err != nil {
 			return nil, err
 		}
-		if !slices.Contains(boardapi.PollKinds, entries[i].Kind()) {
+		if !slices.Contains(boardapi.PollKinds(c.e), entries[i].Kind()) {
 			return nil, fmt.Errorf("entry %d is not about the poll", receipt.Index)
 		}
 	}

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"hustings/internal/protocol/election"
@@ -32,10 +31,7 @@ func (w *Wallet) awaitPoll(ctx context.Context, claiming, sure bool) (phase elec
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel() // Requests that lost a race must not last until the cast.
 	c := w.client
-	issuer = AnyNode
-	if c.start.url != "" {
-		issuer = slices.Index(c.issuers.urls, c.start.url)
-	}
+	issuer = c.homeIssuer()
 	place := w.place
 	place.RoundTrip = c.start.took
 	var last error

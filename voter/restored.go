@@ -96,7 +96,7 @@ func (c *connection) followRestore(ctx context.Context) error {
 	}
 	for known := c.news.Load(); known.history != history; known = c.news.Load() {
 		c.start.shown.Store(true) // The start may have come from the machine that was lost.
-		entries, err := c.board.AllEntries(ctx, boardapi.PollKinds...)
+		entries, err := c.board.AllEntries(ctx, boardapi.PollKinds(c.e)...)
 		if err != nil {
 			return err
 		}

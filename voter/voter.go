@@ -3,7 +3,7 @@
 // A vote has two halves, which no server can link. The voter claims the one
 // credential of a roll slot from the issuers, under the voting codes. It then
 // casts an encrypted ballot under that credential, through an intake node.
-// Start and Connect begin a visit. Wallet.Vote does both and keeps what must survive a crash. Client has the steps.
+// Start and Connect begin a visit, and Wallet.Open notes that it began in time. Wallet.Vote does both and keeps what must survive a crash. Client has the steps.
 // Afterwards another device can show what the saved ballot holds, with Client.Check.
 //
 // The client trusts the manifest and nothing else:

@@ -53,6 +53,7 @@ import (
 	"hustings/internal/server/sizing"
 	"hustings/internal/transport/addressbook"
 	"hustings/internal/transport/boardapi"
+	"hustings/internal/transport/frontapi"
 	"hustings/internal/transport/testvote"
 	"hustings/internal/util/durable"
 	"hustings/internal/util/wait"
@@ -388,7 +389,7 @@ func (c *club) openNodes(log *slog.Logger) (nodes map[election.Role]*node.Node, 
 		}
 	}
 	front := nodes[election.Board]
-	for _, pattern := range []string{"GET /start", "GET /ready", "POST /claim", "GET " + testvote.ClaimPath} {
+	for _, pattern := range []string{"GET /start", "GET /ready", "POST " + frontapi.StampPath, "GET " + frontapi.DoorPath, "POST /claim", "GET " + testvote.ClaimPath} {
 		front.Public.Handle(pattern, c.unlessPaused(front, nodes[election.Issuer].Public))
 	}
 	for _, pattern := range []string{"POST /ballot", "GET /changes", "GET " + testvote.BallotPath} {

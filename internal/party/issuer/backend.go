@@ -54,7 +54,7 @@ type caughtUp struct {
 
 func newBackend(is *issuer) *backend {
 	b := &backend{
-		is: is, watch: is.Board.NewWatch(boardapi.PollKinds...), lookups: semaphore.NewWeighted(maxLookups),
+		is: is, watch: is.Board.NewWatch(boardapi.PollKinds(is.Election)...), lookups: semaphore.NewWeighted(maxLookups),
 		replicas: hedge.NewPool(len(is.Election.Replicas), 100*time.Millisecond, 500*time.Millisecond),
 	}
 	b.catchUps = batch.New(catchUpOptions, func(askers []struct{}) []caughtUp {
@@ -163,7 +163,7 @@ func (b *backend) catchUp() (pollCount int, err error) {
 	}
 	for _, notice := range follower.state.Notices(b.nextNotice) {
 		b.nextNotice = notice.Index + 1
-		if slices.Contains(boardapi.PollKinds, notice.Entry.Kind()) {
+		if slices.Contains(boardapi.PollKinds(b.is.Election), notice.Entry.Kind()) {
 			b.pollCount++
 		}
 	}

@@ -24,7 +24,7 @@ func (b *backend) Claim(ctx context.Context, raw []byte) ([]byte, error) {
 // from there to their shares. Each of the others goes on alone, so that it holds none of them up.
 func (b *backend) Claims(ctx context.Context, raws [][]byte, deliver func(...link.Outcome)) {
 	is := b.is
-	requests := is.parseClaims(raws, is.awaitReady(ctx), deliver)
+	requests := b.parseClaims(raws, is.awaitReady(ctx), deliver)
 	entries := make([][]byte, len(requests))
 	for i, r := range requests {
 		entries[i] = r.raw
@@ -48,13 +48,16 @@ func (b *backend) Claims(ctx context.Context, raws [][]byte, deliver func(...lin
 	alone.Wait()
 }
 
-// parseClaims refuses each entry that is no claim, and all of them if the issuer is unready.
-func (is *issuer) parseClaims(raws [][]byte, unready error, refuse func(...link.Outcome)) (requests []request) {
+// parseClaims refuses each entry that is no claim or is a latecomer's, and all of them if the issuer is unready.
+func (b *backend) parseClaims(raws [][]byte, unready error, refuse func(...link.Outcome)) (requests []request) {
 	for place, raw := range raws {
-		entry, err := is.Election.Parse(raw)
+		entry, err := b.is.Election.Parse(raw)
 		parsed, isClaim := entry.(*election.Claim)
 		if err == nil && !isClaim {
 			err = remote.Problemf(election.Malformed, "the entry is not a claim")
+		}
+		if err == nil && unready == nil {
+			err = b.refuseLatecomer(parsed)
 		}
 		if err != nil || unready != nil {
 			refuse(link.Outcome{Place: place, Err: cmp.Or(err, unready)})

@@ -47,6 +47,9 @@ type follower struct {
 	// state has applied every entry but the ballots, so its indexes are not the log's.
 	state *election.State
 
+	// stamped hears of each claim.
+	stamped stampedSlots
+
 	// head is the latest checkpoint whose entries have all been read, and which is stored.
 	// wanted is the largest checkpoint that any request is waiting for.
 	head, wanted wait.Value[record.Checkpoint]
@@ -238,6 +241,7 @@ func (f *follower) apply(ctx context.Context, entries [][]byte) error {
 			if entry, ok := c.Entry.(*election.Claim); ok {
 				d = f.digestOf(claim{entry, c.Raw})
 				f.recordFirst(entry.Slot, d)
+				f.stamped.claimed(entry.Slot)
 			}
 			f.saved.Add(c, d[:]...)
 			return nil

@@ -24,7 +24,7 @@ func TestAnIssuerProvesEachEntryAboutThePollThatAVoterLacks(t *testing.T) {
 	p := votertest.Start(t, election.TestSmall).Open()
 	c, verifier := p.Cluster(), record.NewVerifier(p.Election)
 	ask := func(known int, id election.Hash) (kinds []election.Kind, err error) {
-		url := fmt.Sprintf("%s/entries?kind=%s&known=%d&election=%s", p.URL(election.Issuer, 0), boardapi.KindList(boardapi.PollKinds), known, id)
+		url := fmt.Sprintf("%s/entries?kind=%s&known=%d&election=%s", p.URL(election.Issuer, 0), boardapi.KindList(boardapi.PollKinds(p.Election)), known, id)
 		body, err := remote.Call(c.Ctx, http.DefaultClient, url, nil, 1<<20, time.Minute)
 		var texts []string
 		if err == nil {
@@ -35,7 +35,7 @@ func TestAnIssuerProvesEachEntryAboutThePollThatAVoterLacks(t *testing.T) {
 		}
 		return kinds, err
 	}
-	watch := node.New(c.Identity(election.Party{Role: election.Issuer}), c.Log()).Board.NewWatch(boardapi.PollKinds...)
+	watch := node.New(c.Identity(election.Party{Role: election.Issuer}), c.Log()).Board.NewWatch(boardapi.PollKinds(p.Election)...)
 	go func() { _ = watch.Run(t.Context()) }() // It never fails.
 	await := func(want ...election.Kind) {
 		t.Helper()
@@ -70,7 +70,7 @@ func TestAnIssuerPassesOnNoListThatLacksWhatItHasRead(t *testing.T) {
 	files := maps.Clone(b.shown[0].Load().files)
 	files["entries"] = []byte("[]")
 	b.shown[0].Store(&branch{b.opened, files})
-	url := fmt.Sprintf("%s/entries?kind=%s&known=0&election=%s", b.Network.URLs(b.Election, election.Issuer)[0], boardapi.KindList(boardapi.PollKinds), b.ID)
+	url := fmt.Sprintf("%s/entries?kind=%s&known=0&election=%s", b.Network.URLs(b.Election, election.Issuer)[0], boardapi.KindList(boardapi.PollKinds(b.Election)), b.ID)
 	if body, err := remote.Call(b.Ctx, http.DefaultClient, url, nil, 1<<20, time.Minute); err == nil {
 		t.Errorf("the issuer has read the opening, and answered %s", body)
 	}
@@ -78,7 +78,7 @@ func TestAnIssuerPassesOnNoListThatLacksWhatItHasRead(t *testing.T) {
 
 func TestAnIssuerThatIsCutOffDoesNotSayThatNothingIsNew(t *testing.T) {
 	b := newLyingBoard(t, electiontest.Config{})
-	url := fmt.Sprintf("%s/entries?kind=%s&known=1&election=%s", b.Network.URLs(b.Election, election.Issuer)[0], boardapi.KindList(boardapi.PollKinds), b.ID)
+	url := fmt.Sprintf("%s/entries?kind=%s&known=1&election=%s", b.Network.URLs(b.Election, election.Issuer)[0], boardapi.KindList(boardapi.PollKinds(b.Election)), b.ID)
 	ask := func() ([]byte, error) { return remote.Call(b.Ctx, http.DefaultClient, url, nil, 1<<20, time.Minute) }
 	must(hedge.Retry(b.Ctx, ask))
 	// It still hears one replica, which may lag or lie.

@@ -67,7 +67,7 @@ func newWorld(t testing.TB) *world {
 		size := len(w.Entries)
 		w.voters = append(w.voters, Voter{
 			Number: i, Intent: workload.Vote, Slot: member.Claim.Slot, Wait: 1,
-			Claims: []Claim{{Exchange{Sent: tlog.RecordHash(w.Entries[size-2]), Answer: Accepted}, member.Signature[:]}},
+			Claims: []Claim{{Exchange{Sent: tlog.RecordHash(w.Entries[size-2]), Answer: Accepted}, tlog.Hash{}, member.Signature[:]}},
 			Ballots: []Ballot{{Exchange{
 				Sent: tlog.RecordHash(w.Entries[size-1]), Answer: Accepted, Receipt: Receipt{int64(size - 1), w.checkpoint()},
 			}, marksOf(i)}},
@@ -150,7 +150,7 @@ func TestEachPlantedBugIsCaught(t *testing.T) {
 			w.voters[0].Claims = append(w.voters[0].Claims, w.voters[1].Claims[0])
 		}},
 		{name: "a retry gets another signature", promise: OneCredential, says: "different signature", plant: func(w *world) {
-			w.voters[0].AddClaim(Claim{w.voters[0].Claims[0].Exchange, []byte("other")})
+			w.voters[0].AddClaim(Claim{w.voters[0].Claims[0].Exchange, tlog.Hash{}, []byte("other")})
 		}},
 		{name: "two intake nodes each accept a credential", promise: OneBallot, says: "under one credential", plant: func(w *world) {
 			w.voters[0].AddBallot(secondBallot(w))
@@ -285,6 +285,15 @@ func TestOnlyAVoterWhoCameAtTheEndMayBeRefusedAsLate(t *testing.T) {
 		if v := check.verdict; (v.TooLate == 1) != c.excused || (v.WithoutReceipt == 0) != c.excused || (v.Violations == nil) != c.excused {
 			t.Errorf("%+v: got %+v", c, v)
 		}
+	}
+}
+
+func TestAStampedVoterIsNeverTooLate(t *testing.T) {
+	check := NewCheck(newWorld(t).Election, workload.Roll{0}, 0)
+	check.CloseBy(clock)
+	check.AddVoter(&Voter{Intent: workload.Vote, At: clock.Closes, Stamped: true, Claims: []Claim{{Exchange: lateAt(clock.Closes + clock.Grace)}}})
+	if v := check.verdict; v.TooLate != 0 || v.WithoutReceipt != 1 || v.Violations == nil {
+		t.Errorf("got %+v", v)
 	}
 }
 

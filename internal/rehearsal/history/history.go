@@ -51,6 +51,8 @@ type Voter struct {
 	Think Millis `json:"think_ms,omitempty"`
 	// Loaded runs from At until a new device had the page's data. It is 0 for other voters.
 	Loaded Millis `json:"loaded_ms,omitempty"`
+	// Stamped says that a front gave the voter a stamp.
+	Stamped bool `json:"stamped,omitempty"`
 	// Received counts the bytes that a new device got over TCP, Connections those that it made, and Pictures those that it loaded.
 	Connections int64 `json:"connections,omitempty"`
 	Received    int64 `json:"received_bytes,omitempty"`
@@ -108,6 +110,8 @@ func (x Exchange) repeats(earlier Exchange) bool {
 // Claim is a request for a credential.
 type Claim struct {
 	Exchange
+	// Resent is the leaf hash of the claim as it was last signed again, such as with its stamp. The log may hold either form.
+	Resent tlog.Hash `json:"resent,omitzero"`
 	// Signature is the credential's, once it is unblinded.
 	Signature []byte `json:"signature,omitempty"`
 }
@@ -122,7 +126,7 @@ type Ballot struct {
 
 // AddClaim notes a claim, or that the last one was sent again.
 func (v *Voter) AddClaim(c Claim) {
-	if n := len(v.Claims); n > 0 && c.repeats(v.Claims[n-1].Exchange) && bytes.Equal(c.Signature, v.Claims[n-1].Signature) {
+	if n := len(v.Claims); n > 0 && c.repeats(v.Claims[n-1].Exchange) && c.Resent == v.Claims[n-1].Resent && bytes.Equal(c.Signature, v.Claims[n-1].Signature) {
 		v.Claims[n-1].Again++
 		return
 	}

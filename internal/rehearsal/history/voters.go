@@ -38,9 +38,9 @@ func (c *Check) beyondLog(v *Voter) bool {
 }
 
 // cameTooLate reports whether the voter arrived at the very end, and had every claim refused as late.
-// One who got a credential has the grace period for their ballot, and is never excused.
+// One who got a stamp or a credential has the grace period, and is never excused.
 func (c *Check) cameTooLate(v *Voter) bool {
-	return c.clock != nil && v.At > c.clock.InTime && len(v.Claims) > 0 &&
+	return c.clock != nil && v.At > c.clock.InTime && !v.Stamped && len(v.Claims) > 0 &&
 		!slices.ContainsFunc(v.Claims, func(x Claim) bool { return !c.rightlyLate(x.Exchange, election.KindClaim) })
 }
 
@@ -82,7 +82,7 @@ func (c *Check) checkClaims(v *Voter) {
 		return
 	}
 	index := c.log.claimOf(v.Slot)
-	if !c.log.holds(index, granted.Sent) {
+	if !c.log.holds(index, granted.Sent) && !c.log.holds(index, granted.Resent) {
 		c.violate(OneCredential, "voter %d got a credential that is not the claim of slot %d in the log", v.Number, v.Slot)
 		return
 	}

@@ -108,8 +108,8 @@ func (d *device) checkReceipts(body []byte) error {
 		if err != nil {
 			return err
 		}
-		if election.Kind(receipt.Entry[0]) == election.KindLastCall {
-			d.lastCall.Store(int64(i + 1))
+		if kind := election.Kind(receipt.Entry[0]); kind == election.KindClose || kind == election.KindLastCall && !d.Election.HasStamps() {
+			d.endOfClaims.Store(int64(i + 1))
 		}
 	}
 	return nil

@@ -93,7 +93,7 @@ func (d *device) checkStart(body []byte) error {
 
 func (d *device) pollFront() error { return d.ask(d.order(&d.issuers), d.newsRequest()) }
 
-// awaitTurn does what the page does at the press on Cast. It returns once a front says go, or the last call has come.
+// awaitTurn does what the page does at the press on Cast. It returns once a front says go, or no claim can follow.
 func (d *device) awaitTurn() error {
 	since := time.Now()
 	return d.persist(func() bool {
@@ -188,13 +188,13 @@ func (d *device) ready(ctx context.Context, front, waited string) error {
 	return nil
 }
 
-// pollIsOver asks a front for news, and reports whether they prove the last call. The claim then gets the true answer.
+// pollIsOver asks a front for news, and reports whether they prove that no claim can follow. The claim then gets the true answer.
 func (d *device) pollIsOver() bool {
 	d.round(d.ctx, d.order(&d.issuers)(), d.nodeWaits(hedge.FirstHedge), d.newsRequest())
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	lastCall := int(d.lastCall.Load())
-	return lastCall > 0 && d.known >= lastCall
+	end := int(d.endOfClaims.Load())
+	return end > 0 && d.known >= end
 }
 
 // claimHedge is the first wait for an answer to the claim.

@@ -71,10 +71,10 @@ type Generator struct {
 	recent [election.MaxClasses]atomic.Pointer[voter.Ballot]
 	// checked holds the unpacked body of each answer that has passed a device's check.
 	checked sync.Map
-	// lastCall is that entry's number among those about the poll, from 1, once any device has checked it.
-	lastCall atomic.Int64
-	stop     context.CancelCauseFunc
-	trace    *trace
+	// endOfClaims is the number, from 1 among those about the poll, of the entry that no claim can follow, once any device has checked it.
+	endOfClaims atomic.Int64
+	stop        context.CancelCauseFunc
+	trace       *trace
 }
 
 // Share is one machine's share of a workload's voters.

@@ -1,6 +1,7 @@
 package loadgen
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"slices"
@@ -35,6 +36,8 @@ type visit struct {
 	moment time.Time
 	// readyClaim was made beforehand, and is the first to be used.
 	readyClaim *voter.Claim
+	// stamp is nil if the voter came too late for one, or the election has none.
+	stamp *voter.Stamp
 	// sending holds the requests under way. A voter goes on at the first good answer.
 	sending sync.WaitGroup
 
@@ -61,6 +64,7 @@ func (c *Generator) visit(ctx context.Context, a workload.Arrival, moment time.T
 	if c.isNewDevice(a.Number) {
 		v.runOnDevice()
 	} else {
+		v.getStamp()
 		v.think()
 		v.run()
 	}
@@ -79,6 +83,10 @@ func (v *visit) runOnDevice() {
 	err := d.open(v.Issuer)
 	if err == nil {
 		v.record.Loaded = history.MillisOf(time.Since(v.moment))
+		if v.TLS != nil {
+			v.Client, v.Issuer = v.Client.Device(d.http), d.issuer()
+		}
+		v.getStamp()
 		v.think()
 		err = d.press()
 	}
@@ -86,7 +94,7 @@ func (v *visit) runOnDevice() {
 		v.noteClaim(history.Claim{Exchange: history.Exchange{Answer: history.Unanswered}})
 	} else {
 		if v.TLS != nil {
-			v.Client, v.Issuer = v.Client.Device(d.http), d.issuer()
+			v.Issuer = d.issuer()
 			if d.fronted() {
 				v.Client.HedgeClaimsAfter(d.claimHedge())
 			}
@@ -97,6 +105,18 @@ func (v *visit) runOnDevice() {
 	v.record.Received = d.received.Load()
 	v.record.Connections = d.dialled.Load()
 	v.record.Pictures = d.pictures.Load()
+}
+
+// getStamp is left out by those who have no true codes. A stamp whose slot never claims would keep the poll open for nothing.
+func (v *visit) getStamp() {
+	if v.Intent == workload.Ineligible || v.Intent == workload.ForgedCredential {
+		return
+	}
+	v.stamp, _ = v.Client.GetStamp(v.ctx, v.codes(), v.Issuer%len(v.Election.Issuers)) // It fails only when the run is over.
+	v.record.Stamped = v.stamp != nil
+	if v.readyClaim != nil {
+		v.readyClaim.Carry(v.stamp)
+	}
 }
 
 // think stays on the ballot. A voter who has come in time for a closing time also presses Cast in time.
@@ -200,6 +220,16 @@ func (v *visit) newClaim() *voter.Claim {
 		v.readyClaim = nil
 		return claim
 	}
+	claim, err := v.Client.NewClaim(v.ctx, voter.NewSecret(), v.codes())
+	if err != nil {
+		v.noteClaim(history.Claim{Exchange: v.exchange(nil, nil, err)})
+		return nil
+	}
+	claim.Carry(v.stamp)
+	return claim
+}
+
+func (v *visit) codes() []voter.Code {
 	codes := make([]voter.Code, len(v.Registrars))
 	for i, registrar := range v.Registrars {
 		codes[i] = registrar.Code(v.Slot, 0)
@@ -208,17 +238,15 @@ func (v *visit) newClaim() *voter.Claim {
 	if v.Intent == workload.Ineligible {
 		codes[v.Number%len(codes)].Secret[election.CodeSecretSize-1]++
 	}
-	claim, err := v.Client.NewClaim(v.ctx, voter.NewSecret(), codes)
-	if err != nil {
-		v.noteClaim(history.Claim{Exchange: v.exchange(nil, nil, err)})
-		return nil
-	}
-	return claim
+	return codes
 }
 
 func (v *visit) obtain(claim *voter.Claim, first int) (voter.Credential, bool) {
 	credential, err := v.Client.Obtain(v.ctx, claim, first%len(v.Election.Issuers))
-	line := history.Claim{Exchange: v.exchange(claim.Sent(), nil, err)}
+	line := history.Claim{Exchange: v.exchange(claim.Entry, nil, err)}
+	if last := claim.Sent(); !bytes.Equal(last, claim.Entry) {
+		line.Resent = tlog.RecordHash(last)
+	}
 	if err == nil {
 		line.Signature = credential.Signature[:]
 	}

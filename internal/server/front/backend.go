@@ -1,5 +1,5 @@
 // Package front serves a device's whole claim side on one origin: the voting page and its
-// files, start, ready and the claim. docs/specification/http.md gives the requests.
+// files, start, the stamp, ready and the claim. docs/specification/http.md gives the requests.
 //
 // A front holds no signing key, and learns everything from its group's issuer through a Backend.
 //  1. What all visitors share is made into answers once, when it changes.
@@ -12,7 +12,9 @@ import (
 	"context"
 	"encoding/json"
 
+	"hustings/internal/protocol/election"
 	"hustings/internal/transport/boardapi"
+	"hustings/internal/transport/frontapi"
 )
 
 // A Backend is a group's issuer as a front sees it. It is safe for concurrent use.
@@ -20,6 +22,10 @@ import (
 type Backend interface {
 	// Claim returns the shares for a claim entry.
 	Claim(ctx context.Context, raw []byte) ([]byte, error)
+	// Stamp returns the stamp for a member who has opened their ballot. It waits for neither the board nor a disk.
+	Stamp(ctx context.Context, arrival election.Arrival) ([]byte, error)
+	// Door returns the group's word on the end of the poll, for a closing time that the asker goes by, or 0.
+	Door(ctx context.Context, closing int64) (frontapi.Door, error)
 	// Slot returns what the issuer's log says of a slot, from memory and without a receipt. Every visit asks this.
 	// To be sure, which is rare, the issuer first reads as far as most replicas have, and adds the claim's receipt.
 	Slot(ctx context.Context, slot int, sure bool) (boardapi.SlotStatus, error)

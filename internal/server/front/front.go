@@ -15,6 +15,7 @@ import (
 	"hustings/internal/server/site"
 	"hustings/internal/transport/addressbook"
 	"hustings/internal/transport/boardapi"
+	"hustings/internal/transport/frontapi"
 	"hustings/internal/transport/hedge"
 	"hustings/internal/transport/remote"
 	"hustings/internal/util/wait"
@@ -66,6 +67,10 @@ func New(n *node.Node, backend Backend) *Front {
 	n.Public.Handle("POST /claim", f.claims)
 	f.handle("GET /start", f.serveStart)
 	f.handle("GET /ready", f.serveReady)
+	if f.e.HasStamps() {
+		f.handle("POST "+frontapi.StampPath, f.serveStamp)
+		f.handle("GET "+frontapi.DoorPath, ServeDoor(backend))
+	}
 	f.handle("GET /entries", f.serveEntries)
 	f.handle("GET "+boardapi.LatestPath, f.serveLatest)
 	f.handle("GET /slot/{slot}", f.serveSlot)

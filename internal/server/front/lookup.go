@@ -17,7 +17,7 @@ import (
 // serveEntries answers GET /entries for the kinds about the poll.
 func (f *Front) serveEntries(w http.ResponseWriter, r *http.Request) error {
 	query := r.URL.Query()
-	if query.Get("kind") != boardapi.KindList(boardapi.PollKinds) || cmp.Or(query.Get("from"), "0") != "0" {
+	if query.Get("kind") != boardapi.KindList(boardapi.PollKinds(f.e)) || cmp.Or(query.Get("from"), "0") != "0" {
 		return remote.Problemf(remote.Busy, "a front lists only the first entries about the poll: ask a replica")
 	}
 	known, err := node.Number("known", cmp.Or(query.Get("known"), "0"))

@@ -272,11 +272,17 @@ func (c *Client) Entries(ctx context.Context, from int64, need int, kinds ...ele
 	return c.list(ctx, "", from, need, kinds)
 }
 
-// PollKinds are the kinds of entry that say how far the poll has come and what the officer has changed,
-// in the order in which the voting page names them.
-var PollKinds = []election.Kind{
-	election.KindOpen, election.KindExtend, election.KindStop, election.KindLastCall, election.KindClose,
-	election.KindWithdraw, election.KindCorrect, election.KindAmend,
+// PollKinds returns the kinds of entry that say how far a poll has come and what the officer has changed,
+// in the order in which the election's voting page names them.
+func PollKinds(e *election.Election) []election.Kind {
+	kinds := []election.Kind{
+		election.KindOpen, election.KindExtend, election.KindStop, election.KindLastCall, election.KindClose,
+		election.KindWithdraw, election.KindCorrect, election.KindAmend,
+	}
+	if e.Rules().LoggedTests {
+		kinds = append(kinds, election.KindPostpone)
+	}
+	return kinds
 }
 
 // KindList spells kinds as a query for /entries does.

@@ -34,6 +34,10 @@ type Outlook struct {
 	FewBallots map[int]int `json:"few_ballots"`
 	// Cutback is the percentage by which claims should slow down, while the intake nodes cannot keep up with their ballots.
 	Cutback int `json:"cutback"`
+	// ClockMS is the replica's time as it answers. It changes no Serial.
+	ClockMS int64 `json:"clock_ms"`
+
+	heard time.Time
 }
 
 // News is what a Watch has heard.
@@ -49,6 +53,18 @@ type News struct {
 	CanCast    bool
 	Cutback    int
 	FewBallots map[int]int
+
+	// clock is the time that a majority of the replicas had reached at clockHeard.
+	clock, clockHeard time.Time
+}
+
+// Now returns the time by the replicas' clocks, which alone close the poll. It runs on while they
+// are not heard, and is this machine's own until a majority of them first answer.
+func (n News) Now() time.Time {
+	if n.clock.IsZero() {
+		return time.Now()
+	}
+	return n.clock.Add(time.Since(n.clockHeard))
 }
 
 // A Watch follows the replicas' outlooks. Each replica holds its request until there is a change.
@@ -107,6 +123,7 @@ func (w *Watch) ask(ctx context.Context, replica int, serial uint64) (*Outlook, 
 	if err != nil {
 		return nil, err
 	}
+	outlook.heard = time.Now()
 	count := 0
 	for _, kind := range w.kinds {
 		count += outlook.Entries[kind.String()]
@@ -161,6 +178,10 @@ func (w *Watch) note(replica int, outlook *Outlook) {
 		heard := slices.DeleteFunc(slices.Clone(w.outlooks), func(o *Outlook) bool { return o == nil || !o.Joined })
 		news.Heard = len(heard)
 		news.CanCast = slices.ContainsFunc(heard, func(o *Outlook) bool { return o.CanCast })
+		if majority := election.Majority(len(w.outlooks)); len(heard) >= majority {
+			news.clockHeard = time.Now()
+			news.clock = clocksAt(heard, news.clockHeard)[len(heard)-majority]
+		}
 		if len(heard) > 0 {
 			news.FewBallots = middleCounts(heard, len(w.client.e.Classes))
 			slices.SortFunc(heard, func(a, b *Outlook) int { return cmp.Compare(a.Cutback, b.Cutback) })
@@ -168,6 +189,16 @@ func (w *Watch) note(replica int, outlook *Outlook) {
 		}
 		return news
 	})
+}
+
+// clocksAt returns what the replicas' clocks say at a moment, from the slowest on.
+func clocksAt(heard []*Outlook, moment time.Time) []time.Time {
+	clocks := make([]time.Time, len(heard))
+	for i, outlook := range heard {
+		clocks[i] = time.UnixMilli(outlook.ClockMS).Add(moment.Sub(outlook.heard))
+	}
+	slices.SortFunc(clocks, time.Time.Compare)
+	return clocks
 }
 
 // middleCounts returns the median of the replicas' FewBallots, so that one which lags or lies misleads nobody.

@@ -50,7 +50,7 @@ func (s *Server) Run(ctx context.Context) error {
 	for next := int64(0); wait.ForBeat(ctx, lookEvery); {
 		for _, notice := range s.State.Notices(next) {
 			next = notice.Index + 1
-			if slices.Contains(boardapi.PollKinds, notice.Entry.Kind()) {
+			if slices.Contains(boardapi.PollKinds(s.State.Election()), notice.Entry.Kind()) {
 				entries[notice.Entry.Kind().String()]++
 			}
 		}
@@ -123,5 +123,6 @@ func (s *Server) Serve(w http.ResponseWriter, req *http.Request) error {
 	defer cancel()
 	known := req.URL.Query().Get("after")
 	outlook, _ := s.current.Until(ctx, func(o boardapi.Outlook) bool { return strconv.FormatUint(o.Serial, 10) != known })
+	outlook.ClockMS = time.Now().UnixMilli()
 	return node.ReplyJSON(w, req, outlook)
 }

@@ -82,7 +82,7 @@ func (s *Server) Keys(ctx context.Context, class int) ([]byte, error) {
 
 // PollEntries counts the log's entries of the boardapi.PollKinds.
 func (s *Server) PollEntries() (count uint32) {
-	for _, notices := range s.noticesOf(boardapi.PollKinds, 0) {
+	for _, notices := range s.noticesOf(boardapi.PollKinds(s.State.Election()), 0) {
 		count += uint32(len(notices))
 	}
 	return count

@@ -8,7 +8,7 @@ import (
 	"hustings/internal/util/batch"
 )
 
-// batchOptions suit both claims and slots. The pace adds little to a member's wait, and bounds a front's requests at any rate.
+// batchOptions suit claims, stamps and slots. The pace adds little to a member's wait, and bounds a front's requests at any rate.
 var batchOptions = batch.Options{Size: MaxBatch, Pace: 10 * time.Millisecond, Workers: 64}
 
 // A Batcher turns single claims into calls of Issuer.Claims. It is safe for concurrent use.

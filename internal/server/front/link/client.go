@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"time"
 
+	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
 	"hustings/internal/server/front"
 	"hustings/internal/transport/boardapi"
@@ -30,6 +31,7 @@ type client struct {
 	*Batcher
 	issuer remote.Peer
 	slots  *batch.Queue[int, slotAnswer]
+	stamps *batch.Queue[election.Arrival, stampAnswer]
 	// heard is done while the issuer is silent, and is then replaced.
 	heard wait.Value[context.Context]
 	// last is the latest snapshot.
@@ -45,6 +47,7 @@ func newClient(issuer remote.Peer) *client {
 	c := &client{issuer: issuer}
 	c.Batcher = NewBatcher(c.claims)
 	c.slots = batch.New(batchOptions, func(slots []int) []slotAnswer { return c.askSlots(context.Background(), "/slots", slots) })
+	c.stamps = batch.New(batchOptions, c.askStamps)
 	c.hear()() // It is silent until the first pulse.
 	return c
 }

@@ -1,7 +1,7 @@
 // Package link joins a claim front that is a process of its own to its group's issuer.
 // docs/specification/fronts.md gives the requests.
 //
-//  1. Claims and questions about slots cross in batches, on one lasting connection.
+//  1. Claims, requests for stamps and questions about slots cross in batches, on one lasting connection.
 //  2. Each claim's outcome comes back as soon as it is known, so a slow or false claim holds up no other.
 //  3. A front that has not heard its issuer for half a second says "busy" at once, so that devices turn to another group.
 package link
@@ -17,7 +17,7 @@ import (
 	"hustings/internal/transport/remote"
 )
 
-// MaxBatch is the most claims or slots in one request.
+// MaxBatch is the most claims, arrivals or slots in one request.
 const MaxBatch = 256
 
 // An Outcome is the shares for one claim of a batch, or the reason why there are none.

@@ -17,6 +17,7 @@ import (
 	"hustings/internal/server/front"
 	"hustings/internal/server/node"
 	"hustings/internal/transport/boardapi"
+	"hustings/internal/transport/frontapi"
 	"hustings/internal/transport/hedge"
 	"hustings/internal/transport/remote"
 	"hustings/internal/transport/testvote"
@@ -47,6 +48,7 @@ func Serve(n *node.Node, issuer Issuer) {
 	for pattern, handler := range map[string]node.Handler{
 		"POST /claims": s.serveClaims, "POST /slots": s.serveSlots, "GET /snapshot/{serial}": s.serveSnapshot,
 		"GET /catch-up": s.serveCatchUp, "GET /site/{path...}": s.serveFile, "POST " + boardapi.LatestPath: node.Answering(boardapi.MaxChallengeSize, issuer.Latest),
+		"POST /stamps": s.serveStamps, "GET " + frontapi.DoorPath: front.ServeDoor(issuer),
 		"GET /pulse": func(http.ResponseWriter, *http.Request) error { return nil },
 	} {
 		n.Fronts.HandleFunc(pattern, n.Answer(handler))
