@@ -7,15 +7,15 @@ import (
 )
 
 // A stampedSlots holds the slots that an issuer has stamped, and that have not claimed. It takes one bit for
-// each slot of the roll, whatever anyone sends. It is never stored: without it, the poll only waits out its grace period.
+// each slot that the manifest allows, whatever anyone sends. It is never stored: without it, the poll only waits out its grace period.
 type stampedSlots struct {
 	state *election.State
 
 	mu sync.Mutex
-	// sinceOpening says that no earlier run can have given a stamp. strays says that this one has stamped a slot beyond the roll that it knew.
-	sinceOpening, strays bool
-	bits                 []uint64
-	count                int
+	// sinceOpening says that no earlier run can have given a stamp.
+	sinceOpening bool
+	bits         []uint64
+	count        int
 }
 
 // caughtUp is called when the issuer has first read the whole log.
@@ -32,11 +32,8 @@ func (s *stampedSlots) admit(slot int, refusal func() error) error {
 	if err := refusal(); err != nil {
 		return err
 	}
-	switch known := s.state.Slot(slot); {
-	case known.Struck:
-	case !known.OnRoll:
-		s.strays = true
-	case known.Claim == 0 && !s.has(slot):
+	// A slot beyond the roll may be one that the follower has yet to read.
+	if known := s.state.Slot(slot); slot < s.state.Election().MaxSlots() && !known.Struck && known.Claim == 0 && !s.has(slot) {
 		s.bits = append(s.bits, make([]uint64, max(0, slot/64+1-len(s.bits)))...)
 		s.bits[slot/64] |= 1 << (slot % 64)
 		s.count++
@@ -63,5 +60,5 @@ func (s *stampedSlots) allClaimed() bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	summary := s.state.Summary()
-	return s.sinceOpening && !s.strays && s.count == 0 || summary.Phase >= election.Voting && summary.Claims == summary.Members
+	return s.sinceOpening && s.count == 0 || summary.Phase >= election.Voting && summary.Claims == summary.Members
 }

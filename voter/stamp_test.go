@@ -1,0 +1,168 @@
+package voter_test
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"net/http/httptest"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"hustings/internal/protocol/election"
+	"hustings/internal/testkit/votertest"
+	"hustings/internal/transport/frontapi"
+	"hustings/internal/transport/remote"
+	"hustings/voter"
+)
+
+func graceOf(seconds int64) func(*election.Manifest) {
+	return func(m *election.Manifest) { m.GraceSeconds = seconds }
+}
+
+// doorWatch counts the requests for stamps, and may send some of them elsewhere.
+type doorWatch struct {
+	asked atomic.Int64
+	lie   func(*http.Request) *http.Response
+}
+
+func (d *doorWatch) RoundTrip(r *http.Request) (*http.Response, error) {
+	if r.URL.Path == frontapi.StampPath {
+		d.asked.Add(1)
+		if d.lie != nil {
+			if answer := d.lie(r); answer != nil {
+				return answer, nil
+			}
+		}
+	}
+	return http.DefaultTransport.RoundTrip(r)
+}
+
+func (b session) through(transport http.RoundTripper) *voter.Client {
+	return must(voter.Connect(b.ctx, voter.Config{Election: b.Client.Election(), Network: b.Network, HTTP: &http.Client{Transport: transport}}))
+}
+
+func (b session) loggedClaim(slot int) *election.Claim {
+	return must(b.Parse(must(b.FindClaim(b.ctx, slot)).Entry)).(*election.Claim)
+}
+
+func TestAMemberWhoOpenedInTimeVotesAfterTheLastCallWhateverRestarts(t *testing.T) {
+	t.Parallel()
+	b := newSession(t, votertest.Start(t, election.TestSmall, graceOf(600)).Open())
+	early, slow, unaware, late, dir := b.NextMember(), b.NextMember(), b.NextMember(), b.NextMember(), t.TempDir()
+	x := must(b.Encrypt(someMarks))
+	must(must(b.Wallet(dir, early)).Vote(b.ctx, x, 0))
+	must(0, must(b.Wallet(dir, slow)).Open(b.ctx))
+	// This client hears of no last call, and sends its claim without the stamp at first.
+	other := b.Poll.Client()
+	claim := must(other.NewClaim(b.ctx, voter.NewSecret(), unaware))
+	claim.Carry(must(other.GetStamp(b.ctx, unaware, voter.AnyNode)))
+
+	c := b.Cluster()
+	c.Submit(c.Sign(&election.Stop{}))
+	c.Await(1, election.KindLastCall)
+	for i := range b.Issuers {
+		b.Restart(election.Issuer, i)
+	}
+
+	if _, err := must(b.Poll.Client().Wallet(dir, slow)).Vote(b.ctx, x, 0); err != nil {
+		t.Fatalf("a member who opened their ballot in time got %v", err)
+	}
+	must(other.Obtain(b.ctx, claim, 0))
+	_, err := must(b.Poll.Client().Wallet(dir, late)).Vote(b.ctx, x, 0)
+	wantRefusal(t, err, election.TooLate)
+	if b.loggedClaim(early[0].Slot).Stamp != nil {
+		t.Error("a claim from long before the close shows who stamped it")
+	}
+	if left := must(filepath.Glob(filepath.Join(dir, "*", "*", "stamp"))); len(left) > 0 {
+		t.Errorf("stamps outlast their receipts: %v", left)
+	}
+}
+
+func TestStampsNeedNoBoard(t *testing.T) {
+	t.Parallel()
+	b := newSession(t, votertest.Start(t, election.TestSmall, graceOf(600), func(m *election.Manifest) { m.ClosesByHand = false }).Open())
+	for i := range b.Issuers {
+		must(b.GetStamp(b.ctx, b.NextMember(), i))
+	}
+	for i := range b.Replicas {
+		b.Stop(election.Board, i)
+	}
+	time.Sleep(time.Second)
+	ctx, cancel := context.WithTimeout(b.ctx, 10*time.Second)
+	defer cancel()
+	if stamp, err := b.GetStamp(ctx, b.NextMember(), 0); stamp == nil || stamp.Time != b.Closes {
+		t.Errorf("got %+v (%v), and the poll closes at %d", stamp, err, b.Closes)
+	}
+}
+
+// Such a request would tell the front when they cast.
+func TestAMemberWhoHasClaimedAsksForNoStamp(t *testing.T) {
+	t.Parallel()
+	b := newSession(t, votertest.Start(t, election.TestSmall, graceOf(600)))
+	codes, doors := b.NextMember(), new(doorWatch)
+	client := b.through(doors)
+	reserved, restored := must(client.Wallet(t.TempDir(), codes)), must(client.Wallet(t.TempDir(), codes))
+	must(reserved.Claim(b.ctx)) // There are no stamps before the opening.
+	must(0, restored.Restore(b.ctx, must(reserved.Secret())))
+	b.Open()
+	doors.asked.Store(0)
+	x := must(b.Encrypt(someMarks))
+	must(reserved.Vote(b.ctx, x, 0))
+	must(restored.Vote(b.ctx, x, 0))
+	if asked := doors.asked.Load(); asked > 0 {
+		t.Errorf("the devices asked %d times", asked)
+	}
+}
+
+func TestTwoFrontsCannotPassOffAUselessStamp(t *testing.T) {
+	t.Parallel()
+	b := newSession(t, votertest.Start(t, election.TestSmall, graceOf(600)).Open())
+	codes := b.NextMember()
+	arrival := must(b.NewArrival(codes))
+	useless := []*election.Stamp{
+		b.NewStamp(arrival, 0, b.Closes+12, b.Cluster().Key(election.Issuer, 0).Signing()),
+		b.NewStamp(must(b.NewArrival(b.NextMember())), 1, b.Closes, b.Cluster().Key(election.Issuer, 1).Signing()),
+	}
+	client := b.through(&doorWatch{lie: func(r *http.Request) *http.Response {
+		for i, stamp := range useless {
+			if strings.HasSuffix(b.URL(election.Issuer, i), r.URL.Host) {
+				answer := httptest.NewRecorder()
+				must(answer.Write(stamp.Bytes()))
+				return answer.Result()
+			}
+		}
+		return nil
+	}})
+	for first := range useless {
+		if stamp := must(client.GetStamp(b.ctx, codes, first)); stamp.Issuer < len(useless) {
+			t.Errorf("the client keeps %+v", stamp)
+		}
+	}
+}
+
+func TestThePollClosesOnceEveryStampedMemberHasVoted(t *testing.T) {
+	t.Parallel()
+	b := newSession(t, votertest.Start(t, election.TestSmall, graceOf(600)).Open())
+	wallet := must(b.Wallet(t.TempDir(), b.NextMember()))
+	must(0, wallet.Open(b.ctx))
+	c := b.Cluster()
+	c.Submit(c.Sign(&election.Stop{}))
+	c.Await(1, election.KindLastCall)
+	time.Sleep(3 * election.TestInterval)
+	must(wallet.Vote(b.ctx, must(b.Encrypt(someMarks)), 0))
+	c.Await(1, election.KindClose)
+}
+
+func TestAPollWithoutGraceHasNoStamps(t *testing.T) {
+	t.Parallel()
+	b := newSession(t, votertest.Start(t, election.TestSmall, graceOf(0)).Open())
+	doors := new(doorWatch)
+	must(must(b.through(doors).Wallet(t.TempDir(), b.NextMember())).Vote(b.ctx, must(b.Encrypt(someMarks)), 0))
+	_, err := b.post(election.Issuer, 0, frontapi.StampPath, make([]byte, election.ArrivalSize))
+	if doors.asked.Load() > 0 || !errors.Is(err, remote.StatusError(http.StatusNotFound)) {
+		t.Errorf("the device asked %d times, and a front says %v", doors.asked.Load(), err)
+	}
+}
