@@ -41,6 +41,7 @@ func newClubCommand() *cobra.Command {
 					return err
 				}
 			}
+			config.Reading.Ask = columnAsker(cmd)
 			config.Page = pageHash(cmd)
 			config.Say = func(format string, args ...any) { fmt.Fprintf(cmd.ErrOrStderr(), format+"\n", args...) }
 			config.Declare = func(r *audit.Report) error { return writeResults(cmd, filepath.Join(config.Dir, "results"), r) }

@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"errors"
+	"os"
 	"slices"
 	"strings"
 
@@ -128,6 +129,27 @@ func (j *joinFlags) add(cmd *cobra.Command) {
 	j.Warn = warner(cmd)
 }
 
+// checkList finds what is wrong with a first list before the wait for the manifest. A later one is read with its book's answers.
+func (j *joinFlags) checkList(cmd *cobra.Command) error {
+	j.list.path = j.members
+	if err := j.list.readSlots(); err != nil {
+		return err
+	}
+	if join.HasRoll() {
+		_, err := os.Stat(j.members)
+		return err
+	}
+	if err := j.list.read(cmd, nil); err != nil {
+		return err
+	}
+	if err := j.list.list.Refusal(j.list.reading.Lenient); err != nil && j.list.list.Problems != nil {
+		return cli.WithHint(err, "correct the list; --skip-problems leaves out a row whose problem concerns no other")
+	} else if err != nil {
+		return err
+	}
+	return nil
+}
+
 func (j *joinFlags) run(cmd *cobra.Command, steps func() error) error {
 	if err := j.checkMore(); err != nil {
 		return err
@@ -144,10 +166,8 @@ func (j *joinFlags) run(cmd *cobra.Command, steps func() error) error {
 		j.Install = func(ctx context.Context) error { return installServices(ctx, cmd, systemd) }
 	}
 	if j.members != "" {
-		if err := j.list.read(cmd, j.members); err != nil {
+		if err := j.checkList(cmd); err != nil {
 			return err
-		} else if err := j.list.list.Err(); err != nil && (!j.list.reading.Lenient || j.list.list.Partial) {
-			return cli.WithHint(err, "correct the list; --skip-problems leaves out a row whose problem concerns no other")
 		}
 		j.Slots = j.list.Slots
 		j.Import = func(ctx context.Context, book *registrar.Book, o registrar.ImportOptions) error {

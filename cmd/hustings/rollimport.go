@@ -34,8 +34,8 @@ func newRollImportCommand() *cobra.Command {
 	confirm := yesFlag(cmd)
 	waitFlag(cmd, rollWait)
 	return withBook(cmd, func(book *registrar.Book, args []string) error {
-		im.reading.Scratch = book.Dir()
-		if err := im.read(cmd, args[0]); err != nil {
+		im.reading.Scratch, im.path = book.Dir(), args[0]
+		if err := im.readSlots(); err != nil {
 			return err
 		}
 		im.Approve = func(d *registrar.Difference) error {
@@ -45,10 +45,10 @@ func newRollImportCommand() *cobra.Command {
 			return confirm("Change the roll?")
 		}
 		d, err := im.into(cmd.Context(), cmd, book, im.ImportOptions)
-		im.list.Drop()
 		if err != nil {
 			return err
 		}
+		im.list.Drop()
 		err = finishInClub(cmd, book)
 		if err != nil {
 			return err
@@ -136,10 +136,10 @@ func newRollCorrectCommand() *cobra.Command {
 // importer reads a member list, and imports it into a book.
 type importer struct {
 	registrar.ImportOptions
-	slotFile string
-	reading  members.Options
-	list     *members.List
-	papers   func() registrar.PaperChoice
+	path, slotFile string
+	reading        members.Options
+	list           *members.List
+	papers         func() registrar.PaperChoice
 }
 
 func (im *importer) addFlags(cmd *cobra.Command) {
@@ -165,21 +165,33 @@ func papersFlag(cmd *cobra.Command) func() registrar.PaperChoice {
 	}
 }
 
-func (im *importer) read(cmd *cobra.Command, path string) (err error) {
+func (im *importer) readSlots() (err error) {
 	if im.slotFile != "" {
 		im.Slots, err = registrar.SlotsAt(im.slotFile)
-		if err != nil {
-			return err
-		}
 	}
-	if im.list, err = members.ReadFile(path, im.reading); err == nil {
+	return err
+}
+
+// read reads the list with the answers of earlier imports, and asks any further questions.
+func (im *importer) read(cmd *cobra.Command, answers []members.Answer) (err error) {
+	im.reading.Answers, im.reading.Ask = answers, columnAsker(cmd)
+	if im.list, err = members.ReadFile(im.path, im.reading); err == nil {
 		fmt.Fprint(cmd.ErrOrStderr(), im.list.Describe(someWarnings))
 	}
 	return err
 }
 
-// into imports the list with the slot file and the approval that o gives, and says what that did.
+// into imports the list with the slot file and the approval that o gives, and says what that did. It reads the list if need be.
 func (im *importer) into(ctx context.Context, cmd *cobra.Command, book *registrar.Book, o registrar.ImportOptions) (*registrar.Difference, error) {
+	if im.list == nil {
+		answers, err := book.Answers()
+		if err != nil {
+			return nil, err
+		}
+		if err := im.read(cmd, answers); err != nil {
+			return nil, err
+		}
+	}
 	lift := limitRollMemory()
 	defer lift()
 	o.TrustSlots = im.TrustSlots

@@ -31,7 +31,7 @@ func listFlags(cmd *cobra.Command, o *members.Options) {
 		if !slices.Contains(members.Fields, field) || heading == "" {
 			return fmt.Errorf(`want a field and a heading, as in "id=Card number"; the fields are %v`, members.Fields)
 		}
-		if field != members.Address && slices.ContainsFunc(o.Columns, func(c members.Column) bool { return c.Field == field }) {
+		if !field.HasParts() && slices.ContainsFunc(o.Columns, func(c members.Column) bool { return c.Field == field }) {
 			return fmt.Errorf("the %s can have only one column", field)
 		}
 		o.Columns = append(o.Columns, members.Column{Field: field, Heading: heading})
@@ -42,8 +42,8 @@ func listFlags(cmd *cobra.Command, o *members.Options) {
 		return nil
 	})
 	encodingFlag(cmd, &o.Encoding, "a CSV file's")
-	flags.StringArrayVar(&o.Eligible, "eligible", nil, "a `status` that may vote; can be repeated, and members with any other are left out")
-	flags.StringArrayVar(&o.LeaveOut, "leave-out", nil, "leave out the members whom the column with this `heading` marks as dead or inactive; can be repeated")
+	flags.StringArrayVar(&o.Eligible, "eligible", nil, "a `status` that may vote, or HEADING=VALUE for another column; can be repeated, and members with any other are left out")
+	flags.StringArrayVar(&o.LeaveOut, "leave-out", nil, "leave out the members whom the column with this `heading` marks, or gives a date that has passed; can be repeated")
 	flags.StringArrayVar(&o.Multiline, "multiline", nil, "allow line breaks in the column with this `heading`; can be repeated, and needs --expect-members")
 	flags.StringArrayVar(&o.Shared, "shared-email", nil, "vouch that this `address` belongs to all the members who have it, though they are more than five; can be repeated")
 	flags.IntVar(&o.Members, "expect-members", 0, "the `number` of members who may vote, by your membership system; a list with any other is refused")
@@ -69,7 +69,7 @@ func newRollCheckCommand() *cobra.Command {
 	cmd.Flags().StringVar(&files.Manifest, "manifest", "manifest.json", "check the classes against this manifest `file`, if it exists")
 	cli.InsecureFlag(cmd, &files.AllowInsecure)
 	// --json gives stable fields, and is off since people read plain text. Turn it on for a script.
-	asJSON := cmd.Flags().Bool("json", false, "print the members and problems as JSON")
+	asJSON := cmd.Flags().Bool("json", false, "print the members, problems and questions as JSON")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		list, err := members.ReadFile(args[0], reading)
 		if err != nil {
@@ -97,8 +97,11 @@ func newRollCheckCommand() *cobra.Command {
 		} else {
 			err = writeListText(out, list)
 		}
-		if err := errors.Join(err, out.Flush()); err != nil || refusal == nil {
+		if err := errors.Join(err, out.Flush()); err != nil || refusal == nil && list.Questions == nil {
 			return errors.Join(err, tooLong)
+		}
+		if refusal == nil {
+			return fmt.Errorf("%s needs a decision on each column with a question, the first of which is %.60q", args[0], list.Questions[0].Column)
 		}
 		return fmt.Errorf("%s has problems, the first on %s", args[0], list.Problems[0])
 	}
@@ -119,12 +122,13 @@ func writeListJSON(out *bufio.Writer, list *members.List) error {
 		return err
 	}
 	rest := struct {
-		Problems members.Problems  `json:"problems"`
-		Warnings []members.Problem `json:"warnings,omitempty"`
-		Ignored  []string          `json:"ignored_columns,omitempty"`
-	}{Problems: append(members.Problems{}, list.Problems...), Warnings: list.Warnings}
+		Problems  members.Problems  `json:"problems"`
+		Questions members.Questions `json:"questions"`
+		Warnings  []members.Problem `json:"warnings,omitempty"`
+		Ignored   []string          `json:"ignored_columns,omitempty"`
+	}{Problems: append(members.Problems{}, list.Problems...), Questions: append(members.Questions{}, list.Questions...), Warnings: list.Warnings}
 	for _, column := range list.Columns {
-		if column.Field == "" && column.Heading != "" {
+		if column.IsIgnored() && column.Heading != "" {
 			rest.Ignored = append(rest.Ignored, column.Heading)
 		}
 	}
@@ -138,6 +142,9 @@ func writeListText(out io.Writer, list *members.List) error {
 	for _, problem := range list.Problems.Grouped() {
 		fmt.Fprintln(out, problem)
 	}
+	for _, q := range list.Questions {
+		fmt.Fprintln(out, "question:", q.Message)
+	}
 	byMail := 0
 	err := list.Each(func(m members.Listed) error {
 		if m.Member().Mailbox() != "" {
@@ -148,6 +155,7 @@ func writeListText(out io.Writer, list *members.List) error {
 	if err != nil {
 		return err
 	}
-	_, err = fmt.Fprintf(out, "Members: %d (%d with an email address, %d without). Problems: %d.\n", list.Len(), byMail, list.Len()-byMail, len(list.Problems))
+	_, err = fmt.Fprintf(out, "Members: %d (%d with an email address, %d without). Problems: %d. Questions: %d.\n",
+		list.Len(), byMail, list.Len()-byMail, len(list.Problems), len(list.Questions))
 	return err
 }

@@ -308,11 +308,12 @@ func (c *club) create(manifest string) error {
 	if err != nil {
 		return err
 	}
-	list, err := c.readMembers(&draft.Manifest)
+	list, err := c.readMembers(&draft.Manifest, c.Reading)
 	if err != nil {
 		return err
 	}
 	c.describe(list)
+	c.Reading.Answers = list.Answers() // The first import stores them.
 	var cards []officer.Card
 	for _, role := range rolesIn(&draft.Manifest) {
 		// A start that stopped halfway may have left some keys.

@@ -13,19 +13,44 @@ import (
 )
 
 // readMembers reads the member list, and fits it to the election's classes.
-func (c *club) readMembers(m *election.Manifest) (*members.List, error) {
-	list, err := members.ReadFile(c.MembersFile, c.Reading)
+func (c *club) readMembers(m *election.Manifest, reading members.Options) (*members.List, error) {
+	list, err := members.ReadFile(c.MembersFile, reading)
 	if err != nil {
 		return nil, err
 	}
 	err = registrar.FitClasses(list, m, true)
-	if !c.Reading.Lenient || list.Partial || list.Len() == 0 {
-		err = errors.Join(list.Err(), err)
+	if !reading.Lenient || list.Partial || list.Len() == 0 || list.Questions != nil {
+		err = errors.Join(list.Refusal(reading.Lenient), err)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", c.MembersFile, err)
 	}
 	return list, nil
+}
+
+// rereadMembers reads the list with the answers that the book has. Only with mayAsk does it ask further questions.
+func (c *club) rereadMembers(mayAsk bool) (*members.List, error) {
+	reading := c.Reading
+	err := c.withBook(func(book *registrar.Book) (err error) {
+		if book.Len() > 0 {
+			reading.Answers, err = book.Answers()
+		}
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	reading.Ask = nil
+	if mayAsk && c.Reading.Ask != nil {
+		reading.Ask = func(q members.Question) (members.Answer, error) {
+			var a members.Answer
+			if err := inTime(func() (err error) { a, err = c.Reading.Ask(q); return err }); err != nil {
+				return members.Answer{}, errors.Join(members.Questions{q}, err)
+			}
+			return a, nil
+		}
+	}
+	return c.readMembers(&c.e.Manifest, reading)
 }
 
 // describe says, once in each start, how the member list was read and what is doubtful in it.
@@ -57,7 +82,7 @@ func (c *club) updateRoll(ctx context.Context, phase election.Phase) error {
 }
 
 func (c *club) enrol(ctx context.Context, phase election.Phase) error {
-	list, err := c.readMembers(&c.e.Manifest)
+	list, err := c.rereadMembers(true)
 	if err != nil {
 		return err
 	}
@@ -146,7 +171,7 @@ func inTime(ask func() error) error {
 // compareMembers warns if the member list differs from the roll.
 func (c *club) compareMembers(ctx context.Context) {
 	var d *registrar.Difference
-	list, err := c.readMembers(&c.e.Manifest)
+	list, err := c.rereadMembers(false)
 	if err == nil {
 		defer list.Drop()
 		err = c.withBook(func(book *registrar.Book) (err error) {

@@ -91,7 +91,7 @@ func (b *Book) Import(ctx context.Context, list *members.List, o ImportOptions) 
 	if err := FitClasses(list, &b.id.Election.Manifest, b.Len() == 0); err != nil {
 		return nil, err
 	}
-	if err := list.Err(); err != nil && (!o.SkipProblems || list.Partial || list.Len() == 0) {
+	if err := list.Refusal(o.SkipProblems); err != nil {
 		return nil, err
 	}
 	if err := CheckLimit(list.Len(), &b.id.Election.Manifest); err != nil {
@@ -140,6 +140,11 @@ func (b *Book) Import(ctx context.Context, list *members.List, o ImportOptions) 
 	if o.DryRun {
 		return &c.Difference, nil
 	}
+	answers, err := b.noteAnswers(list)
+	if err != nil {
+		return nil, err
+	}
+	c.change.Events = append(c.change.Events, answers...)
 	return &c.Difference, c.apply(ctx, o.Confirmer, o.Agree)
 }
 

@@ -3,6 +3,7 @@ package join
 import (
 	"errors"
 	"io"
+	"os"
 	"path/filepath"
 
 	"hustings/internal/protocol/election"
@@ -16,6 +17,12 @@ const (
 	DataFolder = "data"
 	rollFolder = "roll"
 )
+
+// HasRoll reports whether the working folder has a registrar's book.
+func HasRoll() bool {
+	_, err := os.Stat(rollFolder)
+	return err == nil
+}
 
 func progressFile(dir string) string { return filepath.Join(dir, Folder, "progress.json") }
 

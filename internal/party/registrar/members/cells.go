@@ -28,6 +28,8 @@ const exactDigits = 15
 type storedCell struct {
 	column       int
 	value, doubt string
+	// date is the number as a date, if it has that format.
+	date string
 }
 
 // storedCells returns the numbers, unsaved formulas and doubtful cells of a sheet, by row.
@@ -41,6 +43,8 @@ func storedCells(archive fs.FS, book *excelize.File, sheet string) (map[int][]st
 	calculation := book.WorkBook.CalcPr
 	uncalculated := calculation != nil && calculation.FullCalcOnLoad != nil && *calculation.FullCalcOnLoad
 	isStruck := struckStyles(book)
+	isDate := dateStyles(book)
+	from1904 := book.WorkBook.WorkbookPr != nil && book.WorkBook.WorkbookPr.Date1904
 	var merges []string
 	cells, tokens := map[int][]storedCell{}, newXMLDecoder(part)
 	for number := 0; ; {
@@ -100,7 +104,13 @@ func storedCells(archive fs.FS, book *excelize.File, sheet string) (map[int][]st
 			case c.Formula != nil && (c.Value == nil || value == "" && c.Type != "str" || value == "0" && isNumber && uncalculated):
 				cells[number] = append(cells[number], storedCell{column: column - 1, value: unsaved})
 			case isNumber && value != "":
-				cells[number] = append(cells[number], storedCell{column: column - 1, value: value})
+				stored := storedCell{column: column - 1, value: value}
+				if isDate[c.Style] {
+					if stored.date, err = storedDate(value, from1904); err != nil {
+						return nil, err
+					}
+				}
+				cells[number] = append(cells[number], stored)
 			}
 		}
 	}
@@ -140,18 +150,24 @@ var (
 	notDigit      = regexp.MustCompile(`\D`)
 )
 
-// undress gives the id and the votes of a workbook's row their stored values, where the shown ones differ.
+// undress gives the id, the votes and the unread dates of a workbook's row their stored values, where the shown ones differ.
 func (h *header) undress(cells []string, stored []storedCell) error {
 	for _, c := range stored {
 		// Any column that is not expressly ignored can mark a member as gone.
-		if c.doubt != "" && c.column < len(h.columns) && (h.columns[c.column].Field != "" || c.doubt == mergedUpwards && !h.columns[c.column].told) {
+		if c.doubt != "" && c.column < len(h.columns) && (!h.columns[c.column].IsIgnored() || c.doubt == mergedUpwards && !h.columns[c.column].told) {
 			return fmt.Errorf("%.40q is %s", h.columns[c.column].Heading, c.doubt)
 		}
-		if c.column >= min(len(h.columns), len(cells)) || h.columns[c.column].Field == "" {
+		if c.column >= min(len(h.columns), len(cells)) {
 			continue
 		}
 		column, shown := h.columns[c.column], trim(cells[c.column])
-		if c.value == unsaved {
+		if column.Field == "" && c.date != "" {
+			cells[c.column] = c.date
+		}
+		if column.Field == "" && column.told {
+			continue
+		}
+		if c.value == unsaved && (!column.IsIgnored() || column.sense != noSense) {
 			return fmt.Errorf("%.40q is a formula with no saved value: open the workbook in a spreadsheet program, let it calculate, and save it", column.Heading)
 		}
 		if column.Field != ID && column.Field != Votes {

@@ -11,7 +11,7 @@ import (
 // Field is what a column can hold.
 type Field string
 
-// The fields. Only Address can take several columns.
+// The fields.
 const (
 	ID        Field = "id"
 	Name      Field = "name"
@@ -28,14 +28,13 @@ const (
 	Votes  Field = "votes"
 	// Distinct is not kept either. Yes says that the member is not the same person as another who has their name and address.
 	Distinct Field = "distinct"
-
-	// No option can name these two.
-	otherStatus Field = "a further status"
-	departure   Field = "a reason for no vote"
 )
 
 // Fields lists the fields.
 var Fields = []Field{ID, Name, FirstName, LastName, Email, Address, Class, Language, NoEmail, Status, Votes, Distinct}
+
+// HasParts reports whether a field can take several columns.
+func (f Field) HasParts() bool { return f == Address || f == FirstName || f == LastName }
 
 // headings gives each field's usual headings in groups, as simplify spells them.
 // Where a file has columns from several groups, the earliest group wins. An
@@ -45,13 +44,13 @@ var headings = map[Field][]string{
 		"id",
 		"memberid membernumber memberno membershipid membershipnumber membershipno voterid",
 		"membernum membernr membershipnum membershipnr memberref memberreference membershipref membercode memno memnumber memid mbrno " +
-			"idnumber idno voternumber voterno voteridentifier mitgliedsnummer mitgliedsnr lidnummer numérodemembre numérodadhérent númerodesocio",
+			"idnumber idno voternumber voterno voteridentifier mitgliedsnummer mitgliedsnr lidnummer numérodemembre numérodadhérent iddeladhérent númerodesocio",
 		"contactid constituentid userid customerid customernumber personid individualid supporterid profileid recordid uniqueid",
 		"accountid accountnumber accountno shareholderid shareholdernumber cardnumber employeeid employeenumber studentid studentnumber",
 	},
 	Name:      {"name", "fullname membername votername", "displayname contactname namefull naam nombrecompleto"},
-	FirstName: {"firstname givenname forename", "firstnames givennames forenames first fname memberfirstname contactfirstname vorname prénom voornaam"},
-	LastName:  {"lastname familyname surname", "last lname memberlastname contactlastname nachname nomdefamille achternaam apellidos"},
+	FirstName: {"firstname givenname forename", "firstnames givennames forenames first fname memberfirstname contactfirstname vorname prénom voornaam", "nombre"},
+	LastName:  {"lastname familyname surname", "last lname memberlastname contactlastname nachname nomdefamille achternaam apellidos", "nom"},
 	Email: {
 		"email", "emailaddress memberemail voteremail",
 		"primaryemail primaryemailaddress emailprimary preferredemail preferredemailaddress mainemail",
@@ -68,7 +67,7 @@ var headings = map[Field][]string{
 		"town towncity citytown posttown townorcity", "city mailingcity addresscity ort ville",
 		"county countystate statecounty", "state province stateprovince provincestate stateregion mailingstate mailingstateprovince addressstate",
 		"postcode postalcode zippostalcode postalzipcode postcodezip zippostcode mailingzippostalcode mailingpostalcode eircode plz codepostal",
-		"zip zipcode mailingzip addresszip", "country mailingcountry addresscountry countryregion",
+		"zip zipcode mailingzip addresszip", "country mailingcountry addresscountry countryregion pays país",
 	},
 	Class:    {"class", "votingclass", "memberclass membershipclass"},
 	Language: {"language", "preferredlanguage languagepreference correspondencelanguage lang locale"},
@@ -76,6 +75,11 @@ var headings = map[Field][]string{
 	Status:   {"eligible eligibletovote canvote votingeligible", "membershipstatus memberstatus votingstatus", "status", "active isactive", "entitledtovote votingrights righttovote mayvote"},
 	Distinct: {"distinct"},
 	Votes:    {"votes", "weight voteweight votingweight numberofvotes votingpower"},
+}
+
+// isUsual reports whether a heading, as simplify spells it, is among a field's usual ones.
+func isUsual(f Field, key string) bool {
+	return slices.Contains(strings.Fields(strings.Join(headings[f], " ")), key)
 }
 
 // ListingHeadings are those of a listing of the roll, which can serve as a list of corrections.
@@ -105,19 +109,29 @@ type Column struct {
 	Field Field
 	// told says that the options named the column.
 	told bool
+	// label is the heading, or "column 5" if there is none. key is how that is compared.
+	label, key string
+	sense      sense
+	// leavesOut and eligible are what --leave-out and --eligible say of it. isWorded says that only words such as "Lapsed" are its marks.
+	leavesOut, isWorded bool
+	eligible            []string
 }
+
+func newColumn(heading string, index int) Column {
+	label := cmp.Or(heading, fmt.Sprint("column ", index+1))
+	return Column{Heading: heading, label: label, key: keyOfHeading(label)}
+}
+
+// keyOfHeading keeps a heading such as "†" as it is.
+func keyOfHeading(heading string) string { return cmp.Or(simplify(heading), trim(heading)) }
 
 // assignColumns gives each field the columns that the options name, or else the
 // one with a usual heading. It reports the first thing that it would have to guess.
 func (h *header) assignColumns(o *Options) (err error) {
-	simple := make([]string, len(h.columns))
-	for i, c := range h.columns {
-		simple[i] = simplify(c.Heading)
-	}
 	assign := func(field Field, names []string, told bool) (found bool) {
 		for i, c := range h.columns {
 			switch {
-			case simple[i] == "" || !slices.Contains(names, simple[i]):
+			case !slices.Contains(names, c.key):
 			case !found && (c.Field == ID && mayBeID(field) || field == ID && told && mayBeID(c.Field)):
 				found = true
 				h.fields[field] = append(h.fields[field], i)
@@ -135,12 +149,12 @@ func (h *header) assignColumns(o *Options) (err error) {
 		return found
 	}
 	for _, told := range o.Columns {
-		if !assign(told.Field, []string{simplify(told.Heading)}, true) {
+		if !assign(told.Field, []string{keyOfHeading(told.Heading)}, true) {
 			err = cmp.Or(err, fmt.Errorf("no column is headed %.40q, or it was named twice: the headings are %s", told.Heading, h.listHeadings()))
 		}
 	}
 	for _, heading := range slices.Concat(o.Multiline, o.LeaveOut) {
-		if !slices.Contains(simple, simplify(heading)) {
+		if h.find(heading) < 0 {
 			err = cmp.Or(err, fmt.Errorf("no column is headed %.40q: the headings are %s", heading, h.listHeadings()))
 		}
 	}
@@ -154,7 +168,6 @@ func (h *header) assignColumns(o *Options) (err error) {
 			}
 		}
 	}
-	h.assignVetoes()
 	return err
 }
 
@@ -176,6 +189,9 @@ func (h *header) listHeadings() string {
 	return strings.Join(quoted, ", ")
 }
 
+// IsIgnored reports whether a column has no effect.
+func (c Column) IsIgnored() bool { return c.Field == "" && !c.leavesOut && c.eligible == nil }
+
 // Describe says what became of each column, and gives at most the given number
 // of warnings, in lines for a person to read.
 func (l *List) Describe(warnings int) string {
@@ -183,6 +199,8 @@ func (l *List) Describe(warnings int) string {
 	for i, c := range l.Columns {
 		if c.Field != "" {
 			read = append(read, fmt.Sprintf("%.40q as %s", c.Heading, c.Field))
+		} else if !c.IsIgnored() {
+			read = append(read, fmt.Sprintf("%.40q to leave members out", c.label))
 		} else if c.Heading != "" {
 			ignored = append(ignored, fmt.Sprintf("%.40q (column %d)", c.Heading, i+1))
 		}
@@ -201,7 +219,12 @@ func (l *List) Describe(warnings int) string {
 		fmt.Fprintf(&text, "Lines above the header that were skipped as titles: %d.\n", l.header.titles)
 	}
 	if l.vetoed > 0 {
-		fmt.Fprintf(&text, "Members whom --leave-out leaves out: %d.\n", l.vetoed)
+		fmt.Fprintf(&text, "Members whom those columns leave out: %d.\n", l.vetoed)
+	}
+	for i, s := range l.surveys {
+		if c := l.Columns[i]; s.rows > 0 && !c.IsIgnored() {
+			fmt.Fprintf(&text, "Members with these values under %.40q get a vote: %s.\n", c.label, &s.tally)
+		}
 	}
 	if len(l.voting) > 0 {
 		fmt.Fprintf(&text, "Members with these statuses get a vote: %s.\n", l.voting)

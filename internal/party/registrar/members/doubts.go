@@ -32,7 +32,7 @@ func (h *header) allowsLines(c Column) bool {
 
 // names reports whether an option's headings include a column's.
 func names(headings []string, c Column) bool {
-	return slices.ContainsFunc(headings, func(heading string) bool { return simplify(heading) == simplify(c.Heading) })
+	return slices.ContainsFunc(headings, func(heading string) bool { return keyOfHeading(heading) == c.key })
 }
 
 // judgeNumber compares the number of members with the one that the options give.

@@ -52,19 +52,19 @@ func TestDoubts(t *testing.T) {
 		{"id,name,email,distinct\n" + twins + "yes\n", Options{}, "[1 2]"},
 		{"id,name,email,address,code_state\n1,Bo,,2 Oak St,struck\n", Options{}, "listing of a roll"},
 		{"id,name,email,address,state\n1,Bo,,2 Oak St,printed\n", Options{}, "listing of a roll"},
-		{dead, Options{}, `line 3: "Deceased" is "1"`},
+		{dead, Options{}, `"0" (1, on line 2), "1" (1, on line 3)`},
 		{dead, Options{LeaveOut: []string{"deceased"}}, "[1]"},
 		{dead, Options{Columns: []Column{{Heading: "Deceased"}}}, "[1 2]"},
 		{"id,name,Deceased\n1,Ann,0.0\n2,Bo,1.0\n", Options{LeaveOut: []string{"Deceased"}}, "[1]"},
 		{"id,name,Deceased\n1,Ann,0\n2,Bo,#N/A\n", Options{LeaveOut: []string{"Deceased"}}, "mend the formula"},
-		{"id,name,Status,Is Active\n1,Ann,Member,0.0\n", Options{}, `"Is Active" is "0.0"`},
-		{"id,name,Date of death\n1,Ann,\n2,Bo,2026-03-01\n", Options{}, `line 3: "Date of death"`},
-		{"id,name,Status,Is Active\n1,Ann,Member,1\n2,Bo,Member,0\n", Options{Eligible: []string{"Member"}}, `line 3: "Is Active" is "0"`},
+		{"id,name,Status,Is Active\n1,Ann,Member,0.0\n", Options{}, `"0.0" (1, on line 2)`},
+		{"id,name,Date of death\n1,Ann,\n2,Bo,2026-03-01\n", Options{}, `"Date of death" has dates for only some`},
+		{"id,name,Status,Is Active\n1,Ann,Member,1\n2,Bo,Member,0\n", Options{Eligible: []string{"Member"}}, `"0" (1, on line 3)`},
 		{"id,name,Kind\n1,Ann,Full\n2,Bo,Resigned\n", Options{}, `line 3: "Kind" is "Resigned"`},
 	} {
 		l := readWith(t, c.text, c.options)
-		got := fmt.Sprint(l.Err())
-		if l.Err() == nil {
+		got := fmt.Sprint(l.Refusal(false))
+		if l.Refusal(false) == nil {
 			got = fmt.Sprint(ids(l))
 		}
 		if !strings.Contains(got, c.want) {

@@ -12,19 +12,11 @@ import (
 	"golang.org/x/text/unicode/norm"
 )
 
-// This file finds the cells, beside the status, which say that a member is dead or has left.
+// This file finds the cells whose words say that a member is dead or has left, such as "Lee (deceased)" for a surname.
+// The shape of a column cannot show those, since names and notes all differ. It knows few words that are not English.
 
-// The headings of a column in which any date or yes means that the member is gone: parts of one, and whole ones.
-var (
-	departureStems    = strings.Fields("deceased death inactive lapsed resign expelled suspended terminated verstorben décédé fallecido falecido overleden")
-	departureHeadings = strings.Fields("isdead datedied dod hasleft dateleft leftdate lefton leavingdate dateofleaving " +
-		"isexpired isarchived isdeleted cancellationdate terminationdate dateofcancellation dateoftermination former formermember")
-	wordStart = regexp.MustCompile(`(\p{Ll})(\p{Lu})`)
-	denials   = slices.Concat(noes, strings.Fields("nein non nee não falsch faux falso onwaar"))
-	blanks    = slices.Concat(denials, strings.Fields("na none null nan 00000000 alive living"))
-	// epitaph needs its case and brackets, since Rip is a name, and The Late Shop a firm.
-	epitaph = regexp.MustCompile(`^[Tt]he late |\((?i:r\.?i\.?p\.?|the late)\)`)
-)
+// epitaph needs its case and brackets, since Rip is a name, and The Late Shop a firm.
+var epitaph = regexp.MustCompile(`^[Tt]he late |\((?i:r\.?i\.?p\.?|the late)\)`)
 
 const (
 	daggers    = "†✝✞✟"
@@ -32,29 +24,6 @@ const (
 	dashes     = "-‐–—−./ "
 	emptyBoxes = "☐□"
 )
-
-// assignVetoes finds the columns whose headings say that they are about the right to vote.
-func (h *header) assignVetoes() {
-	for i, c := range h.columns {
-		heading := simplify(c.Heading)
-		switch {
-		case c.Field != "" || c.told:
-		case slices.Contains(strings.Fields(strings.Join(headings[Status], " ")), heading):
-			h.columns[i].Field = otherStatus
-		case namesDeparture(c.Heading):
-			h.columns[i].Field = departure
-		}
-	}
-}
-
-// namesDeparture also holds for any heading that would mark a member as gone if it stood in their row.
-// "Former club" only says where they came from.
-func namesDeparture(heading string) bool {
-	word := simplify(heading)
-	found, hasOthers := weigh(wordStart.ReplaceAllString(heading, "$1 $2"))
-	return found > 0 && !hasOthers && !strings.HasPrefix(word, "former") || slices.Contains(departureHeadings, word) ||
-		slices.ContainsFunc(departureStems, func(stem string) bool { return strings.Contains(word, stem) })
-}
 
 // A standing is what one cell says of its member.
 type standing int
@@ -65,62 +34,60 @@ const (
 	gone
 )
 
-// checkVetoes refuses a row in which any column says, or may say, that the member is dead or has left.
-func (h *header) checkVetoes(cells []string) error {
+// checkVetoes refuses a row in which any column says, or may say, that the member is dead or has left. shapes holds those of the watched columns.
+func (h *header) checkVetoes(cells []string, shapes []shape) error {
 	var veto, doubt error
 	for i, c := range h.columns {
 		written := trim(cell(cells, i))
-		if (c.Field == departure || c.Field == otherStatus) && slices.Contains(formulaErrors, written) {
-			return unclear{fmt.Errorf("%.40q is %s, which is a spreadsheet's error: mend the formula", c.Heading, written)}
+		if (c.leavesOut || c.eligible != nil) && slices.Contains(formulaErrors, written) {
+			return unclear{fmt.Errorf("%.40q is %s, which is a spreadsheet's error: mend the formula", c.label, written)}
 		}
-		switch says := c.standing(written); {
+		value, says := written, c.standing(written)
+		if len(shapes) > 0 && h.watched[len(h.watched)-len(shapes)] == i {
+			value, says = shapes[0].text, shapes[0].says
+			if c.leavesOut {
+				says = c.marking(shapes[0])
+			}
+			shapes = shapes[1:]
+		}
+		switch {
+		case c.eligible != nil && c.Field != Status && !isAmong(c.eligible, written) && !isAmong(c.eligible, value):
+			return errVetoed
+		case c.eligible != nil && !c.leavesOut:
 		case says == mayBeGone:
-			doubt = cmp.Or[error](doubt, unclear{fmt.Errorf("%.40q is %.80q, so it is not clear whether this member may vote: delete the row if not, and otherwise %s", c.Heading, written, c.howToKeep())})
-		case says == gone && names(h.options.LeaveOut, c):
+			doubt = cmp.Or[error](doubt, unclear{fmt.Errorf("%.40q is %.80q, so it is not clear whether this member may vote: delete the row if not, and otherwise %s", c.label, written, c.howToKeep())})
+		case says == gone && c.leavesOut:
 			return errVetoed
 		case says == gone:
-			veto = cmp.Or[error](veto, noVote{fmt.Errorf("%.40q is %.40q, so this member may have no vote: --leave-out %.40[1]q leaves such members out; to give them a vote, %[3]s", c.Heading, written, c.howToKeep())})
+			veto = cmp.Or[error](veto, noVote{fmt.Errorf("%.40q is %.40q, so this member may have no vote: --leave-out %.40[1]q leaves such members out; to give them a vote, %[3]s", c.label, written, c.howToKeep())})
 		}
 	}
 	return cmp.Or(veto, doubt)
 }
 
 func (c Column) howToKeep() string {
-	switch c.Field {
-	case "", departure, otherStatus:
-		return fmt.Sprintf("change the cell or give --ignore %.40q", c.Heading)
-	case Class:
+	switch {
+	case c.Field == "" && c.leavesOut:
+		return "change the cell, and write any date in full, as in 2027-05-31"
+	case c.Field == "":
+		return fmt.Sprintf("change the cell or give --ignore %.40q", c.label)
+	case c.Field == Class:
 		return fmt.Sprintf("give --column %.50q", "class="+c.Heading)
-	default:
-		return "change the cell"
 	}
+	return "change the cell"
 }
 
+// standing is for a column that is read.
 func (c Column) standing(written string) standing {
-	isOnly := func(symbols string) bool { return strings.Trim(written, symbols) == "" }
 	switch {
-	case written == "" || c.Field == ID || c.Field == Status || c.told && (c.Field == "" || c.Field == Class):
+	case written == "" || c.Field == "" || c.Field == ID || c.Field == Status || c.told && c.Field == Class:
 		return stays
-	case c.Field == "" || c.Field == Class:
+	case c.Field == Class:
 		return standingByWords(written, everyday, 0)
 	case (c.Field == Name || c.Field == FirstName || c.Field == LastName) && epitaph.MatchString(written):
 		return gone
-	case c.Field != departure && c.Field != otherStatus:
-		return standingByWords(written, leaving, 1)
 	}
-	switch word := simplify(written); {
-	case c.Field == departure && isOnly(dashes+emptyBoxes):
-		return stays
-	case isOnly(emptyBoxes):
-		return gone
-	case word == "" && !isOnly(ticks+daggers):
-		return mayBeGone
-	case c.Field == departure && (slices.Contains(blanks, word) || isZero(written)):
-		return stays
-	case c.Field == departure || slices.Contains(denials, word) || isZero(written):
-		return gone
-	}
-	return standingByWords(written, everyday, 0)
+	return standingByWords(written, leaving, 1)
 }
 
 // isZero also knows the 0.0 and 0,00 that some programs write for no.

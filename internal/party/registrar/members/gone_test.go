@@ -23,7 +23,7 @@ func TestAMemberWhoIsMarkedAsGoneStopsTheList(t *testing.T) {
 		"Notes":            {"left in 2019", "Membership cancelled on 1 May 2026", "verstorben", "R.I.P.", "Left the club in 2020", "De\u0301ce\u0301de\u0301"},
 	} {
 		for _, cell := range cells {
-			if err := readWith(t, withCell(heading, cell), Options{}).Err(); !strings.Contains(fmt.Sprint(err), "line 3") {
+			if err := readWith(t, withCell(heading, cell), Options{}).Refusal(false); !strings.Contains(fmt.Sprint(err), "line 3") {
 				t.Errorf("%s is %s: got %v", heading, cell, err)
 			}
 			if l := readWith(t, withCell(heading, cell), Options{LeaveOut: []string{heading}}); l.Err() != nil || !slices.Equal(ids(l), []string{"1"}) {
@@ -46,7 +46,7 @@ func TestAnUnclearMarkIsLeftToAPerson(t *testing.T) {
 			}
 		}
 	}
-	if l := readWith(t, "id,name,Status,Active\n1,Ann,Member,✓\n2,Bo,Member,✗\n", Options{}); !l.Partial || len(l.Problems) != 1 {
+	if l := readWith(t, "id,name,Status,Active\n1,Ann,Member,✓\n2,Bo,Member,✗\n", Options{}); len(l.Questions) != 1 {
 		t.Errorf("a cross under Active: got %v", l.Problems)
 	}
 	if l := readWith(t, "id,name,email,status,notes\n1,Ann,a@x.org,Active,\n2,Chan, Bo,b@x.org,Active,\n", Options{Eligible: []string{"Active"}}); !l.Partial {
@@ -128,27 +128,22 @@ func TestEpitaphsAndForeignDenials(t *testing.T) {
 		"Ann Lee (R.I.P.),Active,WAHR": true, "The late Ann Lee,Active,WAHR": true, "Ann Lee,Active,FALSCH": true,
 		"Rip Winkle,Active,WAHR": false, "The Late Shop,Active,WAHR": false,
 	} {
-		if l := readWith(t, "id,name,status,active\n1,"+row+"\n", Options{}); (l.Err() != nil) != isGone {
+		if l := readWith(t, "id,name,status,active\n1,"+row+"\n", Options{}); (l.Refusal(false) != nil) != isGone {
 			t.Errorf("%s: %v", row, l.Err())
 		}
 	}
 }
 
-func TestAHeadingKnowsTheWordsThatACellDoes(t *testing.T) {
+func TestAMarkStopsTheListUnderAnyHeading(t *testing.T) {
 	for cell, headings := range map[string][]string{
-		"2020-01-01": {"Date cancelled", "DateCeased", "Cancellation date", "Termination date", "Withdrawn", "DOD", "struck_off", "cancelled_at", "deleted_at", "Date of cancellation", "Year died", "Year left"},
+		"2020-01-01": {"Date cancelled", "DateCeased", "Cancellation date", "Termination date", "Withdrawn", "DOD", "struck_off", "cancelled_at", "deleted_at", "Date of cancellation", "Year died", "Year left", "Date", "退会日"},
 		"Yes":        {"Ineligible", "Non-voting", "Not eligible", "Ex-member", "Former member", "Ineligible to vote", "Not eligible to vote"},
 		"No":         {"Entitled to vote", "Voting rights"},
 	} {
 		for _, heading := range headings {
-			if err := readWith(t, withCell(heading, cell), Options{}).Err(); !strings.Contains(fmt.Sprint(err), "line 3") {
+			if err := readWith(t, withCell(heading, cell), Options{}).Refusal(false); !strings.Contains(fmt.Sprint(err), "line 3") {
 				t.Errorf("%s is %s: got %v", heading, cell, err)
 			}
-		}
-	}
-	for _, heading := range []string{"Consent withdrawn", "Direct debit cancelled", "Member since", "Date", "Former club", "Former society", "Former membership"} {
-		if err := readWith(t, withCell(heading, "2020-01-01"), Options{}).Err(); err != nil {
-			t.Errorf("%s: got %v", heading, err)
 		}
 	}
 }

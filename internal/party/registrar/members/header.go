@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 )
 
 // maxColumns is the most cells in a header, or in a row of a workbook.
@@ -22,6 +23,10 @@ type header struct {
 	doubt error
 	// emails counts the rows with each email address, if the file has no ids.
 	emails map[Key]int
+
+	// watched holds the indexes of the columns that are neither read nor expressly ignored.
+	watched []int
+	today   day
 
 	options *Options
 	// stored holds a workbook's numbers and unsaved formulas, by line.
@@ -45,16 +50,28 @@ func (h *header) cell(cells []string, f Field) string { return trim(cell(cells, 
 
 // parseHeader reads the first row of text as a header, if it can be one.
 func parseHeader(text string, separator rune, o *Options) *header {
-	cells, err := newCSV(strings.NewReader(text), separator).Read()
+	rows := newCSV(strings.NewReader(text), separator)
+	cells, err := rows.Read()
 	// UTF-16 without a mark has a zero byte beside each letter.
 	if err != nil || len(cells) < 2 || len(cells) > maxColumns || strings.Contains(strings.Join(cells, ""), "\x00") {
 		return nil
 	}
-	h := &header{separator: separator, fields: map[Field][]int{}, options: o}
-	for _, cell := range cells {
-		h.columns = append(h.columns, Column{Heading: oneLine(cell)})
+	h := &header{separator: separator, fields: map[Field][]int{}, today: dayOf(time.Now())}
+	for i, cell := range cells {
+		h.columns = append(h.columns, newColumn(oneLine(cell), i))
 	}
-	h.doubt = cmp.Or(h.assignColumns(o), h.checkLineBreaks(cells), h.checkNoListing(), h.checkWholeDetails())
+	h.options = h.withAnswers(*o)
+	h.doubt = cmp.Or(h.assignColumns(h.options), h.checkLineBreaks(cells), h.checkNoListing(), h.checkWholeDetails())
+	if h.doubt != nil || h.lack() != nil {
+		return h
+	}
+	h.doubt = h.assignAnswers(func() (first [][]string) {
+		// The text ends anywhere, and a broken row is refused later.
+		for cells, err := rows.Read(); err == nil; cells, err = rows.Read() {
+			first = append(first, cells)
+		}
+		return first
+	})
 	return h
 }
 

@@ -8,6 +8,7 @@ package members
 import (
 	"cmp"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -195,6 +196,8 @@ type List struct {
 	Problems Problems
 	// Partial says that a problem cannot be skipped, since nobody can tell who the members are without it.
 	Partial bool
+	// Questions must all be answered before the list is used.
+	Questions Questions
 	// Warnings tell of rows that were loaded, but that a person should look at.
 	Warnings Problems
 	// Columns says what became of each of the file's columns.
@@ -218,8 +221,14 @@ type List struct {
 	firstLine int
 	// classes holds what SpellClass was given.
 	classes map[string]string
-	// vetoed counts the rows that Options.LeaveOut has left out.
+	// vetoed counts the rows that another column than the status has left out.
 	vetoed int
+	// surveys and marks have an item for each column. oneWordNames counts the surveyed rows with such a name.
+	surveys      []survey
+	marks        []marks
+	oneWordNames int
+	// worded holds the keys of the columns that --leave-out must read by their words.
+	worded []string
 
 	voting, notVoting statuses
 	// noStatus is the first line whose status is empty.
@@ -287,6 +296,17 @@ func (l *List) Over(listed, earlier Row) Row {
 
 // Err returns the list's problems, or nil if there are none.
 func (l *List) Err() error { return l.Problems.Err() }
+
+// Refusal returns what keeps the list from being imported, if anything. With skipProblems, that is no problem which concerns only its own row.
+func (l *List) Refusal(skipProblems bool) (err error) {
+	if !skipProblems || l.Partial || l.Len() == 0 {
+		err = l.Err()
+	}
+	if len(l.Questions) > 0 {
+		return errors.Join(l.Questions, err)
+	}
+	return err
+}
 
 // add keeps a row that is sound by itself. Whether it repeats another shows only at the end.
 func (l *List) add(r *parsedRow) error {

@@ -3,6 +3,7 @@ package members
 import (
 	"errors"
 	"fmt"
+	"regexp"
 	"strings"
 
 	"github.com/xuri/excelize/v2"
@@ -36,6 +37,31 @@ func struckStyles(book *excelize.File) map[int]bool {
 		struck[i] = style.FontID != nil && fonts[*style.FontID]
 	}
 	return struck
+}
+
+// literals are the parts of a number format that stand for no part of the value.
+var literals = regexp.MustCompile(`"[^"]*"|\[[^\]]*\]|\\.`)
+
+// dateStyles returns the styles that show a number as a date.
+func dateStyles(book *excelize.File) map[int]bool {
+	dates := map[int]bool{}
+	if book.Styles.CellXfs == nil {
+		return dates
+	}
+	formats := map[int]bool{}
+	// These are the built-in formats that have a day or a year, in ECMA-376, part 1, 18.8.30.
+	for _, id := range []int{14, 15, 16, 17, 22, 27, 28, 29, 30, 31, 36, 50, 51, 54, 57, 58} {
+		formats[id] = true
+	}
+	if book.Styles.NumFmts != nil {
+		for _, format := range book.Styles.NumFmts.NumFmt {
+			formats[format.NumFmtID] = strings.ContainsAny(literals.ReplaceAllString(format.FormatCode, ""), "dyDY")
+		}
+	}
+	for i, style := range book.Styles.CellXfs.Xf {
+		dates[i] = style.NumFmtID != nil && formats[*style.NumFmtID]
+	}
+	return dates
 }
 
 // noteMerges marks the rows of each range below its first, where the library reads an empty cell.

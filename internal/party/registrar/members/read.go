@@ -55,9 +55,14 @@ type Options struct {
 	// Sheet is the sheet to read from a workbook that has several.
 	Sheet string
 	// Eligible, if not nil, names the statuses that may vote. Rows with any other are left out.
+	// An item such as "Paid=yes" does the same for the column with that heading.
 	Eligible []string
-	// LeaveOut names columns beside the status. A row is left out if one of them says that its member is dead or inactive.
+	// LeaveOut names columns beside the status. A row is left out if one of them marks its member, or has a date that has passed.
 	LeaveOut []string
+	// Answers holds those that an earlier list was read with.
+	Answers []Answer
+	// Ask, if not nil, lets ReadFile have a person answer the list's questions.
+	Ask func(Question) (Answer, error)
 	// Multiline names the columns whose cells may have line breaks. It needs Members, the number of members that the list must have.
 	Multiline []string
 	Members   int
@@ -70,16 +75,38 @@ type Options struct {
 	Lenient bool
 	// Scratch is the folder on whose disk a long list is kept, sealed and with no name. The default is the working folder.
 	Scratch string
+
+	// worded is that of an earlier reading of the same file.
+	worded []string
 }
 
-// ReadFile is Read for the file at path.
+// ReadFile is Read for the file at path. It reads that again after each answer that changes who the members are.
 func ReadFile(path string, o Options) (*List, error) {
 	f, err := os.Open(path)
 	if err != nil {
 		return nil, err
 	}
 	defer f.Close()
-	return Read(f, o)
+	for {
+		l, err := Read(f, o)
+		switch {
+		case err != nil:
+			return nil, err
+		case l.worded != nil:
+			o.worded = slices.Concat(o.worded, l.worded)
+		case o.Ask == nil || len(l.Questions) == 0:
+			return l, nil
+		default:
+			o, err = l.answer(o)
+		}
+		l.Drop()
+		if err != nil {
+			return nil, err
+		}
+		if _, err := f.Seek(0, io.SeekStart); err != nil {
+			return nil, fmt.Errorf("the list must be read twice, so save it as a file: %w", err)
+		}
+	}
 }
 
 // Read reads a member list in CSV or .xlsx. It fails only if r or the disk does: whatever is
@@ -134,6 +161,7 @@ func (l *List) readCSV(r io.Reader, stored map[int][]storedCell, o *Options) (*L
 	}
 	l.header = h
 	l.Columns = h.columns
+	l.surveys, l.marks = make([]survey, len(h.columns)), make([]marks, len(h.columns))
 	h.stored = stored
 	if _, err := text.Discard(len(strings.Join(lines[:h.above], ""))); err != nil {
 		return nil, err
@@ -154,6 +182,8 @@ func (l *List) readCSV(r io.Reader, stored map[int][]storedCell, o *Options) (*L
 	if source.last != '\n' {
 		l.judgeEnd()
 	}
+	l.raiseQuestions()
+	l.judgeAnswers()
 	slices.SortStableFunc(l.Warnings, func(a, b Problem) int { return cmp.Compare(a.Line, b.Line) })
 	l.judgeStrayEmails()
 	l.judgeStatuses()
@@ -226,6 +256,8 @@ type parsedRow struct {
 	// flaw says which cell a loaded row has lost.
 	flaw error
 
+	// shapes holds those of the watched columns' cells.
+	shapes     []shape
 	member     Member
 	record     record
 	likenesses []likeness
@@ -285,7 +317,7 @@ func (h *header) splitRows(source *rowSource, use func([]parsedRow) error) error
 		return err
 	}
 	var batch []parsedRow
-	for line, size := above+1, 0; ; size += source.used {
+	for line, size := above+1, 0; ; size += source.used + len(h.watched) {
 		if h.has(ID) && (len(batch) == batchSize || size > maxRowSize) {
 			if err := use(batch); err != nil {
 				return err
@@ -340,7 +372,11 @@ func (h *header) parse(r *parsedRow) {
 		r.hidesRows = true
 		return
 	}
-	r.member, r.flaw, r.problem = h.member(r.cells)
+	r.shapes = make([]shape, len(h.watched))
+	for n, i := range h.watched {
+		r.shapes[n] = shapeOf(trim(cell(r.cells, i)), h.today)
+	}
+	r.member, r.flaw, r.problem = h.member(r.cells, r.shapes)
 	if r.problem == nil && r.flaw != nil && !h.options.Lenient {
 		r.problem = fmt.Errorf("%w: correct it, or give --skip-problems to keep the member without that cell", r.flaw)
 	}
@@ -365,6 +401,9 @@ func (h *header) parse(r *parsedRow) {
 
 func (l *List) addRow(r *parsedRow) error {
 	l.ends.note(l.header, r)
+	if isVetoed := errors.Is(r.problem, errVetoed); r.problem == nil || isVetoed || errors.As(r.problem, new(noVote)) || errors.As(r.problem, new(unclear)) {
+		l.survey(r, isVetoed)
+	}
 	switch {
 	case errors.Is(r.problem, errLeftOut):
 		l.notVoting.add(l.header.cell(r.cells, Status))
@@ -386,6 +425,9 @@ func (l *List) addRow(r *parsedRow) error {
 		l.noteRights(r.line, r.member, r.cells)
 		if r.flaw != nil {
 			l.Warnings.Add(r.line, "%v: member %q stays without that cell, and gets a letter if they have no email address left", r.flaw, r.member.ID)
+		}
+		if strings.ContainsAny(r.member.Email, "’‘") {
+			l.Warnings.Add(r.line, "%.80q has a curly apostrophe, as word processors write it: ' is probably meant, and mail to this address would fail", r.member.Email)
 		}
 		if l.header.mayBeFooter(r.member) {
 			l.Warnings.Add(r.line, "%.40q has no address, and gets a vote and a letter: delete the row if it is no member", r.member.Name)

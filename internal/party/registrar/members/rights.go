@@ -24,7 +24,7 @@ const nameStatuses = `name every status that may vote, as in --eligible Active -
 // errLeftOut marks a row whose status is not among Options.Eligible. That is no problem.
 var errLeftOut = errors.New("left out")
 
-// errVetoed marks a row that a column among Options.LeaveOut leaves out. That is no problem either.
+// errVetoed marks a row that another column leaves out. That is no problem either.
 var errVetoed = errors.New("vetoed")
 
 // noVote is a problem with a member's right to vote, and not with how their row is written.
@@ -32,6 +32,14 @@ type noVote struct{ error }
 
 // unclear is a problem after which nobody can tell who may vote, so it cannot be skipped.
 type unclear struct{ error }
+
+// eligible returns the statuses that the options name.
+func (h *header) eligible() []string {
+	if !h.has(Status) {
+		return nil
+	}
+	return h.columns[h.column(Status)].eligible
+}
 
 // checkStatus refuses a row unless its status is known to mean a vote. judgeStatuses deals with empty ones.
 func (h *header) checkStatus(cells []string) error {
@@ -41,8 +49,8 @@ func (h *header) checkStatus(cells []string) error {
 		return unclear{h.refuseCell(cells, Status, "mend the formula")}
 	case IsEmail(written):
 		return unclear{h.refuseCell(cells, Status, fmt.Sprintf("the cells may have shifted, so put quotes around a cell that holds %q", h.separator))}
-	case h.options.Eligible != nil && h.has(Status):
-		if !slices.ContainsFunc(h.options.Eligible, func(named string) bool { return strings.EqualFold(trim(named), written) }) {
+	case h.eligible() != nil:
+		if !isAmong(h.eligible(), written) {
 			return errLeftOut
 		}
 	case meansNoVote(written):
@@ -90,7 +98,7 @@ func (l *List) noteRights(line int, m Member, cells []string) {
 // judgeStatuses looks at the status column as a whole.
 func (l *List) judgeStatuses() {
 	h := l.header
-	if h.options.Eligible == nil {
+	if h.eligible() == nil {
 		// A column that is empty throughout says nothing. Otherwise an empty cell may well mean no.
 		if l.noStatus != 0 && (len(l.voting) > 1 || len(l.notVoting) > 0) {
 			l.spoil(l.noStatus, `%.40q is empty here, so it is not clear whether this member may vote: %s, and --eligible "" for an empty one`,
@@ -98,12 +106,8 @@ func (l *List) judgeStatuses() {
 		}
 		return
 	}
-	if !h.has(Status) {
-		l.spoil(h.above+1, "--eligible needs a status column, and none was found among the headings %s: %s", h.listHeadings(), nameIt(Status))
-		return
-	}
-	for _, named := range h.options.Eligible {
-		if !slices.ContainsFunc(slices.Collect(maps.Keys(l.voting)), func(status string) bool { return strings.EqualFold(trim(named), status) }) {
+	for _, named := range h.eligible() {
+		if !isAmong(slices.Collect(maps.Keys(l.voting)), named) {
 			l.Warnings.Add(h.above+1, "no member has the status %.40q, which --eligible names", named)
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"unicode"
+	"unicode/utf8"
 
 	sheetfile "hustings/internal/util/sheet"
 )
@@ -56,7 +57,7 @@ func oneLine(s string) string { return strings.Join(splitLines(s), " ") }
 
 // member reads a row that is not empty. flaw tells of a cell that it had to do without,
 // which bears on how to reach the member and not on their right to vote.
-func (h *header) member(cells []string) (m Member, flaw, err error) {
+func (h *header) member(cells []string, shapes []shape) (m Member, flaw, err error) {
 	for i, text := range cells[:min(len(cells), len(h.columns))] {
 		if h.options.Corrections {
 			cells[i] = sheetfile.FromInert(text)
@@ -73,11 +74,11 @@ func (h *header) member(cells []string) (m Member, flaw, err error) {
 	if len(m.ID) >= 3 && strings.HasPrefix(m.ID, `="`) && strings.HasSuffix(m.ID, `"`) {
 		m.ID = trim(m.ID[2 : len(m.ID)-1])
 	}
-	if last := h.cell(cells, LastName); m.Name == "" {
-		m.Name = h.cell(cells, FirstName) + "\n" + last
-	} else if first := h.cell(cells, FirstName); !h.has(LastName) && !strings.Contains(m.Name, first) {
+	if first, last := h.text(cells, FirstName), h.text(cells, LastName); m.Name == "" {
+		m.Name = first + "\n" + last
+	} else if !h.has(LastName) && !holdsPart(m.Name, first) {
 		m.Name = first + "\n" + m.Name // Beside a first name, "name" is the surname.
-	} else if !h.has(FirstName) && !strings.Contains(m.Name, last) {
+	} else if !h.has(FirstName) && !holdsPart(m.Name, last) {
 		m.Name += "\n" + last // Beside a surname, "name" is the given name.
 	}
 	if i := strings.IndexFunc(m.Name, func(r rune) bool { return unicode.IsControl(r) && !unicode.IsSpace(r) }); i >= 0 {
@@ -117,7 +118,17 @@ func (h *header) member(cells []string) (m Member, flaw, err error) {
 	if status := h.checkStatus(cells); status != nil && (err == nil || !errors.As(status, new(unclear))) {
 		return m, flaw, status
 	}
-	return m, flaw, cmp.Or(h.checkVetoes(cells), err, h.checkVotes(cells))
+	return m, flaw, cmp.Or(h.checkVetoes(cells, shapes), err, h.checkVotes(cells))
+}
+
+// holdsPart reports whether a name has a part already. "Lee, Ann" has Ann, and "Annable" does not.
+func holdsPart(name, part string) bool {
+	before, after, found := strings.Cut(name, part)
+	left, _ := utf8.DecodeLastRuneInString(before)
+	right, _ := utf8.DecodeRuneInString(after)
+	// Scripts without case often have no spaces either.
+	goesOn := func(r rune) bool { return unicode.IsLower(r) || unicode.IsUpper(r) }
+	return part == "" || found && !goesOn(left) && !goesOn(right) || found && strings.Contains(" "+name+" ", " "+part+" ")
 }
 
 func (h *header) refuseCell(cells []string, f Field, advice string) error {

@@ -54,8 +54,10 @@ func (h *header) text(cells []string, fields ...Field) string {
 	var parts []string
 	for _, f := range fields {
 		for _, i := range h.fields[f] {
-			parts = append(parts, cell(cells, i))
+			if part := trim(cell(cells, i)); part != "" {
+				parts = append(parts, part)
+			}
 		}
 	}
-	return trim(strings.Join(parts, " "))
+	return strings.Join(parts, " ")
 }
