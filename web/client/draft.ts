@@ -5,12 +5,10 @@ import { Presence } from "./presence.ts";
 import type { Wallet } from "./wallet.ts";
 
 export class Draft {
-  /** Whether any press of Cast in the wallet may come from an earlier visit, and this visit may be someone else's. */
-  inherited = false;
   /** It packs the marks of every contest as one number, so that their size tells nothing. */
   readonly layout: Layout;
   /** Whether the next person at this browser could open the wallet. The marks then last only while the member stays. */
-  private exposed = false;
+  exposed = false;
   private loaded = false;
   private readonly blank: Marks;
   private readonly plainSize: number;
@@ -31,7 +29,7 @@ export class Draft {
   async load(): Promise<void> {
     if (this.wallet.get("receipt")) return;
     const sealed = this.sealed();
-    this.inherited = sealed ? !(await this.presence.find(sealed)) : this.exposed;
+    if (sealed) await this.presence.find(sealed);
     if (this.loaded) return;
     this.loaded = true;
     const plain = sealed ? undefined : this.wallet.get("draft");

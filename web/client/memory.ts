@@ -3,8 +3,12 @@ import { hex } from "../protocol/bytes.ts";
 
 /** A reload or a glance elsewhere takes less than this. Someone else's coming to the computer takes more. */
 export const AWAY_MS = 10_000;
-/** On a shared device, a member has this long to copy their check code, and then to ask for it again. */
-export const CHECK_CODE_MS = 5 * 60_000;
+/** A shared device that has had no input for this long warns that it will lock. */
+export const IDLE_MS = 60_000;
+/** It then waits this long. WCAG 2.2.1 asks for at least 20 s. */
+export const WARNING_MS = 30_000;
+/** A tab keeps a check code for this long after its member's visit. */
+export const CHECK_CODE_MS = 15 * 60_000;
 /** The time that a member has between one letter's link and the next. */
 const NEXT_LETTER_MS = 15 * 60_000;
 /** The time for which a tab on a member's own device can be reloaded without their letters. */
@@ -63,9 +67,11 @@ export const ownDevice = new Note(() => localStorage, "hustings/v1/own", MONTH_M
 /** The codes of this tab's visit, typed or not, while the device is its member's own. */
 export const ownCodes = new Note(() => sessionStorage, "hustings/v1/own-codes", OWN_AWAY_MS);
 
-/** The last lock, and then the check code that this tab has had, encrypted under its member's codes. */
-export const keptCheckCode = (own = false) =>
-  new Note(() => sessionStorage, "hustings/v1/check-code", own ? AWAY_MS : CHECK_CODE_MS);
+/** Carries a sealed check code from one of this tab's pages to the next, which erases the note at once. */
+export const acrossPages = new Note(() => sessionStorage, "hustings/v2/check-code", CHECK_CODE_MS);
+
+/** It has a line for each wrong try at the PIN of the presence with some hash. */
+export const wrongPins = (presence = "") => new Note(() => localStorage, `hustings/v1/pin/${presence}`, MONTH_MS);
 
 /** The tag of a visit that this tab has begun and not ended, and how far it has scrolled each screen. */
 export const openVisit = new Note(() => sessionStorage, "hustings/v1/visit", MONTH_MS);
@@ -98,3 +104,9 @@ export const chosenLanguage = new Note(() => localStorage, "hustings/v1/language
 /** Random values that change when a tab writes to a wallet, and when one locks. */
 export const lastChange = new Note(() => localStorage, "hustings/v1/change", MONTH_MS);
 export const lastLock = new Note(() => localStorage, "hustings/v1/lock", MONTH_MS);
+
+/** Names the last lock by hand, in any tab. */
+export const latestLock = () => lastLock.read()[0] ?? "";
+
+/** Tells whether there has been a lock since `latestLock` gave a name. Storage that has merely been cleared is no lock. */
+export const isLockedSince = (lock?: string) => (lastLock.read()[0] ?? lock) !== lock;

@@ -15,6 +15,8 @@ import { takeCarried } from "./reload.ts";
 /** A page without HTTPS has none. Its other tabs then start with no marks. */
 const webLocks = () => navigator.locks as LockManager | undefined;
 
+const freshKey = () => hex(randomBytes(32));
+
 const cipher = (key: string) => managedNonce(xchacha20poly1305)(fromHex(key));
 
 function decrypt(key: string, sealed: Uint8Array): Uint8Array | undefined {
@@ -28,7 +30,7 @@ function decrypt(key: string, sealed: Uint8Array): Uint8Array | undefined {
 export class Presence {
   /** The one whose key this tab last used. */
   private static latest?: Presence;
-  private key = hex(randomBytes(32));
+  private key = freshKey();
   private readonly prefix: string;
   private withdraw?: () => void;
 
@@ -38,6 +40,8 @@ export class Presence {
     private readonly signal: AbortSignal,
   ) {
     this.prefix = `hustings/v1/presence/${tag}/${lastLock.read().join()}`;
+    const reloaded = this.keyIn(takeCarried());
+    if (reloaded) this.use(reloaded);
   }
 
   /** Returns what a reload is to carry. Must be called as the page is left, before the visit ends. */
@@ -46,9 +50,16 @@ export class Presence {
     return latest && !latest.signal.aborted ? latest.offerUntil(Infinity) : takeCarried();
   }
 
-  /** Four digits by which the member can show later that they were here. */
-  get pin(): string {
-    return String(BigInt(`0x${hex(sha256(fromHex(this.key)))}`) % 10_000n).padStart(4, "0");
+  /** Names this presence, and gives its PIN. It stays the same across a reload. */
+  get id(): string {
+    if (!this.withdraw) this.share();
+    return hex(sha256(fromHex(this.key)));
+  }
+
+  /** Forgets the key, since whoever is at the page now may not be the member. */
+  end(): void {
+    this.withdraw?.();
+    this.key = freshKey();
   }
 
   seal(bytes: Uint8Array): Uint8Array {
@@ -60,17 +71,23 @@ export class Presence {
     return decrypt(this.key, sealed);
   }
 
-  /** Takes over the key that opens some bytes, from another tab or from before a reload. It tells whether there is one. */
-  async find(sealed: Uint8Array): Promise<boolean> {
-    if (this.open(sealed)) return true;
+  /** Takes over the key that opens some bytes, from another tab. */
+  async find(sealed: Uint8Array): Promise<void> {
+    if (this.open(sealed)) return;
     const locks = await webLocks()?.query().catch(console.warn);
-    const offers = [takeCarried(), ...(locks?.held ?? []).map(({ name = "" }) => name)];
-    for (const [prefix, key = "", until] of offers.map((offer) => offer.split(" "))) {
-      if (prefix !== this.prefix || Date.now() >= Number(until) || !decrypt(key, sealed)) continue;
-      this.key = key;
-      this.share();
-    }
-    return !!this.open(sealed);
+    const key = locks?.held?.map(({ name = "" }) => this.keyIn(name)).find((key) => key && decrypt(key, sealed));
+    if (key) this.use(key);
+  }
+
+  /** Returns the key in an offer that is for this visit, and still stands. */
+  private keyIn(offer: string): string | undefined {
+    const [prefix, key, until] = offer.split(" ");
+    return prefix === this.prefix && Date.now() < Number(until) ? key : undefined;
+  }
+
+  private use(key: string): void {
+    this.key = key;
+    this.share();
   }
 
   private share(): void {

@@ -19,6 +19,8 @@ export interface Press extends Told {
   readonly marks: string;
   /** Whether the browser can have sent no claim before this press. Only then does a signature show that the member saw every change. */
   readonly unclaimed?: boolean;
+  /** The member's `Presence`, if the next person could open the wallet. Any tab keeps the check code under its PIN. */
+  readonly presence?: string;
 }
 
 export function encodePress(election: Election, press: Press): Uint8Array {

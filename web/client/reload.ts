@@ -1,6 +1,6 @@
 /** What a tab carries across a reload: the codes that came in links, and the key of their member's marks. */
 import { publicFragment, readLink, type Link } from "./link.ts";
-import { acrossReload, lastLock, ownCodes } from "./memory.ts";
+import { acrossReload, isLockedSince, latestLock, ownCodes } from "./memory.ts";
 
 /** The offer of a `Presence` that came with the codes. It waits here for as long as the election takes to load. */
 let carried = "";
@@ -19,12 +19,11 @@ export function takeLink(): Link {
   if (link.codes.length > 0) ownCodes.write([]); // The link may be another member's.
   const [election, lock, offer = "", ...held] = acrossReload.read();
   acrossReload.write([]);
-  const lockedSince = (lastLock.read()[0] ?? lock) !== lock;
-  const goesOn = link.codes.length === 0 && election === link.election && !lockedSince;
+  const goesOn = link.codes.length === 0 && election === link.election && !isLockedSince(lock);
   carried = goesOn ? offer : "";
   return goesOn ? { ...link, codes: held } : link;
 }
 
 export function keepForReload({ election }: Link, codes: readonly string[], offer: string): void {
-  acrossReload.write(codes.length > 0 ? [election, lastLock.read()[0] ?? "", offer, ...codes] : []);
+  acrossReload.write(codes.length > 0 ? [election, latestLock(), offer, ...codes] : []);
 }

@@ -171,9 +171,12 @@ export const de: Messages = {
     "Stimmzettel in der Gruppe, mit der Ihrer ausgezählt wird: {n}. Wenn bis zum Ende nur wenige hinzukommen, kann das veröffentlichte Ergebnis verraten, wie Sie abgestimmt haben.",
   start: "Auf einem geteilten Gerät beginnen",
   startOwn: "Auf meinem eigenen Gerät beginnen",
-  sharedHelp:
-    "Auf einem geteilten Gerät sperrt sich die Seite, wenn Sie sie für 10 Sekunden verlassen, und manchmal auch beim Neuladen. Dann brauchen Sie wieder Ihr Schreiben. Wenn Sie über einen Link gekommen sind, vergisst sie auch Ihre Auswahl.",
+  sharedHelp: "Ein geteiltes Gerät sperrt diese Seite, sobald Sie sie nicht mehr benutzen.",
   ownDevice: "Das ist mein eigenes Gerät: Die Seite nicht sperren, wenn ich sie verlasse",
+  idleTitle: "Sind Sie noch da?",
+  idleText:
+    "Dieses Gerät wird vielleicht geteilt. Wenn es weitere {n} Sekunden niemand benutzt, sperrt sich die Seite, damit niemand sonst Ihren Stimmzettel sieht.",
+  idleStay: "Ich bin noch da",
 
   contestOf: "Teil {n} von {total}",
   resumed: "Willkommen zurück. Ihre Auswahl ist unverändert.",
@@ -343,22 +346,25 @@ export const de: Messages = {
   checkByAddress:
     "Wenn Sie möchten, können Sie nachsehen, ob der gespeicherte Stimmzettel Ihre Auswahl enthält. Öffnen Sie die Wahlseite auf einem zweiten Gerät, wählen Sie „Stimme prüfen“, und geben Sie dort diesen Code ein.",
   checkCode: "Prüfcode",
+  checkCodeShow: "Meinen Prüfcode anzeigen",
   checkCodeCare:
     "Dieser Code zeigt allen, die ihn haben, Ihre Stimme. Behalten Sie ihn also für sich. Er steht nicht auf Ihrem Beleg und ist weg, sobald Sie diese Seite schließen oder sperren.",
-  pinNote:
-    "Merken Sie sich die PIN {pin}. Wenn sich die Seite nach der Stimmabgabe von selbst sperrt, holt die PIN fünf Minuten lang Ihren Prüfcode zurück.",
-  pinAsk: "Geben Sie Ihre PIN ein, um Ihren Prüfcode wieder zu sehen",
+  pinNote: "Falls sich die Seite sperrt, können Sie mit der PIN {pin} Ihre Stimme trotzdem prüfen.",
+  pinAsk: "Geben Sie die PIN ein, die über „Stimmzettel abgeben“ stand",
   pinWrong: "Das ist nicht Ihre PIN. Sie haben insgesamt drei Versuche.",
   checkCodeAgain:
     "Um Ihren Prüfcode wieder zu sehen, gehen Sie jetzt zum Anfang und geben Sie den Code aus jedem Ihrer Schreiben ein.",
   checkCodeGoneTitle: "Wo ist mein Prüfcode?",
   checkMissingTitle: "Ich habe keinen Prüfcode",
   checkMissingText:
-    "Nur der Tab, in dem Sie abgestimmt haben, hat den Prüfcode, und nur kurz. Auf einem geteilten Gerät kann er weg sein, wenn Sie die Seite verlassen haben. Ohne ihn lässt sich Ihre Stimme nicht prüfen. Wenn Sie gesehen haben, wie Ihr Stimmzettel gespeichert wurde, und keinen Code erhalten haben, melden Sie das der Wahlleitung.",
+    "Ein Prüfcode zeigt eine Stimme. Deshalb behält ihn nur der Tab, der den Stimmzettel abgegeben hat, und nur kurz. Ohne ihn lässt sich Ihre Stimme nicht prüfen, aber Ihr Stimmzettel bleibt gespeichert.",
+  checkNeverOffered:
+    "Melden Sie sich nur dann bei der Wahlleitung, wenn Sie von der Abgabe bis zum Beleg auf der Seite geblieben sind und sie Ihnen keinen Code zeigen wollte.",
   checkHelp:
     "Geben Sie den Prüfcode ein, der Ihnen mit dem Beleg gezeigt wurde, um die Auswahl auf Ihrem gespeicherten Stimmzettel zu sehen.",
-  checkHelpUnlinked:
-    "Öffnen Sie nach der Stimmabgabe den Prüflink in Ihrem Schreiben. Oder geben Sie hier einen Wahlcode aus Ihrem Schreiben ein, dazu den Prüfcode, der Ihnen mit dem Beleg gezeigt wurde. Verwenden Sie eine andere Adresse als beim Abstimmen, wenn Ihr Schreiben eine nennt.",
+  checkHelpUnlinked: "Geben Sie einen Wahlcode aus Ihrem Schreiben ein, dazu den Prüfcode zu Ihrem Beleg.",
+  checkHelpLink:
+    "Der Prüflink in Ihrem Schreiben ist sicherer, denn er führt zu einer anderen Adresse als beim Abstimmen.",
   checkCodeLength: "Ein Prüfcode hat 40 Buchstaben und Ziffern. Prüfen Sie, ob ein Zeichen fehlt oder doppelt ist.",
   checkCodeChecksum: "Das ist kein Prüfcode dieser Wahl. Vergleichen Sie ihn mit dem, der Ihnen gezeigt wurde.",
   checkPrivacyTitle: "Wer kann meine Stimme sehen, wenn ich sie prüfe?",
@@ -376,10 +382,7 @@ export const de: Messages = {
     "Wenn Sie den Code genau abgeschrieben haben, verbirgt die Seite, von der er stammt, vielleicht eine veränderte Stimme. Sagen Sie der Wahlleitung, wo Sie abgestimmt haben.",
   checkBroken:
     "Ihre Stimme ist noch nicht geprüft, weil die Server Ihren Stimmzettel nicht herausgegeben haben. Öffnen Sie den Prüflink später noch einmal.",
-  forgetTitle: "Bevor Sie gehen",
-  forgetText:
-    "Wenn noch jemand dieses Gerät benutzt, laden Sie Ihren Beleg herunter oder drucken Sie ihn, und löschen Sie dann Ihre Daten.",
-  forget: "Löschen und beenden",
+  forget: "Beenden und dieses Gerät bereinigen",
   forgetAskTitle: "Ihren Beleg löschen?",
   forgetAskText:
     "Sie haben ihn nicht heruntergeladen, und Ihr Schreiben bringt ihn nicht zurück. Ihr Stimmzettel bleibt gespeichert.",

@@ -165,9 +165,12 @@ export const en = {
     "Ballots so far that will be counted with yours: {n}. If few others vote before the close, the result may show how you voted.",
   start: "Start on a shared device",
   startOwn: "Start on my own device",
-  sharedHelp:
-    "On a shared device, the page locks if you leave it for 10 seconds, and may lock if you reload it. You then need your letter again. If you came by a link, it also forgets your choices.",
+  sharedHelp: "A shared device locks when you stop using this page.",
   ownDevice: "This is my own device, so do not lock the page when I leave it",
+  idleTitle: "Are you still there?",
+  idleText:
+    "This device may be shared. If nobody uses it for {n} more seconds, the page will lock, so that nobody else sees your ballot.",
+  idleStay: "I am still here",
 
   // Marking
   contestOf: "Part {n} of {total}",
@@ -329,20 +332,23 @@ export const en = {
   checkByAddress:
     "If you wish, you can see that the saved ballot holds your choices. On a second device, open the voting address, choose “Check your vote”, and type this code there.",
   checkCode: "Check code",
+  checkCodeShow: "Show my check code",
   checkCodeCare:
     "This code shows your vote to anyone who has it, so keep it to yourself. It is not on your receipt, and it is gone once you close or lock this page.",
-  pinNote:
-    "Remember the PIN {pin}. If this page locks by itself after you cast, the PIN brings back your check code for five minutes.",
-  pinAsk: "To see your check code again, type your PIN",
+  pinNote: "If this page locks, PIN {pin} lets you still check your vote.",
+  pinAsk: "Type the PIN that stood above “Cast my ballot”",
   pinWrong: "That is not your PIN. You have three tries in all.",
   checkCodeAgain: "To see your check code again, go to the start now, and type the code from each of your letters.",
   checkCodeGoneTitle: "Where is my check code?",
   checkMissingTitle: "I have no check code",
   checkMissingText:
-    "Only the tab in which you voted has the check code, and not for long. On a shared device, it may be gone if you left the page. Without it, your vote cannot be checked. If you saw your ballot being saved and got no code, report this to the election officer.",
+    "A check code shows a vote, so only the tab that cast the ballot keeps it, and not for long. Without it your vote cannot be checked, but your ballot stays saved.",
+  checkNeverOffered:
+    "Tell the election officer only if you stayed on the page from Cast to the receipt, and it would not show you a code.",
   checkHelp: "Type the check code that you were shown with your receipt, to see the choices in your saved ballot.",
-  checkHelpUnlinked:
-    "After you have voted, open the check link in your letter. Or type a voting code from your letter here, with the check code that you were shown with your receipt. Use another address than the one where you voted, if your letter gives one.",
+  checkHelpUnlinked: "Type a voting code from your letter, and the check code that came with your receipt.",
+  checkHelpLink:
+    "The check link in your letter is safer, since it leads to another address than the one where you voted.",
   checkCodeLength: "A check code has 40 letters and digits. Check that none is missing or doubled.",
   checkCodeChecksum: "This is not a check code for this election. Compare it with the one that you were shown.",
   checkPrivacyTitle: "Who can see my vote if I check it?",
@@ -359,9 +365,7 @@ export const en = {
   uncheckedText:
     "If you have copied the code exactly, the page that gave it may be hiding a changed vote. Tell the election officer where you voted.",
   checkBroken: "Your vote is not checked yet. The servers did not show your ballot. Open the check link again later.",
-  forgetTitle: "Before you go",
-  forgetText: "If anyone else uses this device, download or print your receipt, and then erase your details.",
-  forget: "Erase and finish",
+  forget: "Finish and clear this device",
   forgetAskTitle: "Erase your receipt?",
   forgetAskText: "You have not downloaded it, and your letter will not bring it back. Your ballot stays saved.",
   forgetAnyway: "Erase without downloading",

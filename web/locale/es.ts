@@ -163,9 +163,12 @@ export const es: Messages = {
     "Papeletas en el grupo con el que se cuenta la suya: {n}. Si votan pocas personas más antes del cierre, el resultado publicado podría revelar su voto.",
   start: "Empezar en un dispositivo compartido",
   startOwn: "Empezar en mi propio dispositivo",
-  sharedHelp:
-    "En un dispositivo compartido, la página se bloquea si pasa 10 segundos fuera de ella, y puede bloquearse si la recarga. Entonces vuelve a pedir su carta. Si llegó por un enlace, también olvida sus opciones.",
+  sharedHelp: "Un dispositivo compartido se bloquea cuando deja de usar esta página.",
   ownDevice: "Este dispositivo es mío: no bloquear la página cuando salga de ella",
+  idleTitle: "¿Sigue ahí?",
+  idleText:
+    "Este dispositivo puede ser compartido. Si nadie lo usa en {n} segundos más, la página se bloqueará para que nadie más vea su papeleta.",
+  idleStay: "Sigo aquí",
 
   contestOf: "Parte {n} de {total}",
   resumed: "Sus opciones están como las dejó.",
@@ -330,22 +333,26 @@ export const es: Messages = {
   checkByAddress:
     "Si lo desea, puede ver que la papeleta guardada contiene sus opciones. En un segundo dispositivo, abra la dirección de votación, elija «Compruebe su voto» y escriba allí este código.",
   checkCode: "Código de comprobación",
+  checkCodeShow: "Mostrar mi código de comprobación",
   checkCodeCare:
     "Este código muestra su voto a quien lo tenga, así que no lo comparta. No figura en su recibo, y desaparece cuando usted cierra o bloquea esta página.",
-  pinNote:
-    "Recuerde el PIN {pin}. Si esta página se bloquea sola después de votar, el PIN le devuelve su código de comprobación durante cinco minutos.",
-  pinAsk: "Para ver de nuevo su código de comprobación, escriba su PIN",
+  pinNote: "Si esta página se bloquea, el PIN {pin} le permite aún comprobar su voto.",
+  pinAsk: "Escriba el PIN que aparecía sobre «Depositar mi papeleta»",
   pinWrong: "Ese no es su PIN. Tiene tres intentos en total.",
   checkCodeAgain:
     "Para ver de nuevo su código de comprobación, vaya ahora al inicio y escriba el código de cada una de sus cartas.",
   checkCodeGoneTitle: "¿Dónde está mi código de comprobación?",
   checkMissingTitle: "No tengo código de comprobación",
   checkMissingText:
-    "Solo la pestaña en la que votó tiene el código de comprobación, y por poco tiempo. En un dispositivo compartido puede haber desaparecido si salió de la página. Sin él no se puede comprobar su voto. Si vio guardarse su papeleta y no recibió ningún código, avise a la junta electoral.",
+    "Un código de comprobación muestra un voto, así que solo lo conserva la pestaña que depositó la papeleta, y por poco tiempo. Sin él no se puede comprobar su voto, pero su papeleta sigue guardada.",
+  checkNeverOffered:
+    "Avise a la junta electoral solo si siguió en la página desde que depositó la papeleta hasta el recibo, y no quiso mostrarle un código.",
   checkHelp:
     "Escriba el código de comprobación que apareció con su recibo para ver las opciones de su papeleta guardada.",
   checkHelpUnlinked:
-    "Después de votar, abra el enlace de comprobación de su carta. O escriba aquí un código de votación de su carta y el código de comprobación que apareció con su recibo. Use una dirección distinta de aquella en la que votó, si su carta la indica.",
+    "Escriba un código de votación de su carta y el código de comprobación que acompañaba a su recibo.",
+  checkHelpLink:
+    "El enlace de comprobación de su carta es más seguro, pues lleva a una dirección distinta de aquella en la que votó.",
   checkCodeLength: "Un código de comprobación tiene 40 letras y números. Compruebe que no falta ni sobra ninguno.",
   checkCodeChecksum: "No es un código de comprobación de esta elección. Compárelo con el que se le mostró.",
   checkPrivacyTitle: "¿Quién puede ver mi voto si lo compruebo?",
@@ -362,9 +369,7 @@ export const es: Messages = {
     "Si ha copiado el código con exactitud, la página que lo dio puede estar ocultando un voto alterado. Diga a la junta electoral dónde votó.",
   checkBroken:
     "Su voto aún no está comprobado, porque los servidores no han entregado su papeleta. Abra de nuevo el enlace de comprobación más tarde.",
-  forgetTitle: "Antes de irse",
-  forgetText: "Si alguien más usa este dispositivo, descargue o imprima su recibo y luego borre sus datos.",
-  forget: "Borrar y terminar",
+  forget: "Terminar y limpiar este dispositivo",
   forgetAskTitle: "¿Borrar su recibo?",
   forgetAskText: "No lo ha descargado, y no podrá recuperarlo con su carta. Su papeleta sigue guardada.",
   forgetAnyway: "Borrar sin descargar",

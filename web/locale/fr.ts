@@ -167,9 +167,12 @@ export const fr: Messages = {
     "Bulletins dans le groupe avec lequel le vôtre sera dépouillé : {n}. Si peu d’autres membres votent avant la clôture, le résultat publié peut révéler votre vote.",
   start: "Commencer sur un appareil partagé",
   startOwn: "Commencer sur mon propre appareil",
-  sharedHelp:
-    "Sur un appareil partagé, la page se verrouille si vous la quittez pendant 10 secondes, et peut se verrouiller si vous la rechargez. Elle redemande alors votre courrier. Si vous avez ouvert un lien, elle oublie aussi vos choix.",
+  sharedHelp: "Un appareil partagé se verrouille dès que vous n’utilisez plus cette page.",
   ownDevice: "Cet appareil est à moi : ne pas verrouiller la page quand je la quitte",
+  idleTitle: "Êtes-vous toujours là ?",
+  idleText:
+    "Cet appareil est peut-être partagé. Si personne ne l’utilise pendant encore {n} secondes, la page se verrouillera, pour que personne d’autre ne voie votre bulletin.",
+  idleStay: "Je suis toujours là",
 
   contestOf: "Partie {n} sur {total}",
   resumed: "Vous revoilà. Vos choix sont tels que vous les avez laissés.",
@@ -337,22 +340,26 @@ export const fr: Messages = {
   checkByAddress:
     "Si vous le souhaitez, vous pouvez constater que le bulletin enregistré contient vos choix. Sur un second appareil, ouvrez l’adresse du vote, choisissez « Vérifier votre vote » et saisissez-y ce code.",
   checkCode: "Code de vérification",
+  checkCodeShow: "Afficher mon code de vérification",
   checkCodeCare:
     "Ce code révèle votre vote à quiconque le détient, gardez-le donc pour vous. Il ne figure pas sur votre reçu, et disparaît dès que vous fermez ou verrouillez cette page.",
-  pinNote:
-    "Retenez le code PIN {pin}. Si cette page se verrouille seule après votre vote, il vous rend votre code de vérification pendant cinq minutes.",
-  pinAsk: "Pour revoir votre code de vérification, saisissez votre code PIN",
+  pinNote: "Si cette page se verrouille, le code PIN {pin} vous permet encore de vérifier votre vote.",
+  pinAsk: "Saisissez le code PIN affiché au-dessus de « Déposer mon bulletin »",
   pinWrong: "Ce n’est pas votre code PIN. Vous avez trois essais en tout.",
   checkCodeAgain:
     "Pour revoir votre code de vérification, revenez maintenant au début et saisissez le code de chacun de vos courriers.",
   checkCodeGoneTitle: "Où est mon code de vérification ?",
   checkMissingTitle: "Je n’ai pas de code de vérification",
   checkMissingText:
-    "Seul l’onglet où vous avez voté détient le code de vérification, et pour peu de temps. Sur un appareil partagé, il peut avoir disparu si vous avez quitté la page. Sans lui, votre vote ne peut pas être vérifié. Si vous avez vu votre bulletin s’enregistrer sans obtenir de code, signalez-le au responsable de l’élection.",
+    "Un code de vérification montre un vote. Seul l’onglet qui a déposé le bulletin le garde donc, et peu de temps. Sans lui, votre vote ne peut pas être vérifié, mais votre bulletin reste enregistré.",
+  checkNeverOffered:
+    "Prévenez le responsable de l’élection seulement si vous n’avez pas quitté la page entre le dépôt et le reçu, et qu’elle a refusé d’afficher un code.",
   checkHelp:
     "Saisissez le code de vérification affiché avec votre reçu, pour voir les choix de votre bulletin enregistré.",
   checkHelpUnlinked:
-    "Après avoir voté, ouvrez le lien de vérification de votre courrier. Ou saisissez ici un code de vote de votre courrier, avec le code de vérification affiché avec votre reçu. Utilisez une autre adresse que celle où vous avez voté, si votre courrier en donne une.",
+    "Saisissez un code de vote de votre courrier, et le code de vérification qui accompagnait votre reçu.",
+  checkHelpLink:
+    "Le lien de vérification de votre courrier est plus sûr, car il mène à une autre adresse que celle où vous avez voté.",
   checkCodeLength:
     "Un code de vérification compte 40 lettres et chiffres. Vérifiez qu’aucun ne manque ni n’est en double.",
   checkCodeChecksum:
@@ -372,10 +379,7 @@ export const fr: Messages = {
     "Si vous avez recopié le code exactement, la page qui l’a donné cache peut-être un vote modifié. Dites au responsable de l’élection où vous avez voté.",
   checkBroken:
     "Votre vote n’est pas encore vérifié, car les serveurs n’ont pas fourni votre bulletin. Rouvrez le lien de vérification plus tard.",
-  forgetTitle: "Avant de partir",
-  forgetText:
-    "Si quelqu’un d’autre utilise cet appareil, téléchargez ou imprimez votre reçu, puis effacez vos données.",
-  forget: "Effacer et terminer",
+  forget: "Terminer et nettoyer cet appareil",
   forgetAskTitle: "Effacer votre reçu ?",
   forgetAskText:
     "Vous ne l’avez pas téléchargé, et votre courrier ne permettra pas de le retrouver. Votre bulletin reste enregistré.",

@@ -165,9 +165,12 @@ export const pt: Messages = {
     "Cédulas no grupo com o qual a sua é apurada: {n}. Se poucos outros votarem até o encerramento, o resultado publicado pode revelar o seu voto.",
   start: "Começar em um aparelho compartilhado",
   startOwn: "Começar no meu próprio aparelho",
-  sharedHelp:
-    "Em um aparelho compartilhado, a página se bloqueia se você sair dela por 10 segundos, e pode se bloquear se for recarregada. Ela então pede a sua carta de novo. Se você veio por um link, ela também esquece as suas escolhas.",
+  sharedHelp: "Um aparelho compartilhado se bloqueia quando você para de usar esta página.",
   ownDevice: "Este aparelho é meu: não bloquear a página quando eu sair dela",
+  idleTitle: "Você ainda está aí?",
+  idleText:
+    "Este aparelho pode ser compartilhado. Se ninguém o usar por mais {n} segundos, a página se bloqueará, para que ninguém mais veja a sua cédula.",
+  idleStay: "Ainda estou aqui",
 
   contestOf: "Parte {n} de {total}",
   resumed: "Que bom que você voltou. As suas escolhas estão como você as deixou.",
@@ -335,22 +338,26 @@ export const pt: Messages = {
   checkByAddress:
     "Se quiser, você pode conferir se a cédula guardada contém as suas escolhas. Em um segundo aparelho, abra o endereço da votação, escolha “Verifique seu voto” e digite lá este código.",
   checkCode: "Código de verificação",
+  checkCodeShow: "Mostrar meu código de verificação",
   checkCodeCare:
     "Este código mostra o seu voto a quem o tiver, por isso não o compartilhe. Ele não está no seu comprovante e some quando você fecha ou bloqueia esta página.",
-  pinNote:
-    "Memorize o PIN {pin}. Se esta página se bloquear sozinha depois do voto, o PIN traz de volta o seu código de verificação por cinco minutos.",
-  pinAsk: "Para ver de novo o seu código de verificação, digite o seu PIN",
+  pinNote: "Se esta página se bloquear, o PIN {pin} ainda permite verificar o seu voto.",
+  pinAsk: "Digite o PIN que aparecia acima de “Depositar minha cédula”",
   pinWrong: "Esse não é o seu PIN. Você tem três tentativas no total.",
   checkCodeAgain:
     "Para ver de novo o seu código de verificação, vá agora ao início e digite o código de cada uma das suas cartas.",
   checkCodeGoneTitle: "Onde está o meu código de verificação?",
   checkMissingTitle: "Não tenho código de verificação",
   checkMissingText:
-    "Só a aba em que você votou tem o código de verificação, e por pouco tempo. Em um aparelho compartilhado, ele pode ter sumido se você saiu da página. Sem ele, o seu voto não pode ser verificado. Se você viu a sua cédula ser guardada e não recebeu nenhum código, avise a comissão eleitoral.",
+    "Um código de verificação mostra um voto, por isso só a aba que depositou a cédula o guarda, e por pouco tempo. Sem ele o seu voto não pode ser verificado, mas a sua cédula continua guardada.",
+  checkNeverOffered:
+    "Avise a comissão eleitoral somente se você ficou na página do depósito até o comprovante, e ela não quis mostrar um código.",
   checkHelp:
     "Digite o código de verificação que apareceu com o seu comprovante para ver as escolhas da sua cédula guardada.",
   checkHelpUnlinked:
-    "Depois de votar, abra o link de verificação da sua carta. Ou digite aqui um código de votação da sua carta e o código de verificação que apareceu com o seu comprovante. Use um endereço diferente daquele em que você votou, se a sua carta indicar algum.",
+    "Digite um código de votação da sua carta e o código de verificação que veio com o seu comprovante.",
+  checkHelpLink:
+    "O link de verificação da sua carta é mais seguro, pois leva a um endereço diferente daquele em que você votou.",
   checkCodeLength: "Um código de verificação tem 40 letras e números. Confira se nenhum está faltando ou repetido.",
   checkCodeChecksum: "Este não é um código de verificação desta eleição. Compare-o com o que foi mostrado a você.",
   checkPrivacyTitle: "Quem pode ver o meu voto se eu o verificar?",
@@ -367,9 +374,7 @@ export const pt: Messages = {
     "Se você copiou o código exatamente, a página que o forneceu pode estar escondendo um voto alterado. Diga à comissão eleitoral onde você votou.",
   checkBroken:
     "O seu voto ainda não foi verificado, porque os servidores não entregaram a sua cédula. Abra o link de verificação de novo mais tarde.",
-  forgetTitle: "Antes de sair",
-  forgetText: "Se mais alguém usa este aparelho, baixe ou imprima o seu comprovante e depois apague os seus dados.",
-  forget: "Apagar e encerrar",
+  forget: "Encerrar e limpar este aparelho",
   forgetAskTitle: "Apagar o seu comprovante?",
   forgetAskText: "Você não o baixou, e a sua carta não o trará de volta. A sua cédula continua guardada.",
   forgetAnyway: "Apagar sem baixar",

@@ -145,6 +145,36 @@ export async function reserve(page: Page): Promise<string> {
   return code;
 }
 
+export async function typeCodes(page: Page, { codes }: { codes: readonly string[] }): Promise<void> {
+  await page.getByLabel("Voting code 1").fill(codes.join(" "));
+  await press(page, "continue");
+}
+
+/** Puts a page's clock forward, with no input meanwhile. */
+export const passTime = (page: Page, seconds: number) =>
+  page.evaluate((seconds) => {
+    const now = Date.now.bind(Date);
+    Date.now = () => now() + 1000 * seconds;
+  }, seconds);
+
+/** Tells a page that it was hidden for some time, and lets it draw what follows from that. */
+export async function lookAway(page: Page, seconds = 12): Promise<void> {
+  async function see(value: string) {
+    Object.defineProperty(document, "visibilityState", { value, configurable: true });
+    document.dispatchEvent(new Event("visibilitychange"));
+    await new Promise(requestAnimationFrame);
+  }
+  await page.evaluate(see, "hidden");
+  await passTime(page, seconds);
+  await page.evaluate(see, "visible");
+}
+
+/** Asks a receipt for its check code. */
+export async function checkCodeOf(page: Page): Promise<string> {
+  await press(page, "checkCodeShow");
+  return fact(page, "checkCode");
+}
+
 /** Gives a check code to the page that a check link has opened. */
 export const giveCheckCode = (page: Page, code: string) => page.getByLabel(en.checkCode, { exact: true }).fill(code);
 

@@ -195,10 +195,10 @@ test("a ballot that was saved unknown to its member, before a change, gives its 
     await reopen("about:blank");
   });
   await correct();
-  await each(async ({ visit, shows, fact }) => {
+  await each(async ({ visit, shows, fact, checkCode }) => {
     await visit();
     await shows("changedLateText");
-    await fact("checkCode");
+    await checkCode();
     assert.equal(await fact("ballotFingerprint"), fingerprints.get(fact));
   });
 });

@@ -13,11 +13,13 @@ import { loadElection } from "../protocol/manifest.ts";
 import {
   answer,
   cast,
+  checkCodeOf,
   device,
   downloaded,
   fact,
   giveCheckCode,
   heading,
+  lookAway,
   mark,
   press,
   reserve,
@@ -63,7 +65,7 @@ async function markOnRiggedPage(member: Member) {
 const ann = cluster.member();
 const annsPage = await markOnRiggedPage(ann);
 await cast(annsPage);
-const annsCode = await fact(annsPage, "checkCode");
+const annsCode = await checkCodeOf(annsPage);
 
 test("a second device shows the vote, and names the slot to nobody", async () => {
   const context = await device(browser);
@@ -184,7 +186,7 @@ test("a recovery code leads to a check code before the cast, and to the receipt 
   const second = await recover();
   await mark(second);
   await cast(second);
-  await shows(await check(member, await fact(second, "checkCode")), "checkedTitle");
+  await shows(await check(member, await checkCodeOf(second)), "checkedTitle");
 
   const third = await recover();
   await heading(third, en.earlierTitle);
@@ -279,19 +281,6 @@ test("the page knows the command's receipt", async () => {
   await shows(page, "receiptGoodText");
 });
 
-/** Tells a page that it was frozen in the background for a minute, and has now been woken. */
-const wakeAfterAMinute = (page: Page) =>
-  page.evaluate(() => {
-    function see(value: string) {
-      Object.defineProperty(document, "visibilityState", { value, configurable: true });
-      document.dispatchEvent(new Event("visibilitychange"));
-    }
-    const now = Date.now.bind(Date);
-    see("hidden");
-    Date.now = () => now() + 60_000;
-    see("visible");
-  });
-
 /** Presses Cast on a shared device that cannot reach a path, and leaves. The next person then wakes the page. */
 async function castAndGo(path: string): Promise<Page> {
   const context = await device(browser);
@@ -299,15 +288,16 @@ async function castAndGo(path: string): Promise<Page> {
   await mark(page);
   await context.route(`**${path}*`, (route) => route.abort());
   await Promise.all([context.waitForEvent("requestfailed"), press(page, "cast")]);
-  await wakeAfterAMinute(page);
+  await lookAway(page, 60);
   return page;
 }
 
 test("the next person gets no check code from a cast that ends late", async () => {
   const page = await castAndGo("/ballot");
   await page.context().unrouteAll();
-  await heading(page, en.savedTitle);
-  assert.equal(await page.locator(".check-code").count(), 0);
+  await shows(page, "leftVotedText");
+  await press(page, "checkCodeShow");
+  await shows(page, "pinAsk");
 });
 
 test("the next person sees no marks when a change stops the cast", async () => {
@@ -317,17 +307,4 @@ test("the next person sees no marks when a change stops the cast", async () => {
   await page.getByRole("heading", { name: en.castingTitle }).waitFor({ state: "detached" });
   assert.deepEqual(await choices(page), []);
   await shows(page, "leftStoppedText");
-});
-
-// The member walks away from the receipt, and the tab stays in view.
-test("a check code that is left on a shared screen locks it", async () => {
-  const page = await (await device(browser)).newPage();
-  await page.clock.install();
-  await page.goto(cluster.member().link);
-  await mark(page);
-  await cast(page);
-  await page.clock.fastForward("04:00");
-  assert.equal(await page.locator(".check-code").count(), 1);
-  await page.clock.fastForward("01:01");
-  await shows(page, "leftVotedText");
 });

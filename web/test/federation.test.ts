@@ -31,6 +31,7 @@ import { loadElection, type Manifest } from "../protocol/manifest.ts";
 import {
   answer,
   cast,
+  checkCodeOf,
   comeBack,
   device,
   fact,
@@ -221,7 +222,7 @@ test("a member is told of their weight and of an open box, and another device ch
   const { slot } = parseCode(election, at(readLink(link).codes, 0));
   async function check(memberClass: number) {
     const checker = await (await device(browser)).open(`${club.url}/#s=${slot}&k=${memberClass}`);
-    await giveCheckCode(checker, await fact(page, "checkCode"));
+    await giveCheckCode(checker, await checkCodeOf(page));
     return checker;
   }
   const checker = await check(2);

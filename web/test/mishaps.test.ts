@@ -212,11 +212,11 @@ test("Cast on a second device says that its choices do not count", () =>
 
 test("nothing of a check outlives its member's turn", () =>
   each(async (reader) => {
-    const { reopen, follow, press, shows, says, lacks, fill, fact } = reader;
+    const { reopen, follow, press, shows, says, lacks, fill } = reader;
     const { link, codes } = cluster.member();
     await reopen(link);
     await press(...STEPS, en.cast);
-    const code = await fact("checkCode");
+    const code = await reader.checkCode();
     await press(en.leave);
     await shows("leftVotedText");
     await lacks(code);

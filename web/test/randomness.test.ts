@@ -4,7 +4,7 @@ import { parseCheckCode } from "../client/check.ts";
 import { en } from "../locale/en.ts";
 import { fromHex } from "../protocol/bytes.ts";
 import { readSpelling } from "../protocol/code.ts";
-import { cast, device, fact, heading, mark, markFromFirst, reserve, shows, start } from "./browser.ts";
+import { cast, checkCodeOf, device, fact, heading, mark, markFromFirst, reserve, shows, start } from "./browser.ts";
 import { startVenue } from "./venue.ts";
 
 const { cluster, browser } = await startVenue();
@@ -27,7 +27,7 @@ test("the shipped page draws each seed straight from secure randomness", async (
   const secret = readSpelling(await reserve(page)).subarray(0, 18);
   await shows(page, "claimed");
   await cast(page);
-  const { seed } = parseCheckCode({ id: fromHex(cluster.election) }, await fact(page, "checkCode"));
+  const { seed } = parseCheckCode({ id: fromHex(cluster.election) }, await checkCodeOf(page));
   assert.ok((await page.evaluate<string[]>("crypto.draws")).includes(seed.join()));
   assert.notDeepEqual(seed, secret);
   await context.close();

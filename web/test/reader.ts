@@ -161,6 +161,8 @@ export function readerOf(engine: Engine) {
     },
     fill,
     fact,
+    /** Asks a receipt for its check code. */
+    checkCode: () => pressOne(en.checkCodeShow).then(() => fact("checkCode")),
     typeCodes: async (codes: readonly string[]) => {
       for (const [i, code] of codes.entries()) await fill(`Voting code ${i + 1}`, code);
       await pressOne(en.continue);

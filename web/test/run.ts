@@ -30,6 +30,7 @@ const SLOW = [
   "test/check.test.ts",
   "test/shared.test.ts",
   "test/aftercast.test.ts",
+  "test/keptcheck.test.ts",
   "test/statements.test.ts",
   "test/desk.test.ts",
   "test/closing.test.ts",

@@ -4,6 +4,7 @@ import { en } from "../locale/board/texts.ts";
 import {
   answer,
   cast,
+  checkCodeOf,
   comeBack,
   device,
   downloaded,
@@ -98,7 +99,8 @@ test("a whole vote", async () => {
   await page.unrouteAll();
   await heading(page, en.savedTitle);
   await inspect(page, "saved");
-  const checkCode = await fact(page, "checkCode");
+  const checkCode = await checkCodeOf(page);
+  await inspect(page, "check-code");
   await press(page, "forget");
   await inspect(page, "erase");
   await press(page, "back");

@@ -61,14 +61,15 @@ test("a link opens no marks that were made with typed codes, before it or after 
     }
   }));
 
-test("a link from the history finishes a Cast, and shows no check code", () =>
+test("a link from the history finishes a Cast, and asks for the PIN before it shows the check code", () =>
   each(async (reader) => {
     const link = await mark(reader, en.start);
     await reader.find(en.cast);
     await reader.castAndLeave();
     await reader.reopen(link);
     await reader.shows("yourReceipt");
-    assert.deepEqual(await reader.texts(".check-code"), []);
+    await reader.press(en.checkCodeShow);
+    await reader.shows("pinAsk");
   }));
 
 test("a page without Web Locks, as over plain HTTP, still votes", () =>
@@ -76,7 +77,7 @@ test("a page without Web Locks, as over plain HTTP, still votes", () =>
     await reader.openAfter(cluster.member().link, () => void Object.defineProperty(navigator, "locks", {}));
     await reader.setWait("none");
     await reader.press(...STEPS, en.cast);
-    await reader.fact("checkCode");
+    await reader.checkCode();
   }));
 
 test("the next member of a household does not land in the last one's visit", () =>

@@ -22,6 +22,7 @@ import type { Key } from "../ui/text.tsx";
 import {
   answer,
   cast,
+  checkCodeOf,
   device,
   downloaded,
   fact,
@@ -434,7 +435,7 @@ test("every option can be picked by keyboard at 320 px with 200% text, and decry
   await tabTo(page, en.cast);
   await heading(page, en.savedTitle);
   votes.push({ board: ranked, ...earlier });
-  const given = ["--code", at(codes, 0), "--check-code", await fact(page, "checkCode")];
+  const given = ["--code", at(codes, 0), "--check-code", await checkCodeOf(page)];
   const { marks } = JSON.parse(await hustings("check", ...given, ...cluster.flags, "--json")) as { marks: unknown };
   assert.deepEqual(marks, marksOf({ board: ranked, ...earlier }));
   await context.close();

@@ -3,8 +3,7 @@ import { useState } from "preact/hooks";
 import type { Board } from "../client/board.ts";
 import { CheckFailed, checkVote, parseCheckCode, type CheckCode } from "../client/check.ts";
 import type { Member } from "../client/link.ts";
-import { AWAY_MS } from "../client/memory.ts";
-import { onAbsence } from "../client/tabs.ts";
+import { AWAY_MS, IDLE_MS } from "../client/memory.ts";
 import { SpellingError } from "../protocol/code.ts";
 import { at } from "../protocol/lists.ts";
 import type { Election } from "../protocol/manifest.ts";
@@ -14,13 +13,13 @@ import { Field, Form } from "../ui/forms.tsx";
 import { Busy, Disclosure, Notice } from "../ui/parts.tsx";
 import { useText } from "../ui/text.tsx";
 import { useListeners, useTask } from "../ui/watch.ts";
+import { Attendance } from "./attendance.tsx";
+import { hasCheckLinks } from "./checkcode.tsx";
 import { noteCopy } from "./clipboard.tsx";
 import { Marked } from "./marks.tsx";
 
 /** A dishonest page can give a code that only looks miscopied, so after so many tries the member is told to report it. */
 const FAIR_TRIES = 2;
-/** A member who copies the code from another tab has this long between two looks at the form. */
-const TYPING_AWAY_MS = 120_000;
 
 interface Given {
   readonly member: Member;
@@ -65,7 +64,9 @@ function CheckForm({ board, linked, onGiven }: { board: Board; linked?: Member; 
   }
   return (
     <>
-      <p>{t(linked ? "checkHelp" : "checkHelpUnlinked")}</p>
+      <p>
+        {t(linked ? "checkHelp" : "checkHelpUnlinked")} {!linked && hasCheckLinks(board) && t("checkHelpLink")}
+      </p>
       <Form onSubmit={submit}>
         {!linked && (
           <Field
@@ -94,9 +95,8 @@ function CheckForm({ board, linked, onGiven }: { board: Board; linked?: Member; 
         </Notice>
       )}
       <Disclosure title="checkMissingTitle">
-        <Notice tone="warn" title={t("uncheckedTitle")}>
-          {t("checkMissingText")}
-        </Notice>
+        <p>{t("checkMissingText")}</p>
+        <p>{t("checkNeverOffered")}</p>
       </Disclosure>
       <Disclosure title="checkPrivacyTitle">
         <p>{t("checkPrivacyText")}</p>
@@ -135,7 +135,7 @@ function Verdict({ board, given: { member, code } }: { board: Board; given: Give
   );
 }
 
-/** Nobody has said whose device this is, so what it shows goes when it is left in the background. */
+/** Nobody has said whose device this is, so what it shows goes when it is left alone. A member who is typing may be copying from another tab. */
 export function VoteCheck({ board, linked }: { board: Board; linked?: Member }) {
   const [given, setGiven] = useState<Given>();
   const [turn, setTurn] = useState(0);
@@ -143,12 +143,12 @@ export function VoteCheck({ board, linked }: { board: Board; linked?: Member }) 
     setGiven(undefined);
     setTurn(turn + 1);
   }
-  useListeners((signal) => onAbsence(given ? AWAY_MS : TYPING_AWAY_MS, clear, signal), [given, turn]);
   const member = linked && linked.class < board.election.classes.length ? linked : undefined;
   return (
     <>
       {!given && <CheckForm key={turn} board={board} linked={member} onGiven={setGiven} />}
       <div role="status">{given && <Verdict board={board} given={given} />}</div>
+      <Attendance key={`${turn} ${!given}`} awayMs={given ? AWAY_MS : IDLE_MS} onGone={clear} />
     </>
   );
 }

@@ -1,6 +1,7 @@
 /** The voting page. docs/voter.md describes it as a member sees it. */
 import { ed25519 } from "@noble/curves/ed25519.js";
 import { render } from "preact";
+import { carryCheckCode } from "../client/keptcheck.ts";
 import { hasRandomness } from "../client/secret.ts";
 import { useLanguage } from "../ui/languages.ts";
 import { Site } from "../ui/site.tsx";
@@ -25,6 +26,8 @@ function NoRandomness() {
     </TextContext.Provider>
   );
 }
+
+carryCheckCode();
 
 const page = hasRandomness() ? (
   <Site arrivalBy={arrivalBy}>{(board, link, live) => <Lobby board={board} link={link} live={live} />}</Site>

@@ -15,10 +15,10 @@ import { Marked } from "./marks.tsx";
 import { NewsNotice } from "./news.tsx";
 import { Steps } from "./screen.tsx";
 
-export function Review({ vote, poll, go, pin }: BallotProps & { pin?: string }) {
+export function Review({ vote, poll, go }: BallotProps) {
   const { t, wording, language } = useText();
   const { voter } = vote;
-  const { election } = voter;
+  const { election, pin } = voter;
   const { questions, marks } = ballotOf(voter, poll);
   const shown = JSON.stringify(marks);
   const [ready, setReady] = useState<Encryption>();

@@ -1,4 +1,5 @@
 /** The only screen that says a ballot is saved. */
+import type { ComponentChildren } from "preact";
 import { useMemo, useState } from "preact/hooks";
 import type { Board } from "../client/board.ts";
 import { now } from "../client/clock.ts";
@@ -9,9 +10,7 @@ import { Action, Code, Dialog, Disclosure, Fact } from "../ui/parts.tsx";
 import { ReceiptFacts } from "../ui/receipt.tsx";
 import { usePageLink } from "../ui/site.tsx";
 import { useText } from "../ui/text.tsx";
-import { CheckCodeCard, NoCheckCode } from "./checkcode.tsx";
 import { saveReceipt } from "./keepsakes.ts";
-import { PinForm } from "./pin.tsx";
 import { Message } from "./screen.tsx";
 
 const WORDS = {
@@ -41,13 +40,12 @@ interface SavedProps {
   saved: Saved;
   /** Whether a club, which may have lost the ballot, has not answered for it. */
   doubt?: boolean;
-  checkCode?: string;
-  /** What brings the check code back once the page locks, if the voting codes will not. */
-  pin?: string;
   onForget: () => void;
+  /** The way to the check. */
+  children: ComponentChildren;
 }
 
-export function SavedScreen({ board, tag, saved, doubt, checkCode, pin, onForget }: SavedProps) {
+export function SavedScreen({ board, tag, saved, doubt, onForget, children }: SavedProps) {
   const text = useText();
   const { t } = text;
   const { ballot, which } = saved;
@@ -91,15 +89,10 @@ export function SavedScreen({ board, tag, saved, doubt, checkCode, pin, onForget
         <h2>{t("receiptText")}</h2>
         <pre dir="ltr">{ballot.text}</pre>
       </section>
-      {!checkCode && <PinForm board={board} tag={tag} />}
-      {checkCode ? <CheckCodeCard board={board} code={checkCode} pin={pin} /> : <NoCheckCode />}
-      <section class="card screen-only">
-        <h2>{t("forgetTitle")}</h2>
-        <p>{t("forgetText")}</p>
-        <div class="actions">
-          <Action label="forget" onClick={() => (downloaded() ? onForget() : setAsking(true))} />
-        </div>
-      </section>
+      {children}
+      <div class="actions screen-only">
+        <Action label="forget" onClick={() => (downloaded() ? onForget() : setAsking(true))} />
+      </div>
       {asking && (
         <Dialog
           title="forgetAskTitle"

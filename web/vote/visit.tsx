@@ -1,6 +1,7 @@
 /** A member's visit. It chooses the screen from how their vote stands, the poll's phase and their place. */
 import { useLayoutEffect, useMemo, useRef, useState } from "preact/hooks";
 import type { Board } from "../client/board.ts";
+import { checkCodeNeeds } from "../client/keptcheck.ts";
 import type { Member } from "../client/link.ts";
 import { cameInLinks, castOutcome, receiptNote } from "../client/memory.ts";
 import { Voter } from "../client/voter.ts";
@@ -10,11 +11,11 @@ import type { LivePoll } from "../ui/poll.ts";
 import { useText } from "../ui/text.tsx";
 import { ballotOf } from "./ballot.tsx";
 import { Casting } from "./casting.tsx";
+import { CheckCodeOffer, NoCheckCode } from "./checkcode.tsx";
 import { forgetCopy } from "./clipboard.tsx";
 import { ContestScreen } from "./contest.tsx";
 import { Deadline } from "./deadline.tsx";
 import type { Device } from "./device.tsx";
-import { useCheckCode } from "./keptcheck.ts";
 import { LateNews, News } from "./news.tsx";
 import { useNavigation, useScroll, useSpareAddress } from "./place.ts";
 import { isOver } from "./pressing.ts";
@@ -32,10 +33,10 @@ import { eraseNoteOfUse, useNoteOfUse } from "./used.ts";
 export type Farewell = "uncast" | "claimed" | "unconfirmed" | "stopped" | "voted" | "locked" | "erased";
 
 /**
- * How the vote stands. It is `checkable` if the member can have its check code, and `unbegun` while the screen shows only
- * what their links would show to anyone.
+ * How the vote stands. It is `copying` while the member has asked to see a check code that their letter would not bring
+ * back, and `unbegun` while the screen shows only what their links would show to anyone.
  */
-export type Stage = Standing["is"] | "checkable" | "unbegun";
+export type Stage = Standing["is"] | "copying" | "unbegun";
 
 interface VisitProps {
   board: Board;
@@ -85,14 +86,14 @@ export function Visit({
   useLayoutEffect(() => {
     if (saved) restart();
   }, [saved]);
-  const heldCheckCode = useCheckCode(voter, saved ? standing.saved.ballot : undefined, device.own, exposed);
-  const checkCode = unattended ? undefined : heldCheckCode;
+  useLayoutEffect(() => {
+    if (unattended) voter.noteUnattended();
+  }, [unattended]);
+  const [codeShown, setCodeShown] = useState(false);
   const started = useRef(false);
   started.current ||= place.is !== "start" || voter.hasChosen || voter.claimed;
   const unbegun = inHistory && !started.current && (standing.is === "arriving" || standing.is === "marking");
-  const pin = exposed ? voter.pin : undefined;
-  const checkable = !!(exposed ? checkCode : heldCheckCode);
-  const stage = checkable ? "checkable" : unbegun ? "unbegun" : standing.is;
+  const stage = codeShown && exposed ? "copying" : unbegun ? "unbegun" : standing.is;
   useLayoutEffect(() => onStage(stage), [stage]);
   const begun = voter.claimed || standing.is === "casting";
   useNoteOfUse(board.election, codes, saved ? "voted" : begun ? "claimed" : undefined);
@@ -121,6 +122,8 @@ export function Visit({
     onLeave(unconfirmed ? "unconfirmed" : holding ? "claimed" : uncast ? "uncast" : voted ? "voted" : "locked");
   }
 
+  const check = () => onCheck({ slot: voter.slot, class: voter.class.index });
+
   function screen() {
     if (standing.is === "saved") {
       const forget = () => {
@@ -132,16 +135,17 @@ export function Visit({
           onLeave("erased");
         }, leave);
       };
+      const code = voter.checkCode(standing.saved.ballot);
+      const { pin } = voter;
       return (
-        <SavedScreen
-          board={board}
-          tag={voter.tag}
-          saved={standing.saved}
-          doubt={standing.doubt}
-          checkCode={checkCode}
-          pin={pin}
-          onForget={forget}
-        />
+        <SavedScreen board={board} tag={voter.tag} saved={standing.saved} doubt={standing.doubt} onForget={forget}>
+          {(code ?? checkCodeNeeds() === "pin") ? (
+            <CheckCodeOffer board={board} code={code} onShown={setCodeShown} />
+          ) : (
+            <NoCheckCode onCheck={check} />
+          )}
+          {code && pin && codeShown && <Notice tone="info">{t("pinNote", { pin })}</Notice>}
+        </SavedScreen>
       );
     }
     if (live.replaced) return <Replaced />;
@@ -150,7 +154,6 @@ export function Visit({
     }
     if (isLate(standing)) return <Closed vote={vote} late />;
     if (standing.is === "stopped") {
-      const check = () => onCheck({ slot: voter.slot, class: voter.class.index });
       return <Stopped vote={vote} poll={poll} error={standing.error} onCheck={check} />;
     }
     if (standing.is === "arriving" || !poll || (poll.phase === "closing" && over && !standing.sure)) {
@@ -164,7 +167,7 @@ export function Visit({
     if (over) return <Closed vote={vote} />;
     const shared = { vote, poll, go };
     if (poll.phase === "early") return <Start {...shared} device={device} />;
-    if (place.is === "review") return <Review {...shared} pin={pin} />;
+    if (place.is === "review") return <Review {...shared} />;
     if (place.is === "contest" && place.index < voter.class.contests.length) {
       return (
         <ContestScreen key={place.index} {...shared} position={place.index} changing={!!place.changing}>
