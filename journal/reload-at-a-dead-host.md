@@ -13,3 +13,5 @@ Behind any other proxy the member still needed the code. So a tab with a reserve
 **Tests.** `TestProxiesKeepNoMembersAddress`, `web/test/aftercast.test.ts` and `web/test/closing.test.ts`.
 
 **What that broke, and is open.** A tester of it, a model, found that the browser has no copy for the address with `?open`. So at a dead host, Back or a restored tab shows an error, where it showed the page. The link still works. Fetching that address at the reservation would tell the host its time. The fix stays, since the old fault left a member with no link that worked. A test in `aftercast.test.ts` is expected to fail.
+
+**Why that is now a stated limit.** The promise about a lost host gives its members their spare links, and assumes that one who has claimed there brings their recovery code. Nothing promises a page from a host that is dead: the browser's copy is a courtesy, which ends within the hour, or whenever the browser likes. Every way of reserving shows the recovery code, so the error costs no vote. Two more fixes were weighed. Fetching `?open` for every member at the start would nearly double what a device downloads. Taking `?open` out again as the tab is hidden would mend a restored tab, but not Back to an earlier step. So the row moved from the known issues to the security page, and its test stays.

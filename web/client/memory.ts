@@ -68,7 +68,7 @@ export const ownDevice = new Note(() => localStorage, "hustings/v1/own", MONTH_M
 export const ownCodes = new Note(() => sessionStorage, "hustings/v1/own-codes", OWN_AWAY_MS);
 
 /** Carries a sealed check code from one of this tab's pages to the next, which erases the note at once. */
-export const acrossPages = new Note(() => sessionStorage, "hustings/v2/check-code", CHECK_CODE_MS);
+export const acrossPages = new Note(() => sessionStorage, "hustings/v1/next-page", CHECK_CODE_MS);
 
 /** It has a line for each wrong try at the PIN of the presence with some hash. */
 export const wrongPins = (presence = "") => new Note(() => localStorage, `hustings/v1/pin/${presence}`, MONTH_MS);
