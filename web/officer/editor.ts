@@ -1,4 +1,7 @@
-/** The election file while it is being edited. */
+/**
+ * The election file while it is being edited. `text` is the one source of truth: every edit starts from it, Save writes
+ * it, and it is called saved only while the file holds it. All else that the page shows is the command's reading of it.
+ */
 import { ask, explain, type Content, type Draft, type Edit, type Value, type Values } from "./api.ts";
 import { tablesOf } from "./settings.ts";
 
@@ -11,7 +14,7 @@ export interface Refused {
 
 /** Returns the path of each list in which some place no longer holds the table that it did. */
 function reorderedLists(before: Values = {}, after: Values = {}, prefix = ""): string[] {
-  const nameOf = (table?: Values) => JSON.stringify(table?.title || table?.name || table);
+  const nameOf = (table?: Values) => JSON.stringify(table?.title || table?.name || table?.tag || table);
   return Object.keys(before).flatMap((key) => {
     const [was, now, path] = [tablesOf(before[key]), tablesOf(after[key]), `${prefix}${key}/`];
     if (was.some((table, i) => nameOf(table) !== nameOf(now[i]))) return [path];
@@ -22,9 +25,10 @@ function reorderedLists(before: Values = {}, after: Values = {}, prefix = ""): s
 export class Editor {
   /** Why a step has failed, until the officer has read that. */
   failure = "";
-  /** What is typed in the file's own text, until it is in `draft`. */
-  typed?: string;
-  /** Whether a field holds something that is not in `draft` yet. */
+  /** Why the latest Save has failed, for as long as something is unsaved. */
+  saveFailure = "";
+  private current: string;
+  /** Whether a field holds something that is not in `text` yet. */
   typing = false;
   refused: readonly Refused[] = [];
   private earlier: Draft[] = [];
@@ -35,28 +39,59 @@ export class Editor {
 
   private constructor(
     private stored: Content,
-    public draft: Draft,
+    private reading: Draft,
     private readonly onChange: () => void,
-  ) {}
+  ) {
+    this.current = stored.text;
+  }
 
   static async open(onChange: () => void): Promise<Editor> {
     const stored = await ask("open", null);
     return new Editor(stored, await ask("edit", stored), onChange);
   }
 
+  get text(): string {
+    return this.current;
+  }
+
+  /** What the command makes of `text`, once it has read it. */
+  get draft(): Draft | undefined {
+    return this.reading.text === this.text ? this.reading : undefined;
+  }
+
+  /** The mistakes that the command last found. They stay in view while the officer mends the text. */
+  get problems(): Draft["problems"] {
+    return this.reading.problems;
+  }
+
+  /** Whether the text was too broken for the form when the command last read it. */
+  get formless(): boolean {
+    return !this.reading.values;
+  }
+
+  get busy(): boolean {
+    return this.waiting > 0;
+  }
+
   get unsaved(): boolean {
-    const pending = this.typing || this.waiting > 0 || this.refused.length > 0;
-    return pending || (this.typed ?? this.draft.text) !== this.stored.text;
+    return this.typing || this.busy || this.refused.length > 0 || this.text !== this.stored.text;
   }
 
   get canUndo(): boolean {
-    return this.earlier.length > 0;
+    return this.earlier.length > 0 || !this.draft;
   }
 
   /** Notes what the officer is in the middle of. */
-  note(state: Partial<Pick<Editor, "failure" | "typed" | "typing" | "refused">>): void {
+  note(state: Partial<Pick<Editor, "failure" | "saveFailure" | "typing" | "refused">>): void {
     Object.assign(this, state);
+    if (!this.unsaved) this.saveFailure = "";
     this.onChange();
+  }
+
+  /** Takes what the officer has typed in the file's own text. */
+  write(text: string): void {
+    this.current = text;
+    this.note({});
   }
 
   edit(edits: readonly Edit[] | Promise<readonly Edit[]>): Promise<void> {
@@ -88,34 +123,39 @@ export class Editor {
     const draft = await ask("edit", stored);
     if (!isIdle()) return;
     this.stored = stored;
-    this.draft = draft;
+    this.reading = draft;
     this.earlier = [];
-    this.onChange();
+    this.write(draft.text);
   }
 
-  /** Makes `typed` the draft. */
-  readTyped(): Promise<void> {
+  /** Has the command read `text`, unless it has. */
+  read(): Promise<void> {
     return this.inTurn(async () => {
-      const { typed } = this;
-      if (typed === undefined) return;
-      const next = await ask("edit", { text: typed });
+      if (this.draft) return;
+      const next = await ask("edit", { text: this.text });
       this.noteMoves(next);
       this.take(next);
-      if (this.typed === typed) this.typed = undefined;
     });
   }
 
   undo(): Promise<void> {
     return this.inTurn(() => {
-      const next = this.earlier.pop() ?? this.draft;
+      const next = (this.draft && this.earlier.pop()) ?? this.reading;
       this.noteMoves(next);
-      this.draft = next;
+      this.reading = next;
+      this.write(next.text);
     });
   }
 
+  /** The messages in view go, since the officer has seen them, and Save has its own. */
   save(): Promise<void> {
+    this.note({ failure: "", saveFailure: "" });
     return this.inTurn(async () => {
-      this.stored = await ask("save", { text: this.typed ?? this.draft.text, version: this.stored.version });
+      try {
+        this.stored = await ask("save", { text: this.text, version: this.stored.version });
+      } catch (error) {
+        this.saveFailure = explain(error);
+      }
     });
   }
 
@@ -123,7 +163,11 @@ export class Editor {
   private async apply(edits: readonly Edit[], seen: number): Promise<void> {
     const isStale = ({ path }: Edit) => this.hasMoved(path, seen);
     if (edits.some(isStale)) throw new Error("that list was changing, so your last edit was not made");
-    this.take(await ask("edit", { text: this.draft.text, edits }));
+    const { text } = this;
+    const next = this.draft && (await ask("edit", { text, edits }));
+    if (!next || this.text !== text) throw new Error("the file's text has changed, so your last edit was not made");
+    this.take(next);
+    this.write(next.text);
     const shifts = edits.filter((edit) => edit.do === "remove" || edit.do === "raise");
     this.reordered.push(...shifts.map(({ path }) => path.replace(/\d+$/, "")));
     if (edits.some((edit) => edit.do !== "set")) this.detach();
@@ -135,7 +179,7 @@ export class Editor {
 
   /** Notes the tables that move when the whole draft gives way to another. */
   private noteMoves(next: Draft): void {
-    this.reordered.push(...reorderedLists(this.draft.values, next.values));
+    this.reordered.push(...reorderedLists(this.reading.values, next.values));
     this.detach();
   }
 
@@ -144,8 +188,8 @@ export class Editor {
   }
 
   private take(next: Draft): void {
-    if (next.text !== this.draft.text) this.earlier.push(this.draft);
-    this.draft = next;
+    if (next.text !== this.reading.text) this.earlier.push(this.reading);
+    this.reading = next;
   }
 
   /** Each step starts from the text that the one before it has left. */
@@ -157,7 +201,7 @@ export class Editor {
       .catch((error: unknown) => this.note({ failure: explain(error) }))
       .finally(() => {
         this.waiting--;
-        this.onChange();
+        this.note({});
       });
     return this.queue;
   }

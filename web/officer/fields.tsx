@@ -42,6 +42,7 @@ function Typed(props: ControlProps) {
     },
     onBlur({ currentTarget: { value: text } }: { currentTarget: { value: string } }) {
       if (!editor.typing && !refused) return;
+      if (!text && props.value === undefined && !refused && !editor.busy) return editor.note({ typing: false });
       const isNumber = setting.kind === "number" && /^\s*\d+(,\d{3})*\s*$/.test(text);
       commit(text, isNumber ? Number(text.replaceAll(",", "")) : text || undefined);
       editor.note({ typing: false });
@@ -126,7 +127,7 @@ function Picture(props: ControlProps) {
 
 const CONTROLS = { line: Typed, text: Typed, number: Typed, yes: Yes, one: One, some: Some, picture: Picture };
 
-const problemsAt = (editor: Editor, path: string) => editor.draft.problems?.filter((each) => each.path === path) ?? [];
+const problemsAt = (editor: Editor, path: string) => editor.problems?.filter((each) => each.path === path) ?? [];
 
 /** Shows what is wrong with a setting or a table. */
 export function Mistakes({ editor, path }: { editor: Editor; path: string }) {

@@ -13,7 +13,7 @@ import { ask, explain } from "./api.ts";
 import { Ballot } from "./ballot.tsx";
 import { Editor } from "./editor.ts";
 import { ProgressView } from "./progress.tsx";
-import { FormView, Problems, TextView } from "./writing.tsx";
+import { FormView, Problems, TextView, Unread } from "./writing.tsx";
 
 Object.assign(TEXTS, { es, fr, de, pt, ar });
 
@@ -23,6 +23,7 @@ const VIEWS = ["Write", "The file", "Ballot", "Summary", "Checklist and turnout"
 
 /** Shows the draft as members will see it, or as `hustings preview` does. */
 function DraftView({ editor, view }: { editor: Editor; view: "Ballot" | "Summary" }) {
+  if (!editor.draft) return <Unread editor={editor} />;
   const { text, manifest, preview } = editor.draft;
   if (manifest && view === "Ballot") {
     return <Ballot key={text} manifest={manifest} onError={(error) => editor.note({ failure: explain(error) })} />;
@@ -36,7 +37,7 @@ function DraftView({ editor, view }: { editor: Editor; view: "Ballot" | "Summary
 }
 
 function SaveBar({ editor }: { editor: Editor }) {
-  const left = editor.draft.problems?.length;
+  const left = editor.problems?.length;
   useListeners((signal) => {
     addEventListener("beforeunload", (event) => editor.unsaved && event.preventDefault(), { signal });
   }, []);
@@ -56,10 +57,10 @@ function SaveBar({ editor }: { editor: Editor }) {
             </button>
           </div>
         </div>
-        {editor.failure && (
+        {(editor.failure || editor.saveFailure) && (
           <Notice tone="bad">
-            {editor.failure}
-            <button class="link" onClick={() => editor.note({ failure: "" })}>
+            {editor.saveFailure || editor.failure}
+            <button class="link" onClick={() => editor.note({ [editor.saveFailure ? "saveFailure" : "failure"]: "" })}>
               Close this message
             </button>
           </Notice>
@@ -123,7 +124,7 @@ function Page() {
           </Notice>
         )}
         {editor && <RefusedTexts editor={editor} />}
-        {editor && view === "Write" && <FormView editor={editor} />}
+        {editor && view === "Write" && (editor.formless ? <TextView editor={editor} /> : <FormView editor={editor} />)}
         {editor && view === "The file" && <TextView editor={editor} />}
         {editor && (view === "Ballot" || view === "Summary") && <DraftView editor={editor} view={view} />}
         {view === "Checklist and turnout" && <ProgressView {...progress} />}

@@ -53,8 +53,8 @@ export function ProgressView({ value: progress, error }: { value?: Progress; err
       {!!error && <Notice tone="bad">{explain(error)}</Notice>}
       {progress && !fingerprint && !checklist && (
         <p class="lead">
-          Nobody has been invited yet. Once the file is saved, run <Code>hustings officer setup</Code>. For a club,
-          start this page with <Code>--dir club</Code>.
+          This page has found no election. Once the file is saved, run <Code>hustings officer setup</Code> or{" "}
+          <Code>hustings club</Code>. If you gave either a folder, start this page with the same <Code>--dir</Code>.
         </p>
       )}
       {waiting && <p class="lead">{waiting}</p>}

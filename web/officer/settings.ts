@@ -32,6 +32,10 @@ export interface Form {
 
 export const textOf = (value: unknown) => (typeof value === "string" || typeof value === "number" ? `${value}` : "");
 
+/** Returns a setting whose name may lead into a table, as `paper/return_address` does. */
+export const valueAt = (values: Values, name: string) =>
+  name.split("/").reduce<unknown>((table, key) => (Object(table) as Values)[key], values);
+
 const itemsOf = (value: unknown): unknown[] => (Array.isArray(value) ? value : []);
 
 export const textsOf = (value: unknown) => itemsOf(value).map(textOf);
@@ -98,6 +102,21 @@ function candidates(contest: Values): List {
   return { name, noun: name, title, fresh: { name: "" }, form: () => ({ settings }) };
 }
 
+const LIMITS: List = {
+  name: "limit",
+  title: "Reserved seats",
+  noun: "limit",
+  hint: "A limit keeps some seats for a kind of candidate, or caps theirs. Then tick “Counts towards” under each such candidate.",
+  fresh: { tag: "" },
+  form: () => ({
+    settings: [
+      { name: "tag", label: "Kind of candidate", kind: "line", hint: "Such as Under 30." },
+      { name: "least", label: "Fewest they win", kind: "number" },
+      { name: "most", label: "Most they win", kind: "number" },
+    ],
+  }),
+};
+
 function contestForm(file: Values, contest: Values): Form {
   const motion = contest.rule === "motion";
   /** What does not fit the rule stays in view while it has a value, so that it can be cleared. */
@@ -117,7 +136,7 @@ function contestForm(file: Values, contest: Values): Form {
       { name: "id", label: "Short name", kind: "line", hint: "For commands and the names of files." },
       ...when(!motion, OWN_RULES),
     ],
-    lists: when(!motion, [candidates(contest)]),
+    lists: when(!motion, [candidates(contest), LIMITS]),
   };
 }
 
@@ -150,6 +169,12 @@ export function electionForm(file: Values): Form {
     ],
     more: [
       { name: "closes_by_hand", label: "The officer may end the poll early, as at a meeting", kind: "yes" },
+      {
+        name: "paper/return_address",
+        label: "Address for paper ballots",
+        kind: "text",
+        hint: "With an address, members may also vote by post. Papers are attested, and not proved.",
+      },
       { name: "hold_result_until", label: "Hold the result until", kind: "line", hint: time },
       { name: "language", label: "Language of these texts", kind: "line", hint: "A tag such as en, es or ar." },
       { name: "max_members", label: "Most members", kind: "number", hint: "Allow twice what you expect." },

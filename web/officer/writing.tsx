@@ -3,7 +3,7 @@ import { Heading, Notice } from "../ui/parts.tsx";
 import { capital, type Edit, type Values } from "./api.ts";
 import type { Editor } from "./editor.ts";
 import { Field, Mistakes } from "./fields.tsx";
-import { electionForm, tablesOf, textOf, type Form, type List, type Setting } from "./settings.ts";
+import { electionForm, tablesOf, textOf, valueAt, type Form, type List, type Setting } from "./settings.ts";
 
 interface TableProps {
   editor: Editor;
@@ -15,7 +15,12 @@ interface TableProps {
 function Settings({ editor, prefix, values, form }: TableProps & { form: Form }) {
   const fields = (settings: readonly Setting[]) =>
     settings.map((setting) => (
-      <Field key={setting.name} {...{ editor, setting }} path={prefix + setting.name} value={values[setting.name]} />
+      <Field
+        key={setting.name}
+        {...{ editor, setting }}
+        path={prefix + setting.name}
+        value={valueAt(values, setting.name)}
+      />
     ));
   return (
     <>
@@ -50,7 +55,7 @@ function Item({ editor, prefix, values, list, index }: TableProps & { list: List
   return (
     <details id={path} class="item">
       <summary>
-        {capital(name)}: <bdi>{textOf(values.title ?? values.name)}</bdi>
+        {capital(name)}: <bdi>{textOf(values.title ?? values.name ?? values.tag)}</bdi>
       </summary>
       <div class="stack" role="group" aria-label={capital(name)}>
         <Mistakes editor={editor} path={path} />
@@ -105,7 +110,8 @@ function Items({ editor, prefix, values, list }: TableProps & { list: List }) {
 
 /** Lists all that keeps the file from making an election. In the form, each leads to its setting. */
 export function Problems({ editor, inForm }: { editor: Editor; inForm?: boolean }) {
-  const { problems } = editor.draft;
+  const { problems } = editor;
+  if (!problems && !editor.draft) return <Notice tone="info">The text is not checked yet.</Notice>;
   if (!problems) return <Notice tone="good">The file has no mistakes.</Notice>;
   return (
     <Notice tone="warn" title="Still to put right">
@@ -126,9 +132,26 @@ export function Problems({ editor, inForm }: { editor: Editor; inForm?: boolean 
   );
 }
 
+/** Stands in for a view that needs the command's reading of the text. An older reading would show, and edit, another text. */
+export function Unread({ editor }: { editor: Editor }) {
+  return (
+    <div class="stack narrow">
+      <Heading>Your text is not checked yet</Heading>
+      <p>It is all still under “The file”.</p>
+      {!editor.busy && (
+        <div class="actions">
+          <button class="button" onClick={() => void editor.read()}>
+            Check it now
+          </button>
+        </div>
+      )}
+    </div>
+  );
+}
+
 export function FormView({ editor }: { editor: Editor }) {
-  const { values } = editor.draft;
-  if (!values) return <TextView editor={editor} />;
+  if (!editor.draft) return <Unread editor={editor} />;
+  const { values = {} } = editor.draft;
   const form = electionForm(values);
   const table = { editor, prefix: "", values };
   return (
@@ -141,16 +164,13 @@ export function FormView({ editor }: { editor: Editor }) {
         <Items key={list.name} {...table} list={list} />
       ))}
       <Problems editor={editor} inForm />
-      <p class="muted">
-        Paper ballots, sign-in, translations, reserved seats and every other setting are under “The file”, with notes on
-        each.
-      </p>
+      <p class="muted">Sign-in, translations and every other setting are under “The file”, with notes on each.</p>
     </div>
   );
 }
 
 export function TextView({ editor }: { editor: Editor }) {
-  const text = editor.typed ?? editor.draft.text;
+  const { text } = editor;
   const numbers = text.split("\n").map((_, i) => i + 1);
   return (
     <div class="stack">
@@ -165,8 +185,8 @@ export function TextView({ editor }: { editor: Editor }) {
           wrap="off"
           spellcheck={false}
           value={text}
-          onInput={(event) => editor.note({ typed: event.currentTarget.value })}
-          onBlur={() => void editor.readTyped()}
+          onInput={(event) => editor.write(event.currentTarget.value)}
+          onBlur={() => void editor.read()}
         />
       </div>
     </div>

@@ -7,6 +7,7 @@ import { join } from "node:path";
 import { after, test, type TestContext } from "node:test";
 import type { Route } from "playwright-core";
 import { device, heading, launch, press } from "./browser.ts";
+import { day, startClub } from "./club.ts";
 import { hustings } from "./cluster.ts";
 import { freePort, until } from "./engines.ts";
 import { inspect } from "./inspect.ts";
@@ -97,6 +98,61 @@ test("a save keeps what another editor has written meanwhile", async (t) => {
   await page.getByText("Nothing was saved").waitFor();
   assert.equal(stored(), `${original}# theirs\n`);
   assert.equal(await page.getByLabel("Title of the election").inputValue(), "Mine");
+});
+
+test("text that the command could not read is neither edited around nor called saved", async (t) => {
+  const page = await open(t);
+  await click(page, "The file");
+  await page.getByLabel("Text of the election file").fill(`${original}# mine\n`);
+  await page.route("**/edit", (route) => route.abort(), { times: 1 });
+  await click(page, "Write");
+  await page.getByText("The command has stopped").waitFor();
+  const title = page.getByLabel("Title of the election");
+  if (!(await title.isVisible())) await click(page, "Check it now");
+  await title.fill("Mine");
+  await save(page);
+  assert.equal(stored(), `${original.replace('"Annual election"', '"Mine"')}# mine\n`);
+  assert.equal(await page.getByRole("alert").count(), 0);
+});
+
+test("the message of a failed save goes with the next that succeeds", async (t) => {
+  const page = await open(t);
+  await page.getByLabel("Title of the election").fill("Mine");
+  await page.route("**/save", (route) => route.fulfill({ status: 409, body: "nothing was saved" }), { times: 1 });
+  await click(page, "Save");
+  await page.getByText("Nothing was saved").waitFor();
+  await save(page);
+  assert.equal(await page.getByText("Nothing was saved").count(), 0);
+});
+
+test("the form reserves seats, and turns paper ballots on and off", async (t) => {
+  const page = await open(t);
+  await page.getByText("More settings").first().click();
+  await page.getByLabel("Address for paper ballots").fill("1 Quay Street");
+  await page.getByText("Contest 1:").click();
+  await click(page, "Add limit");
+  await page.getByLabel("Kind of candidate").fill("Young");
+  await page.getByLabel("Fewest they win").fill("1");
+  await page.getByText("Candidate 2:").click();
+  await page.getByRole("checkbox", { name: "Young" }).check();
+  await save(page);
+  await page.getByText("The file has no mistakes.").waitFor();
+  assert.match(stored(), /^\[paper]\nreturn_address = "1 Quay Street"$/m);
+  assert.match(stored(), /^\[\[contest.limit]]\ntag = "Young"\nleast = 1$/m);
+  await page.getByLabel("Address for paper ballots").fill("");
+  await save(page);
+  await page.getByText("The file has no mistakes.").waitFor();
+  assert.doesNotMatch(stored(), /^\[paper]/m);
+});
+
+test("the checklist finds a club that runs beside the file", async (t) => {
+  const election = `version = 5\ntitle = "Club"\nopens = "${day(0)}"\ncloses = "${day(3)}"\n[[contest]]\nid = "a"\nrule = "motion"\ntitle = "A"\n`;
+  const club = await startClub({ "election.toml": election, "members.csv": "id,name\nm1,Ann\nm2,Bo\nm3,Cy\n" });
+  const own = await serveOfficerPage(club.path(".."));
+  t.after(() => (own.stop(), club.stop()));
+  const page = await open(t, own.url);
+  await click(page, "Checklist and turnout");
+  await page.getByRole("heading", { name: "Turnout", exact: true }).waitFor();
 });
 
 test("text that the command has not taken stays, and is not called saved", async (t) => {

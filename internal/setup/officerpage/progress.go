@@ -40,12 +40,17 @@ type turnout struct {
 func (s *Server) progress(ctx context.Context, _ struct{}) (*progress, error) {
 	p := new(progress)
 	var id election.Hash
-	e, err := setup.FilesIn(s.dir).Election()
+	files := setup.FilesIn(s.dir)
+	e, err := files.Election()
+	if errors.Is(err, fs.ErrNotExist) {
+		files = setup.FilesIn(filepath.Join(s.dir, "club")) // That is where `hustings club` keeps its election by default.
+		e, err = files.Election()
+	}
 	if err == nil {
 		id = e.ID
 		p.Fingerprint = e.Fingerprint()
 		p.warn(officer.CheckUnedited(s.file, e))
-		p.warn(s.askBoard(ctx, e, p))
+		p.warn(askBoard(ctx, files.Network, e, p))
 	} else if !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
@@ -67,8 +72,8 @@ func (p *progress) warn(err error) {
 	}
 }
 
-func (s *Server) askBoard(ctx context.Context, e *election.Election, p *progress) error {
-	network, err := addressbook.ReadNetwork(setup.FilesIn(s.dir).Network)
+func askBoard(ctx context.Context, book string, e *election.Election, p *progress) error {
+	network, err := addressbook.ReadNetwork(book)
 	if err != nil {
 		return err
 	}

@@ -1,6 +1,7 @@
 // Package tomledit changes one setting or table of a TOML text, and leaves the rest as it was written, with its comments.
 //
 // A path such as contest/0/seats names a setting. Lists of tables count from 0, and lines end in a line feed alone.
+// A table that is in no list, as in paper/return_address, comes with its first setting and goes with its last.
 package tomledit
 
 import (
@@ -26,7 +27,7 @@ type Edit struct {
 }
 
 var (
-	plainPath  = regexp.MustCompile(`^[a-z_]+(/[0-9]+/[a-z_]+)*(/[0-9]+)?$`)
+	plainPath  = regexp.MustCompile(`^[a-z_]+((/[0-9]+/[a-z_]+)*(/[0-9]+)?|/[a-z_]+)$`)
 	itemNumber = regexp.MustCompile(`/[0-9]+/`)
 
 	errForm = errors.New("that part is not written under [[headings]] that follow one another, so change it in the file's text")
@@ -60,19 +61,27 @@ func (e Edit) split() (outer, name string) {
 
 func (e Edit) set(text string, tables []table) (string, error) {
 	outer, name := e.split()
-	at := slices.IndexFunc(tables, func(t table) bool { return t.path == outer })
-	if at < 0 {
-		return "", errForm
-	}
 	value, err := spell(e.Value)
 	if err != nil {
 		return "", err
 	}
+	at := slices.IndexFunc(tables, func(t table) bool { return t.path == outer })
+	isSingle := outer != "" && !strings.Contains(outer, "/")
+	if at < 0 && isSingle && value != "" && within(tables, outer) == nil {
+		return text + "\n[" + outer + "]\n" + name + " = " + value + "\n", nil
+	} else if at < 0 {
+		return "", errForm
+	}
 	t := tables[at]
 	for _, s := range t.settings {
-		if s.path == e.Path {
-			return s.replace(text, value), nil
+		if s.path != e.Path {
+			continue
 		}
+		text = s.replace(text, value)
+		if isSingle && value == "" && len(t.settings) == 1 {
+			text = text[:t.lines.from] + text[lineEnd(text, t.lines.from):]
+		}
+		return text, nil
 	}
 	if value == "" {
 		return text, nil
