@@ -18,7 +18,7 @@ import { Mixers, Replicas, Services } from "./parties.tsx";
 import { PhasePanel } from "./phase.tsx";
 import { ResultPanels } from "./result.tsx";
 import { Risks } from "./risks.tsx";
-import { PHASES, readStatus } from "./status.ts";
+import { isStopped, PHASES, readStatus } from "./status.ts";
 import { TurnoutPanel } from "./turnout.tsx";
 import { useChecking, Verify } from "./verify.tsx";
 
@@ -78,7 +78,7 @@ export function Overview({ board, live }: { board: Board; live: LivePoll }) {
     <div class="stack">
       <div class="spread">
         <Heading>{t("publicBoard")}</Heading>
-        {status?.phase === "voting" && !failed && (
+        {status?.phase === "voting" && !isStopped(status, poll) && !failed && (
           <a class="button" href={votingPage}>
             {t("goVote")}
           </a>
@@ -97,7 +97,11 @@ export function Overview({ board, live }: { board: Board; live: LivePoll }) {
         </Notice>
       )}
       <Risks board={board} final={final} />
-      {status ? <PhasePanel election={election} status={status} stale={failed} /> : <Busy label="loading" />}
+      {status ? (
+        <PhasePanel election={election} status={status} poll={poll} stale={failed} />
+      ) : (
+        <Busy label="loading" />
+      )}
       {settingUp && <Checklist board={board} />}
       {status && (
         <>

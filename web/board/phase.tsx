@@ -1,11 +1,12 @@
 /** Says what phase the election is in, and what that means for a member. */
 import { useRef } from "preact/hooks";
+import type { Poll } from "../client/poll.ts";
 import { isClub } from "../protocol/hosts.ts";
 import { partyName, type Election, type Role } from "../protocol/manifest.ts";
 import { Fact, Notice, Progress } from "../ui/parts.tsx";
 import { secondsUntil } from "../ui/poll.ts";
 import { useText } from "../ui/text.tsx";
-import { isBoardOut, PHASES, ranOver, type Status } from "./status.ts";
+import { isBoardOut, isStopped, PHASES, ranOver, type Status } from "./status.ts";
 
 const STEPS = ["phaseSetup", "phaseVoting", "phaseClosing", "phaseMixing", "phaseFinal"] as const;
 
@@ -21,7 +22,7 @@ function cardName({ cards }: Election, party: string): string {
 }
 
 /** Says whether members can vote at this moment, and why a poll is still open after its closing time. */
-function Service({ election, status }: { election: Election; status: Status }) {
+function Service({ election, status, stopped }: { election: Election; status: Status; stopped: boolean }) {
   const { phase, can_vote, outage = [], held_for, ended } = status;
   const { t, list } = useText();
   const overdue = !held_for && status.deadline > 0 && secondsUntil(status.deadline) < 0;
@@ -31,7 +32,7 @@ function Service({ election, status }: { election: Election; status: Status }) {
   const mayReassure = missing.length > 0 && !isClub(election.manifest);
   return (
     <>
-      {can_vote && phase === "voting" && (
+      {can_vote && phase === "voting" && !stopped && (
         <Notice tone="good" title={t("canVote")}>
           {overdue && t("overdueText")}
         </Notice>
@@ -47,13 +48,23 @@ function Service({ election, status }: { election: Election; status: Status }) {
 }
 
 /** A `stale` status is the last that came, and says nothing of this moment. */
-export function PhasePanel({ election, status, stale }: { election: Election; status: Status; stale: boolean }) {
+export function PhasePanel({
+  election,
+  status,
+  poll,
+  stale,
+}: {
+  election: Election;
+  status: Status;
+  poll?: Poll;
+  stale: boolean;
+}) {
   const { t, time, duration, list } = useText();
   const { opens, closes, grace_seconds, held_until, return_address } = election.manifest;
   const { deadline } = status;
   const step = STEPS[PHASES.indexOf(status.phase) - PHASES.indexOf("approved")] ?? "phaseSetup";
   const awaited = new Set(status.waiting_for?.map(({ party }) => cardName(election, party)));
-  const stopped = deadline === 0 && step !== "phaseSetup";
+  const stopped = isStopped(status, poll);
   const over = step === "phaseMixing" || step === "phaseFinal";
   // The replicas answer in turn, and not each of them saw everything.
   const seen = useRef({ lastCall: 0, closed: 0, held: false }).current;
@@ -74,7 +85,7 @@ export function PhasePanel({ election, status, stale }: { election: Election; st
         {over && seen.closed > 0 && <Fact label="closedAt">{time(seen.closed)}</Fact>}
       </dl>
       <div role="status" class="stack tight">
-        {!stale && <Service election={election} status={status} />}
+        {!stale && <Service election={election} status={status} stopped={stopped} />}
       </div>
       {step === "phaseClosing" && <p>{t("lastCallText", { time: duration(grace_seconds) })}</p>}
       {step === "phaseMixing" && <p>{t("mixingText")}</p>}

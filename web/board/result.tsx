@@ -235,14 +235,15 @@ export function ResultPanels({ board, checking }: { board: Board; checking: Chec
             <dl class="facts figures">
               <Fact label="ballots">{number(result.ballots)}</Fact>
               {result.on_paper && <Fact label="onPaper">{number(result.on_paper)}</Fact>}
-              {/* With several boxes these count papers and not members, so each contest gives its own. */}
-              {election.boxes.length === 1 && (
+              {/* These count members only with one box and no paper ballots, which the record keeps apart by contest. */}
+              {election.boxes.length === 1 && !result.on_paper && (
                 <>
                   <Fact label="blankBallots">{number(result.blank)}</Fact>
                   <Fact label="spoiledBallots">{number(result.spoiled)}</Fact>
                 </>
               )}
             </dl>
+            {result.on_paper && <p>{t("blankBelow")}</p>}
             {result.classes && (
               <p class="muted">
                 {t("unfinished", { n: unfinishedIn(election, result) })} {t("unfinishedCaveat")}

@@ -1,6 +1,7 @@
 /** A replica's own account of how the election stands. */
 import type { Board } from "../client/board.ts";
 import { NoAnswer, parseJson, within } from "../client/nodes.ts";
+import type { Poll } from "../client/poll.ts";
 import { LAST_CALL_MS } from "../client/timings.ts";
 
 export const MAX_REPORT_SIZE = 16 * 2 ** 20;
@@ -58,6 +59,10 @@ export interface Status {
 
 /** Issuers and intake nodes fail their probes while the board gives no receipts, even those that are running. */
 export const isBoardOut = ({ outage = [] }: Status) => outage.includes("board") || outage.includes("mixers");
+
+/** Tells whether the officer has stopped the poll. It stays in its phase of voting until the last call. */
+export const isStopped = ({ deadline, phase }: Status, poll?: Poll) =>
+  !!poll?.stopped || (deadline === 0 && PHASES.indexOf(phase) >= PHASES.indexOf("voting"));
 
 /** A poll with no outage keeps to its times within this many seconds. */
 const PUNCTUAL = 10;

@@ -25,7 +25,7 @@ function TurnoutChart({ points }: { points: readonly Turnout[] }) {
 }
 
 export function TurnoutPanel({ status }: { status: Status }) {
-  const { members, claims, turnout } = status;
+  const { members, claims, turnout, on_paper } = status;
   const ballots = voted(status);
   const { t, number, locale } = useText();
   // Replicas answer in turn, and one that was down or is new lacks the start of the chart.
@@ -37,7 +37,8 @@ export function TurnoutPanel({ status }: { status: Status }) {
       <dl class="facts figures">
         <Fact label="turnout">{turnoutShare(locale, ballots, members)}</Fact>
         <Fact label="ballots">{number(ballots)}</Fact>
-        <Fact label="credentials">{number(claims)}</Fact>
+        {!!on_paper && <Fact label="onPaper">{number(on_paper)}</Fact>}
+        <Fact label={on_paper ? "beganOnline" : "credentials"}>{number(claims)}</Fact>
         <Fact label="members">{number(members)}</Fact>
       </dl>
       <TurnoutChart points={points.current} />

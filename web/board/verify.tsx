@@ -78,6 +78,14 @@ export function Finding({ news }: { news: News }) {
     );
   }
   const { verdict, result, failure, error, paired = [] }: Partial<Report> = "report" in news ? news.report : news;
+  if (result?.on_paper) {
+    return (
+      <>
+        <Notice tone="good">{t("verifyOnline", { n: result.ballots - result.on_paper })}</Notice>
+        <Notice tone="warn">{t("verifyNotPaper", { n: result.on_paper })}</Notice>
+      </>
+    );
+  }
   if (result && paired.length === 0) return <Notice tone="good">{t("verifyGood", { n: result.ballots })}</Notice>;
   if (result) {
     return (
@@ -131,7 +139,9 @@ export function Verify({ board, final, agreement, checking: { news, start, stop 
           </button>
         </div>
       )}
-      <div role="status">{news && <Finding news={news} />}</div>
+      <div role="status" class="stack tight">
+        {news && <Finding news={news} />}
+      </div>
     </Panel>
   );
 }

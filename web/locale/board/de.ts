@@ -52,6 +52,7 @@ export const de: BoardMessages = {
   turnout: "Beteiligung",
   members: "Mitglieder",
   credentials: "Stimmabgabe begonnen",
+  beganOnline: "Online-Stimmabgabe begonnen",
   ballots: "Abgegebene Stimmzettel",
   turnoutNone: "Das Diagramm beginnt mit der Abstimmung.",
   turnoutChart: "Die Zahl der Stimmzettel stieg von {from} ({start}) auf {to} ({end}).",
@@ -108,6 +109,10 @@ export const de: BoardMessages = {
   verifyStop: "Abbrechen",
   verifyGood:
     "In diesem Browser geprüft: Jede Prüfung ist bestanden, und die Nachzählung stimmt überein. Stimmzettel: {n}.",
+  verifyOnline:
+    "In diesem Browser geprüfte Online-Stimmzettel: {n}. Jede Prüfung ist bestanden, und die Nachzählung stimmt überein.",
+  verifyNotPaper:
+    "Papierstimmzettel, die nur bestätigt und nicht geprüft sind: {n}. Sie beruhen auf dem Wort der Wahlleitung und derer, die das Wählerverzeichnis führen. Keine Prüfung kann zeigen, dass die Mitglieder sie so ausgefüllt haben.",
   verifyPaired:
     "In diesem Browser geprüft: Die Nachzählung stimmt überein, aber nicht für jeden Server ist das Mischen einzeln bewiesen. Stimmzettel: {n}.",
   verifyListMissing: "Die Liste zwischen {party} und seinem Partner in Urne {box} fehlt.",
@@ -137,6 +142,7 @@ export const de: BoardMessages = {
     "Diese Wahl nutzt eine ältere Art von Protokoll (Version 3), in der zwei Server ihr Mischen womöglich nur als Paar bewiesen haben. Die Liste zwischen ihnen kann fehlen oder falsch sein, was nur eine Prüfung des ganzen Protokolls zeigt. Diese Seite hat keine abgeschlossen.",
   blankBallots: "Leere Stimmzettel",
   spoiledBallots: "Ungültige Stimmzettel",
+  blankBelow: "Leere und ungültige Stimmzettel, auch die auf Papier, sind unten bei jedem Teil gezählt.",
   contestTotals: "Gültig: {valid}. Leer: {blank}.",
   contestSpoiled: "Ungültig: {n}.",
   contestShort: "Davon mit zu kleiner Auswahl: {n}.",

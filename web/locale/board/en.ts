@@ -48,6 +48,7 @@ export const en = {
   turnout: "Turnout",
   members: "Members",
   credentials: "Began to vote",
+  beganOnline: "Began to vote online",
   ballots: "Ballots cast",
   turnoutNone: "The chart begins when voting opens.",
   turnoutChart: "Ballots cast rose from {from} at {start} to {to} at {end}.",
@@ -101,6 +102,9 @@ export const en = {
   verifyRunning: "Checking the record…",
   verifyStop: "Stop",
   verifyGood: "Verified in this browser: every check passes, and the recount matches. Ballots: {n}.",
+  verifyOnline: "Online ballots verified in this browser: {n}. Every check passes, and the recount matches.",
+  verifyNotPaper:
+    "Paper ballots, which are attested and not verified: {n}. They rest on the word of the election officer and of those who keep the list of voters. No check can show that they are what members marked.",
   verifyPaired:
     "Verified in this browser: the recount matches, but not every server’s own shuffle is proved. Ballots: {n}.",
   verifyListMissing: "The list between {party} and its partner in box {box} is missing.",
@@ -128,6 +132,7 @@ export const en = {
     "This election uses an older kind of record (version 3), in which two servers may have proved their shuffles only as a pair. The list that passed between them may be missing or false, which only a check of the whole record shows. This page has not finished one.",
   blankBallots: "Blank ballots",
   spoiledBallots: "Spoiled ballots",
+  blankBelow: "Blank and spoiled ballots, paper ones included, are counted under each part below.",
   contestTotals: "Valid: {valid}. Blank: {blank}.",
   contestSpoiled: "Spoiled: {n}.",
   contestShort: "Of those, with too few marks: {n}.",

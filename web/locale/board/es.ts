@@ -51,6 +51,7 @@ export const es: BoardMessages = {
   turnout: "Participación",
   members: "Miembros",
   credentials: "Empezaron a votar",
+  beganOnline: "Empezaron a votar en línea",
   ballots: "Papeletas depositadas",
   turnoutNone: "El gráfico empieza cuando se abre la votación.",
   turnoutChart: "Las papeletas pasaron de {from} ({start}) a {to} ({end}).",
@@ -106,6 +107,10 @@ export const es: BoardMessages = {
   verifyStop: "Detener",
   verifyGood:
     "Verificado en este navegador: se superan todas las comprobaciones y el recuento coincide. Papeletas: {n}.",
+  verifyOnline:
+    "Votos en línea verificados en este navegador: {n}. Se superan todas las comprobaciones y el recuento coincide.",
+  verifyNotPaper:
+    "Votos por correo, que están certificados pero no verificados: {n}. Dependen de la palabra de la junta electoral y de quienes llevan la lista de votantes. Ninguna comprobación puede demostrar que son lo que marcaron los votantes.",
   verifyPaired:
     "Verificado en este navegador: el recuento coincide, pero no está probado por separado el barajado de cada servidor. Papeletas: {n}.",
   verifyListMissing: "Falta la lista entre {party} y su pareja en la urna {box}.",
@@ -134,6 +139,7 @@ export const es: BoardMessages = {
     "Esta elección usa un tipo de registro anterior (versión 3), en el que dos servidores pueden haber probado su barajado solo como pareja. La lista que pasó entre ambos puede faltar o ser falsa, y eso solo lo muestra una comprobación de todo el registro. Esta página no ha terminado ninguna.",
   blankBallots: "Papeletas en blanco",
   spoiledBallots: "Papeletas nulas",
+  blankBelow: "Las papeletas en blanco y nulas, incluidas las de correo, se cuentan abajo en cada parte.",
   contestTotals: "Válidas: {valid}. En blanco: {blank}.",
   contestSpoiled: "Nulas: {n}.",
   contestShort: "De ellas, con muy pocas marcas: {n}.",

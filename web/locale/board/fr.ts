@@ -52,6 +52,7 @@ export const fr: BoardMessages = {
   turnout: "Participation",
   members: "Membres",
   credentials: "Ont commencé à voter",
+  beganOnline: "Ont commencé à voter en ligne",
   ballots: "Bulletins déposés",
   turnoutNone: "Le graphique commence à l’ouverture du vote.",
   turnoutChart: "Le nombre de bulletins est passé de {from} ({start}) à {to} ({end}).",
@@ -108,6 +109,10 @@ export const fr: BoardMessages = {
   verifyStop: "Arrêter",
   verifyGood:
     "Vérifié dans ce navigateur : tous les contrôles réussissent, et le recomptage concorde. Bulletins : {n}.",
+  verifyOnline:
+    "Bulletins en ligne vérifiés dans ce navigateur : {n}. Tous les contrôles réussissent, et le recomptage concorde.",
+  verifyNotPaper:
+    "Bulletins papier, qui sont attestés et non vérifiés : {n}. Ils reposent sur la parole du responsable de l’élection et de ceux qui tiennent la liste électorale. Aucun contrôle ne peut montrer qu’ils sont bien ceux que les membres ont remplis.",
   verifyPaired:
     "Vérifié dans ce navigateur : le recomptage concorde, mais le mélange de certains serveurs n’est pas prouvé séparément. Bulletins : {n}.",
   verifyListMissing: "La liste entre {party} et son partenaire, dans l’urne {box}, est manquante.",
@@ -137,6 +142,7 @@ export const fr: BoardMessages = {
     "Cette élection utilise un type de registre plus ancien (version 3), où deux serveurs ont pu ne prouver leurs mélanges qu’à deux. La liste passée entre eux peut être manquante ou fausse, ce que seule une vérification de tout le registre révèle. Cette page n’en a terminé aucune.",
   blankBallots: "Bulletins blancs",
   spoiledBallots: "Bulletins nuls",
+  blankBelow: "Les bulletins blancs et nuls, y compris sur papier, sont comptés sous chaque partie ci-dessous.",
   contestTotals: "Valables : {valid}. Blancs : {blank}.",
   contestSpoiled: "Nuls : {n}.",
   contestShort: "Dont avec trop peu de choix : {n}.",

@@ -50,6 +50,7 @@ export const pt: BoardMessages = {
   turnout: "Participação",
   members: "Membros",
   credentials: "Começaram a votar",
+  beganOnline: "Começaram a votar on-line",
   ballots: "Cédulas depositadas",
   turnoutNone: "O gráfico começa quando a votação abre.",
   turnoutChart: "O número de cédulas passou de {from} ({start}) para {to} ({end}).",
@@ -105,6 +106,10 @@ export const pt: BoardMessages = {
   verifyRunning: "Verificando o registro…",
   verifyStop: "Parar",
   verifyGood: "Verificado neste navegador: todas as verificações passaram, e a recontagem confere. Cédulas: {n}.",
+  verifyOnline:
+    "Cédulas on-line verificadas neste navegador: {n}. Todas as verificações passaram, e a recontagem confere.",
+  verifyNotPaper:
+    "Cédulas de papel, que são atestadas e não verificadas: {n}. Elas dependem da palavra da comissão eleitoral e de quem mantém a lista de votantes. Nenhuma verificação pode mostrar que são o que os membros marcaram.",
   verifyPaired:
     "Verificado neste navegador: a recontagem confere, mas nem todo servidor tem seu próprio embaralhamento provado. Cédulas: {n}.",
   verifyListMissing: "Falta a lista entre {party} e seu par na urna {box}.",
@@ -132,6 +137,7 @@ export const pt: BoardMessages = {
     "Esta eleição usa um tipo de registro mais antigo (versão 3), em que dois servidores podem ter provado seus embaralhamentos só em dupla. A lista que passou entre eles pode faltar ou ser falsa, o que só uma verificação de todo o registro mostra. Esta página não concluiu nenhuma.",
   blankBallots: "Cédulas em branco",
   spoiledBallots: "Cédulas nulas",
+  blankBelow: "As cédulas em branco e nulas, inclusive as de papel, são contadas abaixo em cada parte.",
   contestTotals: "Válidas: {valid}. Em branco: {blank}.",
   contestSpoiled: "Nulas: {n}.",
   contestShort: "Dessas, com escolhas de menos: {n}.",
