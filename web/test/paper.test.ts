@@ -53,6 +53,7 @@ async function returnCodes(): Promise<(member: number) => string> {
   const file = club.path(`letters/${at(readdirSync(club.path("letters")), 0)}`);
   const page = await visit(pathToFileURL(file).href);
   const papers = new Set(await page.locator(".ballot").evaluateAll((all) => all.map((each) => each.outerHTML)));
+  assert.match(await page.locator("body").innerText(), /stop and tell the club.s registrar/);
   assert.equal(papers.size, 1, "a ballot paper shows nothing of its member");
   assert.match(
     await page.locator(".ballot").first().innerText(),
@@ -132,7 +133,7 @@ test("paper ballots beside online ones", async () => {
   await key(ann, 3, ["", "1", ""], "1. For");
   assert.match(await key(bo, 1, ["", "2", "1"], "1. For"), /Board Ann: Birch; Cedar Bo: Cedar; Birch Copy/);
   await inspect(bo, "desk-keying");
-  assert.match(await key(bo, 1, ["", "one", "2"], "1. For"), /"2. Birch" is not a number/);
+  assert.match(await key(bo, 1, ["", "one", "2"], "1. For"), /"2. Birch" is not a number.*one cross.*key 1/);
   assert.match(await key(bo, 1, ["", "1"]), /Paper 1 is done/, "the refused form keeps what was typed");
   assert.match(await key(bo, 2, ["2", "1", "2"], "1. For"), /Paper 2 is done/);
   assert.match(await key(bo, 2, ["1", "", ""], "1. For"), /already agreed on paper 2/);
@@ -147,7 +148,10 @@ test("paper ballots beside online ones", async () => {
   await club.says("Ctrl-C");
   await shows(board, "resultSigned");
   await press(board, "verifyHere");
-  await shows(board, "verifyGood");
+  await board.getByText(/erified in this browser/).waitFor();
+  assert.match(await text(board), /Online ballots verified in this browser: 2\..* attested and not verified: 3\./);
+  assert.match(await text(board), /Ballots cast 5 Of those, on paper 3 Began to vote online 2/);
+  assert.doesNotMatch(await text(board), /Blank ballots/, "that figure leaves out papers");
   await board.locator(`summary:text-is("${en.paperApart}")`).first().click();
   assert.match(
     await text(board),
@@ -238,11 +242,16 @@ test("a double click, a second Enter or a reload at the desk changes nothing mor
   const page = await filled(1);
   await enter(page);
   await page.locator("input:focus").waitFor();
-  assert.match(await enter(page), /nothing is marked for paper 2/);
+  assert.match(await enter(page), /Paper 1 is saved.*nothing is marked for paper 2/);
   await page.getByLabel("The whole paper is blank").check();
   await enter(page);
   await page.reload();
   assert.match(await text(page), /Paper 2 is saved/);
+  assert.equal(await keyed(), "Paper 1,Paper 2");
+  for (let back = 0; back < 3; back++) {
+    await page.goBack();
+    await page.getByRole("heading", { name: "Key a paper" }).waitFor();
+  }
   assert.equal(await keyed(), "Paper 1,Paper 2");
 });
 
@@ -289,6 +298,9 @@ test("the board page explains voting past the closing time, and shows no hold th
     });
   await report({ deadline: Math.floor(Date.now() / 1000) - 20 });
   await shows(board, "overdueText");
+  await report({ deadline: 0 }); // So it is between a stop and the last call.
+  await shows(board, "stoppedText");
+  assert.doesNotMatch(await text(board), RegExp(`${en.canVote}|${en.goVote}`));
   await report({ deadline: Math.floor(Date.now() / 1000) + 6 * 86_400, phase: "mixing", sealed: true });
   await shows(board, "mixingText");
   assert.doesNotMatch(await text(board), /held until/);

@@ -75,6 +75,8 @@ func (d *desk) mail(ctx context.Context, book *registrar.Book, id string) error 
 	switch {
 	case tally.Sent > 0:
 		return nil
+	case ctx.Err() != nil && !errors.Is(err, registrar.ErrNoBoard):
+		return mailError{ctx.Err()}
 	case len(tally.Troubles) > 0:
 		return mailError{errors.New(tally.Troubles[0])}
 	case errors.Is(err, mailer.ErrUnreachable) || err != nil && tally.Total > 0:

@@ -65,6 +65,8 @@ type desk struct {
 	Config
 	// sessions maps each cookie to its session.
 	sessions sync.Map
+	// answers maps a name to each recent answer to a form for paper ballots.
+	answers sync.Map
 	// acting joins a clerk's clicks that send the same form at once, and replacing all those that replace one member's code.
 	acting, replacing singleflight.Group
 }
@@ -72,12 +74,12 @@ type desk struct {
 // page is all that the templates show.
 type page struct {
 	Heading, Clerk, Query string
-	// Done and Problem tell of the last action.
-	Done, Problem  string
-	Found          []registrar.Standing
-	More           bool
-	Member         *registrar.History
-	CanMail, Stale bool
+	// Done and Problem tell of the last action, and Hint of what comes next.
+	Done, Problem, Hint string
+	Found               []registrar.Standing
+	More                bool
+	Member              *registrar.History
+	CanMail, Stale      bool
 	// Typed fills the fields for the member's addresses, and Letter is one that the last action has left to print.
 	Typed  registrar.Addresses
 	Letter int64

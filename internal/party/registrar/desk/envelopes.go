@@ -40,12 +40,9 @@ func (d *desk) addPaperRoutes(routes *http.ServeMux) {
 	if !d.election().TakesPaper() {
 		return
 	}
-	routes.Handle("GET /envelopes", d.signedIn(d.envelopeForm))
-	routes.Handle("POST /envelopes", d.signedIn(d.recordEnvelope))
-	routes.Handle("GET /papers", d.signedIn(d.keyingForm))
-	routes.Handle("POST /papers", d.signedIn(d.key))
-	routes.Handle("GET /unsettled", d.signedIn(d.unsettled))
-	routes.Handle("POST /unsettled", d.signedIn(d.removePaper))
+	d.addForm(routes, "/envelopes", d.envelopeForm, d.recordEnvelope)
+	d.addForm(routes, "/papers", d.keyingForm, d.key)
+	d.addForm(routes, "/unsettled", d.unsettled, d.removePaper)
 }
 
 func (d *desk) election() *election.Election { return d.Book.Identity().Election }

@@ -32,6 +32,8 @@ type keyingPage struct {
 	Blank    bool
 	// Seen is the number of keyings that the book had when the form was made.
 	Seen int
+	// Last tells of the paper before this one. The form carries it, so that a second Enter does not take it away.
+	Last string
 
 	// Agreed and the fields below tell of any earlier readings of the paper with that number.
 	Agreed   bool
@@ -80,6 +82,13 @@ func paperNumber(typed string) (int, error) {
 	return number, nil
 }
 
+// unmarked is the number of a paper whose form was sent empty, as it is by a second Enter after the paper before.
+type unmarked int
+
+func (u unmarked) Error() string {
+	return fmt.Sprintf("nothing is marked for paper %d yet. Key it, or if it is blank, tick the box that says so", int(u))
+}
+
 // read returns the paper that the page's fields describe.
 func (k *keyingPage) read(e *election.Election) (p paper.Paper, err error) {
 	p = paper.Paper{Class: k.Class, Marks: make(count.Marks, len(e.Contests))}
@@ -94,7 +103,7 @@ func (k *keyingPage) read(e *election.Election) (p paper.Paper, err error) {
 	case err != nil:
 		return p, err
 	case !hasMarks && !k.Blank:
-		return p, fmt.Errorf("nothing is marked for paper %d yet. Key it, or if it is blank, tick the box that says so", p.Number)
+		return p, unmarked(p.Number)
 	case hasMarks && k.Blank:
 		return p, fmt.Errorf("paper %d has marks, and is also ticked as blank", p.Number)
 	}
@@ -112,7 +121,8 @@ func (k keyingContest) read(c count.Contest) ([]int, error) {
 		}
 		rank, err := strconv.Atoi(option.Value)
 		if err != nil || rank < 1 {
-			return nil, fmt.Errorf("the mark beside %q is not a number from 1", option.Label)
+			return nil, fmt.Errorf("the mark beside %q is not a number from 1. If the paper has one cross there and no other mark, key 1. "+
+				"If you cannot tell the member's order, tick %q", option.Label, k.Spoiled.Label)
 		}
 		ranks[i] = rank
 	}
@@ -149,7 +159,7 @@ func (d *desk) showPaper(w http.ResponseWriter, p page, typed url.Values) {
 		typed.Set("class", e.Classes[keyed.Paper().Class].ID)
 	}
 	p.Keying = newKeyingPage(e, typed)
-	p.Keying.Seen = seen
+	p.Keying.Seen, p.Keying.Last = seen, p.Done
 	if len(keyed.Readings) > 0 {
 		p.Keying.tellOf(e, keyed, p.Clerk)
 	}
@@ -189,6 +199,9 @@ func (d *desk) key(w http.ResponseWriter, r *http.Request, p page) {
 	}
 	next := emptyPaper(typed.Get("class"), strconv.Itoa(read.Number+1))
 	switch {
+	case errors.As(err, new(unmarked)) && typed.Get("last") != "":
+		p.Done, p.Hint = typed.Get("last"), "So far, "+err.Error()+"."
+		next = typed
 	case err != nil:
 		p.Problem = explain(err)
 		next = typed

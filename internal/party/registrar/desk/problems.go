@@ -34,6 +34,8 @@ func explain(err error) string {
 		return "Nothing was done, since the election's servers do not answer. Take the member's details, and try again in a few minutes. If this goes on, tell the registrar."
 	case isMail && errors.Is(mail.cause, context.DeadlineExceeded):
 		return "Take care: the mail server did not answer in time, so the email may or may not have gone. Send it again in a few minutes, or print a letter."
+	case errors.Is(err, context.DeadlineExceeded):
+		return "Take care: a server did not answer in time, so this may or may not be done. Open the member's page again in a few minutes, and see what its history says."
 	case isMail && errors.Is(mail.cause, mailer.ErrUnreachable):
 		return "The email did not go, since the mail server cannot be reached. Print a letter, or try again in a few minutes. If this goes on, tell the registrar."
 	case isMail:

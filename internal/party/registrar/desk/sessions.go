@@ -140,7 +140,7 @@ func (d *desk) takeUnsavedForm(r *http.Request) (typed url.Values, found bool) {
 	return typed, err == nil
 }
 
-func (d *desk) signedIn(serve func(http.ResponseWriter, *http.Request, page)) http.Handler {
+func (d *desk) signedIn(serve pageHandler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch clerk, err := d.clerk(r); {
 		case err != nil:

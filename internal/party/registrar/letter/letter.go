@@ -131,6 +131,10 @@ func (l Letter) fill(blank, phrase string) (filling string, isBlank bool) {
 	case "closes":
 		return l.Closes, true
 	case "registrar":
+		// A club's card has no proper name.
+		if rest, isClub := strings.CutPrefix(l.Registrar, "The club's "); isClub && !strings.HasPrefix(phrase, "{registrar}") {
+			return "the club's " + rest, true
+		}
 		return l.Registrar, true
 	case "others":
 		return strings.Join(l.Others, "; "), true
