@@ -280,11 +280,12 @@ test("a household's page that was closed gives no check code to whoever opens it
 
 test("a tab whose marks do not count still says so after a reload", async (t) => {
   const { link } = cluster.member();
-  const losing = await open(t, link);
+  const losing = await open(t, "about:blank");
+  await losing.addInitScript(() => addEventListener("storage", (event) => event.stopImmediatePropagation())); // It is frozen.
+  await losing.goto(link);
   await press(losing, "startOwn");
   await markFromFirst(losing);
   await shows(losing, "cast");
-  await losing.evaluate(() => addEventListener("storage", (event) => event.stopImmediatePropagation(), true));
   const winning = await losing.context().newPage();
   await winning.goto(link);
   await press(winning, "continue");

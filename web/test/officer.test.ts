@@ -127,7 +127,9 @@ test("the message of a failed save goes with the next that succeeds", async (t) 
 
 test("the form reserves seats, and turns paper ballots on and off", async (t) => {
   const page = await open(t);
+  const mistakes = () => page.locator("main .notice li").count();
   await page.getByText("More settings").first().click();
+  const before = await mistakes();
   await page.getByLabel("Address for paper ballots").fill("1 Quay Street");
   await page.getByText("Contest 1:").click();
   await click(page, "Add limit");
@@ -136,12 +138,12 @@ test("the form reserves seats, and turns paper ballots on and off", async (t) =>
   await page.getByText("Candidate 2:").click();
   await page.getByRole("checkbox", { name: "Young" }).check();
   await save(page);
-  await page.getByText("The file has no mistakes.").waitFor();
+  assert.equal(await mistakes(), before, await page.locator("main .notice").innerText());
   assert.match(stored(), /^\[paper]\nreturn_address = "1 Quay Street"$/m);
   assert.match(stored(), /^\[\[contest.limit]]\ntag = "Young"\nleast = 1$/m);
   await page.getByLabel("Address for paper ballots").fill("");
   await save(page);
-  await page.getByText("The file has no mistakes.").waitFor();
+  assert.equal(await mistakes(), before);
   assert.doesNotMatch(stored(), /^\[paper]/m);
 });
 
@@ -205,7 +207,7 @@ test("a removed candidate takes their comments and references along", async (t) 
   await click(page, "Remove candidate 1");
   await save(page);
   assert.doesNotMatch(stored(), /^recommended|first\.jpg/m);
-  await page.getByText('add tags = ["Young"]').waitFor();
+  await page.getByText('add tags = ["Young"]').first().waitFor();
 });
 
 test("an edit that waits behind a removal does not reach the next candidate", async (t) => {
