@@ -119,6 +119,9 @@ func (c *connection) blindBatch(secrets []Secret) []*Claim {
 // refused as TooLate can never use the slot. If the poll has been extended after a last
 // call, or the ballot paper has changed, Obtain signs the claim again, unless Claim.Expect forbids that.
 func (c *Client) Obtain(ctx context.Context, claim *Claim, first int) (Credential, error) {
+	if err := c.e.CheckTakesVotes(); err != nil {
+		return Credential{}, err
+	}
 	since := c.issuers.useTurn()
 	for {
 		known := c.news.Load()
@@ -190,10 +193,7 @@ func (c *Client) obtain(ctx context.Context, claim *Claim, x *exchange[shares]) 
 	checked := shares{}
 	var liars []string
 	for {
-		need := max(0, c.e.IssuerThreshold-len(checked))
-		if c.e.Rules().IssuersGather {
-			need = min(need, 1)
-		}
+		need := min(1, max(0, c.e.IssuerThreshold-len(checked))) // One issuer's answer holds a threshold of shares.
 		if len(remote.Servers(nil, x.urls...))-len(x.done) < need {
 			return Credential{}, fmt.Errorf("too few issuers are left to make a credential: wrong shares came from %s", strings.Join(slices.Sorted(slices.Values(liars)), ", "))
 		}
@@ -233,10 +233,6 @@ type shares map[int]blindsig.Share
 func (c *Client) readShares(node int, body []byte) (shares, error) {
 	const size = 1 + len(blindsig.Share{})
 	want := c.e.IssuerThreshold
-	if !c.e.Rules().IssuersGather {
-		want = 1
-		body = append([]byte{byte(node)}, body...)
-	}
 	got := shares{}
 	for part := range slices.Chunk(body, size) {
 		if len(part) == size && int(part[0]) < len(c.e.Issuers) {

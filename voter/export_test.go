@@ -5,8 +5,10 @@ import (
 	"time"
 )
 
-// Challenge exports an encryption as the page of an earlier release does.
-func (c *Client) Challenge(x *Encryption) []byte { return c.export(x) }
+// EncodePending and DecodePending write and read a wallet's pending file.
+func (c *Client) EncodePending(x *Encryption) []byte { return c.encodePending(x) }
+
+func (c *Client) DecodePending(data []byte) (*Encryption, Marks, error) { return c.decodePending(data) }
 
 // SuspendInPause makes the wallet's wait between claim and cast last an hour, in which meanwhile runs.
 func (w *Wallet) SuspendInPause(meanwhile func()) {

@@ -11,15 +11,10 @@ import (
 // FuzzIssuerAnswer gives any answer to a claim. The client goes on to index the issuers' keys by what it accepts.
 func FuzzIssuerAnswer(f *testing.F) {
 	share := make([]byte, len(blindsig.Share{}))
-	f.Add(share, false)
-	f.Add(slices.Concat([]byte{1}, share, []byte{0}, share, []byte{4}, share), true)
-	f.Fuzz(func(t *testing.T, body []byte, gathered bool) {
-		const asked, issuers = 1, 5
-		manifest, want := election.Manifest{Version: 1, Issuers: make([]election.Card, issuers), IssuerThreshold: 3}, 1
-		if gathered {
-			manifest.Version = 2
-			want = 3
-		}
+	f.Add(slices.Concat([]byte{1}, share, []byte{0}, share, []byte{4}, share))
+	f.Fuzz(func(t *testing.T, body []byte) {
+		const asked, issuers, want = 1, 5, 3
+		manifest := election.Manifest{Issuers: make([]election.Card, issuers), IssuerThreshold: want}
 		c := &Client{connection: &connection{e: &election.Election{Manifest: manifest}}}
 		got, err := c.readShares(asked, body)
 		if _, own := got[asked+1]; err == nil && (!own || len(got) != want) {

@@ -19,14 +19,6 @@ func (c *connection) askForLatest(ctx context.Context) (*news, error) {
 	if err == nil {
 		return known, nil
 	}
-	if !c.e.Rules().SignedWords { // Its nodes may still run an earlier release, whose devices ask most of the groups.
-		entries, unlisted := askClaimSide(ctx, c, func(side *boardapi.Client) ([]election.Entry, error) {
-			return side.AllEntries(ctx, boardapi.PollKinds...)
-		})
-		if unlisted == nil {
-			return c.note(entries), nil
-		}
-	}
 	// After the close most replicas may be gone, and no change matters any more.
 	known, unheard := c.askAnyone(ctx)
 	if unheard == nil && phaseAfter(known.entries) > election.Closing {

@@ -92,17 +92,3 @@ func TestNoHostCanHideAChangeFromAMemberWhoReserved(t *testing.T) {
 		cancel()
 	}
 }
-
-func TestAMemberWhoReservedCastsAtNodesOfAnEarlierRelease(t *testing.T) {
-	t.Parallel()
-	p := votertest.Start(t, election.TestSmall, func(m *election.Manifest) { m.Version = 5 }).Open()
-	b := deviceWith(newSession(t, p), func(r *http.Request) (*http.Response, error) {
-		if r.URL.Path == boardapi.LatestPath {
-			return &http.Response{StatusCode: http.StatusNotFound, Body: http.NoBody}, nil
-		}
-		return http.DefaultTransport.RoundTrip(r)
-	})
-	wallet := reviewed(t, b, b.NextMember())
-	must(wallet.Claim(b.ctx))
-	must(wallet.Vote(b.ctx, must(b.Encrypt(someMarks)), 0))
-}

@@ -59,7 +59,7 @@ func FetchNetwork(ctx context.Context, url string) (*Network, error) {
 func (c *Client) Wording(ctx context.Context, language string) (*Wording, error) {
 	if !c.start.shown.Swap(true) {
 		known, err := c.noteList(c.start.Poll)
-		if err == nil && c.e.Rules().ClaimsNameChanges {
+		if err == nil {
 			return c.e.Wording(known.entries, language), nil
 		}
 	}
@@ -74,7 +74,7 @@ func (c *Client) Wording(ctx context.Context, language string) (*Wording, error)
 // result may show how its members voted. It is one node's word. The request names neither a slot nor a class.
 func (c *Client) FewBallots(ctx context.Context) (ballots int, few bool, err error) {
 	byClass, given := fewBallotsIn(&c.start.Start)
-	if !given && c.fronts != nil {
+	if !given {
 		brief, err := boardapi.Get(ctx, c.fronts, fmt.Sprintf("/start?%s=%s", remote.ElectionQuery, c.e.ID), frontapi.MaxStartSize, frontapi.ParseStart)
 		if err == nil { // Otherwise the replicas are asked.
 			byClass, given = fewBallotsIn(brief)

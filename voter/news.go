@@ -73,9 +73,6 @@ func (s shownPaper) differs(e *election.Election, entries []election.Entry) bool
 // a change that came too late for them to see. Wording would show the claim side when they cast.
 func (c *Client) WordingAtCast(ctx context.Context, language string) (*Wording, error) {
 	known := c.news.Load()
-	if !c.e.Rules().ClaimsNameChanges {
-		return c.e.Wording(known.entries, language), nil
-	}
 	changes, _, err := hedge.Do(ctx, c.intakes.pool, rand.IntN(len(c.intakes.urls)), func(node int) ([]election.Entry, error) {
 		return c.changesAt(ctx, c.intakes.urls[node])
 	})

@@ -41,11 +41,9 @@ func (n *nodes) mostGroups() int {
 
 // askClaimSide puts a question to the fronts, or to the replicas if those give no answer, as they may not after the close.
 func askClaimSide[T any](ctx context.Context, c *connection, ask func(*boardapi.Client) (T, error)) (T, error) {
-	if c.fronts != nil {
-		value, err := ask(c.fronts)
-		if err == nil || errors.Is(err, boardapi.ErrNone) || ctx.Err() != nil {
-			return value, err
-		}
+	value, err := ask(c.fronts)
+	if err == nil || errors.Is(err, boardapi.ErrNone) || ctx.Err() != nil {
+		return value, err
 	}
 	return ask(c.board)
 }

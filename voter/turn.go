@@ -34,9 +34,6 @@ type Place struct {
 // first, it waits in line. It returns the issuer to give to Obtain. It fails if most fronts say that no ballot
 // could be saved, or none says that one could, and the poll is then held open. A caller who asks again with the same Place keeps it.
 func (c *Client) AskTurn(ctx context.Context, first int, place *Place) (issuer int, err error) {
-	if c.fronts == nil {
-		return first, c.board.CanCast(ctx)
-	}
 	if place.since.IsZero() {
 		place.since = time.Now()
 	}

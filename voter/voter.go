@@ -67,7 +67,8 @@ type connection struct {
 	public    *Election
 	e         *election.Election
 	ballotKey *elgamal.PublicKey
-	// board reads from the replicas. fronts is asked before it, and is nil in an older election. Only ballots is asked about a ballot.
+	// board reads from the replicas. fronts is asked before it, and only ballots is asked about a ballot.
+	// In an election that takes no votes, the replicas stand for both.
 	board, fronts, ballots *boardapi.Client
 	// boardHTTP carries the requests of board.
 	boardHTTP *http.Client
@@ -93,7 +94,7 @@ func Connect(ctx context.Context, config Config) (*Client, error) {
 	}
 	boardHTTP := httpClient()
 	replicas := remote.Servers(boardHTTP, config.Network.MembersURLs(e, election.Board)...)
-	if len(replicas) == 0 && !e.Rules().Fronts {
+	if len(replicas) == 0 && !e.Rules().TakesVotes {
 		return nil, errors.New("the address book has no public URL for any board replica")
 	}
 	c := &Client{connection: &connection{public: config.Election, e: e, board: boardapi.NewClient(e, replicas), news: new(atomic.Pointer[news])}}
@@ -108,8 +109,8 @@ func Connect(ctx context.Context, config Config) (*Client, error) {
 		return nil, err
 	}
 	c.intakes.expect(hedge.BallotHedge)
-	c.ballots = c.board
-	if e.Rules().Fronts {
+	c.fronts, c.ballots = c.board, c.board
+	if e.Rules().TakesVotes {
 		c.fronts = c.issuers.reader(c.start.url)
 		c.ballots = c.intakes.reader("")
 	}
@@ -149,7 +150,7 @@ func (c *Client) ForClass(ctx context.Context, class int) (*Client, error) {
 func (c *connection) classKeys(ctx context.Context, class int) (*election.Keys, error) {
 	read := func(file []byte) (*election.Keys, error) { return boardapi.ReadKeys(c.e, file, class) }
 	keys, err := read(c.start.Keys)
-	if err != nil && c.fronts != nil {
+	if err != nil {
 		keys, err = boardapi.Get(ctx, c.fronts, fmt.Sprintf("/keys/%s/%d", c.e.ID, class), boardapi.MaxListSize, read)
 	}
 	if err != nil {

@@ -10,7 +10,6 @@ import (
 	"os"
 	"path/filepath"
 	"reflect"
-	"regexp"
 	"strings"
 	"testing"
 
@@ -198,55 +197,40 @@ func TestTheBallotIsStoredBeforeTheClaimAndOnlyTheReceiptAfterIt(t *testing.T) {
 	}
 }
 
-func TestChallenge(t *testing.T) {
+func TestAPendingFileGivesItsMarksOrNothing(t *testing.T) {
 	t.Parallel()
 	b := newSession(t, votertest.Start(t, election.Production))
 	x, other := must(b.Encrypt(someMarks)), must(b.Encrypt(someMarks))
-	opened, marks, err := b.OpenChallenge(b.Challenge(x))
-	if err != nil || !reflect.DeepEqual(marks, someMarks) || voter.Fingerprint(opened.Ciphertext) != voter.Fingerprint(x.Ciphertext) {
+	text := b.EncodePending(x)
+	opened, marks, err := b.DecodePending(text)
+	if err != nil || !reflect.DeepEqual(marks, someMarks) || !bytes.Equal(opened.Ciphertext, x.Ciphertext) {
 		t.Errorf("opened %v, %v", marks, err)
 	}
-	if voter.Fingerprint(x.Ciphertext) == voter.Fingerprint(other.Ciphertext) {
-		t.Error("two encryptions share a fingerprint")
-	}
-	text := string(b.Challenge(x))
-	mailed := "> " + strings.Join(regexp.MustCompile(`.{1,50}`).FindAllString(text, -1), "\r\n> ")
-	link := "https://board.example.org/#e=00&t=" + strings.ReplaceAll(text, " ", "")
-	for _, given := range []string{mailed, link, "Dear Ann,\n" + text + "\nBest, Ada", `Is this the right "version"? ` + text} {
-		if _, marks, err := b.OpenChallenge([]byte(given)); err != nil || !reflect.DeepEqual(marks, someMarks) {
-			t.Errorf("%s: %v, %v", given, marks, err)
-		}
-	}
-	for i := len("hustings-test-2"); i < len(text)-1; i++ {
-		// A digit that takes a space's place must differ from the next one, or the text could stay whole.
-		wrong := "7"
-		if strings.HasPrefix(strings.TrimSpace(text[i:]), wrong) {
-			wrong = "8"
-		}
-		if _, _, err := b.OpenChallenge([]byte(text[:i] + wrong + text[i+1:])); !errors.Is(err, voter.ErrMiscopied) {
-			t.Fatalf("a slip at character %d: %v", i, err)
+	for i := range text {
+		damaged := bytes.Clone(text)
+		damaged[i] ^= 1
+		if _, _, err := b.DecodePending(damaged); err == nil && text[i] != '\n' { // A line's end becomes other white space.
+			t.Fatalf("damage at byte %d went unnoticed", i)
 		}
 	}
 	other.Ciphertext = x.Ciphertext
 	spoiled := must(b.EncryptPayloads([]voter.Payload{voter.Payload(bytes.Repeat([]byte{0xff}, 30))}))
-	for name, x := range map[string]*voter.Encryption{
-		"wrong randomness": other, "spoiled": spoiled,
-	} {
-		if _, _, err := b.OpenChallenge(b.Challenge(x)); !errors.Is(err, voter.ErrDishonest) {
-			t.Errorf("%s: %v", name, err)
+	for name, x := range map[string]*voter.Encryption{"wrong randomness": other, "spoiled": spoiled} {
+		if _, marks, err := b.DecodePending(b.EncodePending(x)); err == nil {
+			t.Errorf("%s: opened %v", name, marks)
 		}
 	}
 }
 
-func FuzzOpenChallenge(f *testing.F) {
+func FuzzPendingFile(f *testing.F) {
 	client := votertest.Start(f, election.TestSmall).Client()
-	f.Add(client.Challenge(must(client.Encrypt(someMarks))))
+	f.Add(client.EncodePending(must(client.EncryptFor(0, someMarks))))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		x, marks, err := client.OpenChallenge(data)
+		x, marks, err := client.DecodePending(data)
 		if err != nil {
 			return
 		}
-		if _, again, err := client.OpenChallenge(client.Challenge(x)); err != nil || !reflect.DeepEqual(again, marks) {
+		if _, again, err := client.DecodePending(client.EncodePending(x)); err != nil || !reflect.DeepEqual(again, marks) {
 			t.Fatalf("opened %v, and then %v, %v", marks, again, err)
 		}
 	})

@@ -7,6 +7,7 @@ import (
 
 	"hustings/internal/protocol/election"
 	"hustings/internal/server/node"
+	"hustings/internal/setup/retired"
 )
 
 // Require makes it a wrong call to leave out any of the named flags.
@@ -39,16 +40,23 @@ func PeerListenFlag(cmd *cobra.Command, address *string) {
 // it until an interrupt. The caller may add flags and subcommands.
 func NodeCommand(role election.Role, short string, run func(context.Context, *node.Node) error) *cobra.Command {
 	var config node.Config
+	var asItStands bool
 	cmd := &cobra.Command{
 		Use:   string(role),
 		Short: short,
 		Args:  cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
+			if !asItStands {
+				if err := checkPoll(cmd.Context(), config, role); err != nil {
+					return err
+				}
+			}
 			go node.TuneCollector(cmd.Context())
 			return runNode(cmd, config, role, run)
 		},
 	}
 	PartyFlags(cmd, &config.Files)
+	AsItStandsFlag(cmd, &asItStands)
 	FrontFlags(cmd, &config.Front)
 	cmd.Flags().StringVar(&config.Address.Public, "public", "", "move to this public `URL`, and tell the other parties")
 	if node.HasData(role) {
@@ -57,6 +65,21 @@ func NodeCommand(role election.Role, short string, run func(context.Context, *no
 		PeerListenFlag(cmd, &config.PeerListen)
 	}
 	return cmd
+}
+
+// AsItStandsFlag adds the flag without which nothing starts on an open poll that this release takes no votes for.
+func AsItStandsFlag(cmd *cobra.Command, given *bool) {
+	// --count-as-it-stands lets this release finish an older poll, and is off since no member can vote after it. Turn it on if the old
+	// release cannot finish the voting. See journal/retiring-older-versions.md.
+	cmd.Flags().BoolVar(given, retired.Flag, false, "start on an open poll of an older version, which then takes no more votes")
+}
+
+func checkPoll(ctx context.Context, config node.Config, role election.Role) error {
+	id, err := config.Load(role)
+	if err != nil {
+		return err
+	}
+	return retired.CheckParty(ctx, id, config.DataDir)
 }
 
 // FrontFlags adds the flags of the listeners for the public and for the operator.

@@ -54,6 +54,7 @@ func newClubCommand() *cobra.Command {
 	flags.StringVar(&config.Dir, "dir", "club", "the election's `folder`")
 	anchorFlag(cmd, &config.Anchor)
 	acceptRiskFlag(cmd, &config.AcceptRisk, "go on from a copy of the folder that may not be the latest")
+	cli.AsItStandsFlag(cmd, &config.AsItStands)
 	config.Confirm = yesFlag(cmd)
 	cli.FrontFlags(cmd, &config.Front)
 	listFlags(cmd, &config.Reading)

@@ -28,6 +28,9 @@ func newCodePageCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			if err := e.CheckTakesVotes(); err != nil {
+				return err
+			}
 			spec, err := codePageAt(e, args[0])
 			if err != nil {
 				return err

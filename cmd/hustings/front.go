@@ -86,6 +86,9 @@ func runFront(ctx context.Context, config node.Config, issuer string, readRate i
 		return err
 	}
 	defer n.Close()
+	if err := n.Election.CheckTakesVotes(); err != nil {
+		return err
+	}
 	if n.Self.Role == election.Intake {
 		return intake.Run(ctx, n)
 	}

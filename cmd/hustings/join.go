@@ -125,6 +125,7 @@ func (j *joinFlags) add(cmd *cobra.Command) {
 	cmd.Flags().StringVar(&j.Fingerprint, "fingerprint", "", "the `fingerprint` that you have heard from the others, in place of being asked for it")
 	// --service saves the command 'hustings service', and is off since it needs root and systemd. Turn it on where you have both. See journal/three-parties.md.
 	cmd.Flags().BoolVar(&j.service, "service", false, "hand the nodes to systemd once they are set up, as 'hustings service' does; needs root")
+	cli.AsItStandsFlag(cmd, &j.AsItStands)
 	j.Confirm = yesFlag(cmd)
 	j.Warn = warner(cmd)
 }

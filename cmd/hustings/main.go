@@ -23,7 +23,7 @@ var commands = []func() *cobra.Command{
 	newBoardCommand, newIssuerCommand, newIntakeCommand, newFrontCommand, newCodePageCommand, newMixerCommand, newCustodianCommand, newServiceCommand, newRestoreCommand,
 	newPageCommand, newSiteCommand, newStatusCommand, newChecklistCommand, newVersionCommand,
 	// Voting.
-	newVoteCommand, newReceiptCommand, newCheckCommand, newChallengeCommand,
+	newVoteCommand, newReceiptCommand, newCheckCommand,
 	// Checking and counting.
 	newPaperCommand, newChairCommand, newVerifyCommand, newExportCommand, newResultsCommand, newCountCommand, newRecountCommand,
 	// Testing and measuring.

@@ -70,8 +70,7 @@ func newBoardCommand() *cobra.Command {
 		return nil
 	}
 	flags := cmd.Flags()
-	flags.IntVar(&readMiB, "read-rate", board.DefaultReadRate>>20, "the `MiB` a second of the record that the public may download until the poll closes; about 40% of the link, since it paces the voting page too")
-	flags.StringVar(&options.Page, "page", "", "the election's voting page, a `file` from hustings page, if this release has another")
+	flags.IntVar(&readMiB, "read-rate", board.DefaultReadRate>>20, "the `MiB` a second of the record that the public may download until the poll closes; about 40% of the link")
 	// --without lets the board go on after replicas are lost for good, and is off since they may be the only holders of saved ballots. Turn it on
 	// only when their disks cannot be recovered. See journal/rejoin.md.
 	flags.IntSliceVar(&without, "without", nil, "go on without the replicas with these `numbers`, which are gone for good")
@@ -104,7 +103,5 @@ func newIssuerCommand() *cobra.Command {
 }
 
 func newIntakeCommand() *cobra.Command {
-	cmd := cli.NodeCommand(election.Intake, "Run a node that checks ballots and takes them to the board", intake.Run)
-	cmd.Flag("public").Usage = "in an election before version 4, move to this public `URL`; a later manifest fixes it"
-	return cmd
+	return cli.NodeCommand(election.Intake, "Run a node that checks ballots and takes them to the board", intake.Run)
 }

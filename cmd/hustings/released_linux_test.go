@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"reflect"
 	"strings"
+	"sync"
 	"testing"
 
 	"hustings/internal/protocol/election"
@@ -21,7 +22,7 @@ import (
 // These tests read files that earlier releases wrote: one for each version of the record.
 // testdata/released/make.sh says what they are, and how they were made.
 
-const lastReleased = 5
+const lastReleased = 6
 
 // A release is the files of one version, unpacked.
 type release struct {
@@ -112,8 +113,25 @@ type oldPoll struct {
 
 // resume starts a stopped poll's replicas, issuers and intake node, and the mixers named.
 func (w release) resume(state string, mixers ...string) *oldPoll {
+	w.prepare(state)
+	return w.startNodes(state, "", mixers...)
+}
+
+func (w release) prepare(state string) {
 	w.check(host.CopyFolder(w.path("poll"), w.path(state))) // The replicas' pages are links to one file.
 	w.moveAddresses()
+}
+
+func nodeLine(name string) string {
+	role, _, _ := strings.Cut(name, "-")
+	line := fmt.Sprintf("hustings %s --keys %s/keys", role, name)
+	if role == "board" || role == "mixer" {
+		line += " --data " + name + "/data"
+	}
+	return line
+}
+
+func (w release) startNodes(state, flags string, mixers ...string) *oldPoll {
 	w.Cleanup(func() {
 		if log, err := os.ReadFile(w.path("poll/log")); err == nil && w.Failed() {
 			w.Logf("the nodes' log:\n%s", log)
@@ -124,12 +142,7 @@ func (w release) resume(state string, mixers ...string) *oldPoll {
 		nodes = append(nodes, "intake-1")
 	}
 	for _, name := range nodes {
-		role, _, _ := strings.Cut(name, "-")
-		line := fmt.Sprintf("hustings %s --keys %s/keys", role, name)
-		if role == "board" || role == "mixer" {
-			line += " --data " + name + "/data"
-		}
-		w.start("poll", line+" 2>>log &")
+		w.start("poll", nodeLine(name)+flags+" 2>>log &")
 	}
 	p := &oldPoll{w, "http://" + w.hosts["poll"] + ":21303", state == "voting"}
 	w.await("the board", func() bool { return w.get(p.board+"/healthz") == "ok\n" })
@@ -166,16 +179,69 @@ func (p *oldPoll) finish(ballots int) {
 	p.Helper()
 	p.run("poll", "hustings results --follow "+p.board+" && hustings export "+p.board+" record && hustings verify record --seen receipt.txt")
 	p.contains(p.read("poll/results/turnout.csv"), fmt.Sprintf(",members,%d\r", min(5+p.version, 7)), fmt.Sprintf(",ballots,%d\r", ballots))
-	if p.hasIntake || !election.RulesOf(p.version).Fronts { // With fronts, only an intake node is asked about a ballot.
+	if p.hasIntake || !election.RulesOf(p.version).TakesVotes { // In a poll that takes votes, only an intake node is asked about a ballot.
 		p.run("poll", "hustings receipt receipt.txt --manifest manifest.json --network network.json")
 	}
 }
 
-func TestReleasedPollStoppedWhileVotingFinishes(t *testing.T) { eachRelease(t, release.finishVoting) }
+func TestReleasedPollStoppedWhileVotingFinishes(t *testing.T) {
+	eachRelease(t, func(w release) {
+		if election.RulesOf(w.version).TakesVotes {
+			w.finishVoting()
+		} else {
+			w.countAsItStands()
+		}
+	})
+}
+
+// fingerprintOf describes every file in a folder, with its contents and its time.
+func (w *world) fingerprintOf(dir string) string {
+	return w.run(dir, `find . -printf '%p %T@\n' | sort; find . -type f -exec sha256sum {} + | sort`)
+}
+
+func (w release) countAsItStands() {
+	w.prepare("voting")
+	before := w.fingerprintOf("poll")
+	var refusals sync.WaitGroup
+	for _, name := range []string{"board-1", "issuer-1", "intake-1", "mixer-1"} {
+		refusals.Go(func() {
+			w.refused("poll", nodeLine(name), fmt.Sprintf("under release %d, and upgrade once the poll has closed.\n  - Start with --count-as-it-stands", w.version))
+		})
+	}
+	refusals.Wait()
+	if w.fingerprintOf("poll") != before {
+		w.Error("a node that refused to start has changed the folder")
+	}
+
+	p := w.startNodes("voting", " --count-as-it-stands", "mixer-1", "mixer-2", "mixer-3")
+	const retired = "takes no votes in an election of version"
+	// Member 3 holds a credential in an old wallet, and member 4 has only an old code.
+	for member := 3; member <= 4; member++ {
+		out, err := p.vote(member, "--mark board=2 2>&1")
+		if err == nil || !strings.Contains(out, retired) {
+			p.Fatalf("member %d: %v\n%s", member, err, out)
+		}
+	}
+	out, _ := p.vote(1, "--mark board=2 2>&1")
+	p.contains(out, "already voted")
+	p.contains(p.run("poll", "curl -s http://"+p.hosts["poll"]+":21309/"), retired)
+	const registrar = " --keys registrar-1/keys --data registrar-1/roll"
+	p.contains(p.run("poll", "hustings roll list"+registrar), "member6@members.example")
+	p.refused("poll", "hustings roll export --again --yes --out codes"+registrar, retired)
+	p.refused("poll", "hustings roll reissue --yes 5"+registrar, retired)
+	p.refused("poll", "hustings officer amend --yes --keys officer-1/keys", retired)
+
+	p.run("poll", "hustings officer stop --keys officer-1/keys --yes")
+	p.finish(2)
+	p.contains(p.run("poll", "hustings verify record"), "Elected: Ada; Cy", "The motion is not carried")
+	p.contains(p.run("poll", "hustings keys restore mixer-2/key.backup --keys restored --passphrase-file passphrase"), "mixer-2")
+}
 
 func (w release) finishVoting() {
 	p := w.resume("voting", "mixer-1", "mixer-2", "mixer-3")
-	p.contains(p.get(p.board+"/"), p.read("poll/board-1/data/page.html"))
+	p.await("the page that the manifest names", func() bool {
+		return p.get("http://"+p.hosts["poll"]+":21309/") == p.read("poll/board-1/data/page.html")
+	})
 
 	// Member 3 holds a credential in an old wallet, and member 4 has only an old code.
 	for member := 3; member <= 4; member++ {
@@ -194,16 +260,15 @@ func (w release) finishVoting() {
 	if out, err := p.vote(5, "--mark board=3"); err == nil {
 		p.Errorf("member 5 voted with a code that was replaced:\n%s", out)
 	}
-	if p.version >= 2 { // The old roll has a code that was reissued, and a member who was added.
-		if out, err := p.vote(6, "--mark board=3"); err == nil {
-			p.Errorf("member 6 voted with a code that was replaced:\n%s", out)
-		}
-		p.run("poll", "hustings roll export --member 6 --member 7 --out codes"+registrar)
-		for i, code := range strings.Fields(p.run("poll", "grep -ohE '0000(-[0-9A-Z]{4}){7}' codes/*.csv | sort -u")) {
-			p.run("poll", fmt.Sprintf("hustings vote --manifest manifest.json --network network.json --dir new-%d --yes --claim-only --code %s", i, code))
-		}
-		p.contains(p.run("poll", "hustings status"), "7 members, 6 claims, 4 ballots")
+	// The old roll has a code that was reissued, and a member who was added.
+	if out, err := p.vote(6, "--mark board=3"); err == nil {
+		p.Errorf("member 6 voted with a code that was replaced:\n%s", out)
 	}
+	p.run("poll", "hustings roll export --member 6 --member 7 --out codes"+registrar)
+	for i, code := range strings.Fields(p.run("poll", "grep -ohE '0000(-[0-9A-Z]{4}){7}' codes/*.csv | sort -u")) {
+		p.run("poll", fmt.Sprintf("hustings vote --manifest manifest.json --network network.json --dir new-%d --yes --claim-only --code %s", i, code))
+	}
+	p.contains(p.run("poll", "hustings status"), "7 members, 6 claims, 4 ballots")
 
 	p.run("poll", "hustings officer stop --keys officer-1/keys --yes")
 	p.finish(4)

@@ -88,7 +88,6 @@ func (m *mailFlags) open(cmd *cobra.Command) (server *mailer.Server, err error) 
 }
 
 func letterFlags(cmd *cobra.Command, o *letter.Options) {
-	cmd.Flags().StringVar(&o.Page, "page", "", "in an election of version 1 or 2, the voting page's `URL` in place of the first replica's")
 	cmd.Flags().StringVar(&o.Contact, "contact", "", "a `line` that tells members where to turn for help")
 }
 

@@ -72,8 +72,8 @@ func newPageCommand() *cobra.Command {
 
 With --out, also write the page: one file that works from any web server or from
 disk, and beside it a folder, file, with its languages other than English.
-Keep both with the manifest. A replica that runs another release takes them as
-hustings board --page FILE.`,
+Keep both with the manifest. If every replica loses its disk and runs a later release,
+put them in one replica's data folder, with the page as page.html.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			if _, err := web.VotingPage(); err != nil {

@@ -91,7 +91,7 @@ func TestVoterCommands(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	pending := early.find(string(stored), `(?m)^hustings-test-2 .*$`)
+	early.find(string(stored), `(?m)^hustings-test-2 .*$`)
 	poll.Open()
 	early.find(early.voteByFlags("--mark", "merger=for").stdout, "Your ballot is saved")
 	early.find(early.voteByFlags("--mark", "merger=against").failure, "already voted")
@@ -105,14 +105,6 @@ func TestVoterCommands(t *testing.T) {
 		out := term.vote(typed)
 		term.find(out.stderr, `(?s)has 32 letters.*already given.*preference 1: Candidate 3.*BLANK.*Against.*neither of the two`)
 		term.find(out.stdout, "Your ballot is saved")
-	})
-
-	// The pages of earlier releases export a test encryption, in the form that begins a wallet's pending file.
-	t.Run("an earlier page's test", func(t *testing.T) {
-		term := early
-		challenge := term.write("challenge", pending)
-		term.find(term.run(newChallengeCommand(), "", term.online(challenge)...).stdout, `(?s)fingerprint.*BLANK.*For`)
-		term.find(term.run(newChallengeCommand(), "", term.online(challenge, "--json")...).stdout, `"marks":\{"audit":\[\],"board":\[\],"merger":\[1\]\}`)
 	})
 
 	t.Run("receipt", func(t *testing.T) {
@@ -156,7 +148,7 @@ func TestVoterCommands(t *testing.T) {
 	t.Run("silence neither claims nor casts", func(t *testing.T) {
 		term := newTerminal(t, poll)
 		codes := []string{"--code", term.codes[0], "--code", term.codes[1]}
-		for _, typed := range []string{"", "no\n", "challenge\n", "quit\n"} {
+		for _, typed := range []string{"", "no\n", "quit\n"} {
 			term.find(term.vote(typed, append(codes, "--mark", "board=1")...).failure, "stopped before anything")
 		}
 		term.find(term.vote("", append(codes, "--claim-only")...).failure, "a script gives --yes")

@@ -51,6 +51,7 @@ import (
 	"hustings/internal/server/node"
 	"hustings/internal/server/partykey"
 	"hustings/internal/server/sizing"
+	"hustings/internal/setup/retired"
 	"hustings/internal/transport/addressbook"
 	"hustings/internal/transport/boardapi"
 	"hustings/internal/util/durable"
@@ -83,6 +84,8 @@ type Config struct {
 	// Mail sends the codes. If it is nil, every member gets a letter.
 	Mail   *mailer.Server
 	Letter letter.Options
+	// AsItStands goes on with an open poll that this release takes no votes for.
+	AsItStands bool
 
 	// Say tells the officer of progress, a line at a time.
 	Say func(format string, args ...any)
@@ -111,15 +114,10 @@ func (c *club) servers() map[election.Role]func(context.Context, *node.Node) err
 }
 
 func (c *club) runBoard(ctx context.Context, n *node.Node) error {
-	risks, err := c.ledger().Uses()
-	if err != nil {
-		return err
-	}
 	return board.Run(ctx, n, board.Options{
 		AskCondition: c.askCondition, Known: c.known(), Anchor: c.anchor.advance,
 		// A paused club has no issuer or mixer to wait for, and Known holds the issuer's head.
 		Paused: c.paused, AcceptRisk: c.paused,
-		DeclineExcess: len(risks) > 0 && !c.e.Has(election.KindRestore),
 	})
 }
 
@@ -282,6 +280,11 @@ func (c *club) load() (err error) {
 	if fixed := c.e.IntakeAddresses; len(fixed) > 0 && fixed[0] != c.address(election.Intake).Public {
 		return fmt.Errorf("the election in %s takes ballots only at %s: give that as --public, and point its name at this machine. "+
 			"If that address was a mistake and no code has gone out, start again in a new folder", c.Dir, fixed[0])
+	}
+	if !c.AsItStands {
+		if err := retired.CheckLog(c.e, c.boardData()); err != nil {
+			return err
+		}
 	}
 	c.Say("Going on with the election in %s.\n", c.Dir)
 	if old, err := addressbook.ReadNetwork(c.path("network.json")); err == nil && old.URLs(c.e, election.Board)[0] != c.Public {

@@ -66,7 +66,7 @@ func (c *club) describe(list *members.List) {
 // updateRoll makes the roll equal to the member list, and finishes any change that was begun before.
 // Once the opening is approved, a bad list must not keep the poll from running.
 func (c *club) updateRoll(ctx context.Context, phase election.Phase) error {
-	if phase > election.Voting {
+	if phase > election.Voting || phase != election.Setup && !c.e.Rules().TakesVotes {
 		return nil
 	}
 	if phase == election.Setup {

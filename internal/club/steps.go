@@ -69,7 +69,9 @@ func (c *club) takeSteps(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if status.Phase <= election.Voting && status.Deadline != 0 {
+	if retired := c.e.CheckTakesVotes(); retired != nil && status.Phase <= election.Voting {
+		c.Say("Since %v, its saved ballots are counted at the closing time or the officer's stop.\nLeave this running until the result.", retired)
+	} else if status.Phase <= election.Voting && status.Deadline != 0 {
 		watchFile(ctx, c.ElectionFile, c.compareElection)
 		watchFile(ctx, c.MembersFile, func() { c.compareMembers(ctx) })
 		go c.watchReach(ctx)

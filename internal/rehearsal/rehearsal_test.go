@@ -285,17 +285,6 @@ func TestClassesVoteInTheirOwnContestsAtTheirOwnWeights(t *testing.T) {
 	rehearse(t, w, small, testSuite, newOptions(t))
 }
 
-func TestAVersion1ElectionIsHeldThroughFaults(t *testing.T) {
-	t.Parallel()
-	s := testSuite
-	s.Edit = func(m *election.Manifest) {
-		m.Version = 1
-		m.TimeZone = ""
-	}
-	rehearse(t, newWorkload(t, 100, 1, misbehaviour, `"faults": [{"at": "voting+0.3s", "do": "kill", "node": "board:leader"},
-		{"at": "shuffle:50%", "do": "cheat", "node": "mixer:1"}, {"at": "decrypt:50%", "do": "kill", "node": "mixer:2"}]`), small, s, newOptions(t))
-}
-
 func TestEveryVoterIsServedWithTwoIssuersDown(t *testing.T) {
 	t.Parallel()
 	// The issuers that most voters ask first stay down until long after the run.

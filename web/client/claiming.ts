@@ -42,13 +42,8 @@ const asksForNewTerms = (error: unknown) =>
 /** Too many issuers gave wrong shares for the rest to make a credential. */
 export class BadIssuers extends Error {}
 
-/** Returns the unchecked shares in one issuer's answer, each with its author. From version 2 on it gathers the others'. */
-export function readShares(
-  { manifest, rules, cards }: Election,
-  issuer: number,
-  answer: Uint8Array,
-): [number, Uint8Array][] {
-  if (!rules.issuersGather) return [[issuer, answer]];
+/** Returns the unchecked shares in one issuer's answer, each with its author. */
+export function readShares({ manifest, cards }: Election, answer: Uint8Array): [number, Uint8Array][] {
   const parts = split(answer, 1 + SHARE_SIZE).slice(0, manifest.issuer_threshold);
   return parts.filter((part) => at(part, 0) < cards.issuer.length).map((part) => [at(part, 0), part.subarray(1)]);
 }
@@ -104,7 +99,7 @@ export async function obtainSignature(
   const right = new Map<number, Uint8Array>();
   for (;;) {
     const missing = Math.max(0, threshold - right.size);
-    const need = election.rules.issuersGather ? Math.min(1, missing) : missing;
+    const need = Math.min(1, missing);
     if (unasked.size < need) throw new BadIssuers();
     const answers = new Map<number, Uint8Array>();
     const left = (urls: Map<number, string>) => new Map([...urls].filter(([issuer]) => unasked.has(issuer)));
@@ -115,7 +110,7 @@ export async function obtainSignature(
         throw error;
       });
     await board.persist("issuer", attempt, signal);
-    const fresh = [...answers].flatMap(([issuer, answer]) => readShares(election, issuer, answer));
+    const fresh = [...answers].flatMap(([, answer]) => readShares(election, answer));
     const shares = [...right, ...fresh.filter(([issuer]) => !right.has(issuer))];
     const signature = unblind(election, blinding, new Map(shares.slice(0, threshold)), keys.credential);
     if (signature) {

@@ -22,8 +22,6 @@ export interface Rules {
   readonly witnesses: boolean;
   /** The approval names one exact roll, which only an amendment changes. */
   readonly fixedRoll: boolean;
-  /** The one issuer that a voter asks answers with a threshold of shares. */
-  readonly issuersGather: boolean;
   /** A ballot beyond the number of claims stays in the log, as evidence of forgery. */
   readonly keepsExcessBallots: boolean;
   /** The log has the kinds from 30 on, such as withdrawals, and can be extended after its last call. */
@@ -99,7 +97,6 @@ export function rulesOf(version: number): Rules {
     signedAddresses: version >= 2,
     witnesses: version >= 2,
     fixedRoll: version >= 2,
-    issuersGather: version >= 2,
     keepsExcessBallots: version >= 2,
     changes: version >= 2,
 

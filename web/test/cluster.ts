@@ -64,8 +64,7 @@ export async function startCluster(...flags: string[]) {
     const files = ["--manifest", plan("manifest"), "--network", plan("network.json")];
     return hustings(...args, ...files, "--keys", plan("keys", party), "--yes");
   };
-  const host = flags.includes("-version") ? "board:1" : "issuer:1"; // An older poll's links lead to the replicas.
-  const page = `${url(host)}/#e=${election}`;
+  const page = `${url("issuer:1")}/#e=${election}`;
   return {
     dir,
     election,

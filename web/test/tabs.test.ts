@@ -1,5 +1,8 @@
 /** A Cast while the member has a second tab open, in all three engines on real nodes. */
 import assert from "node:assert/strict";
+import { once } from "node:events";
+import { createServer } from "node:http";
+import type { AddressInfo } from "node:net";
 import { after, test } from "node:test";
 import { en } from "../locale/en.ts";
 import { startCluster } from "./cluster.ts";
@@ -8,6 +11,21 @@ import { perEngine, startReaders, STEPS, type Reader } from "./reader.ts";
 const [cluster, { each, quit }] = await Promise.all([startCluster(), startReaders()]);
 after(() => Promise.all([quit(), cluster.stop()]));
 await cluster.next();
+
+/** Starts a host that still serves the page while the issuers are down. Its function gives a new member's link there. */
+async function startLastingHost() {
+  const html = await (await fetch(cluster.url("issuer:1"))).text();
+  const host = createServer(({ url }, response) => {
+    if (url === "/") response.setHeader("Content-Type", "text/html; charset=utf-8").end(html);
+    else response.writeHead(404).end();
+  }).listen(0, "127.0.0.1");
+  after(() => host.close().closeAllConnections());
+  await once(host, "listening");
+  const address = `http://127.0.0.1:${(host.address() as AddressInfo).port}`;
+  const replica = encodeURIComponent(cluster.url("board:1"));
+  return () => `${cluster.member().link.replace(cluster.url("issuer:1"), address)}&b=${replica}`;
+}
+const lastingLink = await startLastingHost();
 
 /** Opens a member's review in tabs 0 and 1, freezes the second, and returns the first's fingerprint. */
 async function twoReviews({ reopen, openFreezable, tab, press, find, fact, setFrozen }: Reader, link: string) {
@@ -178,9 +196,6 @@ test("a page that is left at once after Cast says on Back that the ballot may no
     await reader.run(() => dispatchEvent(new PageTransitionEvent("pageshow", { persisted: true })));
     await reader.shows("leftUnconfirmedTitle");
   }));
-
-/** Returns a new member's link to a host that still serves the page while the issuers are down. */
-const lastingLink = () => cluster.member().link.replace(cluster.url("issuer:1"), cluster.url("board:1"));
 
 test("two tabs that both cast, and are reloaded while sending, each say whose marks count", async () => {
   await each((reader) => twoReviews(reader, lastingLink()));

@@ -195,7 +195,7 @@ test("slips in a code are forgiven, and a typo or a stranger's code is caught be
   const context = await device(browser);
   const requests = requestsOf(context);
   const [first, second] = cluster.member().codes as [string, string];
-  const page = await context.open(cluster.url("board:1"));
+  const page = await context.open(cluster.url("issuer:1"));
   await page
     .getByLabel("Voting code 1")
     .fill(second.toLowerCase().replaceAll("-", " ").replaceAll("0", "o").replaceAll("1", "l"));
@@ -477,7 +477,7 @@ test("a credential that the issuers signed for another election is refused", asy
     cluster.member().codes.map((code) => parseCode(election, code)),
     blinding.blinded,
   );
-  const shares = readShares(election, 0, await call(`${cluster.url("issuer:1")}/claim`, 2 ** 16, signal, claim));
+  const shares = readShares(election, await call(`${cluster.url("issuer:1")}/claim`, 2 ** 16, signal, claim));
   const signature = unblind(elsewhere, blinding, new Map(shares), keys.credential) ?? assert.fail();
   const ballot = makeBallot(election, keys, {
     ...encrypt(election, keys, 0, [[], [], []]),
@@ -491,7 +491,7 @@ test("the page refuses an election on the insecure suite", async () => {
   const context = await device(browser);
   const manifest = await (await fetch(`${cluster.url("board:1")}/manifest`)).text();
   await context.route("**/manifest", (route) => answer(route, manifest.replace(`"production"`, `"test-small"`)));
-  await shows(await context.open(cluster.url("board:1")), "findInsecure");
+  await shows(await context.open(cluster.url("issuer:1")), "findInsecure");
   await context.close();
 });
 

@@ -21,7 +21,7 @@ import { Wording } from "./wording.tsx";
 
 /** Returns a link to a page, for the same election and language. It stays on this host if it can. */
 export function usePageLink(board: Board, to: "/" | "/board"): string {
-  const role = to === "/" && board.election.rules.fronts ? "issuer" : "board";
+  const role = to === "/" ? "issuer" : "board";
   const nodes = [...board.urls(role, to === "/" || board.fronted).values()]
     .map((url) => `${url}/`)
     .sort((a, b) => rank(a) - rank(b));

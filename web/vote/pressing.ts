@@ -45,8 +45,7 @@ export interface Steps {
  * The log takes a claim only if it names every change. That says nothing of changes that came after an earlier claim,
  * whose retry gets its signature all the same. A member who may have made one needs a majority's word.
  */
-const needsMajority = (voter: Voter, press: Press) =>
-  !voter.election.rules.claimsNameChanges || voter.claimed || !press.unclaimed;
+const needsMajority = (voter: Voter, press: Press) => voter.claimed || !press.unclaimed;
 
 /** Waits until a ballot could be saved and it is the member's turn, or the poll is past that. `began` is when the page last asked how it stands. */
 function awaitPoll(voter: Voter, live: LivePoll, sure: boolean, { onQueued }: Steps) {

@@ -61,8 +61,8 @@ func (r *replica) openAgreement() error {
 	streams.Serve(r.member.Accept)
 	r.pending = pending.New(pending.Config{
 		Election: r.e, State: r.state, Agreement: r.member, Now: r.now, Pace: r.node.BatchTime, Prepare: r.ledger.Prepare,
-		DeclineExcess: r.options.DeclineExcess, MayLackClaims: r.mayLackClaims,
-		Check: func(raws [][]byte) []election.Checked { return r.checkIn(r.state, election.Prompt, raws) },
+		MayLackClaims: r.mayLackClaims,
+		Check:         func(raws [][]byte) []election.Checked { return r.checkIn(r.state, election.Prompt, raws) },
 		Certify: func(ctx context.Context, raw []byte, entry election.Entry) ([]byte, error) {
 			r.counter.Verifier.Preview(raw)
 			return r.blobs.Certify(ctx, raw, entry)

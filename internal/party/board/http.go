@@ -60,7 +60,7 @@ func (r *replica) addRoutes(options Options) error {
 	peer.HandleFunc(boardapi.DepositPath, r.only(r.handle(r.serveDeposit), election.Registrar))
 	peer.HandleFunc("GET /sums", r.only(r.handle(r.counter.ServeSums), election.Mixer, election.Custodian))
 	peer.HandleFunc("GET /log", r.only(throttle.New(throttled, readRate).Limit(r.handle(r.serveRange)), election.Board))
-	return r.addSite(siteSource{reads, r.blobs.Store}, options.Page, readRate)
+	return r.addSite(siteSource{reads, r.blobs.Store}, readRate)
 }
 
 func (r *replica) addReports() {

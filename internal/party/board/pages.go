@@ -2,9 +2,7 @@ package board
 
 import (
 	"context"
-	"crypto/sha256"
 	"errors"
-	"fmt"
 	"net/http"
 	"time"
 
@@ -25,38 +23,18 @@ type servedSite struct {
 	files wait.Value[node.Handler]
 }
 
-// addSite serves the board page, the one voting page that the manifest names, and the
-// files that it loads. given is Options.Page.
-func (r *replica) addSite(source site.Source, given string, readRate int) error {
-	copies := []string{r.path(site.PageFile)}
-	if given != "" {
-		html, err := record.ReadFile(given, site.MaxPageSize)
-		if err != nil {
-			return err
-		}
-		if sum := sha256.Sum256(html); sum != r.e.Page {
-			return fmt.Errorf("the voting page has the hash %x, but the manifest names %s", sum, r.e.Page)
-		}
-		copies = append(copies, given)
-	}
-	page, missing := site.FindPage(r.e.Page, copies...)
+// addSite serves the board page, and the files that the fronts and other hosts copy. A replica is no host of the voting page.
+func (r *replica) addSite(source site.Source, readRate int) error {
 	r.site.build = func(page site.Page) node.Handler {
-		s := site.New(r.e, r.node.Addresses, page, source)
-		if !r.e.Rules().Fronts {
-			go s.CompressPage()
-		}
-		return s.Handler(readRate)
+		return site.NewOrigin(r.e, r.node.Addresses, page, source).Handler(readRate)
 	}
-	files := r.handle(func(w http.ResponseWriter, req *http.Request) error {
-		if req.URL.Path == "/" && r.site.page.Load().HTML == nil {
-			return site.NoPage(missing)(w, req)
-		}
-		return r.site.files.Load()(w, req)
-	})
-	for _, pattern := range []string{"GET /{$}", "GET /" + record.ManifestFile, "GET /" + site.NetworkPath, "GET /file/", "GET /keys/"} {
+	files := r.handle(func(w http.ResponseWriter, req *http.Request) error { return r.site.files.Load()(w, req) })
+	for _, pattern := range []string{"GET /" + record.ManifestFile, "GET /" + site.NetworkPath, "GET /file/", "GET /keys/"} {
 		r.node.HandleFunc(pattern, files)
 	}
+	r.node.Public.Handle("GET /{$}", http.RedirectHandler("board", http.StatusFound))
 	r.node.Public.HandleFunc("GET /board", r.handle(site.ServeBoardPage))
+	page, _ := site.FindPage(r.e.Page, r.path(site.PageFile)) // If it is missing, lacksPage says so.
 	return r.usePage(page)
 }
 
@@ -70,11 +48,14 @@ func (r *replica) usePage(page site.Page) error {
 	return page.Save(r.path(site.PageFile))
 }
 
-// lacksPage says so if the manifest names a voting page that this replica cannot serve.
+// needsPage reports whether members will load a voting page.
+func (r *replica) needsPage() bool { return r.e.Page != (election.Hash{}) && r.e.Rules().TakesVotes }
+
+// lacksPage says so if the fronts cannot get that page from this replica.
 func (r *replica) lacksPage() error {
-	if r.e.Page != (election.Hash{}) && r.site.page.Load().HTML == nil {
-		return errors.New("this replica lacks the election's voting page: unless another supplies it, its operator must give it with --page, " +
-			"or put it in the data folder as " + site.PageFile + " and restart")
+	if r.needsPage() && r.site.page.Load().HTML == nil {
+		return errors.New("this replica lacks the election's voting page: unless another supplies it, its operator must " +
+			"put it in the data folder as " + site.PageFile + " and restart")
 	}
 	return nil
 }
@@ -82,7 +63,7 @@ func (r *replica) lacksPage() error {
 // fetchPage asks the replicas for the voting page until one supplies it, if this one lacks any of
 // it. That happens when a newer release than the election's starts on an empty data folder.
 func (r *replica) fetchPage(ctx context.Context) error {
-	if page := r.site.page.Load(); r.e.Page == (election.Hash{}) || page.HTML != nil && page.Whole() {
+	if page := r.site.page.Load(); !r.needsPage() || page.HTML != nil && page.Whole() {
 		return nil
 	}
 	for pause := time.Second; ; pause = min(2*pause, time.Minute) {
@@ -95,7 +76,7 @@ func (r *replica) fetchPage(ctx context.Context) error {
 			}
 			failures = errors.Join(failures, err)
 		}
-		r.log.Warn("no replica supplies the whole voting page: give --page that file, with its folder 'file' beside it", "error", failures)
+		r.log.Warn("no replica supplies the whole voting page: put it in the data folder as "+site.PageFile+", with its folder 'file' beside it, and restart", "error", failures)
 		if !wait.Sleep(ctx, pause) {
 			return nil
 		}

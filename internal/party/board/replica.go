@@ -89,8 +89,6 @@ type Options struct {
 	AcceptRisk bool
 	// Paused keeps the replica from closing, unsealing or declaring. Parties can still write their entries.
 	Paused bool
-	// DeclineExcess is that of [pending.Config].
-	DeclineExcess bool
 	// Known holds checkpoints that have stood. The replica serves none until its log extends them, and a lone one stops if it cannot.
 	Known []record.Checkpoint
 	// Anchor, if set, is given each checkpoint before any reader or receipt is. Its error stops the replica.
@@ -99,8 +97,6 @@ type Options struct {
 	Clock func() time.Time
 	// AskCondition, if set, takes the place of asking a node at its public URL.
 	AskCondition services.Asker
-	// Page is the file with the election's voting page, for a program whose own is another.
-	Page string
 	// WrapStream lets another program stand between this replica and its streams to the others.
 	WrapStream func(upgrade.Stream) net.Conn
 }

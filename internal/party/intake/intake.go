@@ -60,6 +60,9 @@ func (in *intake) fetchKeys(ctx context.Context) error {
 }
 
 func (in *intake) answer(ctx context.Context, ballot *election.Ballot, raw []byte) ([]byte, error) {
+	if err := in.Election.CheckTakesVotes(); err != nil {
+		return nil, err
+	}
 	checking, err := in.checking.Wait(ctx)
 	if err != nil {
 		return nil, err

@@ -69,8 +69,6 @@ func (is *issuer) answerBatch(requests []request) []answer {
 			a.err = mine[i].err
 		case othersErr != nil:
 			a.err = othersErr
-		case !is.Election.Rules().IssuersGather:
-			a.body = mine[i].share[:]
 		default:
 			a.body = append(append(make([]byte, 0, (1+len(others))*(1+shareSize)), byte(is.Self.Index)), mine[i].share[:]...)
 			for _, other := range slices.Sorted(maps.Keys(others)) {
@@ -85,7 +83,7 @@ func (is *issuer) answerBatch(requests []request) []answer {
 // issuer's own. Another issuer counts only if it signs every claim that this one signs.
 func (is *issuer) gather(ctx context.Context, c record.Checkpoint, claims []claim, own func() ([]signResult, error)) (map[int][]byte, error) {
 	need := is.Election.IssuerThreshold - 1
-	if !is.Election.Rules().IssuersGather || need == 0 {
+	if need == 0 {
 		return nil, nil
 	}
 	message := record.AppendBundle(binary.BigEndian.AppendUint32(nil, uint32(c.N)), c.Note)

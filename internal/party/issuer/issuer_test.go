@@ -59,7 +59,7 @@ func TestLyingReplicasGetNoShareWithoutASlotsCurrentCodes(t *testing.T) {
 			return b.after(&election.LastCall{Deadline: b.Closes}, b.claim(1, r)), b.claim(1, r)
 		},
 	} {
-		for version := 1; version <= election.Version; version++ {
+		for version := 6; version <= election.Version; version++ {
 			t.Run(fmt.Sprint(name, ", version ", version), func(t *testing.T) {
 				b := newLyingBoard(t, electiontest.Config{Version: version})
 				r := b.request()

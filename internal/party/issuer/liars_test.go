@@ -208,13 +208,10 @@ func (b *lyingBoard) credential(r *blindsig.Request, claims ...*election.Claim) 
 		asking sync.WaitGroup
 		shares = map[int]blindsig.Share{}
 	)
-	for i, url := range b.Network.URLs(b.Election, election.Issuer) {
+	for _, url := range b.Network.URLs(b.Election, election.Issuer) {
 		for _, claim := range claims {
 			asking.Go(func() {
 				body := b.ask(url, claim)
-				if len(body) > 0 && !b.Rules().IssuersGather {
-					body = append([]byte{byte(i)}, body...)
-				}
 				mu.Lock()
 				defer mu.Unlock()
 				for part := range slices.Chunk(body, 49) {

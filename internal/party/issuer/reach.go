@@ -31,7 +31,7 @@ func (is *issuer) keepInTouch(ctx context.Context) error {
 }
 
 func (is *issuer) touch(ctx context.Context, other int) error {
-	if other == is.Self.Index || !is.Election.Rules().IssuersGather {
+	if other == is.Self.Index {
 		return nil
 	}
 	_, err := is.ask(ctx, other, "/head", nil, record.MaxCheckpointSize, headTimeout)

@@ -99,12 +99,10 @@ func (is *issuer) signBatch(claims []claim) []signResult {
 	secrets, _ := is.shares.Wait(context.Background()) // sign has already waited for them.
 	for class, places := range byClass {
 		blinded := make([]blindsig.Blinded, len(places))
-		var roots []blindsig.Root
+		roots := make([]blindsig.Root, len(places))
 		for j, i := range places {
 			blinded[j] = claims[i].Blinded
-			if is.Election.Rules().Roots {
-				roots = append(roots, claims[i].Root)
-			}
+			roots[j] = claims[i].Root
 		}
 		shares, errs := is.Election.Blind.SignBatch(secrets[class], blinded, roots...)
 		for j, i := range places {

@@ -47,8 +47,6 @@ func (c Change) Agree(ctx context.Context, registrar *node.Identity) error {
 	return err
 }
 
-var errVersion1 = errors.New("this election began under version 1 of the record, which allows no such change")
-
 // ContestIndex finds a contest by its id.
 func ContestIndex(contests []election.Contest, id string) (int, error) {
 	var ids []string
@@ -76,8 +74,8 @@ func FindCandidate(e *election.Election, contest string, candidate int) (electio
 
 // Withdrawal prepares to withdraw the candidate at a place.
 func Withdrawal(ctx context.Context, id *node.Identity, at election.Place) (Change, error) {
-	if !id.Election.Has(election.KindWithdraw) {
-		return Change{}, errVersion1
+	if err := id.Election.CheckTakesVotes(); err != nil {
+		return Change{}, err
 	}
 	w, err := id.Board.Wording(ctx, "")
 	if err != nil {
@@ -102,8 +100,8 @@ func Withdrawal(ctx context.Context, id *node.Identity, at election.Place) (Chan
 // language, in all of them.
 func Correction(ctx context.Context, id *node.Identity, at election.Place, language, text string) (Change, error) {
 	e := id.Election
-	if !e.Has(election.KindCorrect) {
-		return Change{}, errVersion1
+	if err := e.CheckTakesVotes(); err != nil {
+		return Change{}, err
 	}
 	earlier, err := id.Board.AllEntries(ctx, election.KindCorrect)
 	if err != nil {
@@ -158,8 +156,8 @@ func replaced(e *election.Election, earlier []election.Entry, x *election.Correc
 
 // Amendment prepares to make the changes to the roll that every registrar has asked for.
 func Amendment(ctx context.Context, id *node.Identity) (Change, error) {
-	if !id.Election.Has(election.KindAmend) {
-		return Change{}, errVersion1
+	if err := id.Election.CheckTakesVotes(); err != nil {
+		return Change{}, err
 	}
 	listed, err := countListed(ctx, id)
 	if err != nil {

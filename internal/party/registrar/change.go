@@ -1,6 +1,7 @@
 package registrar
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -44,10 +45,7 @@ func (b *Book) publishIf(ctx context.Context, agreed func(context.Context) error
 		return err
 	}
 	// The slots of another registrar's wrong list can be struck only once this one has listed them too.
-	if err := b.settle(ctx); err != nil {
-		return err
-	}
-	return b.warnOfSecondAmendment()
+	return b.settle(ctx)
 }
 
 func (b *Book) publishAfter(ctx context.Context, earlier ...*record.Receipt) error {
@@ -137,7 +135,7 @@ func (b *Book) nextCode(m member) (election.Entry, error) {
 	if !m.state.canVote() && m.state != Held {
 		return nil, m.unfit()
 	}
-	if err := b.view().tooLate(); err != nil {
+	if err := cmp.Or(b.id.Election.CheckTakesVotes(), b.view().tooLate()); err != nil {
 		return nil, fmt.Errorf("no code was replaced: %w", err)
 	}
 	if m.version == election.MaxCodeVersion {

@@ -51,6 +51,9 @@ func (s Selection) includes(m member) bool {
 
 // prepare reads the board, and returns the form for the letters.
 func (b *Book) prepare(ctx context.Context, o letter.Options) (*letter.Form, error) {
+	if err := b.id.Election.CheckTakesVotes(); err != nil {
+		return nil, err
+	}
 	if err := b.syncAndLearn(ctx); err != nil {
 		return nil, err
 	}

@@ -116,25 +116,10 @@ func (b *Book) settle(ctx context.Context) error {
 
 // isEarly reports whether the board would refuse a duty's entry because its slot has yet to join the roll.
 func (b *Book) isEarly(v *boardView, d store.Duty) bool {
-	if d.Version == 0 && v.Fixed && b.id.Election.Rules().EarlyRemovals {
+	if d.Version == 0 && v.Fixed {
 		return d.Slot >= v.Lengths[v.self]
 	}
 	return d.Slot >= v.Size
-}
-
-// warnOfSecondAmendment tells of the strikes that an older poll takes only after an amendment has added their members.
-func (b *Book) warnOfSecondAmendment() error {
-	v := b.view()
-	if !v.Fixed || v.isEnding() || b.id.Election.Rules().EarlyRemovals {
-		return nil
-	}
-	duties, err := b.db.Duties()
-	early := slices.DeleteFunc(duties, func(d store.Duty) bool { return d.Version > 0 || v.isDone(d) || !b.isEarly(v, d) })
-	if len(early) > 0 {
-		b.warn(fmt.Errorf("tell the officer that this poll needs a second amendment, since under its older rules the next one adds members whom you have struck (%d). "+
-			"After that one, every registrar must run 'hustings roll publish', and the officer 'hustings officer amend' again, before the close. Otherwise those members count towards any quorum", len(early)))
-	}
-	return err
 }
 
 // recalledFrom returns the member whose code a duty replaces. The change that owed the duty stored them with it.

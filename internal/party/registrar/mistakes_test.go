@@ -7,7 +7,6 @@ import (
 	"hustings/internal/party/officer"
 	"hustings/internal/party/registrar"
 	"hustings/internal/protocol/election"
-	"hustings/internal/testkit/bugtest"
 	"hustings/internal/testkit/votertest"
 )
 
@@ -233,41 +232,4 @@ func TestOneAmendmentMendsAListThatWasTooLong(t *testing.T) {
 			check(p.claimAs("m2"))
 		})
 	}
-}
-
-// amendedOlderPoll has had a list with one member too many, then the right one, and then one amendment.
-func amendedOlderPoll(t *testing.T, warn func(error)) *poll {
-	t.Parallel()
-	p := &poll{t: t, Poll: votertest.StartWithoutRoll(t, election.TestSmall, func(m *election.Manifest) { m.Version = 5 })}
-	p.first = newOffice(t, p.Registrar(0))
-	p.second = newOffice(t, p.Registrar(1))
-	const header = "id,name,email\n"
-	p.first.Warn = warn
-	p.relist(header + numbered(0, 2))
-	p.Open()
-	p.relist(header + numbered(0, 3))
-	p.finish(header + numbered(0, 2))
-	return p
-}
-
-func TestOneAmendmentMendsAnOlderPoll(t *testing.T) {
-	bugtest.Expect(t, "journal/amendment-adds-struck-members.md", "loses 1")
-	p := amendedOlderPoll(t, nil)
-	check(p.first.Publish(t.Context()))
-	check(p.second.Publish(t.Context()))
-	wantText(t, must(officer.Amendment(t.Context(), p.Registrar(0))).Effect, "The roll has 2 members")
-}
-
-func TestAnOlderPollAsksForASecondAmendment(t *testing.T) {
-	var warned string
-	p := amendedOlderPoll(t, func(err error) { warned += err.Error() })
-	wantText(t, warned, "needs a second amendment")
-
-	warned = ""
-	check(p.first.Publish(t.Context()))
-	check(p.second.Publish(t.Context()))
-	if warned != "" {
-		t.Errorf("the warning stays: %s", warned)
-	}
-	wantText(t, must(officer.Amendment(t.Context(), p.Registrar(0))).Effect, "loses 1, so that it has 2")
 }

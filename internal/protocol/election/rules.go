@@ -12,6 +12,9 @@ const Version = 6
 // Rules names each way in which the versions of the record differ. No other code looks
 // at a manifest's version. docs/older-versions.md says the same for a reader of the specification.
 type Rules struct {
+	// TakesVotes: this release serves members. It does so for its own version and the one before. An older poll is only closed and counted.
+	TakesVotes bool
+
 	// Classes: members fall into classes and contests into boxes, which entries and proofs name.
 	Classes bool
 	// Presentation: the manifest has a time zone, and may have an introduction, images and words for mail.
@@ -26,9 +29,6 @@ type Rules struct {
 	Witnesses bool
 	// FixedRoll: the approval names one exact roll, which only an amendment changes.
 	FixedRoll bool
-	// IssuersGather: the one issuer that a voter asks answers with a threshold of shares.
-	// Otherwise each issuer gives only its own, and a voter asks that many.
-	IssuersGather bool
 	// KeepsExcessBallots: a ballot beyond the number of claims stays in the log, as evidence of forgery.
 	KeepsExcessBallots bool
 	// Slices: mixers share out the decryption, and publish in full only if its proof fails.
@@ -63,8 +63,6 @@ type Rules struct {
 	MemberLimit bool
 	// MaxDelay: the manifest may limit how long an outage of sign-in or of the hosts puts off the close.
 	MaxDelay bool
-	// SignedWords: every node can bring a device the replicas' signed words on the latest changes.
-	SignedWords bool
 	// ClaimsNameChanges: a claim gives the number of withdrawals and corrections that its device has seen, which must be all of them.
 	ClaimsNameChanges bool
 	// Fronts: devices get the page and ask about the poll at the issuers' public URLs, and look ballots up at the intake nodes'. Otherwise they ask the replicas.
@@ -105,6 +103,8 @@ type Rules struct {
 
 func newRules(version int) Rules {
 	return Rules{
+		TakesVotes: version >= 6,
+
 		Classes:            version >= 2,
 		Presentation:       version >= 2,
 		Thresholds:         version >= 2,
@@ -112,7 +112,6 @@ func newRules(version int) Rules {
 		SignedAddresses:    version >= 2,
 		Witnesses:          version >= 2,
 		FixedRoll:          version >= 2,
-		IssuersGather:      version >= 2,
 		KeepsExcessBallots: version >= 2,
 		Slices:             version >= 2,
 
@@ -130,7 +129,6 @@ func newRules(version int) Rules {
 
 		BoardQuorum: version >= 5,
 
-		SignedWords:       version >= 6,
 		MaxDelay:          version >= 6,
 		MemberLimit:       version >= 5,
 		ClaimsNameChanges: version >= 5,
@@ -209,6 +207,14 @@ func (m *Manifest) HostRole() Role {
 		return Issuer
 	}
 	return Board
+}
+
+// CheckTakesVotes says why this release serves no member of the election, or is nil.
+func (m *Manifest) CheckTakesVotes() error {
+	if m.Rules().TakesVotes {
+		return nil
+	}
+	return refuse(TooLate, "this release takes no votes in an election of version %d", m.Version)
 }
 
 func (m *Manifest) hasKnownVersion() bool { return m.Version >= 1 && m.Version <= Version }

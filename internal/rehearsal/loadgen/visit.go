@@ -87,9 +87,7 @@ func (v *visit) runOnDevice() {
 	} else {
 		if v.TLS != nil {
 			v.Client, v.Issuer = v.Client.Device(d.http), d.issuer()
-			if d.fronted() {
-				v.Client.HedgeClaimsAfter(d.claimHedge())
-			}
+			v.Client.HedgeClaimsAfter(d.claimHedge())
 		}
 		v.run()
 	}

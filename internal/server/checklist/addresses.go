@@ -50,19 +50,16 @@ func (p *Prober) noteAddresses(e *election.Election, network *addressbook.Networ
 	for _, url := range e.PageAddresses {
 		present = append(present, hostAddress{URL: url})
 	}
-	present = p.noteRole(present, network, election.Board, e.Replicas)
-	if e.Rules().Fronts {
-		present = p.noteRole(present, network, election.Issuer, e.Issuers)
-	}
+	present = p.noteIssuers(present, network, e.Issuers)
 	return slices.DeleteFunc(present, func(a hostAddress) bool { return a.Issuer && !e.ServesMembers(a.signer()) })
 }
 
-// noteRole adds the addresses of one role's nodes to those that are present.
-func (p *Prober) noteRole(present []hostAddress, network *addressbook.Network, role election.Role, cards []election.Card) []hostAddress {
+// noteIssuers adds the issuers' addresses to those that are present.
+func (p *Prober) noteIssuers(present []hostAddress, network *addressbook.Network, cards []election.Card) []hostAddress {
 	for i, card := range cards {
-		signed := network.Nodes[election.Party{Role: role, Index: i}]
-		a := hostAddress{URL: signed.Public + "/", Replica: i, Issuer: role == election.Issuer, Moved: signed.Unapproved()}
-		if signed.Public == "" || !signed.SignedBy(role, card.SigningKey) || holds(present, a.URL) {
+		signed := network.Nodes[election.Party{Role: election.Issuer, Index: i}]
+		a := hostAddress{URL: signed.Public + "/", Replica: i, Issuer: true, Moved: signed.Unapproved()}
+		if signed.Public == "" || !signed.SignedBy(election.Issuer, card.SigningKey) || holds(present, a.URL) {
 			continue
 		}
 		own := slices.DeleteFunc(slices.Clone(p.had), func(had hostAddress) bool { return had.signer() != a.signer() })
@@ -103,7 +100,8 @@ func (p *Prober) recall(path string, log *slog.Logger) (store func()) {
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.had = stored.Addresses
+	// Up to release 6, replicas served the page too.
+	p.had = slices.DeleteFunc(stored.Addresses, func(a hostAddress) bool { return !a.Issuer })
 	p.hosts = stored.Caught
 	return func() {
 		now, err := json.Marshal(storedHosts{hostsVersion, p.had, caught(p.Hosts())})

@@ -154,7 +154,7 @@ func (f *Front) loadSite(ctx context.Context) error {
 	if !heard {
 		return nil
 	}
-	if !f.e.Rules().Fronts || f.e.Page == (election.Hash{}) {
+	if f.e.Page == (election.Hash{}) {
 		f.usePage(site.Page{})
 		return nil
 	}

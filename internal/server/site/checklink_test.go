@@ -10,15 +10,15 @@ import (
 func TestCheckLink(t *testing.T) {
 	id := election.Hash{1}.String()
 	for board, h := range map[string]site.Hosts{
-		"https://r1.org": hosts(election.Version, 2),
-		"https://r0.org": hosts(election.Version, 1, "https://r0.org/", "https://cdn.org/v/"),
+		"https://r1.org": hosts(2),
+		"https://r0.org": hosts(1, "https://r0.org/", "https://cdn.org/v/"),
 	} {
 		got, err := site.ParseCheckLink(h.Links(8, "es", "A").Check.For(8, 3).URL)
 		if err != nil || got != (site.CheckLink{Election: id, Board: board, Slot: 8, Class: 3}) {
 			t.Errorf("got %+v, %v", got, err)
 		}
 	}
-	if only := hosts(election.Version, 1).Links(8, "").Check.For(8, 3); only != (site.Link{}) {
+	if only := hosts(1).Links(8, "").Check.For(8, 3); only != (site.Link{}) {
 		t.Errorf("the only host checks itself: %v", only)
 	}
 }

@@ -19,16 +19,14 @@ type Hosts struct {
 	Addresses []string
 
 	id election.Hash
-	// nodes holds the page's address at each node of the election's HostRole.
+	// nodes holds the page's address at each issuer.
 	nodes []string
-	// pinned means that every member's own host is the first.
-	pinned bool
 }
 
 // NewHosts returns the hosts of an election.
 func NewHosts(e *election.Election, network *addressbook.Network) Hosts {
 	h := Hosts{Addresses: e.PageAddresses, id: e.ID}
-	for _, public := range network.MembersURLs(e, e.HostRole()) {
+	for _, public := range network.MembersURLs(e, election.Issuer) {
 		if public != "" {
 			h.nodes = append(h.nodes, pageURL(public+"/"))
 		}
@@ -36,16 +34,6 @@ func NewHosts(e *election.Election, network *addressbook.Network) Hosts {
 	if len(h.Addresses) == 0 {
 		h.Addresses = h.nodes
 	}
-	// A browser keeps a member's secret under the page's origin, so a reminder must lead where the first letter did.
-	h.pinned = !e.Rules().PageAddresses
-	return h
-}
-
-// WithFirst puts another address before the hosts of an election of version 1 or 2,
-// whose registrars each chose where their letters lead.
-func (h Hosts) WithFirst(address string) Hosts {
-	address = pageURL(address)
-	h.Addresses = append([]string{address}, without(h.Addresses, address)...)
 	return h
 }
 
@@ -72,10 +60,6 @@ type Links struct {
 // spares. language may be empty. There must be at least one address.
 func (h Hosts) Links(slot int, language string, codes ...string) Links {
 	own, turn := h.Addresses[slot%len(h.Addresses)], slot/len(h.Addresses)
-	if h.pinned {
-		own = h.Addresses[0]
-		turn = slot
-	}
 	links := Links{Own: h.link(own, slot, language, codes)}
 	spares := rotated(without(h.Addresses, own), turn)
 	for _, address := range spares[:min(spareLinks, len(spares))] {

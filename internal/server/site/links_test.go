@@ -11,18 +11,18 @@ import (
 	"hustings/internal/transport/addressbook"
 )
 
-func hosts(version, replicas int, named ...string) site.Hosts {
-	e := &election.Election{ID: election.Hash{1}, Manifest: election.Manifest{Version: version, Replicas: make([]election.Card, replicas), PageAddresses: named}}
+func hosts(replicas int, named ...string) site.Hosts {
+	e := &election.Election{ID: election.Hash{1}, Manifest: election.Manifest{Version: election.Version, Replicas: make([]election.Card, replicas), PageAddresses: named}}
 	e.Issuers = e.Replicas
 	network := &addressbook.Network{Nodes: map[election.Party]addressbook.Address{}}
 	for i := range replicas {
-		network.Nodes[election.Party{Role: e.HostRole(), Index: i}] = addressbook.Address{Public: fmt.Sprintf("https://r%d.org", i)}
+		network.Nodes[election.Party{Role: election.Issuer, Index: i}] = addressbook.Address{Public: fmt.Sprintf("https://r%d.org", i)}
 	}
 	return site.NewHosts(e, network)
 }
 
 func TestMembersAndTheirSparesAreSpreadEvenly(t *testing.T) {
-	h, pairs := hosts(3, 5), map[[2]string]int{}
+	h, pairs := hosts(5), map[[2]string]int{}
 	for slot := range 200 {
 		l := h.Links(slot, "", "A")
 		all := []string{l.Own.Address, l.Spare[0].Address, l.Spare[1].Address, l.Check.Address}
@@ -44,11 +44,9 @@ func TestMembersAndTheirSparesAreSpreadEvenly(t *testing.T) {
 
 func TestLinks(t *testing.T) {
 	for want, got := range map[string]site.Links{
-		"https://r0.org/#ID&c=A-B&c=C&l=es | | ":                                               hosts(3, 1).Links(7, "es", "A-B", "C"),
-		"https://r1.org/#ID&c=A | https://r0.org/#ID&c=A | https://r0.org/#ID":                 hosts(3, 2).Links(7, "", "A"),
-		"https://r0.org/#ID&c=A | https://r1.org/#ID&c=A | https://r1.org/#ID":                 hosts(2, 2).Links(7, "", "A"),
-		"https://cdn.org/v/#ID&c=A&b=https%3A%2F%2Fr1.org | | https://r0.org/#ID":              hosts(3, 2, "https://cdn.org/v/").Links(7, "", "A"),
-		"https://own.org/#ID&b=https%3A%2F%2Fr0.org | https://r0.org/#ID | https://r0.org/#ID": hosts(1, 1).WithFirst("https://own.org#old").Links(7, ""),
+		"https://r0.org/#ID&c=A-B&c=C&l=es | | ":                                  hosts(1).Links(7, "es", "A-B", "C"),
+		"https://r1.org/#ID&c=A | https://r0.org/#ID&c=A | https://r0.org/#ID":    hosts(2).Links(7, "", "A"),
+		"https://cdn.org/v/#ID&c=A&b=https%3A%2F%2Fr1.org | | https://r0.org/#ID": hosts(2, "https://cdn.org/v/").Links(7, "", "A"),
 	} {
 		text := got.Own.URL + " |"
 		for _, spare := range got.Spare {

@@ -42,11 +42,11 @@ func FetchPage(ctx context.Context, e *election.Election, host remote.Peer) (Pag
 // Page returns the election's voting page, with its languages.
 func (m Relay) Page(ctx context.Context) (page Page, err error) {
 	page.languages = map[election.Hash][]byte{}
-	if page.HTML, err = m.byHash(ctx, "", m.e.Page); err != nil {
+	if page.HTML, err = m.byHash(ctx, m.e.Page); err != nil {
 		return Page{}, fmt.Errorf("the voting page: %w", err)
 	}
 	for tag, hash := range Languages(page.HTML) {
-		if page.languages[hash], err = m.byHash(ctx, FilePath(hash), hash); err != nil {
+		if page.languages[hash], err = m.byHash(ctx, hash); err != nil {
 			return Page{}, fmt.Errorf("the voting page's language %s: %w", tag, err)
 		}
 	}
@@ -69,9 +69,6 @@ func Fetch(ctx context.Context, e *election.Election, board *boardapi.Client, pa
 
 // checkOf returns the check of the file at a path.
 func checkOf(e *election.Election, path string) (func([]byte) error, error) {
-	if path == "" {
-		return func(data []byte) error { return checkHash(data, e.Page) }, nil
-	}
 	for class := range e.Classes {
 		if path == KeysPath(e, class) {
 			return func(data []byte) error {
@@ -114,8 +111,8 @@ func checkHash(data []byte, hash election.Hash) error {
 	return nil
 }
 
-func (m Relay) byHash(ctx context.Context, path string, hash election.Hash) ([]byte, error) {
-	data, err := m.get(ctx, path)
+func (m Relay) byHash(ctx context.Context, hash election.Hash) ([]byte, error) {
+	data, err := m.get(ctx, FilePath(hash))
 	if err == nil {
 		err = checkHash(data, hash)
 	}
@@ -139,7 +136,7 @@ func (m Relay) network(ctx context.Context) (*addressbook.Network, error) {
 
 // Picture implements Source.
 func (m Relay) Picture(ctx context.Context, hash election.Hash) ([]byte, error) {
-	return m.byHash(ctx, FilePath(hash), hash)
+	return m.byHash(ctx, hash)
 }
 
 // Keys implements Source.

@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"crypto/sha256"
 	"errors"
-	"fmt"
 	"path/filepath"
 	"regexp"
 
@@ -18,7 +17,7 @@ import (
 const MaxPageSize = 8 << 20
 
 // PageFile is a data folder's copy of the election's voting page. With it, a
-// replica still serves that page after an upgrade of the program.
+// replica still supplies that page to the fronts after an upgrade of the program.
 const PageFile = "page.html"
 
 var (
@@ -53,7 +52,7 @@ func FindPage(hash election.Hash, files ...string) (Page, error) {
 	own, err := web.VotingPage()
 	page := Page{firstWith(hash, own, files), map[election.Hash][]byte{}}
 	if page.HTML == nil {
-		return Page{}, fmt.Errorf("%w; its operator can give it the election's page with --page", cmp.Or(err, errOtherPage))
+		return Page{}, cmp.Or(err, errOtherPage)
 	}
 	for _, hash := range Languages(page.HTML) {
 		var beside []string

@@ -1,7 +1,7 @@
 // Package site is what is the same for every voter: the voting page, the files that it
 // loads, and the hosts from which members get them.
 //
-// Every file has one path, relative to the page, on a front, a replica or any web server.
+// Every file has one path, relative to the page, on a front or any web server.
 // The page checks each against the election's identity, so a host is trusted for the
 // page alone. No host hands out any other page than the one that the manifest names.
 // docs/specification/site.md gives the paths.
@@ -29,7 +29,7 @@ import (
 // NetworkPath is the address book's. It is the one file that may change during a poll.
 const NetworkPath = "network"
 
-// FilePath is that of the manifest, a picture or one of the page's languages, by its SHA-256.
+// FilePath is that of the manifest, the page, a picture or one of the page's languages, by its SHA-256.
 func FilePath(hash election.Hash) string { return "file/" + hash.String() }
 
 // KeysPath is that of the receipts for the keys of the class with an index.
@@ -64,21 +64,33 @@ type loader func(context.Context) (*file, error)
 
 // New returns an election's site. It has no page if page is zero.
 func New(e *election.Election, network func() *addressbook.Network, page Page, source Source) *Site {
-	s := &Site{files: map[string]loader{}}
-	add := func(path string, f *file) { s.files[path] = func(context.Context) (*file, error) { return f, nil } }
+	s := NewOrigin(e, network, page, source)
 	if page.HTML != nil {
 		s.page = newFile(page.HTML, htmlType, cachePage)
-		add("", s.page)
+		s.add("", s.page)
+	}
+	return s
+}
+
+func (s *Site) add(path string, f *file) {
+	s.files[path] = func(context.Context) (*file, error) { return f, nil }
+}
+
+// NewOrigin returns the site as a replica has it for the hosts to copy. The page is there only under its hash, as bytes that no browser runs.
+func NewOrigin(e *election.Election, network func() *addressbook.Network, page Page, source Source) *Site {
+	s := &Site{files: map[string]loader{}}
+	if page.HTML != nil {
+		s.add(FilePath(e.Page), newFile(page.HTML, node.BinaryType, node.CacheForEver))
 	}
 	for hash, data := range page.languages {
-		add(FilePath(hash), newFile(data, node.JSONType, node.CacheForEver))
+		s.add(FilePath(hash), newFile(data, node.JSONType, node.CacheForEver))
 	}
 	// A later election at the same address has another manifest at the same path.
 	manifest := newFile(e.Bytes, node.JSONType, node.CacheForEver)
 	unnamed := *manifest
 	unnamed.cacheControl = "no-store"
-	add(FilePath(e.ID), manifest)
-	add(record.ManifestFile, &unnamed)
+	s.add(FilePath(e.ID), manifest)
+	s.add(record.ManifestFile, &unnamed)
 	s.files[NetworkPath] = addressBook(network)
 	for class := range e.Classes {
 		s.files[KeysPath(e, class)] = kept(func(ctx context.Context) (*file, error) {

@@ -87,7 +87,7 @@ func get(h node.Handler, path string, headers ...string) *httptest.ResponseRecor
 
 func TestOnlyTheManifestsPageIsFound(t *testing.T) {
 	other := put(t, filepath.Join(t.TempDir(), "page"), html)
-	for want, hash := range map[string]election.Hash{"--page": {1}, "names no voting page": {}} {
+	for want, hash := range map[string]election.Hash{"different voting page": {1}, "names no voting page": {}} {
 		_, err := site.FindPage(hash, other)
 		if got := get(site.NoPage(err), ""); got.Code != http.StatusNotFound || !strings.Contains(got.Body.String(), want) {
 			t.Errorf("got %d %q, want 404 and %q", got.Code, got.Body, want)

@@ -36,6 +36,8 @@ type Config struct {
 	Backup string
 	// Fingerprint, if set, takes the place of asking for it with ReadLine. Restore needs it.
 	Fingerprint string
+	// AsItStands goes on with an open poll that this release takes no votes for.
+	AsItStands bool
 
 	// Key makes the keys and their backup if need be, and returns a role's key as the backup restores it. Only Run needs it.
 	Key func(name string, role election.Role) (*partykey.Key, error)

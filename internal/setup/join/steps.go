@@ -22,6 +22,7 @@ import (
 	"hustings/internal/protocol/election"
 	"hustings/internal/server/node"
 	"hustings/internal/setup"
+	"hustings/internal/setup/retired"
 	"hustings/internal/transport/boardapi"
 	"hustings/internal/transport/remote"
 	"hustings/internal/util/wait"
@@ -43,6 +44,11 @@ var nodeRuns = map[election.Role]func(context.Context, *node.Node) error{
 
 // takePart does what the party's role has to do under a confirmed manifest. A node then runs until ctx ends.
 func (j *joining) takePart(ctx context.Context, id *node.Identity, stages *stages) error {
+	if !j.AsItStands {
+		if err := retired.CheckParty(ctx, id, filepath.Join(j.Dir, DataFolder)); err != nil {
+			return err
+		}
+	}
 	if err := j.connect(id.Key); err != nil {
 		return err
 	}

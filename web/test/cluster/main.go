@@ -1,6 +1,6 @@
 // Command cluster holds an election of real nodes for the browser tests.
 //
-//	cluster [-grace SECONDS] [-https] [-photos] [-version N] PROGRAM DIR
+//	cluster [-grace SECONDS] [-https] [-photos] PROGRAM DIR
 //
 // At each moment of the rehearsal it prints one line of JSON, and waits for the
 // line "next". From the first moment on it obeys "kill PARTY", "restart PARTY" and "trace GUEST",
@@ -27,8 +27,7 @@ import (
 )
 
 var (
-	grace   = flag.Int64("grace", 4, "the grace period, in seconds")
-	version = flag.Int("version", election.Version, "the version of the manifest and record")
+	grace = flag.Int64("grace", 4, "the grace period, in seconds")
 	// -https gives a browser real handshakes, and is off since the browser must then trust the certificate. Turn it on to weigh a vote. See journal/hosting.md.
 	https = flag.Bool("https", false, "serve voters over HTTPS, with a certificate of the rehearsal's own")
 	// -photos exercises the pictures, and is off since most tests need none. Turn it on for those that do. See
@@ -39,7 +38,7 @@ var (
 func main() {
 	flag.Parse()
 	if flag.NArg() != 2 {
-		log.Fatal("usage: cluster [-grace SECONDS] [-https] [-photos] [-version N] PROGRAM DIR")
+		log.Fatal("usage: cluster [-grace SECONDS] [-https] [-photos] PROGRAM DIR")
 	}
 	w := &workload.Workload{Name: "browser", Members: 1, Contests: []workload.Contest{
 		{ID: "board", Rule: count.ScottishSTV, Seats: 3, Candidates: 24},
@@ -66,13 +65,7 @@ func main() {
 		}
 	}
 	settings := rehearsal.DefaultSettings
-	settings.Edit = func(m *election.Manifest) {
-		describe(m)
-		m.Version = *version
-		if !m.Rules().Presentation {
-			m.TimeZone = ""
-		}
-	}
+	settings.Edit = describe
 	settings.FreshTLS = *https
 	options := rehearsal.Options{
 		Program: flag.Arg(0), Dir: flag.Arg(1), Logf: func(string, ...any) {},

@@ -1,13 +1,12 @@
 #!/bin/bash
 # Makes clubN.tar.gz with the release that make.sh names for version N:
 #
-#	./make-club.sh 5 /path/to/a/build/of/b317e9f4 [paper]
+#	./make-club.sh 5 /path/to/a/build/of/b317e9f4
 #
-# With the last word it makes clubNpaper.tar.gz, whose election takes paper too.
 # The archive holds a stopped club of four members, with its anchor if it has one. The first member has voted, and the second
 # has claimed a credential. Their wallets are there too. The keys in it protect nothing.
 set -euo pipefail
-version=$1 program=$(realpath "$2") archive=$(realpath "$(dirname "$0")")/club$1${3:-}.tar.gz port=2140$1 work=$(mktemp -d)
+version=$1 program=$(realpath "$2") archive=$(realpath "$(dirname "$0")")/club$1.tar.gz port=2140$1 work=$(mktemp -d)
 hustings() { "$program" "$@" $( ((version < 5)) || echo --yes); }
 trap 'kill $(jobs -p) 2>/dev/null || true; rm -r "$work"' EXIT
 vote() { hustings vote --manifest club/manifest.json --network club/network.json --dir "voter-$1" --yes --gap 0 --code "$(sed -n "$1p" codes.txt)" "${@:2}"; }
@@ -16,10 +15,6 @@ cd "$work" && mkdir state
 hustings init
 sed -i 's/^opens.*/opens = "2020-01-01 09:00 UTC"/; s/^closes =.*/closes = "2200-01-01 09:00 UTC"/; s/^closes_by_hand.*/closes_by_hand = true/
 	s/^grace.*/grace = "1s"/; s/ Candidate/ Nominee/; /^statement/d; s/The wording of the motion/Meet in May/' election.toml
-if [[ ${3:-} ]]; then
-	printf '\n[paper]\nreturn_address = "1 Quay Street"\n' >>election.toml
-	port=2141$version
-fi
 { echo id,name,email; for n in 1 2 3 4; do echo "$n,Member $n,member$n@members.example"; done; } >members.csv
 XDG_STATE_HOME=$work/state "$program" club election.toml members.csv --public "http://127.0.0.1:$port" --backup stick >said 2>&1 &
 until grep -q 'Leave this running' said && (cd club && hustings status 2>&1 | grep -q 'Members may vote'); do kill -0 $! && sleep 0.2; done

@@ -6,6 +6,7 @@
 #	./make.sh 3 /path/to/a/build/of/b7a05b1
 #	./make.sh 4 /path/to/a/build/of/3dc2007e
 #	./make.sh 5 /path/to/a/build/of/b317e9f4
+#	./make.sh 6 /path/to/a/build/of/6a4adab5
 #
 # The archive holds:
 #	voting/      a poll that was killed with two ballots saved and a third credential claimed

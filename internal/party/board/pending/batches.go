@@ -51,9 +51,6 @@ func (q *Queue) Run(ctx context.Context) error {
 				notices = append(notices, t)
 			}
 		}
-		if q.DeclineExcess {
-			voters.entries = q.declineExcess(voters.entries)
-		}
 		q.sendVoters(ctx, voters)
 		q.sendNotices(ctx, g, notices)
 		wait.Sleep(ctx, q.Pace(batchPace)-time.Since(started))

@@ -3,8 +3,6 @@ package letter
 import (
 	"cmp"
 	"errors"
-	"fmt"
-	"net/url"
 	"slices"
 
 	"hustings/internal/protocol/election"
@@ -15,8 +13,6 @@ import (
 
 // Options is what a registrar may add to its letters.
 type Options struct {
-	// Page is where the letters of an election of version 1 or 2 lead, in place of the first replica.
-	Page string
 	// Contact says where a member turns for help.
 	Contact string
 }
@@ -27,7 +23,7 @@ type Form struct {
 	Registrar, Contact string
 	// Others names the other registrars who send a code that a member also needs, and Portals those at whose portal they must sign in.
 	Others, Portals []string
-	// Boards holds the replicas' public URLs.
+	// Boards holds the issuers' public URLs, any of which 'hustings vote --board' takes.
 	Boards []string
 	// Logo is the election's, as a PNG or JPEG file, or nil.
 	Logo []byte
@@ -36,7 +32,6 @@ type Form struct {
 
 	e     *election.Election
 	hosts site.Hosts
-	page  string
 	// isFirst says that the form is the first registrar's.
 	isFirst bool
 	// texts has one item for each of the election's languages, the main one first.
@@ -61,17 +56,11 @@ type Text struct {
 func NewForm(e *election.Election, network *addressbook.Network, registrar int, deadline int64, o Options) (*Form, error) {
 	f := &Form{
 		Fingerprint: e.Fingerprint(), Registrar: e.Registrars[registrar].Name, Contact: o.Contact,
-		e: e, page: o.Page, languages: NewLanguages(e), isFirst: registrar == 0,
+		e: e, languages: NewLanguages(e), isFirst: registrar == 0,
 	}
 	f = f.Moved(network)
 	if len(f.Boards) == 0 {
 		return nil, errors.New("the address book has no public URL for any node that serves members, so a letter cannot say where to vote")
-	}
-	if u, err := url.Parse(o.Page); o.Page != "" && (err != nil || u.Host == "" || u.Scheme != "https" && u.Scheme != "http") {
-		return nil, fmt.Errorf("the voting page %.80q is not a URL such as https://vote.example.org", o.Page)
-	}
-	if o.Page != "" && e.Rules().PageAddresses {
-		return nil, errors.New("this election's manifest says where the voting page is, so that all registrars' letters agree: leave out --page")
 	}
 	for i, card := range e.Registrars {
 		switch page := e.CodePageOf(i); {
@@ -87,15 +76,12 @@ func NewForm(e *election.Election, network *addressbook.Network, registrar int, 
 
 // Moved returns the form with the nodes' present addresses.
 func (f Form) Moved(network *addressbook.Network) *Form {
-	boards := slices.DeleteFunc(network.MembersURLs(f.e, f.e.HostRole()), func(u string) bool { return u == "" })
+	boards := slices.DeleteFunc(network.MembersURLs(f.e, election.Issuer), func(u string) bool { return u == "" })
 	if len(boards) == 0 {
 		return &f
 	}
 	f.Boards = boards
 	f.hosts = site.NewHosts(f.e, network)
-	if f.page != "" {
-		f.hosts = f.hosts.WithFirst(f.page)
-	}
 	return &f
 }
 

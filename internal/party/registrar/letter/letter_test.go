@@ -89,14 +89,6 @@ func TestEveryLinkWorksByAClickAndCarriesTheLanguage(t *testing.T) {
 	}
 }
 
-func TestARegistrarCannotChooseThePage(t *testing.T) {
-	e := electiontest.New(t, electiontest.Config{}).Election
-	network := &addressbook.Network{Nodes: map[election.Party]addressbook.Address{{Role: election.Issuer}: {Public: "https://one.example.org"}}}
-	if _, err := NewForm(e, network, 0, e.Closes, Options{Page: "https://mine.example.org"}); err == nil || !strings.Contains(err.Error(), "leave out --page") {
-		t.Errorf("got %v", err)
-	}
-}
-
 func TestWhatALetterSays(t *testing.T) {
 	reissued := code
 	reissued.Version = 1

@@ -1,17 +1,35 @@
-/** What the board page's result says of the lists between partners, which only a record of version 3 can lack. */
+/** Today's board page on a poll that release 3 left in the middle of its mix. Only its record can lack the lists between partners. */
 import assert from "node:assert/strict";
-import { test } from "node:test";
+import { execFileSync } from "node:child_process";
+import { mkdtempSync, rmSync } from "node:fs";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { after, test } from "node:test";
 import { checkRecord } from "../checker/check.ts";
 import { folderSource } from "../checker/folder.ts";
 import { recordVectors, writeFolder } from "../checker/testing.ts";
 import { en } from "../locale/board/texts.ts";
-import { device } from "./browser.ts";
-import { startVenue } from "./venue.ts";
+import { device, launch } from "./browser.ts";
+import { hustings, PROGRAM } from "./cluster.ts";
+import { Programs } from "./programs.ts";
 
-const { cluster, browser } = await startVenue(["-version", "3"]);
-await cluster.next();
-await cluster.vote(cluster.member().codes, "ferry=for");
-await cluster.next();
+/** The released folders fix this address. */
+const REPLICA = "http://127.0.0.1:21303";
+const [dir, nodes, browser] = [mkdtempSync(join(tmpdir(), "hustings-older-")), new Programs(), await launch()];
+after(async () => {
+  await Promise.all([browser.close(), nodes.stop()]);
+  rmSync(dir, { recursive: true });
+});
+const archive = join(import.meta.dirname, "../../cmd/hustings/testdata/released/version3.tar.gz");
+execFileSync("tar", ["--no-same-owner", "-xzf", archive, "-C", dir]);
+const path = (...names: string[]) => join(dir, "mixing", ...names);
+for (const role of ["board", "issuer", "mixer"]) {
+  for (const name of [1, 2, 3].map((number) => `${role}-${number}`)) {
+    const files = ["--manifest", path("manifest.json"), "--network", path("network.json")];
+    nodes.run(PROGRAM, () => [role, ...files, "--keys", path(name, "keys"), "--data", path(name, "data")]);
+  }
+}
+await hustings("verify", "--follow", REPLICA);
 
 /** Opens the board page, and returns its result. With `news`, the page's checker says that, or nothing if it is null. */
 async function resultPanel(news?: object | null) {
@@ -23,7 +41,7 @@ async function resultPanel(news?: object | null) {
       if (check && data) this.dispatchEvent(new MessageEvent("message", { data }));
     };
   }, JSON.stringify(news));
-  const page = await context.open(`${cluster.url("board:2")}/board`);
+  const page = await context.open(`${REPLICA}/board`);
   return page.locator(".card", { has: page.getByRole("heading", { name: en.result, exact: true }) });
 }
 
