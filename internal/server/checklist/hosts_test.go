@@ -76,7 +76,7 @@ func startMovingHost(t *testing.T) (*httptest.Server, *atomic.Value) {
 	return host, &page
 }
 
-// Letters still lead to the address that a replica has left.
+// Letters still lead to the address that an issuer has left.
 func TestAHostDoesNotShakeOffTheWatchByMoving(t *testing.T) {
 	host, page := startMovingHost(t)
 	p := electiontest.New(t, electiontest.Config{Edit: func(m *election.Manifest) { m.Page = sha256.Sum256([]byte("right")) }})
@@ -86,8 +86,8 @@ func TestAHostDoesNotShakeOffTheWatchByMoving(t *testing.T) {
 		changed  bool
 	}{{"/old", "right", false}, {"/new", "right", false}, {"/new", "wrong", true}, {"/newer", "right", true}} {
 		page.Store(c.page)
-		signed := addressbook.Address{Public: host.URL + c.at}.Signed(election.Board, p.Key(election.Board, 0).Signing())
-		id := &node.Identity{Election: p.Election, Network: &addressbook.Network{Nodes: map[election.Party]addressbook.Address{first(election.Board): signed}}}
+		signed := addressbook.Address{Public: host.URL + c.at}.Signed(election.Issuer, p.Key(election.Issuer, 0).Signing())
+		id := &node.Identity{Election: p.Election, Network: &addressbook.Network{Nodes: map[election.Party]addressbook.Address{first(election.Issuer): signed}}}
 		prober.lookAtHosts(t.Context(), id, election.Voting, slog.New(slog.DiscardHandler))
 		if got := prober.Hosts(); c.changed != (len(got) == 2 && got[1].State == site.Changed) || !c.changed && len(got) != 1 {
 			t.Errorf("look %d: got %+v", i, got)
@@ -103,8 +103,8 @@ func TestTheWatchOnHostsOutlastsARestart(t *testing.T) {
 		caught   bool
 	}{{host.URL + "/old", "right", false}, {host.URL + "/new", "wrong", true}, {host.URL + "/new", "right", true}} {
 		page.Store(c.page)
-		signed := addressbook.Address{Public: c.at}.Signed(election.Board, p.Key(election.Board, 0).Signing())
-		id := &node.Identity{Election: p.Election, Network: &addressbook.Network{Nodes: map[election.Party]addressbook.Address{first(election.Board): signed}}}
+		signed := addressbook.Address{Public: c.at}.Signed(election.Issuer, p.Key(election.Issuer, 0).Signing())
+		id := &node.Identity{Election: p.Election, Network: &addressbook.Network{Nodes: map[election.Party]addressbook.Address{first(election.Issuer): signed}}}
 		var prober Prober
 		ctx, stop := context.WithCancel(t.Context())
 		go func() {

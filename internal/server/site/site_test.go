@@ -170,7 +170,7 @@ func TestAMirrorIsCheckedAndSoIsItsHost(t *testing.T) {
 		}
 		return mirror.Write(t.Context(), dir)
 	}
-	for _, lie = range []string{"", "network", site.FilePath(sha256.Sum256(spanish)), site.FilePath(e.Logo), site.KeysPath(e, 0)} {
+	for _, lie = range []string{site.FilePath(e.Page), "network", site.FilePath(sha256.Sum256(spanish)), site.FilePath(e.Logo), site.KeysPath(e, 0)} {
 		if _, err := write(); err == nil {
 			t.Errorf("a false %q was copied", lie)
 		}
