@@ -41,6 +41,7 @@ func newClubCommand() *cobra.Command {
 					return err
 				}
 			}
+			config.Reading.Ask = columnAsker(cmd)
 			config.Page = pageHash(cmd)
 			config.Say = func(format string, args ...any) { fmt.Fprintf(cmd.ErrOrStderr(), format+"\n", args...) }
 			config.Declare = func(r *audit.Report) error { return writeResults(cmd, filepath.Join(config.Dir, "results"), r) }
@@ -53,6 +54,7 @@ func newClubCommand() *cobra.Command {
 	flags.StringVar(&config.Dir, "dir", "club", "the election's `folder`")
 	anchorFlag(cmd, &config.Anchor)
 	acceptRiskFlag(cmd, &config.AcceptRisk, "go on from a copy of the folder that may not be the latest")
+	cli.AsItStandsFlag(cmd, &config.AsItStands)
 	config.Confirm = yesFlag(cmd)
 	cli.FrontFlags(cmd, &config.Front)
 	listFlags(cmd, &config.Reading)

@@ -7,6 +7,7 @@ import { join } from "node:path";
 import { after, test, type TestContext } from "node:test";
 import type { Route } from "playwright-core";
 import { device, heading, launch, press } from "./browser.ts";
+import { day, startClub } from "./club.ts";
 import { hustings } from "./cluster.ts";
 import { freePort, until } from "./engines.ts";
 import { inspect } from "./inspect.ts";
@@ -99,6 +100,63 @@ test("a save keeps what another editor has written meanwhile", async (t) => {
   assert.equal(await page.getByLabel("Title of the election").inputValue(), "Mine");
 });
 
+test("text that the command could not read is neither edited around nor called saved", async (t) => {
+  const page = await open(t);
+  await click(page, "The file");
+  await page.getByLabel("Text of the election file").fill(`${original}# mine\n`);
+  await page.route("**/edit", (route) => route.abort(), { times: 1 });
+  await click(page, "Write");
+  await page.getByText("The command has stopped").waitFor();
+  const title = page.getByLabel("Title of the election");
+  if (!(await title.isVisible())) await click(page, "Check it now");
+  await title.fill("Mine");
+  await save(page);
+  assert.equal(stored(), `${original.replace('"Annual election"', '"Mine"')}# mine\n`);
+  assert.equal(await page.getByRole("alert").count(), 0);
+});
+
+test("the message of a failed save goes with the next that succeeds", async (t) => {
+  const page = await open(t);
+  await page.getByLabel("Title of the election").fill("Mine");
+  await page.route("**/save", (route) => route.fulfill({ status: 409, body: "nothing was saved" }), { times: 1 });
+  await click(page, "Save");
+  await page.getByText("Nothing was saved").waitFor();
+  await save(page);
+  assert.equal(await page.getByText("Nothing was saved").count(), 0);
+});
+
+test("the form reserves seats, and turns paper ballots on and off", async (t) => {
+  const page = await open(t);
+  const mistakes = () => page.locator("main .notice li").count();
+  await page.getByText("More settings").first().click();
+  const before = await mistakes();
+  await page.getByLabel("Address for paper ballots").fill("1 Quay Street");
+  await page.getByText("Contest 1:").click();
+  await click(page, "Add limit");
+  await page.getByLabel("Kind of candidate").fill("Young");
+  await page.getByLabel("Fewest they win").fill("1");
+  await page.getByText("Candidate 2:").click();
+  await page.getByRole("checkbox", { name: "Young" }).check();
+  await save(page);
+  assert.equal(await mistakes(), before, await page.locator("main .notice").innerText());
+  assert.match(stored(), /^\[paper]\nreturn_address = "1 Quay Street"$/m);
+  assert.match(stored(), /^\[\[contest.limit]]\ntag = "Young"\nleast = 1$/m);
+  await page.getByLabel("Address for paper ballots").fill("");
+  await save(page);
+  assert.equal(await mistakes(), before);
+  assert.doesNotMatch(stored(), /^\[paper]/m);
+});
+
+test("the checklist finds a club that runs beside the file", async (t) => {
+  const election = `version = 5\ntitle = "Club"\nopens = "${day(0)}"\ncloses = "${day(3)}"\n[[contest]]\nid = "a"\nrule = "motion"\ntitle = "A"\n`;
+  const club = await startClub({ "election.toml": election, "members.csv": "id,name\nm1,Ann\nm2,Bo\nm3,Cy\n" });
+  const own = await serveOfficerPage(club.path(".."));
+  t.after(() => (own.stop(), club.stop()));
+  const page = await open(t, own.url);
+  await click(page, "Checklist and turnout");
+  await page.getByRole("heading", { name: "Turnout", exact: true }).waitFor();
+});
+
 test("text that the command has not taken stays, and is not called saved", async (t) => {
   const own = await serveOfficerPage(dir);
   const page = await open(t, own.url);
@@ -149,7 +207,7 @@ test("a removed candidate takes their comments and references along", async (t) 
   await click(page, "Remove candidate 1");
   await save(page);
   assert.doesNotMatch(stored(), /^recommended|first\.jpg/m);
-  await page.getByText('add tags = ["Young"]').waitFor();
+  await page.getByText('add tags = ["Young"]').first().waitFor();
 });
 
 test("an edit that waits behind a removal does not reach the next candidate", async (t) => {

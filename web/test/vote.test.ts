@@ -22,6 +22,7 @@ import type { Key } from "../ui/text.tsx";
 import {
   answer,
   cast,
+  checkCodeOf,
   device,
   downloaded,
   fact,
@@ -194,7 +195,7 @@ test("slips in a code are forgiven, and a typo or a stranger's code is caught be
   const context = await device(browser);
   const requests = requestsOf(context);
   const [first, second] = cluster.member().codes as [string, string];
-  const page = await context.open(cluster.url("board:1"));
+  const page = await context.open(cluster.url("issuer:1"));
   await page
     .getByLabel("Voting code 1")
     .fill(second.toLowerCase().replaceAll("-", " ").replaceAll("0", "o").replaceAll("1", "l"));
@@ -434,7 +435,7 @@ test("every option can be picked by keyboard at 320 px with 200% text, and decry
   await tabTo(page, en.cast);
   await heading(page, en.savedTitle);
   votes.push({ board: ranked, ...earlier });
-  const given = ["--code", at(codes, 0), "--check-code", await fact(page, "checkCode")];
+  const given = ["--code", at(codes, 0), "--check-code", await checkCodeOf(page)];
   const { marks } = JSON.parse(await hustings("check", ...given, ...cluster.flags, "--json")) as { marks: unknown };
   assert.deepEqual(marks, marksOf({ board: ranked, ...earlier }));
   await context.close();
@@ -476,7 +477,7 @@ test("a credential that the issuers signed for another election is refused", asy
     cluster.member().codes.map((code) => parseCode(election, code)),
     blinding.blinded,
   );
-  const shares = readShares(election, 0, await call(`${cluster.url("issuer:1")}/claim`, 2 ** 16, signal, claim));
+  const shares = readShares(election, await call(`${cluster.url("issuer:1")}/claim`, 2 ** 16, signal, claim));
   const signature = unblind(elsewhere, blinding, new Map(shares), keys.credential) ?? assert.fail();
   const ballot = makeBallot(election, keys, {
     ...encrypt(election, keys, 0, [[], [], []]),
@@ -490,7 +491,7 @@ test("the page refuses an election on the insecure suite", async () => {
   const context = await device(browser);
   const manifest = await (await fetch(`${cluster.url("board:1")}/manifest`)).text();
   await context.route("**/manifest", (route) => answer(route, manifest.replace(`"production"`, `"test-small"`)));
-  await shows(await context.open(cluster.url("board:1")), "findInsecure");
+  await shows(await context.open(cluster.url("issuer:1")), "findInsecure");
   await context.close();
 });
 

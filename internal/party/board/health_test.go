@@ -169,6 +169,15 @@ func unreachable(down election.Party) func(context.Context, election.Party) (nod
 	}
 }
 
+func TestNobodyIsToldThatMembersCanVoteInAPollOfVersion5(t *testing.T) {
+	t.Parallel()
+	c := openPoll(t, electiontest.Config{Version: 5, Replicas: 1}, Options{})
+	c.eventually("the status says why", func() bool { return strings.Contains(c.at(0).reporter.Status().Waiting, "takes no votes") })
+	if _, err := c.get(0, "/can-vote"); err == nil || c.at(0).reporter.Status().CanVote {
+		t.Error("the replica says that members can vote")
+	}
+}
+
 // An intake node that is overloaded says that it is unwell, and goes on saving ballots.
 func TestDevicesMayClaimWhileBallotsAreSaved(t *testing.T) {
 	t.Parallel()

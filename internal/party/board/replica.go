@@ -89,8 +89,6 @@ type Options struct {
 	AcceptRisk bool
 	// Paused keeps the replica from closing, unsealing or declaring. Parties can still write their entries.
 	Paused bool
-	// DeclineExcess is that of [pending.Config].
-	DeclineExcess bool
 	// Known holds checkpoints that have stood. The replica serves none until its log extends them, and a lone one stops if it cannot.
 	Known []record.Checkpoint
 	// Anchor, if set, is given each checkpoint before any reader or receipt is. Its error stops the replica.
@@ -101,8 +99,6 @@ type Options struct {
 	AskCondition services.Asker
 	// Visit, if set, takes the place of a test vote's new connection to a node's public URL.
 	Visit services.Visitor
-	// Page is the file with the election's voting page, for a program whose own is another.
-	Page string
 	// WrapStream lets another program stand between this replica and its streams to the others.
 	WrapStream func(upgrade.Stream) net.Conn
 }

@@ -95,9 +95,7 @@ func (v *visit) runOnDevice() {
 	} else {
 		if v.TLS != nil {
 			v.Issuer = d.issuer()
-			if d.fronted() {
-				v.Client.HedgeClaimsAfter(d.claimHedge())
-			}
+			v.Client.HedgeClaimsAfter(d.claimHedge())
 		}
 		v.run()
 	}

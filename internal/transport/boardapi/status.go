@@ -56,7 +56,7 @@ type Status struct {
 	// Codes holds each registrar's word on how many codes it has sent. Version 1 has none.
 	Codes []election.Delivery `json:"codes,omitempty"`
 	// CanVote says that the poll is open, and that any member could finish voting now. If the poll is open
-	// and that is not so, Outage lists what too few work of: "board", "mixers", "issuers", "intakes", "hosts", "sign-in" or "test-votes".
+	// and that is not so, Outage lists what too few work of: "board", "mixers", "issuers", "intakes", "hosts", "sign-in", "test-votes" or "version".
 	CanVote bool     `json:"can_vote"`
 	Outage  []string `json:"outage,omitempty"`
 	// StillCasting says that ballots are being saved despite the outage, as they are in an overload.

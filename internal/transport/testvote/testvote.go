@@ -13,9 +13,11 @@ import (
 	"crypto/rand"
 	"encoding/binary"
 	"encoding/hex"
+	"errors"
 	"fmt"
 	"net/http"
 	"slices"
+	"strings"
 
 	"hustings/internal/crypto/knownkey"
 	"hustings/internal/protocol/election"
@@ -86,6 +88,11 @@ func (t Ticket) size() int64 { return int64(binary.BigEndian.Uint64(t[1:])) }
 
 func (t Ticket) query() string { return "?ticket=" + hex.EncodeToString(t[:]) }
 
+// without takes the ticket out of an error, which people will read.
+func (t Ticket) without(err error) error {
+	return errors.New(strings.ReplaceAll(err.Error(), t.query(), ""))
+}
+
 // Checkpoint asks the board for a checkpoint that is as long as the ticket asks.
 func (t Ticket) Checkpoint(ctx context.Context, board *boardapi.Client) (record.Checkpoint, error) {
 	path := fmt.Sprintf("/%s?after=%d", record.CheckpointFile, max(t.size()-1, 0))
@@ -121,7 +128,7 @@ type Signatures map[int][]byte
 func (t Ticket) Claim(ctx context.Context, e *election.Election, door remote.Peer) error {
 	var signatures Signatures
 	if err := remote.CallJSON(ctx, door, ClaimPath+t.query(), maxSignaturesSize, Timeout, &signatures); err != nil {
-		return err
+		return t.without(err)
 	}
 	signers := 0
 	for issuer, signature := range signatures {
@@ -139,7 +146,7 @@ func (t Ticket) Claim(ctx context.Context, e *election.Election, door remote.Pee
 func (t Ticket) Cast(ctx context.Context, verifier *record.Verifier, intake remote.Peer) error {
 	note, err := remote.Call(ctx, intake.Client, intake.URL+BallotPath+t.query(), nil, record.MaxCheckpointSize, Timeout)
 	if err != nil {
-		return err
+		return t.without(err)
 	}
 	_, err = t.open(verifier, note)
 	return err

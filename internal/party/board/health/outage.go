@@ -40,6 +40,9 @@ func (s *Shortage) addIfOwed(part string, owed []election.Owed) {
 
 // Outage returns the parts for want of which no member could finish a vote, by what this replica sees. It needs no voter to have tried.
 func (m *Monitor) Outage() (s Shortage) {
+	if !m.Election.Rules().TakesVotes {
+		s.add("version", nil)
+	}
 	if !m.Works() {
 		s.add("board", OwedByReplicas("start, or be reachable", m.Mesh.OutOfTouch()))
 	}
@@ -91,6 +94,8 @@ func (m *Monitor) CannotVote() error {
 	switch {
 	case !phase.Polling():
 		return fmt.Errorf("the poll is not open: the phase is %s", phase)
+	case !m.Election.Rules().TakesVotes:
+		return m.Election.CheckTakesVotes()
 	case parts == "":
 		return nil
 	case parts == "test-votes":

@@ -19,6 +19,8 @@ func (r *Reporter) troubleWaits(casting bool) (string, []election.Owed) {
 	}
 	outage, trouble := r.Outage(), r.Trouble()
 	switch failure := r.TestFailure(); {
+	case !r.Election.Rules().TakesVotes && r.Works():
+		return fmt.Sprintf("No member can vote, since %v. The poll closes at its closing time or the officer's stop, and is counted as it stands.", r.Election.CheckTakesVotes()), nil
 	case outage.Parts != nil && casting:
 		return "Ballots are still being saved, but some members cannot vote now." + waits, outage.Owed
 	case outage.Parts != nil:
