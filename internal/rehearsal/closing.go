@@ -2,6 +2,7 @@ package rehearsal
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"hustings/internal/protocol/election"
@@ -26,4 +27,17 @@ func (c *coordinator) closeAfter(ctx context.Context, earliest time.Time) (start
 		err = c.postAsOfficer(ctx, &election.Extend{Deadline: closes})
 	}
 	return earliest.Add(time.Unix(c.closes, 0).Sub(end)), err
+}
+
+// stop is the officer's end of a poll whose voters have all finished. Without the end entry, the
+// replicas would wait over a minute for those who gave up, or whom a restarted issuer may have stamped.
+func (c *coordinator) stop(ctx context.Context) error {
+	if err := c.postAsOfficer(ctx, new(election.Stop)); err != nil {
+		return err
+	}
+	err := c.postAsOfficer(ctx, new(election.End))
+	if refusal, ok := errors.AsType[*election.Refusal](err); ok && refusal.Reason == election.TooLate {
+		return nil // Nobody was left, and the poll has closed by itself.
+	}
+	return err
 }

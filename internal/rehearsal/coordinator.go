@@ -267,7 +267,7 @@ func (c *coordinator) mix(ctx context.Context) error {
 	if !c.workload.ByClock() {
 		c.Logf("closing the poll")
 		c.closingTime = time.Now()
-		if err := c.postAsOfficer(ctx, new(election.Stop)); err != nil {
+		if err := c.stop(ctx); err != nil {
 			return err
 		}
 	}

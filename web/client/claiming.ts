@@ -6,6 +6,7 @@ import { isShare, unblind, type Blinding } from "../protocol/credential.ts";
 import { parseEntry, type Entry } from "../protocol/entry.ts";
 import { at } from "../protocol/lists.ts";
 import type { Election } from "../protocol/manifest.ts";
+import type { Stamp } from "../protocol/stamp.ts";
 import { prove, type Board, type Proved } from "./board.ts";
 import { call, earlierReceipt, gather, MAX_RECEIPT_SIZE, persist, Proven, Refusal, within } from "./nodes.ts";
 import { frameReady, leaveHome } from "./route.ts";
@@ -33,11 +34,15 @@ export interface TermsSource {
   renew(refused: Terms, issuer: string, signal: AbortSignal): Promise<unknown>;
   /** Asks how the poll stands. */
   ask(signal: AbortSignal): Promise<unknown>;
+  /** Tells whether the closing time or the officer's stop has come, as far as the page knows. */
+  isClosing?(): boolean;
 }
 
 /** These refusals of a claim end nothing, and only have the device look for news of the poll. */
 const asksForNewTerms = (error: unknown) =>
   error instanceof Refusal && (error.reason === "out-of-order" || error.reason === "changed");
+
+const isTooLate = (error: unknown) => error instanceof Refusal && error.reason === "too-late";
 
 /** Too many issuers gave wrong shares for the rest to make a credential. */
 export class BadIssuers extends Error {}
@@ -62,13 +67,17 @@ function proveOver(board: Board, deadline: number, signal: AbortSignal): Promise
   return board.entries(["last-call", "close"], read, signal);
 }
 
-/** Sends a claim until it has a checked signature. It throws Used, Outdated, BadIssuers or a Refusal if there will be none. */
+/**
+ * Sends a claim until it has a checked signature. It throws Used, Outdated, BadIssuers or a Refusal if there will be none.
+ * The claim carries the member's `stamp` only once that may be needed, since it costs the board time and room.
+ */
 export async function obtainSignature(
   board: Board,
   codes: readonly Code[],
   blinding: Blinding,
   source: TermsSource,
   signal: AbortSignal,
+  stamp?: Stamp,
 ) {
   const { election } = board;
   await within(FRAME_MS, signal, (): Promise<unknown> => frameReady); // Without it, the slot would be spent in vain.
@@ -76,16 +85,18 @@ export async function obtainSignature(
   // Terms only count the changes, so those from before a restore could pass under the new key.
   if (board.restored) await persist((signal) => source.ask(signal), signal);
   const since = board.queuedSince ?? performance.now();
+  let late = false;
   const send = async (url: string, signal: AbortSignal): Promise<Uint8Array> => {
-    const terms = source.now();
+    const terms = { ...source.now(), stamp: late || source.isClosing?.() ? stamp : undefined };
     const entry = makeClaim(election, keys, codes, blinding.blinded, terms);
     const waited = Math.round(performance.now() - since);
     const query = waited < ANSWER_MS ? "" : `?waited=${waited}`;
     try {
       return await call(`${url}/claim${query}`, MAX_RECEIPT_SIZE, signal, entry);
     } catch (error) {
-      if (!asksForNewTerms(error)) throw error;
-      await source.renew(terms, url, signal);
+      if (isTooLate(error) && terms.stamp !== stamp) late = true;
+      else if (asksForNewTerms(error)) await source.renew(terms, url, signal);
+      else throw error;
       return send(url, signal);
     }
   };
@@ -110,8 +121,9 @@ export async function obtainSignature(
     const left = (urls: Map<number, string>) => new Map([...urls].filter(([issuer]) => unasked.has(issuer)));
     const attempt = (urls: Map<number, string>, signal: AbortSignal): Promise<void> =>
       gather({ urls: left(urls), ask, belief, hedgeMs }, answers, need, signal).catch(async (error: unknown) => {
-        const late = error instanceof Refusal && error.reason === "too-late";
-        if (late && source.now().deadline > 0) await proveOver(board, source.now().deadline, signal);
+        if (!isTooLate(error)) throw error;
+        if (stamp) await board.entries(["close"], (found) => at(found, 0), signal);
+        else if (source.now().deadline > 0) await proveOver(board, source.now().deadline, signal);
         throw error;
       });
     await board.persist("issuer", attempt, signal);

@@ -16,7 +16,7 @@ const STORE = "wallets";
 
 /**
  * `secret` is this device's own, and `restored` the one that is known to have claimed, here or on another device.
- * `order` is the seed for the order of candidates.
+ * `stamp` shows that the member opened their ballot in time. `order` is the seed for the order of candidates.
  * `seen` names the changes that the ballot had at first sight, and `read` those that the member has read since.
  * `pressed` is the member's press of Cast, and `dropped` the ciphertext of one that the page has given up.
  * `released` is the press whose ballot may leave the device, which is final unless a club's restore ends its signature.
@@ -27,6 +27,7 @@ const ITEMS = [
   "secret",
   "restored",
   "signature",
+  "stamp",
   "order",
   "seen",
   "read",

@@ -260,12 +260,21 @@ export const de: Messages = {
   closesSoon: "Ihr Stimmzettel zählt nur, wenn Sie ihn vor dem Ende abgeben.",
   closesByHand: "Die Wahlleitung kann die Abstimmung jederzeit beenden.",
   closingTitle: "Die Abstimmung endet gerade",
-  closingText: "Ihr Stimmzettel ist reserviert, deshalb können Sie noch abstimmen. Geben Sie ihn sofort ab.",
-  reserveTitle: "Brauchen Sie mehr Zeit?",
+  closingText: "Sie können noch abstimmen. Geben Sie Ihren Stimmzettel jetzt ab.",
+  reserveTitle: "Auf einem anderen Gerät abschließen?",
   reserveText:
     "Wenn Sie Ihren Stimmzettel jetzt reservieren, können Sie ihn noch bis zu {time} nach dem Ende abgeben. Dazu brauchen Sie dann diesen Browser oder Ihren Notfallcode: Ohne eines von beiden können Sie nicht abstimmen.",
   reserveDo: "Meinen Stimmzettel jetzt reservieren",
-  reserved: "Ihr Stimmzettel ist reserviert. Das gibt Ihnen etwas mehr Zeit. Geben Sie ihn in diesem Browser ab.",
+  inTime:
+    "Sie sind rechtzeitig da. In diesem Browser können Sie Ihren Stimmzettel noch bis zu {time} nach dem Ende abgeben.",
+  graceLeft: "Verbleibende Zeit: {time}.",
+  extendedByOfficer: "Die Wahlleitung hat die Abstimmung bis {time} verlängert.",
+  extendedForOutage:
+    "Die Abstimmung wurde bis {time} verlängert, weil zeitweise keine Stimmzettel gespeichert werden konnten.",
+  extendedForEntrance:
+    "Die Abstimmung wurde bis {time} verlängert, weil sich Mitglieder zeitweise nicht anmelden oder ihren Stimmzettel nicht öffnen konnten.",
+  welcomeClosing:
+    "Wenn Sie Ihren Stimmzettel vor dem Ende in diesem Browser geöffnet oder ihn reserviert haben, bleibt Ihnen kurz Zeit, ihn abzugeben. Geben Sie dazu Ihren Code ein.",
 
   reviewTitle: "Prüfen Sie Ihren Stimmzettel",
   notCast: "Ihr Stimmzettel ist noch nicht abgegeben",

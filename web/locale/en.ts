@@ -249,12 +249,19 @@ export const en = {
   closesSoon: "Your ballot counts only if you cast it before the close.",
   closesByHand: "The election officer can end voting at any moment.",
   closingTitle: "Voting is closing",
-  closingText: "Your ballot is reserved, so you can still vote. Cast it at once.",
-  reserveTitle: "Need more time?",
+  closingText: "You can still vote. Cast your ballot now.",
+  reserveTitle: "Want to finish on another device?",
   reserveText:
     "Reserve your ballot now, and you can cast it for {time} after the close. You must then finish in this browser or with your recovery code: without one of them, you cannot vote.",
   reserveDo: "Reserve my ballot now",
-  reserved: "Your ballot is reserved, which gives you a short time more. Finish in this browser.",
+  inTime: "You are in time. You can cast your ballot in this browser for {time} after the close.",
+  graceLeft: "Time left: {time}.",
+  extendedByOfficer: "Voting was extended to {time} by the election officer.",
+  extendedForOutage: "Voting was extended to {time}, because no ballots could be saved for a while.",
+  extendedForEntrance:
+    "Voting was extended to {time}, because members could not sign in or open their ballots for a while.",
+  welcomeClosing:
+    "If you opened your ballot in this browser before the close, or reserved it, you have a short time to finish. Enter your code to go on.",
 
   // Review and casting
   reviewTitle: "Review your ballot",

@@ -88,7 +88,7 @@ export const es: Messages = {
   stepMark: "Elegir",
   stepReview: "Revisar",
   stepReceipt: "Recibo",
-  welcomeTitle: "Emita su voto",
+  welcomeTitle: "Deposite su papeleta",
   welcomeOne: "Escriba el código de votación de su carta.",
   welcomeMany: "Tiene {n} cartas, cada una con su código de votación. Escríbalos todos o abra el enlace de cada carta.",
   welcomeMoreTitle: "Ahora abra el enlace de su otra carta",
@@ -249,12 +249,20 @@ export const es: Messages = {
   closesSoon: "Su papeleta solo cuenta si la deposita antes del cierre.",
   closesByHand: "La junta electoral puede cerrar esta votación en cualquier momento.",
   closingTitle: "La votación se está cerrando",
-  closingText: "Su papeleta está reservada, así que aún puede votar. Deposítela de inmediato.",
-  reserveTitle: "¿Necesita más tiempo?",
+  closingText: "Aún puede votar. Emita su voto ahora.",
+  reserveTitle: "¿Quiere terminar en otro dispositivo?",
   reserveText:
     "Reserve ahora su papeleta y podrá depositarla hasta {time} después del cierre. Deberá terminar en este navegador o con su código de recuperación: sin uno de ellos no podrá votar.",
   reserveDo: "Reservar mi papeleta ahora",
-  reserved: "Su papeleta está reservada, lo que le da un poco más de tiempo. Termine en este navegador.",
+  inTime: "Ha llegado a tiempo. Puede depositar su papeleta en este navegador hasta {time} después del cierre.",
+  graceLeft: "Tiempo restante: {time}.",
+  extendedByOfficer: "La junta electoral amplió la votación hasta el {time}.",
+  extendedForOutage:
+    "La votación se amplió hasta el {time}, porque durante un tiempo no se pudieron guardar papeletas.",
+  extendedForEntrance:
+    "La votación se amplió hasta el {time}, porque durante un tiempo no se pudo iniciar sesión o abrir la papeleta.",
+  welcomeClosing:
+    "Si abrió su papeleta en este navegador antes del cierre, o la reservó, le queda un poco de tiempo para terminar. Introduzca su código para continuar.",
 
   reviewTitle: "Revise su papeleta",
   notCast: "Su papeleta aún no se ha depositado",

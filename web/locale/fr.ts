@@ -255,12 +255,20 @@ export const fr: Messages = {
   closesSoon: "Votre bulletin ne compte que si vous le déposez avant la clôture.",
   closesByHand: "Le responsable de l’élection peut clore le vote à tout moment.",
   closingTitle: "La clôture du vote est en cours",
-  closingText: "Votre bulletin est réservé : vous pouvez donc encore voter. Déposez-le tout de suite.",
-  reserveTitle: "Besoin de plus de temps ?",
+  closingText: "Vous pouvez encore voter. Déposez votre bulletin maintenant.",
+  reserveTitle: "Terminer sur un autre appareil ?",
   reserveText:
     "Réservez votre bulletin maintenant, et vous pourrez le déposer pendant {time} après la clôture. Vous devrez alors terminer dans ce navigateur ou avec votre code de secours : sans l’un des deux, vous ne pourrez pas voter.",
   reserveDo: "Réserver mon bulletin maintenant",
-  reserved: "Votre bulletin est réservé, ce qui vous laisse un peu plus de temps. Terminez dans ce navigateur.",
+  inTime: "Vous êtes à temps. Vous pouvez déposer votre bulletin dans ce navigateur pendant {time} après la clôture.",
+  graceLeft: "Temps restant : {time}.",
+  extendedByOfficer: "Le responsable de l’élection a prolongé le vote jusqu’au {time}.",
+  extendedForOutage:
+    "Le vote a été prolongé jusqu’au {time}, car aucun bulletin n’a pu être enregistré pendant un moment.",
+  extendedForEntrance:
+    "Le vote a été prolongé jusqu’au {time}, car les membres n’ont pas pu se connecter ou ouvrir leur bulletin pendant un moment.",
+  welcomeClosing:
+    "Si vous avez ouvert votre bulletin dans ce navigateur avant la clôture, ou l’avez réservé, il vous reste un peu de temps pour terminer. Saisissez votre code pour continuer.",
 
   reviewTitle: "Relisez votre bulletin",
   notCast: "Votre bulletin n’est pas encore déposé",

@@ -252,12 +252,20 @@ export const pt: Messages = {
   closesSoon: "A sua cédula só vale se você a depositar antes do encerramento.",
   closesByHand: "A comissão eleitoral pode encerrar a votação a qualquer momento.",
   closingTitle: "A votação está se encerrando",
-  closingText: "A sua cédula está reservada, então você ainda pode votar. Deposite-a imediatamente.",
-  reserveTitle: "Precisa de mais tempo?",
+  closingText: "Você ainda pode votar. Deposite a sua cédula agora.",
+  reserveTitle: "Quer terminar em outro dispositivo?",
   reserveText:
     "Reserve a sua cédula agora e você poderá depositá-la até {time} depois do encerramento. Será preciso concluir neste navegador ou com o seu código de recuperação: sem um dos dois, você não poderá votar.",
   reserveDo: "Reservar minha cédula agora",
-  reserved: "A sua cédula está reservada, o que lhe dá um pouco mais de tempo. Conclua neste navegador.",
+  inTime: "Você chegou a tempo e pode depositar a sua cédula neste navegador até {time} após o encerramento.",
+  graceLeft: "Tempo restante: {time}.",
+  extendedByOfficer: "A comissão eleitoral prorrogou a votação até {time}.",
+  extendedForOutage:
+    "A votação foi prorrogada até {time}, porque durante algum tempo não foi possível guardar cédulas.",
+  extendedForEntrance:
+    "A votação foi prorrogada até {time}, porque durante algum tempo os membros não conseguiram entrar ou abrir a cédula.",
+  welcomeClosing:
+    "Se você abriu a sua cédula neste navegador antes do encerramento, ou a reservou, ainda tem algum tempo para terminar. Digite o seu código para continuar.",
 
   reviewTitle: "Revise a sua cédula",
   notCast: "A sua cédula ainda não foi depositada",

@@ -2,7 +2,9 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { en } from "../locale/en.ts";
+import { at } from "../protocol/lists.ts";
 import {
+  answer,
   cast,
   comeBack,
   device,
@@ -14,15 +16,14 @@ import {
   setTime,
   shows,
   start,
-  unfold,
 } from "./browser.ts";
 import { inspect } from "./inspect.ts";
 import { startVenue } from "./venue.ts";
 
-const { cluster, browser } = await startVenue(["-grace", "30"]);
+const { cluster, browser } = await startVenue(["-grace", "45"]);
 await cluster.next();
 
-test("a member is warned of the close, can claim to finish in the grace period, and learns when it is over", async () => {
+test("a member is warned of the close, finishes in the grace period, and learns when it is over", async () => {
   const [context, elsewhere] = [await device(browser), await device(browser)];
   const { deadline } = (await (await fetch(`${cluster.url("board:1")}/status`)).json()) as { deadline: number };
   const slow = await context.newPage();
@@ -31,12 +32,7 @@ test("a member is warned of the close, can claim to finish in the grace period, 
   await slow.goto(link);
   await start(slow);
   await slow.locator(".pager").getByText("Voting closes in 20 minutes").waitFor();
-  assert.equal(await slow.getByText(en.reserveDo).count(), 0);
-  await setTime(slow, deadline - 4 * 60);
-  await unfold(slow, "reserveTitle");
-  await press(slow, "reserveDo");
-  await shows(slow, "reserved");
-  await shows(slow, "recoveryText"); // Only that code lets them finish at another host.
+  await shows(slow, "inTime");
   await markFromFirst(slow);
 
   // This member's ballot is saved, but the receipt is lost and they close the page.
@@ -49,15 +45,38 @@ test("a member is warned of the close, can claim to finish in the grace period, 
   await lost;
   await unconfirmed.close();
 
-  const unclaimed = await elsewhere.open(cluster.member().link);
-  await mark(unclaimed);
+  const [tardy, offline] = [await elsewhere.open(cluster.member().link), await device(browser)];
+  await mark(tardy);
+  await shows(tardy, "cast");
+  // No request for a stamp gets through from here.
+  await offline.route("**/stamp*", (route) => route.abort());
+  const unstamped = await offline.open(cluster.member().link);
+  await mark(unstamped);
   const board = await elsewhere.open(`${cluster.url("board:2")}/board`);
   await cluster.next(async () => {
     await shows(board, "lastCallText");
-    await comeBack(slow);
-    await shows(slow, "closingText");
-    await cast(slow);
-    await shows(unclaimed, "closedText"); // Nobody has touched this page.
+    await slow.close();
+    const again = await context.open(link); // The stamp outlasts the tab.
+    await shows(again, "closingText");
+    await shows(again, "graceLeft");
+    await mark(again);
+    await cast(again);
+
+    // A newcomer hears the same at their link and at the bare address.
+    for (const address of [cluster.member().link, cluster.page])
+      await heading(await elsewhere.open(address), en.closedTitle);
+    await shows(unstamped, "closedText"); // Nobody has touched this page.
+
+    // Only a majority of the groups can take Cast away.
+    const doors = cluster.urls("issuer").map((url) => `${url}/door*`);
+    for (const door of doors.slice(0, 2)) await tardy.route(door, (route) => answer(route, { grace_ms: 0 }));
+    await Promise.all([tardy.waitForResponse(/\/door/), comeBack(tardy)]);
+    await Promise.all([tardy.waitForResponse(/\/door/), comeBack(tardy)]);
+    await shows(tardy, "cast");
+    await tardy.route(at(doors, 2), (route) => answer(route, { grace_ms: 0 }));
+    await comeBack(tardy);
+    await shows(tardy, "closedText");
+    assert.equal((await cluster.status()).phase, "closing");
   });
 
   const returning = await elsewhere.open(link);
@@ -71,5 +90,5 @@ test("a member is warned of the close, can claim to finish in the grace period, 
   await inspect(anxious, "casting-closed");
   await press(anxious, "elsewhereDo");
   await heading(anxious, en.earlierTitle);
-  await Promise.all([context.close(), elsewhere.close(), hasty.close()]);
+  await Promise.all([context.close(), elsewhere.close(), offline.close(), hasty.close()]);
 });

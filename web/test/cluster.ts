@@ -103,7 +103,7 @@ export async function startCluster(...flags: string[]) {
     },
     /** The path at which a node lists the entries about the poll, if it has more than are known. */
     news: (known: number) =>
-      `/entries?kind=open,extend,stop,last-call,close,withdraw,correct,amend&known=${known}&election=${election}`,
+      `/entries?kind=open,extend,stop,last-call,close,withdraw,correct,amend,postpone&known=${known}&election=${election}`,
     /** Waits until every replica and issuer has some number of entries about the poll. */
     async spread(count: number) {
       for (const url of [...this.urls("board"), ...this.urls("issuer")]) {

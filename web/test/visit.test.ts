@@ -57,7 +57,14 @@ async function visit(t: TestContext) {
 
 test("a visit is five requests on two connections, and at most 115 KB", async (t) => {
   const { requests, received } = await visit(t);
-  assert.deepEqual(requests, ["issuer /", "issuer /start", "issuer /ready", "issuer /claim", "intake /ballot"]);
+  assert.deepEqual(requests, [
+    "issuer /",
+    "issuer /start",
+    "issuer /stamp",
+    "issuer /ready",
+    "issuer /claim",
+    "intake /ballot",
+  ]);
   assert.equal(received.length, 2);
   const total = received.reduce((sum, bytes) => sum + bytes, 0);
   t.diagnostic(`${total} bytes: ${received.join(" + ")}`);

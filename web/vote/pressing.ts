@@ -4,7 +4,7 @@ import { NoAnswer, persist, Refusal } from "../client/nodes.ts";
 import type { Poll } from "../client/poll.ts";
 import type { Press } from "../client/press.ts";
 import { isFinal, type Saved, type Voter } from "../client/voter.ts";
-import type { LivePoll } from "../ui/poll.ts";
+import { secondsUntil, type LivePoll } from "../ui/poll.ts";
 import { undone, unseenChanges } from "./changes.ts";
 
 /** Word of changes that is older than this, once the credential has come, is asked for again. A logged claim's ages too. */
@@ -12,7 +12,7 @@ const FRESH_MS = 30_000;
 
 /** Tells whether it is too late for a member to cast. */
 export const isOver = (voter: Voter, poll?: Poll) =>
-  poll?.phase === "closed" || (poll?.phase === "closing" && !voter.claimed);
+  poll?.phase === "closed" || (poll?.phase === "closing" && !voter.claimed && !voter.stamp);
 
 function demandSeen(voter: Voter, poll: Poll, press: Press): void {
   if (unseenChanges(voter, poll, press).length > 0 || undone(poll, press.names).length > 0) throw new Outdated();
@@ -28,6 +28,10 @@ export function termsFor(voter: Voter, live: LivePoll, press?: Press): TermsSour
     },
     renew: live.catchUp,
     ask: live.ask,
+    isClosing() {
+      const { phase, stopped, deadline } = live.known();
+      return phase === "closing" || stopped || secondsUntil(deadline) <= 0;
+    },
   };
 }
 
@@ -57,10 +61,11 @@ function awaitPoll(voter: Voter, live: LivePoll, sure: boolean, { onQueued }: St
     const ready = await live.awaitTurn(place, signal);
     const began = Date.now(); // An answer is as old as its question, since the device may sleep between the two.
     if (sure) await live.ask(signal, "majority");
-    else if (!ready || !live.poll) await live.ask(signal);
+    else if (!ready) await live.ask(signal);
     const poll = live.known();
     // A claim in an outage would leave the member with a secret to lose, and a ballot would leave them in doubt.
-    if (!ready && poll.phase === "open") throw new NoAnswer("no ballot can be saved now");
+    const awaited = poll.phase === "open" || (poll.phase === "closing" && !voter.claimed && !!voter.stamp);
+    if (!ready && awaited) throw new NoAnswer("no ballot can be saved now");
     return { poll, began };
   }, voter.signal);
 }
@@ -68,9 +73,11 @@ function awaitPoll(voter: Voter, live: LivePoll, sure: boolean, { onQueued }: St
 /** Releases a press, unless another tab has dealt with it. It returns the time from which to wait. */
 async function decide(voter: Voter, live: LivePoll, press: Press, steps: Steps): Promise<number | "grace"> {
   const sure = needsMajority(voter, press);
+  if (!live.poll) await persist((signal) => live.ask(signal), voter.signal);
+  await voter.getStamp(live);
   const { poll, began } = await awaitPoll(voter, live, sure, steps);
-  // In the grace period a wait could miss the close, and the claim was made before it.
-  const asked = poll.phase === "closing" ? "grace" : performance.now();
+  // In the grace period a wait could miss the close, unless a new claim puts that off.
+  const asked = poll.phase === "closing" && (voter.claimed || !voter.stamp) ? "grace" : performance.now();
   // The claim may have been made in time, by a try whose answer was lost or on another device.
   if (isOver(voter, poll)) await voter.checkSlot(true, voter.signal);
   if (isOver(voter, poll)) throw new Refusal("too-late");

@@ -5,13 +5,10 @@ import { useText } from "../ui/text.tsx";
 import { useTask } from "../ui/watch.ts";
 import { saveRecoveryCode } from "./keepsakes.ts";
 
-/** Those who have reserved in a hurry, and so without typing their recovery code back. Only that code works at another host. */
-export const hurried = new WeakSet<Voter>();
-
-/** The recovery code of a member who has reserved. It is folded away unless they may never have seen it. */
+/** The recovery code of a member who has reserved. */
 export function ReservedCode({ voter }: { voter: Voter }) {
   return (
-    <Disclosure title="recoveryTitle" open={hurried.has(voter)}>
+    <Disclosure title="recoveryTitle">
       <RecoveryCode voter={voter} />
     </Disclosure>
   );

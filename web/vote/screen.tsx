@@ -3,6 +3,7 @@ import type { ComponentChildren } from "preact";
 import type { Poll } from "../client/poll.ts";
 import { spell } from "../protocol/code.ts";
 import type { Election } from "../protocol/manifest.ts";
+import { Extensions } from "../ui/extensions.tsx";
 import { Code, Fact, Heading, Icon, Progress, type IconName, type Tone } from "../ui/parts.tsx";
 import { useText, type Key } from "../ui/text.tsx";
 
@@ -48,7 +49,12 @@ export function ElectionFacts({ election, poll }: { election: Election; poll?: P
   return (
     <dl class="facts">
       {poll?.phase === "early" && <Fact label="opens">{time(election.manifest.opens)}</Fact>}
-      {!poll?.stopped && <Fact label="closes">{time(poll?.deadline ?? election.manifest.closes)}</Fact>}
+      {!poll?.stopped && (
+        <Fact label="closes">
+          {time(poll?.deadline ?? election.manifest.closes)}
+          {poll && <Extensions poll={poll} />}
+        </Fact>
+      )}
       <Fact label="fingerprint" wide>
         <Code>{spell(election.id)}</Code>
         <p class="muted note">{t("fingerprintHelp")}</p>

@@ -98,7 +98,7 @@ export function Visit({
   const begun = voter.claimed || standing.is === "casting";
   useNoteOfUse(board.election, codes, saved ? "voted" : begun ? "claimed" : undefined);
 
-  const over = isOver(voter, poll) || live.replaced;
+  const over = isOver(voter, poll) || !!vote.grace.over || live.replaced;
   const marking = standing.is === "marking" && !!poll && !over;
   const marksGone = marking && voter.marksGone;
   useLayoutEffect(() => {
@@ -115,7 +115,7 @@ export function Visit({
   useSpareAddress(holding && marking, place);
   function leave() {
     voter.setExposed(inHistory);
-    const uncast = standing.is === "marking" || standing.is === "casting";
+    const uncast = (standing.is === "marking" && !(over && poll?.phase === "closing")) || standing.is === "casting";
     // This tab may not have heard of another's Cast yet.
     const unconfirmed = voter.unconfirmed || castOutcome(voter.tag).read()[0] === "unconfirmed";
     const voted = saved && !standing.doubt;
@@ -156,7 +156,7 @@ export function Visit({
     if (standing.is === "stopped") {
       return <Stopped vote={vote} poll={poll} error={standing.error} onCheck={check} />;
     }
-    if (standing.is === "arriving" || !poll || (poll.phase === "closing" && over && !standing.sure)) {
+    if (standing.is === "arriving" || !poll || (poll.phase === "closing" && isOver(voter, poll) && !standing.sure)) {
       return (
         <div class="stack narrow">
           <h1 class="unseen">{t("welcomeTitle")}</h1>

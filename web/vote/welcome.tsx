@@ -49,6 +49,7 @@ const GREETINGS = {
   more: ["welcomeMoreTitle", "welcomeMoreText"],
   used: ["usedTitle", "welcomeUsedText"],
   away: ["leftTitle", "welcomeAway"],
+  closing: ["closedTitle", "welcomeClosing"],
   closed: ["closedTitle", "welcomeClosed"],
 } as const;
 
@@ -99,7 +100,7 @@ export function Welcome({ board, poll, greeting, linked, given, onEdit, onCodes,
   const signIns = useMemo(() => portals.filter(lacks), [linked]);
   const step = signIns.length > 0 ? "signIn" : "signedIn";
   const arrival = portals.length > 0 && greeting !== "away" ? step : greeting;
-  const occasion = used ? "used" : closed ? "closed" : arrival;
+  const occasion = used ? "used" : closed ? "closed" : poll?.phase === "closing" ? "closing" : arrival;
   const fold = signIns.length > 0 ? "typeInstead" : closed && greeting === "new" && "welcomeLookUp";
   const [title, lead] =
     occasion === "new" ? (["welcomeTitle", several ? "welcomeMany" : "welcomeOne"] as const) : GREETINGS[occasion];
@@ -133,11 +134,7 @@ export function Welcome({ board, poll, greeting, linked, given, onEdit, onCodes,
         )}
         <p class="lead">{t(lead, { n: typed.length })}</p>
       </div>
-      <div role="status">
-        {(poll?.phase === "early" || poll?.phase === "closing") && (
-          <Notice tone="warn" title={t(`${poll.phase}Title`)} />
-        )}
-      </div>
+      <div role="status">{poll?.phase === "early" && <Notice tone="warn" title={t("earlyTitle")} />}</div>
       <div class="card">
         <CodePageLinks election={election} pages={signIns} />
         {fold ? <Disclosure title={fold}>{form}</Disclosure> : form}

@@ -18,7 +18,7 @@ export const de: BoardMessages = {
   dueToClose: "Geplantes Ende",
   closedAt: "Beendet, laut einem Server",
   lastCallText:
-    "Dies ist der letzte Aufruf. Niemand kann mehr mit der Stimmabgabe beginnen. Wessen Stimmzettel schon reserviert oder unterwegs ist, hat {time} Zeit. Dann endet die Abstimmung.",
+    "Dies ist der letzte Aufruf. Niemand kann mehr mit der Stimmabgabe beginnen. Wer den Stimmzettel rechtzeitig geöffnet hat, hat {time} Zeit. Dann endet die Abstimmung.",
   mixingText:
     "Die Abstimmung ist beendet. Die versiegelten Stimmzettel werden gemischt und dann geöffnet. Das Ergebnis erscheint, sobald jeder Schritt geprüft ist.",
   extendedText: "Die Wahlleitung hat die Abstimmung verlängert. Ursprünglich geplantes Ende: {time}.",
@@ -44,7 +44,6 @@ export const de: BoardMessages = {
   forgedReportText:
     "Ihm zufolge enthält das öffentliche Protokoll mehr Stimmzettel, als Mitglieder mit der Stimmabgabe begonnen haben. Dann kann diese Wahl kein Ergebnis haben. Sagen Sie es der Wahlleitung. Ob es stimmt, erfahren Sie unten bei „Die Wahl selbst prüfen“.",
   changesTitle: "Änderungen durch die Wahlleitung",
-  changeExtended: "Die Abstimmung wurde verlängert bis {time}.",
   changeRoll:
     "Das Wählerverzeichnis wurde nach seiner Freigabe geändert. Alle, die es führen, haben zugestimmt. Aufgenommene Mitglieder: {added}. Gestrichene Mitglieder: {struck}.",
   waitingFor: "Es wird gewartet auf: {names}",

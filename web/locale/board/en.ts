@@ -16,7 +16,7 @@ export const en = {
   dueToClose: "Was due to close",
   closedAt: "Closed, according to one server",
   lastCallText:
-    "This is the last call. Nobody new can begin to vote. Members whose ballot is already reserved or on its way get {time} to finish, and then voting closes.",
+    "This is the last call. Nobody new can begin to vote. Members who opened their ballot in time get {time} to finish, and then voting closes.",
   mixingText:
     "Voting has closed. The sealed ballots are shuffled and then opened. The result appears once every step has been checked.",
   extendedText: "The election officer gave more time to vote. Voting was first due to close on {time}.",
@@ -40,7 +40,6 @@ export const en = {
   forgedReportText:
     "It says that the public record holds more ballots than there are members who began to vote. If so, this election can have no result. Tell the election officer. To find out whether it is true, see “Check the election yourself” below.",
   changesTitle: "Changes by the election officer",
-  changeExtended: "Voting was extended to {time}.",
   changeRoll:
     "The list of voters changed after it was approved, and all who keep it agreed. Members added: {added}. Members struck out: {struck}.",
   waitingFor: "Waiting for: {names}",

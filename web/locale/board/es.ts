@@ -18,7 +18,7 @@ export const es: BoardMessages = {
   dueToClose: "Cierre previsto",
   closedAt: "Cierre real, según un servidor",
   lastCallText:
-    "Es la última llamada. Nadie más puede empezar a votar. Quienes ya tienen su papeleta reservada o en camino disponen de {time} para terminar, y después se cierra la votación.",
+    "Es la última llamada. Nadie más puede empezar a votar. Quienes abrieron su papeleta a tiempo disponen de {time} para terminar, y después se cierra la votación.",
   mixingText:
     "La votación se ha cerrado. Las papeletas selladas se barajan y después se abren. El resultado aparece cuando se han comprobado todos los pasos.",
   extendedText: "La junta electoral prorrogó la votación, cuyo cierre estaba previsto para el {time}.",
@@ -43,7 +43,6 @@ export const es: BoardMessages = {
   forgedReportText:
     "Dice que el registro público tiene más papeletas que miembros que empezaron a votar. Si es así, esta elección no puede tener resultado. Avise a la junta electoral. Para saber si es cierto, vea abajo «Compruebe la elección».",
   changesTitle: "Cambios de la junta electoral",
-  changeExtended: "La votación se prorrogó hasta el {time}.",
   changeRoll:
     "La lista de votantes cambió después de aprobarse, con el acuerdo de todos los que la llevan. Altas: {added}. Bajas: {struck}.",
   waitingFor: "A la espera de: {names}",

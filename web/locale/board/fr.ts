@@ -18,7 +18,7 @@ export const fr: BoardMessages = {
   dueToClose: "Clôture prévue",
   closedAt: "Clôture réelle, selon un serveur",
   lastCallText:
-    "C’est le dernier appel. Plus personne ne peut commencer à voter. Les membres dont le bulletin est déjà réservé ou en route ont {time} pour terminer, puis le vote est clos.",
+    "C’est le dernier appel. Plus personne ne peut commencer à voter. Les membres qui ont ouvert leur bulletin à temps ont {time} pour terminer, puis le vote est clos.",
   mixingText:
     "Le vote est clos. Les bulletins scellés sont mélangés, puis ouverts. Le résultat paraît une fois chaque étape vérifiée.",
   extendedText: "Le responsable de l’élection a prolongé le vote, dont la clôture était d’abord prévue le {time}.",
@@ -44,7 +44,6 @@ export const fr: BoardMessages = {
   forgedReportText:
     "Selon lui, le registre public contient plus de bulletins qu’il n’y a de membres ayant commencé à voter. Si c’est vrai, cette élection ne peut pas avoir de résultat. Prévenez le responsable de l’élection. Pour le savoir, voyez plus bas « Vérifier l’élection vous-même ».",
   changesTitle: "Changements faits par le responsable de l’élection",
-  changeExtended: "Le vote a été prolongé jusqu’au {time}.",
   changeRoll:
     "La liste électorale a changé après son approbation, avec l’accord de tous ceux qui la tiennent. Membres ajoutés : {added}. Membres radiés : {struck}.",
   waitingFor: "En attente de : {names}",

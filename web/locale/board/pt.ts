@@ -18,7 +18,7 @@ export const pt: BoardMessages = {
   dueToClose: "Encerramento previsto",
   closedAt: "Encerramento real, segundo um servidor",
   lastCallText:
-    "Esta é a última chamada. Ninguém mais pode começar a votar. Quem já tem a cédula reservada ou a caminho dispõe de {time} para terminar, e então a votação se encerra.",
+    "Esta é a última chamada. Ninguém mais pode começar a votar. Quem abriu a cédula a tempo dispõe de {time} para terminar, e então a votação se encerra.",
   mixingText:
     "A votação se encerrou. As cédulas lacradas são embaralhadas e depois abertas. O resultado aparece quando todas as etapas tiverem sido verificadas.",
   extendedText: "A comissão eleitoral prorrogou a votação, cujo encerramento estava previsto para {time}.",
@@ -42,7 +42,6 @@ export const pt: BoardMessages = {
   forgedReportText:
     "Segundo ele, o registro público tem mais cédulas do que membros que começaram a votar. Se for assim, esta eleição não pode ter resultado. Avise a comissão eleitoral. Para saber se é verdade, veja abaixo “Verifique você mesmo a eleição”.",
   changesTitle: "Alterações feitas pela comissão eleitoral",
-  changeExtended: "A votação foi prorrogada até {time}.",
   changeRoll:
     "A lista de votantes mudou depois de aprovada, com o acordo de todos os que a mantêm. Membros incluídos: {added}. Membros excluídos: {struck}.",
   waitingFor: "Aguardando: {names}",

@@ -1,6 +1,6 @@
 // Command cluster holds an election of real nodes for the browser tests.
 //
-//	cluster [-grace SECONDS] [-https] [-photos] [-version N] PROGRAM DIR
+//	cluster [-grace SECONDS] [-closes DURATION] [-https] [-photos] [-version N] PROGRAM DIR
 //
 // At each moment of the rehearsal it prints one line of JSON, and waits for the
 // line "next". From the first moment on it obeys "kill PARTY", "restart PARTY" and "trace GUEST",
@@ -27,6 +27,7 @@ import (
 )
 
 var (
+	closes  = flag.Duration("closes", 72*time.Hour, "the time from now to the closing time")
 	grace   = flag.Int64("grace", 4, "the grace period, in seconds")
 	version = flag.Int("version", election.Version, "the version of the manifest and record")
 	// -https gives a browser real handshakes, and is off since the browser must then trust the certificate. Turn it on to weigh a vote. See journal/hosting.md.
@@ -39,7 +40,7 @@ var (
 func main() {
 	flag.Parse()
 	if flag.NArg() != 2 {
-		log.Fatal("usage: cluster [-grace SECONDS] [-https] [-photos] [-version N] PROGRAM DIR")
+		log.Fatal("usage: cluster [-grace SECONDS] [-closes DURATION] [-https] [-photos] [-version N] PROGRAM DIR")
 	}
 	w := &workload.Workload{Name: "browser", Members: 1, Contests: []workload.Contest{
 		{ID: "board", Rule: count.ScottishSTV, Seats: 3, Candidates: 24},
@@ -91,7 +92,7 @@ func main() {
 func describe(m *election.Manifest) {
 	board, audit, ferry := &m.Contests[0], &m.Contests[1], &m.Contests[2]
 	m.Title, m.GraceSeconds = "Harbourline Cooperative Federation", *grace
-	m.Closes = time.Now().AddDate(0, 0, 3).Unix()
+	m.Closes = time.Now().Add(*closes).Unix()
 	board.Title = "Election to the board"
 	board.Shuffle = true
 	for i := range board.Candidates {

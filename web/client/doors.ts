@@ -1,0 +1,54 @@
+/** What a device asks the fronts so that it can finish after the closing time (voter.md, "The stamp"). */
+import { hex } from "../protocol/bytes.ts";
+import type { Code } from "../protocol/code.ts";
+import { hasStamps, isTimely, makeArrival, parseStamp, type Stamp } from "../protocol/stamp.ts";
+import type { Board } from "./board.ts";
+import { call, first, MAX_RECEIPT_SIZE, NoAnswer, parseJson, persist, within } from "./nodes.ts";
+import type { Poll } from "./poll.ts";
+import { ANSWER_MS } from "./timings.ts";
+
+/** Says how the poll stands: as it is `known`, or once a node has been asked. */
+export interface PollSource {
+  readonly known: () => Poll;
+  readonly ask: (signal: AbortSignal) => Promise<Poll>;
+}
+
+const givesStamps = ({ phase, stopped }: Poll) => phase === "open" && !stopped;
+
+/** Asks until it has a timely stamp, or the poll is proved to give none. A round passes over no front, since two may lie. */
+export async function obtainStamp(board: Board, codes: readonly Code[], source: PollSource, signal: AbortSignal) {
+  const { election } = board;
+  if (!hasStamps(election)) return undefined;
+  const arrival = makeArrival(election, codes);
+  async function ask(url: string, signal: AbortSignal): Promise<Stamp> {
+    const answer = await call(`${url}/stamp?election=${hex(election.id)}`, MAX_RECEIPT_SIZE, signal, arrival);
+    const stamp = parseStamp(election, answer, arrival);
+    // The front may know of an extension that this page does not.
+    if (isTimely(stamp, source.known().deadline) || isTimely(stamp, (await source.ask(signal)).deadline)) return stamp;
+    throw new RangeError("the stamp is dated after the closing time");
+  }
+  return persist(async (signal) => {
+    if (!givesStamps(source.known())) return undefined;
+    try {
+      return await first({ urls: board.urls("issuer"), ask, belief: Infinity }, signal);
+    } catch (error) {
+      if (error instanceof NoAnswer && !givesStamps(await source.ask(signal))) return undefined;
+      throw error;
+    }
+  }, signal);
+}
+
+/** The fronts' word on the grace period. It is `over` if a majority of the groups say so, and `leftMs` is the least that any gives it. */
+export async function askGrace(board: Board, signal: AbortSignal): Promise<{ over: boolean; leftMs: number }> {
+  const { urls, belief } = board.nodes("issuer");
+  async function ask(url: string): Promise<number> {
+    const body = await within(2 * ANSWER_MS, signal, (signal) => board.read(url, "/door", MAX_RECEIPT_SIZE, signal));
+    const { grace_ms } = parseJson(body) as { grace_ms?: unknown };
+    if (typeof grace_ms !== "number") throw new NoAnswer("the front has not dated the last call");
+    return grace_ms;
+  }
+  const answers = await Promise.allSettled([...urls.values()].map(ask));
+  const left = answers.flatMap((answer) => (answer.status === "fulfilled" ? [answer.value] : []));
+  if (left.length < belief) throw new NoAnswer("too few fronts say how much of the grace period is left");
+  return { over: left.filter((ms) => ms <= 0).length >= belief, leftMs: Math.max(0, Math.min(...left)) };
+}
