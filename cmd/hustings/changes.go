@@ -117,7 +117,7 @@ const consentHelp = "Once the poll is open, every registrar must first agree, wi
 func newWithdrawCommand(role election.Role) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "withdraw CONTEST NUMBER",
-		Short: "Withdraw a candidate, at any time before the close",
+		Short: "Withdraw a candidate, until the closing time",
 		Long: "Withdraw a candidate, counted from 1 as in 'hustings preview'. This cannot be undone. Voters are no\n" +
 			"longer offered the candidate, and the count passes over them on ballots that are already cast.\n" + consentHelp,
 		Example: "  hustings officer withdraw board 3",
@@ -136,8 +136,9 @@ func newCorrectCommand(role election.Role) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "correct [CONTEST [NUMBER]] --title|--text|--name|--statement TEXT",
 		Short: "Correct a title, a name, a statement or the wording of a motion",
-		Long: "Correct one text, at any time before the close. Members' codes stay the same. The original stays on\n" +
-			"the record, and voters and the declaration are shown both. A correction cannot swap two candidates.\n" + consentHelp,
+		Long: "Correct one text, until the closing time. Members' codes stay the same. The original stays on the\n" +
+			"record, and voters and the declaration are shown both. A correction cannot swap two candidates,\n" +
+			"and a motion's title and text cannot be changed once a ballot is saved.\n" + consentHelp,
 		Example: `  hustings officer correct board 3 --name "Siân Pryce"
   hustings officer correct merger --text "That the society merge on 1 July."
   hustings officer correct merger --language es --text "Que la sociedad se fusione el 1 de julio."`,

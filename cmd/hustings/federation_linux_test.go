@@ -90,7 +90,7 @@ Ballots      11 (in their 4 boxes, 4 papers are blank and 0 spoiled)
 == Changes by the officer
 After 4 ballots and 4 claims: Di withdrew from: Board.
 After 4 ballots and 4 claims: The name of candidate 2 in contest board was corrected from “Bo Lnid” to “Bo Lind”.
-After 4 ballots and 4 claims: The text of contest merger was corrected from “That we merge in June.” to “That we merge in July.”.
+After 4 ballots and 4 claims: The text of contest board was corrected from “” to “Rank as many as you like.”.
 After 4 ballots and 4 claims: The roll was amended, with every registrar's agreement: 1 added and 1 struck.
 After 11 ballots and 11 claims: Extended to 2 June 2090, 17:00 BST.
 After 11 ballots and 11 claims: Extended to 3 June 2090, 17:00 BST.
@@ -296,7 +296,8 @@ func (f *federation) changePaper() {
 	f.refused("club", "hustings officer correct --yes board 2 --name ' c.y.' --keys keys/officer", "may not swap")
 	f.officer("correct board 2 --name 'Bo Lind'")
 	f.contains(f.officer("correct board 2 --name 'Bo Lind'"), "nothing to do")
-	f.officer("correct merger --text 'That we merge in July.'")
+	f.refused("club", "hustings officer correct --yes merger --text 'That we merge in July.' --keys keys/officer", "cannot be reworded")
+	f.officer("correct board --text 'Rank as many as you like.'")
 }
 
 func (f *federation) changeRoll() {

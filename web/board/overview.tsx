@@ -103,7 +103,7 @@ export function Overview({ board, live }: { board: Board; live: LivePoll }) {
         <>
           {final && poll && <ResultPanels board={board} checking={checking} />}
           {poll && <ChangesPanel manifest={election.manifest} poll={poll} />}
-          <TurnoutPanel status={status} />
+          <TurnoutPanel election={election} status={status} />
           {isClub(election.manifest) && (
             <Notice tone="info" title={t("clubTitle")}>
               {t("clubText")}

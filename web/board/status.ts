@@ -33,6 +33,8 @@ export interface Status {
   readonly claims: number;
   readonly ballots: number;
   readonly on_paper?: number;
+  /** The claims after the last call, by the issuer that stamped them. */
+  readonly stamped_claims?: readonly number[];
   /** Whether decryption waits for an unseal entry. */
   readonly sealed?: boolean;
   /** The number of ballots beyond their class's claims, each of which proves that credentials were forged. */
@@ -81,6 +83,7 @@ export async function readStatus(board: Board, signal: AbortSignal): Promise<Sta
       claims,
       ballots,
       status.on_paper ?? 0,
+      ...(status.stamped_claims ?? []),
       ...times,
       ...(turnout ?? []).flatMap((p) => [p.time, p.ballots]),
     ];

@@ -1,10 +1,12 @@
 import { useRef } from "preact/hooks";
+import type { Election } from "../protocol/manifest.ts";
 import { voted } from "../protocol/result.ts";
 import { Fact } from "../ui/parts.tsx";
 import { useText } from "../ui/text.tsx";
 import { Chart } from "./chart.tsx";
 import { Panel } from "./panel.tsx";
 import { turnoutShare } from "./percent.ts";
+import { StampedClaims } from "./stamped.tsx";
 import type { Status, Turnout } from "./status.ts";
 
 function TurnoutChart({ points }: { points: readonly Turnout[] }) {
@@ -24,7 +26,7 @@ function TurnoutChart({ points }: { points: readonly Turnout[] }) {
   );
 }
 
-export function TurnoutPanel({ status }: { status: Status }) {
+export function TurnoutPanel({ election, status }: { election: Election; status: Status }) {
   const { members, claims, turnout } = status;
   const ballots = voted(status);
   const { t, number, locale } = useText();
@@ -41,6 +43,7 @@ export function TurnoutPanel({ status }: { status: Status }) {
         <Fact label="members">{number(members)}</Fact>
       </dl>
       <TurnoutChart points={points.current} />
+      <StampedClaims election={election} counts={status.stamped_claims} />
       <p class="muted">{t("turnoutSource")}</p>
     </Panel>
   );

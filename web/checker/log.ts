@@ -102,16 +102,15 @@ function matchDeadline(log: Log, { deadline }: Entry<"end" | "last-call" | "clos
   demand(deadline === log.deadline, "L24", "the deadline is not the current one");
 }
 
-function lastCall(log: Log, entry: Entry<"last-call">): void {
+function demandDue(log: Log, entry: Entry<"last-call" | "close">, check: string): void {
   matchDeadline(log, entry);
-  demand(!hasStamps(log.election) || log.timetable.lastCallIsDue, "W6", "the reports do not call for the last call");
-  log.timetable.lastCall();
+  const due = !hasStamps(log.election) || log.timetable.due(log.poll.totals) === entry.kind;
+  demand(due, check, `the reports do not call for a ${entry.kind}`);
 }
 
-function close(log: Log, entry: Entry<"close">): void {
-  matchDeadline(log, entry);
-  const due = !hasStamps(log.election) || log.timetable.closeIsDue(log.poll.totals);
-  demand(due, "W7", "the reports do not call for the close");
+function lastCall(log: Log, entry: Entry<"last-call">): void {
+  demandDue(log, entry, "W6");
+  log.timetable.lastCall();
 }
 
 function end(log: Log, entry: Entry<"end">): void {
@@ -173,7 +172,7 @@ const RULES: { readonly [K in Kind]: Rule<Entry<K>> } = {
   extend: { phases: UNTIL_CLOSE, oldPhases: UNTIL_LAST_CALL, uniqueKey: forDeadline, apply: extend },
   stop: { phases: ["voting"], apply: stop },
   "last-call": { phases: ["voting"], begins: "closing", uniqueKey: forDeadline, apply: lastCall },
-  close: { phases: ["closing"], begins: "mixing", apply: close },
+  close: { phases: ["closing"], begins: "mixing", apply: (log, e) => demandDue(log, e, "W7") },
   attempt: { phases: MIXING, uniqueKey: numbered, apply: (log, e) => log.mix.attempt(e) },
   completion: { phases: MIXING, uniqueKey: numbered, apply: (log, e) => log.mix.completion(e) },
   abandon: { phases: MIXING, uniqueKey: numbered, apply: (log, e) => log.mix.abandon(e) },

@@ -11,6 +11,14 @@ const DIRECTIONS = [
   "cast as abstentions",
 ];
 
+const CAUSES = {
+  officer: "by the officer",
+  outage: "the voting service was not working",
+  entrance: "members could not sign in or open their ballots",
+};
+
+const utc = (seconds: number) => new Date(1000 * seconds).toISOString().replace(".000", "");
+
 function describeMargin({ ballots, unknown, classes, stage, by_unused_credentials: byUnused }: Margin): string[] {
   if (unknown) return ["  margin in ballots: not known"];
   const whose = Object.entries(classes ?? {}).map(([id, n]) => `${n} of ${id}`);
@@ -80,6 +88,10 @@ export function describe({
     lines.push(
       `unused credentials: ${log.unusedCredentials}`,
       `ballots that repeat randomness: ${log.repeatedRandomness}`,
+      ...log.extensions.map(({ closes, cause }) => `closing time moved to ${utc(closes)}: ${CAUSES[cause]}`),
+      ...log.stamped_claims.map(
+        ({ party, group, claims }) => `claims after the last call, stamped by ${group} (${party}): ${claims}`,
+      ),
       ...log.risks.map(({ party, kind, entries }) =>
         kind === "stated"
           ? `${party} went on from ${entries} entries on its operator's word that they were the latest`

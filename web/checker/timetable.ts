@@ -116,8 +116,18 @@ export class Timetable {
     this.decide();
   }
 
+  /** Returns the step that the reports call for. */
+  due(turnout: Turnout): Postponement | "last-call" | "close" | undefined {
+    if (this.called) return this.closeIsDue(turnout) ? "close" : undefined;
+    return this.dueBeforeLastCall;
+  }
+
+  private get dueBeforeLastCall() {
+    return this.stopped || this.ended ? "last-call" : this.pending;
+  }
+
   postpone(entry: Postponement): void {
-    const due = this.stopped || this.ended ? undefined : this.pending;
+    const due = this.dueBeforeLastCall;
     const fields = ["deadline", "cause", "from", "until"] as const;
     const same = typeof due === "object" && fields.every((field) => due[field] === entry[field]);
     demand(same, "W5", "the reports do not call for this postponement");
@@ -126,17 +136,13 @@ export class Timetable {
     this.decide();
   }
 
-  get lastCallIsDue(): boolean {
-    return this.stopped || this.ended || this.pending === "last-call";
-  }
-
   lastCall(): void {
     this.called = true;
     this.served = 0;
     this.graceFrom = this.stopped ? 0 : this.now;
   }
 
-  closeIsDue({ claims, ballots }: Turnout): boolean {
+  private closeIsDue({ claims, ballots }: Turnout): boolean {
     const { empty, works } = this.facts;
     const nobodyLeft = this.stopped ? empty.known > 0 : empty.known >= this.closing + SLACK;
     if ((nobodyLeft && ballots >= claims) || (this.ended && this.served >= this.grace)) return true;

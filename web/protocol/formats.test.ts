@@ -223,5 +223,5 @@ test("fuzz: a changed voting code is refused, or is read as the same code", () =
 
 test("a later receipt or manifest is refused for its version", () => {
   assert.throws(() => verifyReceipt(election, "c2sp.org/tlog-proof@v2\nanything"), /version/);
-  assert.throws(() => loadElection(utf8('{"version": 7}')), /version/);
+  assert.throws(() => loadElection(utf8('{"version": 99}')), /version/);
 });

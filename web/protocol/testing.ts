@@ -66,6 +66,8 @@ export const LOGS = [
   "v5/unsealing",
   "v6/restore",
   "v6/dropped",
+  "v7/closing",
+  "v7/no-grace",
 ];
 
 /** Returns a repeatable source of whole numbers below a bound. */

@@ -23,7 +23,7 @@ async function change(...args: string[]) {
   await cluster.spread(++entries);
 }
 const correct = (...flags: string[]) =>
-  change("correct", "ferry", "--text", `That the Federation sell ferry ${entries}.`, ...flags);
+  change("correct", "audit", "--text", `The auditors are to sell ferry ${entries}.`, ...flags);
 
 /** A new member in one engine. */
 function memberOf(reader: Reader) {

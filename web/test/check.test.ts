@@ -312,7 +312,7 @@ test("the next person gets no check code from a cast that ends late", async () =
 
 test("the next person sees no marks when a change stops the cast", async () => {
   const page = await castAndGo("/claim");
-  await cluster.change("correct", "ferry", "--text", "That the Federation sell its ferry.");
+  await cluster.change("correct", "audit", "--text", "Choose two auditors.");
   await page.context().unrouteAll();
   await page.getByRole("heading", { name: en.castingTitle }).waitFor({ state: "detached" });
   assert.deepEqual(await choices(page), []);

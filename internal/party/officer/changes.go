@@ -124,6 +124,13 @@ func Correction(ctx context.Context, id *node.Identity, at election.Place, langu
 	if was == text {
 		return Change{Effect: fmt.Sprintf("%s reads %q.", e.DescribePlace(at), text)}, nil
 	}
+	status, err := Status(ctx, id)
+	if err != nil {
+		return Change{}, err
+	}
+	if refusal := e.CheckRewording(x, status.Ballots); refusal != nil { // Before version 7, the log would take it.
+		return Change{}, refusal
+	}
 	c := Change{Entry: x, Effect: fmt.Sprintf("%s is corrected from %q to %q.", e.DescribePlace(at), was, text), Hash: e.ChangeHash(x, earlier)}
 	if language == "" && len(e.Translations) > 0 {
 		c.Effect += " This replaces its translations too, until you correct each with --language."

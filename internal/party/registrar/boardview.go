@@ -120,6 +120,8 @@ func (v *boardView) note(e *election.Election, entry election.Entry) {
 	case *election.Extend:
 		v.Deadline = x.Deadline
 		v.LastCall = false
+	case *election.Postpone:
+		v.Deadline = x.Deadline
 	case *election.Open:
 		v.Fixed = true
 	case *election.Stop:

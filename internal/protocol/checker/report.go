@@ -99,7 +99,11 @@ type Report struct {
 	RollChanges map[string]RollChange `json:"roll_changes,omitempty"`
 	// Changes lists everything that the officer changed, in order.
 	Changes []Change `json:"changes,omitempty"`
-	// Closing is when the poll really closed. The record holds no times, so Verify leaves it
+	// Extensions lists every move of the closing time, with its cause.
+	Extensions []Extension `json:"extensions,omitempty"`
+	// StampedClaims has an item for each issuer whose stamps let members claim after the last call.
+	StampedClaims []StampedClaims `json:"stamped_claims,omitempty"`
+	// Closing is when the poll really closed. Its entries hold no times, so Verify leaves it
 	// for the caller to fill in from the replicas' word.
 	Closing record.Closing `json:"closing,omitzero"`
 	// Risks lists the safeguards that operators set aside. A record before version 6 does not hold them: see AddRisks.
@@ -244,6 +248,9 @@ func (r *Report) writeCount(out io.Writer, stages bool) {
 	}
 	for _, sentence := range r.DescribeRisks() {
 		fmt.Fprintln(out, sentence)
+	}
+	if sentences := r.DescribeClosing(); sentences != nil {
+		fmt.Fprintf(out, "\n== The close\n%s\n", strings.Join(sentences, "\n"))
 	}
 	if len(r.Changes) > 0 {
 		fmt.Fprintln(out, "\n== Changes by the officer")

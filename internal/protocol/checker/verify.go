@@ -239,6 +239,7 @@ func (c *checker) checkRecord(ctx context.Context, state *election.State) error 
 	}
 	c.report.accept(status.Count)
 	c.report.noteChanges(state)
+	c.report.noteExtensions(state)
 	c.report.noteRisks(state)
 	return nil
 }

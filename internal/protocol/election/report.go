@@ -64,6 +64,8 @@ const (
 	CauseEntrance
 )
 
+func (c Cause) String() string { return [...]string{"outage", "entrance"}[c] }
+
 // Words describes a cause for the declaration.
 func (c Cause) Words() string {
 	if c == CauseEntrance {

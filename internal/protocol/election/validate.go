@@ -130,6 +130,9 @@ func CheckText(field, text string) error {
 	return nil
 }
 
+// maxLoggedGrace keeps the reports of a poll without faults to about 90,000 for each replica.
+const maxLoggedGrace = 24 * 60 * 60
+
 func (m *Manifest) validateTimes() error {
 	const year = 366 * 24 * 60 * 60
 	switch {
@@ -139,6 +142,8 @@ func (m *Manifest) validateTimes() error {
 		return errors.New("max_delay_seconds is new in version 6")
 	case m.MaxDelaySeconds < 0 || m.MaxDelaySeconds > year:
 		return errors.New("max_delay_seconds must be from 1 to a year")
+	case m.HasStamps() && m.GraceSeconds > maxLoggedGrace:
+		return errors.New("the grace period may be at most a day, since the replicas log test votes throughout it")
 	case m.GraceSeconds < 0 || m.GraceSeconds > year:
 		return errors.New("grace_seconds must be from 0 to a year")
 	case m.MixerDeadlineSeconds < 1 || m.MixerDeadlineSeconds > year:

@@ -47,6 +47,8 @@ type Walk struct {
 	lists map[int][]election.Blob
 	// attested holds the Papers entries that registrars were last asked to attest.
 	attested []election.Entry
+	// clock is the time of the replicas' last test, in milliseconds.
+	clock int64
 }
 
 var logo = []byte("a logo")
@@ -111,7 +113,7 @@ func (w *Walk) doOne(actions ...func()) {
 
 func (w *Walk) config() Config {
 	c := Config{
-		Version: pick(w, 1, 2, 3, 4, 5, 6), Members: 60, Registrars: 1 + w.IntN(3), Replicas: pick(w, 1, 2, 3), Issuers: 1 + w.IntN(3), Mixers: pick(w, 1, 2, 2, 3, 3, 4, 5),
+		Version: pick(w, 1, 2, 3, 4, 5, 6, 7, 7, 7), Members: 60, Registrars: 1 + w.IntN(3), Replicas: pick(w, 1, 2, 3), Issuers: 1 + w.IntN(3), Mixers: pick(w, 1, 2, 2, 3, 3, 4, 5),
 		Contests: []count.Contest{
 			{ID: "board", Rule: count.ScottishSTV, Seats: 1 + w.IntN(3), Candidates: pick(w, 3, 4, 6, 56)}, // The last takes two elements.
 			{ID: "audit", Rule: count.Approval, Seats: 1 + w.IntN(2), Candidates: 2 + w.IntN(2)},
@@ -133,6 +135,9 @@ func (w *Walk) config() Config {
 	}
 	c.Edit = func(m *election.Manifest) {
 		m.ClosesByHand = w.oneIn(2)
+		if m.Rules().LoggedTests {
+			m.GraceSeconds, m.MaxDelaySeconds = pick[int64](w, 0, 1, 10, 10, 80), pick[int64](w, 0, 0, 20)
+		}
 		m.Translations = map[string]map[string]string{"es": {"Candidate 1": "Uno"}}
 		if m.Rules().Presentation {
 			m.Logo = sha256.Sum256(logo)
@@ -288,7 +293,7 @@ func (w *Walk) blankEntry() election.Entry {
 		return &election.Result{}
 	}
 	return pick[election.Entry](w,
-		&election.Start{}, &election.Open{}, &election.Approve{}, &election.Amend{}, &election.Stop{}, &election.LastCall{}, &election.Close{}, &election.End{},
+		&election.Report{}, &election.Postpone{}, &election.Start{}, &election.Open{}, &election.Approve{}, &election.Amend{}, &election.Stop{}, &election.LastCall{}, &election.Close{}, &election.End{},
 		&election.Deal{}, &election.Backup{}, &election.Escrow{}, &election.EscrowConfirm{Holder: mixer}, &election.EscrowConfirm{Holder: custodian},
 		&election.Attempt{Number: 1}, &election.Abandon{Number: 1}, &election.Completion{Number: 1, Output: list, Proof: empty}, &election.Move{},
 		&election.StandIn{}, &election.StandInShuffle{Number: 1, Output: list, Proof: empty}, &election.MiddleList{List: list},

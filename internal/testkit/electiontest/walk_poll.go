@@ -22,6 +22,8 @@ func (w *Walk) advancePoll(phase election.Phase) {
 		w.offer(w.State.Proposal().Approve())
 	case phase == election.Approved && w.oneIn(3):
 		w.offer(&election.Open{})
+	case phase.Polling() && w.HasStamps() && (w.oneIn(14) || w.clock != 0 && !w.oneIn(6)):
+		w.advanceClose()
 	case phase == election.Voting && w.oneIn(14):
 		w.offer(&election.LastCall{Deadline: summary.Deadline})
 	case phase == election.Closing && w.oneIn(3):
@@ -153,6 +155,9 @@ func (w *Walk) claim(slot int) {
 		terms.Deadline = pick(w, w.Closes, w.State.Summary().Deadline, w.State.Summary().Deadline)
 	}
 	codes := w.codes(slot)
+	if w.Rules().DatedClaims && w.oneIn(20) || w.HasStamps() && w.clock != 0 && !w.oneIn(4) {
+		terms.Stamp = w.stamp(codes)
+	}
 	claim, err := w.honest.State.Keys().Class(codes[0].Class).NewClaim(codes, w.voter(slot).Claim.Blinded, terms)
 	w.check(err)
 	w.offer(claim)

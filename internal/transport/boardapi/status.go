@@ -75,6 +75,8 @@ type Status struct {
 	Turnout []Turnout `json:"turnout"`
 	// Classes has the turnout of each class, from the opening on.
 	Classes []count.Turnout `json:"classes,omitempty"`
+	// StampedClaims counts the claims after a last call, by the issuer that stamped them.
+	StampedClaims []int `json:"stamped_claims,omitempty"`
 	// ThinBoxes is empty outside the poll.
 	ThinBoxes []election.ThinBox `json:"thin_boxes,omitempty"`
 

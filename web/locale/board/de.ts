@@ -55,6 +55,8 @@ export const de: BoardMessages = {
   ballots: "Abgegebene Stimmzettel",
   turnoutNone: "Das Diagramm beginnt mit der Abstimmung.",
   turnoutChart: "Die Zahl der Stimmzettel stieg von {from} ({start}) auf {to} ({end}).",
+  stampedText:
+    "Diese Mitglieder haben rechtzeitig begonnen und nach dem letzten Aufruf abgeschlossen. Sie sind hier nach der Organisation gezählt, die das bestätigt hat.",
   turnoutSource: "Diese Zahlen stammen von einem einzigen Server. Eine Prüfung der ganzen Wahl bestätigt die Summen.",
   replicas: "Server, die das Protokoll führen",
   replicasAsking: "Die Wahlserver werden gefragt…",

@@ -51,6 +51,8 @@ export const en = {
   ballots: "Ballots cast",
   turnoutNone: "The chart begins when voting opens.",
   turnoutChart: "Ballots cast rose from {from} at {start} to {to} at {end}.",
+  stampedText:
+    "These members began in time and finished after the last call. They are counted here by the organisation that vouched for them.",
   turnoutSource: "These figures come from one server. A check of the whole election confirms the totals.",
   replicas: "Servers that keep the record",
   replicasAsking: "Asking the election’s servers…",

@@ -54,6 +54,8 @@ export const es: BoardMessages = {
   ballots: "Papeletas depositadas",
   turnoutNone: "El gráfico empieza cuando se abre la votación.",
   turnoutChart: "Las papeletas pasaron de {from} ({start}) a {to} ({end}).",
+  stampedText:
+    "Estos miembros empezaron a tiempo y terminaron tras la última llamada. Se cuentan aquí según la organización que lo confirmó.",
   turnoutSource: "Estas cifras vienen de un solo servidor. Una comprobación de toda la elección confirma los totales.",
   replicas: "Servidores que guardan el registro",
   replicasAsking: "Consultando los servidores de la elección…",

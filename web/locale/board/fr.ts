@@ -55,6 +55,8 @@ export const fr: BoardMessages = {
   ballots: "Bulletins déposés",
   turnoutNone: "Le graphique commence à l’ouverture du vote.",
   turnoutChart: "Le nombre de bulletins est passé de {from} ({start}) à {to} ({end}).",
+  stampedText:
+    "Ces membres ont commencé à temps et terminé après le dernier appel. Ils sont comptés ici selon l’organisation qui l’a attesté.",
   turnoutSource: "Ces chiffres viennent d’un seul serveur. Une vérification de toute l’élection confirme les totaux.",
   replicas: "Serveurs qui tiennent le registre",
   replicasAsking: "Interrogation des serveurs de l’élection…",

@@ -53,6 +53,8 @@ export const pt: BoardMessages = {
   ballots: "Cédulas depositadas",
   turnoutNone: "O gráfico começa quando a votação abre.",
   turnoutChart: "O número de cédulas passou de {from} ({start}) para {to} ({end}).",
+  stampedText:
+    "Estes membros começaram a tempo e terminaram após a última chamada. São contados aqui segundo a organização que o confirmou.",
   turnoutSource: "Estes números vêm de um só servidor. Uma verificação de toda a eleição confirma os totais.",
   replicas: "Servidores que guardam o registro",
   replicasAsking: "Consultando os servidores da eleição…",

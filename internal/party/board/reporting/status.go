@@ -72,6 +72,7 @@ func (r *Reporter) Status() boardapi.Status {
 	s.CountRests = mix.Complete && s.Sealed && (r.State.PapersOwed() != nil || r.Now().Unix() < r.Election.HeldUntil)
 	if s.Phase >= election.Voting {
 		s.Classes = r.State.Facts().Turnout
+		s.StampedClaims = r.State.StampedClaims()
 	}
 	if s.Phase.Polling() {
 		s.ThinBoxes = r.State.ThinBoxes()

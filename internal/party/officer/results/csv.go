@@ -77,6 +77,9 @@ func (s *summary) writeTurnout(w io.Writer) error {
 		}
 		out.Row(sheet.Text(c.ID), "outcome", c.Outcome())
 	}
+	for _, sentence := range s.DescribeClosing() {
+		out.Row("", "closing", sheet.Text(sentence))
+	}
 	for _, change := range s.Changes {
 		out.Row(sheet.Text(change.Contest), "change", sheet.Text(change.Text))
 	}
