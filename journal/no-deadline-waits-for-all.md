@@ -8,4 +8,6 @@ The member is told that they were too late, and never that the ballot is saved.
 
 `TestAMemberWhoseClaimLeftInTimeCanVote` holds a claim back until the poll has closed, and is expected to fail. It ends the poll by the officer's stop, so that it needs no clock.
 
+[Stamps](stamps-at-the-door.md) have since moved the question to the first request that names the member, and so shortened the path that must be in time.
+
 The review of the third release reported it.

@@ -22,5 +22,6 @@ test("both pages give each extension with its cause, and a member who was turned
   await extensions.nth(1).waitFor();
   const [first = "", second = ""] = await extensions.allInnerTexts();
   assert.ok(first.endsWith(cause) && second.endsWith("by the election officer."), `${first} ${second}`);
-  await cast(await mark(page));
+  await mark(page);
+  await cast(page);
 });

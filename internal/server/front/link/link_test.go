@@ -198,6 +198,27 @@ func TestFronts(t *testing.T) {
 		}
 	})
 
+	t.Run("pass on stamps", func(t *testing.T) {
+		var arriving sync.WaitGroup
+		for range 20 {
+			arriving.Go(func() {
+				arrival := must(p.NewArrival(p.NextMember()))
+				if _, err := p.ParseStamp(must(claims.ask("/stamp", arrival.Bytes())), arrival); err != nil {
+					t.Error(err)
+				}
+			})
+		}
+		arriving.Wait()
+		for _, size := range []int{1, election.ArrivalSize + 1} {
+			if _, err := claims.ask("/stamp", make([]byte, size)); !strings.Contains(fmt.Sprint(err), "exactly 68 bytes") {
+				t.Errorf("%d bytes get %v", size, err)
+			}
+		}
+		if door := must(claims.ask(fmt.Sprint("/door?closing=", p.Closes), nil)); !bytes.Contains(door, []byte(`"stamps":true,"empty":false`)) {
+			t.Errorf("the door says %s", door)
+		}
+	})
+
 	t.Run("pass on issuers' requests", func(t *testing.T) {
 		channel := must(c.Identity(election.Party{Role: election.Issuer, Index: 1}).Channel(issuer1))
 		sealed := channel.Seal([]byte{1}, nil, nil)
