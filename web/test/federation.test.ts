@@ -120,6 +120,7 @@ subject = "Have your say: {title} (member {member})"
 `,
 });
 after(() => Promise.all([browser.close(), club.stop()]));
+await club.officer("correct", "merger", "--text", "That the federation merge on 1 July.");
 
 async function arrive(member: string, link?: string): Promise<Page> {
   const page = await (await device(browser)).open(link ?? (await club.link(member)));
@@ -183,7 +184,7 @@ test("a withdrawal and a correction reach a member who is marking", async () => 
   for (const name of ["Dee", "Ben"]) await choose(page, name);
   await club.officer("withdraw", "board", "4");
   await club.officer("correct", "board", "3", "--name", "Cai Pryce");
-  await club.officer("correct", "merger", "--text", "That the federation merge on 1 July.");
+  await assert.rejects(club.officer("correct", "merger", "--text", "That we stay apart."), /cannot be reworded/);
   await comeBack(page);
   await page.getByRole("alertdialog").getByText("Withdrawn from “Board of directors”: Dee.").waitFor();
   await inspect(page, "changed");
@@ -353,7 +354,7 @@ test("the declaration gives the same count, fits a phone, and names the election
     /for want of candidates: 1 of 2/,
     new RegExp(`Auditor Elected: ${auditor} \\(by lot\\)`),
     /Majority NOT met: 3 of 5 votes were for, and 4 were needed\. Quorum met: 4 of 26 members took part, and 4 were needed/,
-    /from “Cai” to “Cai Pryce”.* from “That the federation merge on 1 June\.” to/,
+    /from “That the federation merge on 1 June\.” to.* from “Cai” to “Cai Pryce”/,
     new RegExp(`Extended to ${longDay(4)}.* Extended to ${longDay(5)}.* Ended by hand`),
   ]) {
     assert.match(text, expected);
