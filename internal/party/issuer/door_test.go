@@ -177,7 +177,7 @@ func TestPlantedBugsOfTheDoor(t *testing.T) {
 func TestADoorThatIsCutOffStampsOnlyInAPollThatClosesByTheClock(t *testing.T) {
 	for _, byHand := range []bool{false, true} {
 		w := &doorWorld{t: t, Poll: electiontest.New(t, electiontest.Config{Edit: func(m *election.Manifest) {
-			m.Closes, m.GraceSeconds, m.ClosesByHand = time.Now().Unix()+3600, 60, byHand
+			m.Opens, m.Closes, m.GraceSeconds, m.ClosesByHand = 1, time.Now().Unix()+3600, 60, byHand
 		}})}
 		w.start()
 		w.Open()
