@@ -1,6 +1,6 @@
 // Command cluster holds an election of real nodes for the browser tests.
 //
-//	cluster [-grace SECONDS] [-https] [-photos] PROGRAM DIR
+//	cluster [-grace SECONDS] [-closes DURATION] [-https] [-photos] PROGRAM DIR
 //
 // At each moment of the rehearsal it prints one line of JSON, and waits for the
 // line "next". From the first moment on it obeys "kill PARTY", "restart PARTY" and "trace GUEST",
@@ -27,7 +27,8 @@ import (
 )
 
 var (
-	grace = flag.Int64("grace", 4, "the grace period, in seconds")
+	closes = flag.Duration("closes", 72*time.Hour, "the time from now to the closing time")
+	grace  = flag.Int64("grace", 4, "the grace period, in seconds")
 	// -https gives a browser real handshakes, and is off since the browser must then trust the certificate. Turn it on to weigh a vote. See journal/hosting.md.
 	https = flag.Bool("https", false, "serve voters over HTTPS, with a certificate of the rehearsal's own")
 	// -photos exercises the pictures, and is off since most tests need none. Turn it on for those that do. See
@@ -38,7 +39,7 @@ var (
 func main() {
 	flag.Parse()
 	if flag.NArg() != 2 {
-		log.Fatal("usage: cluster [-grace SECONDS] [-https] [-photos] PROGRAM DIR")
+		log.Fatal("usage: cluster [-grace SECONDS] [-closes DURATION] [-https] [-photos] PROGRAM DIR")
 	}
 	w := &workload.Workload{Name: "browser", Members: 1, Contests: []workload.Contest{
 		{ID: "board", Rule: count.ScottishSTV, Seats: 3, Candidates: 24},
@@ -84,7 +85,7 @@ func main() {
 func describe(m *election.Manifest) {
 	board, audit, ferry := &m.Contests[0], &m.Contests[1], &m.Contests[2]
 	m.Title, m.GraceSeconds = "Harbourline Cooperative Federation", *grace
-	m.Closes = time.Now().AddDate(0, 0, 3).Unix()
+	m.Closes = time.Now().Add(*closes).Unix()
 	board.Title = "Election to the board"
 	board.Shuffle = true
 	for i := range board.Candidates {
