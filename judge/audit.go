@@ -101,10 +101,15 @@ func (t *trial) audit() {
 				continue
 			}
 			_, logged := index[string(e.Entry)]
-			must("D73 a claim that a node refused is never logged", !logged, e)
+			// A front holds a claim without a stamp back from the cutoff on, which a postponement or an earlier copy can undo.
+			heldBack := problem.Code == "too-late" && len(stampIn(e.Entry)) == 0
+			must("D73 a claim that a node refused is never logged", !logged || heldBack, e)
 			switch problem.Code {
 			case "too-late", "out-of-order":
-				must("D9 a claim is refused as late only after a last call", t.first[kindLastCall] > 0 && e.T > t.seenAt[kindLastCall]-3, e)
+				must("D9 a claim is refused as late only after the cutoff or the stop", e.T > cmp.Or(t.stop, t.table.announced+allowance-1), e)
+				if stamp := stampIn(e.Entry); problem.Code == "too-late" && len(stamp) > 0 && dateOf(stamp) < t.table.announced+allowance {
+					must("D10 a claim with a timely stamp is late only after the close", t.first[kindClose] > 0 && e.T > t.seenAt[kindClose]-3, e)
+				}
 			case "changed":
 				must("D73 a claim is refused as changed only if it names too few changes", int(binary.BigEndian.Uint32(e.Entry[changesAt:])) < t.kinds[kindWithdraw]+t.kinds[kindCorrect], e)
 			case "not-on-roll", "old-code": // The scenario that changes the roll judges these itself.

@@ -39,7 +39,7 @@ func (c *cluster) browse(hosts int, more func() bool) (saved int) {
 	defer func() { in.Close(); _ = cmd.Wait() }() // Its failures are in the transcript.
 	for more() {
 		member := int(c.load.next.Add(1)) - 1
-		for c.load.codes(member)[0].Slot%len(c.load.hosts) >= hosts {
+		for c.load.codes(member)[0].Slot%len(c.load.issuers) >= hosts {
 			member = int(c.load.next.Add(1)) - 1
 		}
 		code := c.load.codes(member)[0]
@@ -84,7 +84,7 @@ func browsers(c *cluster) {
 	var done atomic.Bool
 	for range 2 {
 		wg.Go(func() {
-			saved := c.browse(len(c.load.hosts), func() bool { return !done.Load() })
+			saved := c.browse(len(c.load.issuers), func() bool { return !done.Load() })
 			say("step", "a browser got %d receipts", saved)
 			c.expect(saved >= 5, "set-up each browser serves five members")
 		})

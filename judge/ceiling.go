@@ -98,7 +98,9 @@ func (l *load) lean(asksTurn bool) bool {
 	}
 	defer func() { spare <- browser }()
 	device, issuer := l.crowd[0][codes[0].Class].Device(browser), voter.AnyNode
-	if place := new(voter.Place); asksTurn {
+	stamp, done := l.stamp(device, codes, issuer)
+	defer done()
+	if place := new(voter.Place); asksTurn && stamp != nil {
 		persist(l.ctx, func(*rounds) bool {
 			var err error
 			issuer, err = device.AskTurn(l.ctx, issuer, place)
@@ -107,7 +109,7 @@ func (l *load) lean(asksTurn bool) bool {
 	} else {
 		device.HedgeClaimsAfter(2e9)
 	}
-	reached := l.claimAndCast(device, codes, "visitor", issuer, voter.AnyNode)
-	record(event{K: "voter", Who: "visitor", T0: t0, Note: reached})
+	reached := l.claimAndCast(device, codes, stamp, "visitor", issuer, voter.AnyNode)
+	record(event{K: "voter", Who: "visitor", T0: t0, N: codes[0].Slot, Note: reached})
 	return reached == "cast ok"
 }

@@ -60,6 +60,8 @@ func (l *load) wallet(gap float64) {
 	}
 	x := must(cl.Encrypt(marks))
 	record(event{K: "sealed", Who: "wallet", N: cl.Class().Index, Body: x.Ciphertext, Note: strings.Join(notes, ",")})
+	l.inTime.Add(1)
+	defer l.inTime.Add(-1)
 	receipt, err := w.Vote(ctx, x, time.Duration(gap*float64(time.Second)))
 	record(event{K: "cast", Body: x.Ciphertext, Note: outcome(err)})
 	record(event{K: "wallet", T0: t0, N: codes[0].Slot, Body: x.Ciphertext, Note: walletOutcome(err), Who: fmt.Sprintf("pressed after %.1f s: %.300v", pressed-t0, err)})
@@ -141,7 +143,7 @@ func (l *load) told(slot int, receipt *voter.Receipt) {
 	}
 }
 
-const pollPath = "/entries?kind=open,extend,stop,last-call,close,withdraw,correct,amend"
+const pollPath = "/entries?kind=open,extend,stop,last-call,close,withdraw,correct,amend,postpone"
 
 // watch keeps looking up earlier receipts, the latest more often, and asks how the poll stands.
 func (l *load) watch() {

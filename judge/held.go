@@ -73,6 +73,7 @@ func (c *cluster) lastMomentOfTheHold() bool {
 func heldResult(c *cluster) {
 	checkShares := c.watchShares(mixers...)
 	c.snapshot(mixers...)
+	c.endAfterGrace()
 	c.enters("closing")
 	say("step", "m3 is down from before the close until the chair has directed")
 	c.kill("m3")

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"slices"
 	"sync"
 	"sync/atomic"
 )
@@ -21,6 +20,7 @@ func pausesInTurn(seconds float64) func(*cluster) {
 		order := c.order()
 		steady, paused := order[0], order[1:4]
 		say("promised", "%v are paused in turn for %.1f s", paused, seconds)
+		c.unbroken("D74")
 		var stop atomic.Bool
 		var running sync.WaitGroup
 		running.Go(func() {
@@ -38,14 +38,14 @@ func pausesInTurn(seconds float64) func(*cluster) {
 				sleep(1.4)
 			}
 		})
-		closed := wait(70, func() bool {
+		closed := wait(c.closes+30-now(), func() bool {
 			sleep(0.5)
 			return c.isClosed(steady)
 		})
 		say("case", "the pauses end %.0f s after the deadline, in the phase %s", now()-c.closes, c.statusOf(steady).Phase)
 		stop.Store(true)
 		running.Wait()
-		c.expect(closed, "D11 the close within 60 s of the deadline, with no outage")
+		c.expect(closed, "D11 the close within 30 s of the deadline, with no outage and nobody left")
 	}
 }
 
@@ -68,20 +68,28 @@ func hiccupsAfter(run func(*cluster)) func(*cluster) {
 	}
 }
 
-// trueOutage stops all voting 28 s after the deadline, when the last call is almost due. The fault returns at the moment when voting could resume.
-// The replicas then compare their waits, and must still give a whole grace period.
+// trueOutage stops all voting just before the closing time, and again when the close is almost due. The fault returns at the moment when voting could resume.
+// A member comes during the first outage, and one who was stamped long before casts during the second.
 func trueOutage(fault func(*cluster)) func(*cluster) {
 	return func(c *cluster) {
 		c.load.vote(c.load.crowd[0], "crowd", now())
-		until(c.closes + 28)
-		say("case", "voting stops, in the phase %s", c.status().Phase)
-		fault(c)
-		mended := now()
-		wait(90, func() bool { return slices.Contains([]string{"closing", "mixing", "final"}, c.status().Phase) })
-		waited := now() - mended
-		say("case", "the last call comes %.1f s after the outage", waited)
-		c.expect(waited >= grace, "D10 a grace period after an outage")
-		c.expect(c.await("mixing", 60), "D11 the close within 60 s of the last call")
+		c.load.lookAndLeave()
+		finish := c.load.linger(1)
+		// outlasts returns how long after the fault the poll reaches a phase.
+		outlasts := func(phase string, limit float64, meanwhile func()) float64 {
+			say("case", "voting stops, in the phase %s", c.status().Phase)
+			c.load.wg.Go(func() { sleep(1); meanwhile() })
+			fault(c)
+			mended := now()
+			c.expect(c.await(phase, limit), "D11 the poll goes on within its limit after an outage")
+			say("case", "the phase is %s %.1f s after the outage", phase, now()-mended)
+			return now() - mended
+		}
+		c.beforeDeadline(3)
+		comes := func() { c.load.vote(c.load.crowd[0], "crowd", now()) }
+		c.expect(outlasts("closing", afterOutage-grace, comes) >= quietTime+allowance-2, "D10 an outage at the closing time extends the poll by 70 s")
+		sleep(grace - 4)
+		c.expect(outlasts("mixing", 25+quietTime+closeSlack, finish) >= quietTime-2, "D10 the close waits 70 s after an outage")
 	}
 }
 

@@ -1,7 +1,9 @@
 package main
 
 import (
+	"encoding/binary"
 	"math"
+	"slices"
 	"testing"
 )
 
@@ -53,18 +55,27 @@ func TestTheSlowestServiceIsFoundWhileABacklogStands(t *testing.T) {
 	}
 }
 
-func TestAnOutageIsAGapBetweenFinishedVoters(t *testing.T) {
-	var trial trial
-	for at := 0.0; at < 20; at += 0.5 {
-		note := "cast ok"
-		if at > 10 && at < 13 {
-			note = "claim no-answer"
+func TestABreakIsAGapInTheThirdLatestReport(t *testing.T) {
+	var log [][]byte
+	for second := 100; second < 160; second += 2 {
+		for replica := range 5 {
+			// Two replicas never report Works, and a third misses it for 4 s and later for 10 s.
+			silent := replica < 2 || replica == 2 && (second == 110 || second >= 130 && second < 138)
+			at := binary.BigEndian.AppendUint64(nil, uint64(1000*second))[2:]
+			log = append(log, slices.Concat([]byte{kindReport, byte(replica)}, at, []byte{map[bool]byte{true: 1, false: 3}[silent]}))
 		}
-		trial.voters = append(trial.voters, event{T: at, Note: note})
 	}
-	for span, want := range map[[2]float64]bool{{0, 11.5}: false, {0, 12.5}: true, {5, 19}: true, {10.5, 19}: true, {11.5, 19}: false, {19, 22}: true} {
-		if got := trial.outageBetween(span[0], span[1]); got != want {
-			t.Errorf("between %v: %v", span, got)
+	table := readTimetable(log, 150)
+	if len(table.open.breaks) > 0 || !slices.Equal(table.works.breaks, []span{{128, 138}}) {
+		t.Errorf("Open breaks in %v, and Works in %v", table.open.breaks, table.works.breaks)
+	}
+}
+
+func TestOnlyAFaultExplainsABreak(t *testing.T) {
+	a := account{faults: []span{{100, 120}, {300, 301}}}
+	for gap, want := range map[span]bool{{99, 132}: true, {130, 140}: true, {80, 125}: false, {140, 150}: false, {99, 200}: false, {99, 310}: false} {
+		if got := a.explains(gap); got != want {
+			t.Errorf("%v: %v", gap, got)
 		}
 	}
 }

@@ -1,13 +1,12 @@
 package main
 
 // A visitor is a member on a new device, who starts at the link in their letter. This file makes the requests
-// of the voting page, on the schedule of web/client/nodes.ts. The claim and the cast are the Go client's.
+// of the voting page, on the schedule of web/client/nodes.ts. The stamp, the claim and the cast are the Go client's.
 
 import (
 	"context"
 	"encoding/json"
 	"errors"
-	"fmt"
 	"io"
 	"math/rand/v2"
 	"net"
@@ -21,8 +20,8 @@ import (
 	"hustings/voter"
 )
 
-// In seconds: a request's time, the first wait before another node or link is tried too, and the wait for a second opinion.
-const silence, nodeWait, linkWait, opinionWait = 12, 1.0, 3.0, 1.5
+// In seconds: a request's time, and the first wait before another node or link is tried too.
+const silence, nodeWait, linkWait = 12, 1.0, 3.0
 
 // rounds spaces a page's rounds of requests, by half to all of the time that it has waited, from 1 to 60 s.
 type rounds struct{ waited, next float64 }
@@ -39,11 +38,11 @@ func (r *rounds) begin() {
 	r.waited, r.next = r.waited+gap, now()+gap
 }
 
-// A page has a visitor's connections, and the orders in which it asks the nodes.
+// A page has a visitor's connections, and the order in which it asks the fronts.
 type page struct {
 	client *http.Client
 	sync.Mutex
-	replicas, issuers []string
+	issuers []string
 	// roundTrip is how many seconds start took, and usualClaim how many a claim takes, by its front's word.
 	roundTrip, usualClaim float64
 }
@@ -180,53 +179,13 @@ func persist(ctx context.Context, attempt func(*rounds) bool) {
 	}
 }
 
-const newsPath = "/entries?kind=open,extend,stop,last-call,close,withdraw,correct,amend&known=1&election="
+const newsPath = pollPath + "&known=1&election="
 
-// load makes the requests of the fourth release's page, from its start to the press on Cast. It returns the issuer that it then asks first, if any has answered.
-func (p *page) load(ctx context.Context, id string, code voter.Code) (issuer string) {
-	news := newsPath + id
-	// together makes requests of the replicas side by side, and each until it is answered.
-	together := func(paths ...string) {
-		var wg sync.WaitGroup
-		for _, path := range paths {
-			wg.Go(func() {
-				persist(ctx, func(round *rounds) bool { return p.gather(ctx, round, &p.replicas, 1, path) != nil })
-			})
-		}
-		wg.Wait()
-	}
-	opinion := func() bool {
-		ctx, cancel := context.WithTimeout(ctx, time.Duration(opinionWait*float64(time.Second)))
-		defer cancel()
-		heard := p.gather(ctx, new(rounds), &p.issuers, 1, news)
-		if heard != nil {
-			issuer = heard[0].host
-		}
-		return heard != nil
-	}
-	together("/file/"+id, "/network")
-	var wg sync.WaitGroup
-	wg.Go(func() { opinion() })
-	together(fmt.Sprintf("/keys/%s/%d", id, code.Class), fmt.Sprintf("/slot/%d?election=%s", code.Slot, id), news)
-	wg.Wait()
-	if !opinion() { // the review
-		together(news)
-	}
-	persist(ctx, func(round *rounds) bool { // the press on Cast
-		if p.gather(ctx, round, &p.replicas, 1, "/can-cast?election="+id) != nil {
-			return true
-		}
-		heard := p.gather(ctx, round, &p.replicas, 1, news)
-		return heard != nil && hasLastCall(heard[0].body)
-	})
-	return issuer
-}
-
-func hasLastCall(listing []byte) bool {
+func hasKind(listing []byte, kind byte) bool {
 	var receipts []string
 	return json.Unmarshal(listing, &receipts) == nil && slices.ContainsFunc(receipts, func(receipt string) bool {
 		entry, _ := entryOf(receipt)
-		return len(entry) > 0 && entry[0] == kindLastCall
+		return len(entry) > 0 && entry[0] == kind
 	})
 }
 
@@ -239,9 +198,9 @@ func inRandomOrder(hosts []string) []string {
 
 // links returns the hosts in a member's letter.
 func (l *load) links(slot int) []string {
-	n := len(l.hosts)
-	others := except(l.hosts, l.hosts[slot%n])
-	return []string{l.hosts[slot%n], others[slot/n%(n-1)], others[(slot/n+1)%(n-1)]}
+	n := len(l.issuers)
+	others := except(l.issuers, l.issuers[slot%n])
+	return []string{l.issuers[slot%n], others[slot/n%(n-1)], others[(slot/n+1)%(n-1)]}
 }
 
 // visit loads the page over new connections, and then votes. It never gives up.
@@ -251,28 +210,21 @@ func (l *load) visit(codes []voter.Code, t0 float64) {
 	p := &page{client: l.newBrowser(ctx), issuers: inRandomOrder(l.issuers)}
 	note := "page no-answer"
 	if home := p.follow(ctx, l.links(codes[0].Slot)); home != "" {
-		var issuer string
-		if l.fronted {
-			p.prefer(home)
-			issuer = p.loadAtFront(ctx, l.e.ID.String(), codes[0].Slot)
-		} else {
-			p.replicas = append([]string{home}, except(inRandomOrder(l.hosts), home)...)
-			issuer = p.load(ctx, l.e.ID.String(), codes[0])
-		}
+		p.prefer(home)
+		device := l.crowd[0][codes[0].Class].Device(p.client)
+		var stamp *voter.Stamp
+		done := func() {}
+		issuer := p.loadAtFront(ctx, l.e.ID.String(), codes[0].Slot, func(front string) bool {
+			stamp, done = l.stamp(device, codes, slices.Index(l.issuers, front))
+			return stamp != nil
+		})
+		defer done()
 		if ctx.Err() == nil { // An index of -1 is voter.AnyNode.
-			note = l.claimAndCast(p.device(l.crowd[0][codes[0].Class]), codes, "visitor", slices.Index(l.issuers, issuer), voter.AnyNode)
+			device.HedgeClaimsAfter(time.Duration(p.claimWait() * float64(time.Second)))
+			note = l.claimAndCast(device, codes, stamp, "visitor", slices.Index(l.issuers, issuer), voter.AnyNode)
 		}
 	}
-	record(event{K: "voter", Who: "visitor", T0: t0, Note: note})
-}
-
-// device returns a client that uses the page's connections. From the fifth release on, it also takes what the page has measured.
-func (p *page) device(shared *voter.Client) *voter.Client {
-	device := shared.Device(p.client)
-	if hedging, ok := any(device).(interface{ HedgeClaimsAfter(time.Duration) }); ok {
-		hedging.HedgeClaimsAfter(time.Duration(p.claimWait() * float64(time.Second)))
-	}
-	return device
+	record(event{K: "voter", Who: "visitor", T0: t0, N: codes[0].Slot, Note: note})
 }
 
 // newBrowser returns a client with one connection to each host, which lasts until ctx ends.

@@ -28,7 +28,8 @@ func TestVisit(t *testing.T) {
 	defer front.Close()
 	p := &page{client: front.Client(), issuers: []string{front.URL}}
 	p.follow(t.Context(), p.issuers)
-	if called := p.loadAtFront(t.Context(), "ID", 7); called != front.URL || !slices.Equal(asked, want.Requests) {
+	stamp := func(front string) bool { return p.get(t.Context(), front, "/stamp?election=ID").ok } // It stands for the Go client.
+	if called := p.loadAtFront(t.Context(), "ID", 7, stamp); called != front.URL || !slices.Equal(asked, want.Requests) {
 		t.Errorf("it was called by %q, after asking for %q", called, asked)
 	}
 }

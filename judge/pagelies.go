@@ -7,6 +7,7 @@ import (
 	"encoding/binary"
 	"io"
 	"net/http"
+	"strings"
 	"sync/atomic"
 )
 
@@ -26,6 +27,7 @@ var pageLies = []pageLie{
 	{"/start", "the keys are a false receipt", withPart(keysPart, `["junk"]`)},
 	{"/start", "the poll has not opened", withPart(pollPart, `[]`)},
 	{"/start", "the poll's news is a false receipt", withPart(pollPart, `["junk"]`)},
+	{"/stamp", "a stamp that nobody has signed", withBody(strings.Repeat("\x00", stampSize))},
 	{"/ready", "all is shut", withBody(`{"turn":"shut"}`)},
 	{"/ready", "others always come first", withBody(`{"turn":"wait"}`)},
 	{"/ready", "go, with a false receipt as news", withBody(`{"turn":"go","poll":["junk","junk"]}`)},

@@ -41,17 +41,15 @@ func (c *cluster) shake() {
 }
 
 func reopen(c *cluster) {
+	c.load.lookAndLeave()
 	c.load.stream(2, c.load.untilDry, func() { c.load.wallet(2) })
 	for round := range 3 {
 		c.enters("closing")
 		var acting sync.WaitGroup
-		acting.Go(func() {
-			sleep(3 * rand.Float64())
-			c.change([][]string{names("correct board 2 --name Second"), names("withdraw board 3"), names("correct --title Another")}[round]...)
-		})
 		acting.Go(func() { sleep(3 * rand.Float64()); c.shake() })
 		sleep(1 + 5*rand.Float64())
-		c.expect(c.extend(now()+12), "D13 the poll can be extended until the close")
+		c.expect(c.extend(now()+30), "D13 the poll can be extended until the close")
+		c.change([][]string{names("correct board 2 --name Second"), names("withdraw board 3"), names("correct --title Another")}[round]...)
 		acting.Wait()
 		c.shake()
 	}

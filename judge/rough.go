@@ -140,7 +140,7 @@ func randomClose(c *cluster) {
 	c.recovers(all...)
 	acting.Wait()
 	until(c.closes)
-	c.expect(c.await("mixing", 110+2*grace), "D11 the poll closes after the last repair")
+	c.expect(c.await("mixing", afterRepair), "D11 the poll closes after the last repair")
 	if len(c.entries("withdraw")) > 0 {
 		record(event{K: "withdrawn", Who: "1", Note: "3"})
 	}

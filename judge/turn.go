@@ -1,6 +1,6 @@
 package main
 
-// This file makes the page's requests from version 5 on, as web/client/start.ts and turn.ts do.
+// This file makes the page's requests, as web/client/start.ts and turn.ts do.
 
 import (
 	"context"
@@ -23,7 +23,8 @@ type turn struct {
 }
 
 // loadAtFront makes the page's requests from its start until a front says go, and returns that front.
-func (p *page) loadAtFront(ctx context.Context, id string, slot int) (front string) {
+// A latecomer, for whom stamp gets none, waits for no turn. Unlike the page they then try a claim, which the fronts must refuse.
+func (p *page) loadAtFront(ctx context.Context, id string, slot int, stamp func(front string) bool) (front string) {
 	persist(ctx, func(round *rounds) bool {
 		heard := p.gather(ctx, round, &p.issuers, 1, fmt.Sprint("/start?slot=", slot))
 		if heard != nil {
@@ -32,6 +33,12 @@ func (p *page) loadAtFront(ctx context.Context, id string, slot int) (front stri
 		}
 		return heard != nil
 	})
+	p.Lock()
+	home := p.issuers[0]
+	p.Unlock()
+	if !stamp(home) {
+		return home
+	}
 	since := now()
 	persist(ctx, func(round *rounds) bool {
 		heard := p.askFronts(ctx, round, p.readyWait(), func(ctx context.Context, host string) reply {
@@ -50,7 +57,7 @@ func (p *page) loadAtFront(ctx context.Context, id string, slot int) (front stri
 			return true
 		}
 		heard = p.gather(ctx, round, &p.issuers, 1, newsPath+id)
-		return heard != nil && hasLastCall(heard[0].body)
+		return heard != nil && hasKind(heard[0].body, kindClose)
 	})
 	return front
 }

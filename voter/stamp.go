@@ -27,7 +27,7 @@ type Stamp = election.Stamp
 //
 // It tries until ctx ends. It returns no stamp, and no error, if the election has no stamps, or its poll is not open or has had its last call.
 func (c *Client) GetStamp(ctx context.Context, codes []Code, first int) (*Stamp, error) {
-	if !c.e.HasStamps() {
+	if !c.e.HasStamps() || c.schedule().Stopped { // Unlike a last call, a stop is never undone.
 		return nil, nil
 	}
 	arrival, err := c.e.NewArrival(codes)
@@ -44,7 +44,7 @@ func (c *Client) GetStamp(ctx context.Context, codes []Code, first int) (*Stamp,
 		if err == nil {
 			return stamp, nil
 		}
-		if known, unheard := c.askForNews(ctx); unheard == nil && !givesStamps(known.entries) {
+		if _, unheard := c.askForNews(ctx); unheard == nil && (c.schedule().Stopped || c.schedule().Phase != election.Voting) {
 			return nil, nil
 		}
 		if last == nil || ctx.Err() == nil {
@@ -53,11 +53,6 @@ func (c *Client) GetStamp(ctx context.Context, codes []Code, first int) (*Stamp,
 		wait.For(ctx, next)
 	}
 	return nil, fmt.Errorf("%w: %w (the last answers: %s)", ErrNotSent, context.Cause(ctx), fmt.Sprint(last))
-}
-
-func givesStamps(entries []election.Entry) bool {
-	stopped := slices.ContainsFunc(entries, func(entry election.Entry) bool { return entry.Kind() == election.KindStop })
-	return phaseAfter(entries) == election.Voting && !stopped
 }
 
 // askDoors is one round, which ends only with a stamp or once every front has been asked. Two of them may lie.

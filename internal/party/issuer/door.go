@@ -6,6 +6,7 @@ import (
 
 	"hustings/internal/protocol/election"
 	"hustings/internal/transport/frontapi"
+	"hustings/internal/transport/hedge"
 	"hustings/internal/transport/remote"
 )
 
@@ -39,7 +40,8 @@ func (b *backend) doorState() doorState {
 	if news.Polling { // The follower may lag, or still be reading the roll.
 		d.Phase = max(d.Phase, election.Voting)
 	}
-	hearsBoard := news.CanCast || news.Heard >= election.Majority(len(is.Election.Replicas))
+	d.Stopped = d.Stopped || news.Stopped
+	hearsBoard := (news.CanCast || news.Heard >= election.Majority(len(is.Election.Replicas))) && time.Since(news.Latest) < hedge.NewsTime
 	d.deaf = is.Election.ClosesByHand && (!hearsBoard || is.health() != nil)
 	return d
 }

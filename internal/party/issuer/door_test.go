@@ -38,7 +38,7 @@ func (w *doorWorld) start() {
 	is.follower.stamped.state = w.State
 	is.follower.stamped.caughtUp()
 	w.door = &backend{is: is, watch: new(boardapi.Watch)}
-	w.door.watch.News.Set(boardapi.News{CanCast: true})
+	w.door.watch.News.Set(boardapi.News{CanCast: true, Latest: time.Now().Add(time.Hour)})
 }
 
 func (w *doorWorld) inTime() bool {
@@ -181,9 +181,12 @@ func TestADoorThatIsCutOffStampsOnlyInAPollThatClosesByTheClock(t *testing.T) {
 		}})}
 		w.start()
 		w.Open()
-		w.door.watch.News.Set(boardapi.News{Heard: 1})
-		if _, err := w.door.Stamp(t.Context(), election.Arrival{}); (err != nil) != byHand {
-			t.Errorf("by hand %v: %v", byHand, err)
+		// The second has been paused, and has yet to find out what it missed.
+		for _, news := range []boardapi.News{{Heard: 1, Latest: time.Now()}, {Heard: 5, CanCast: true, Latest: time.Now().Add(-time.Minute)}} {
+			w.door.watch.News.Set(news)
+			if _, err := w.door.Stamp(t.Context(), election.Arrival{}); (err != nil) != byHand {
+				t.Errorf("by hand %v, with %+v: %v", byHand, news, err)
+			}
 		}
 	}
 }

@@ -47,6 +47,10 @@ type News struct {
 	Count    int
 	// Polling says that those include the opening, and not the close.
 	Polling bool
+	// Stopped says that they include the officer's stop.
+	Stopped bool
+	// Latest is when the newest answer was given.
+	Latest time.Time
 	// Heard is the number of replicas that answer and have joined.
 	Heard int
 	// CanCast is the word of any of those, and the other two are that of the middle one.
@@ -118,12 +122,12 @@ func (w *Watch) follow(ctx context.Context, replica int) {
 
 // ask returns a replica's next outlook, once the entries that it counts are proved.
 func (w *Watch) ask(ctx context.Context, replica int, serial uint64) (*Outlook, error) {
-	outlook := new(Outlook)
+	outlook, asked := new(Outlook), time.Now()
 	err := remote.CallJSON(ctx, w.client.replicas[replica], fmt.Sprint("/outlook?after=", serial), maxOutlookSize, hedge.NewsTime, outlook)
 	if err != nil {
 		return nil, err
 	}
-	outlook.heard = time.Now()
+	outlook.heard = asked.Add(min(time.Since(asked), hedge.Heartbeat)) // The answer may have waited while this process stood still.
 	count := 0
 	for _, kind := range w.kinds {
 		count += outlook.Entries[kind.String()]
@@ -154,6 +158,7 @@ func (w *Watch) fetch(ctx context.Context, from *Client, count int) error {
 			news.Receipts = list
 			news.Count = len(receipts)
 			news.Polling = hasKind(receipts, election.KindOpen) && !hasKind(receipts, election.KindClose)
+			news.Stopped = hasKind(receipts, election.KindStop)
 		}
 		return news
 	})
@@ -177,6 +182,9 @@ func (w *Watch) note(replica int, outlook *Outlook) {
 		w.outlooks[replica] = outlook
 		heard := slices.DeleteFunc(slices.Clone(w.outlooks), func(o *Outlook) bool { return o == nil || !o.Joined })
 		news.Heard = len(heard)
+		if outlook != nil && outlook.heard.After(news.Latest) {
+			news.Latest = outlook.heard
+		}
 		news.CanCast = slices.ContainsFunc(heard, func(o *Outlook) bool { return o.CanCast })
 		if majority := election.Majority(len(w.outlooks)); len(heard) >= majority {
 			news.clockHeard = time.Now()
