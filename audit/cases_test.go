@@ -297,9 +297,8 @@ var badRecords = []recordCase{
 		return log
 	})},
 	{name: "a ballot follows the close", check: "A6", party: "board", build: editLog(func(_ *poll, log [][]byte) [][]byte {
-		at := lastOf(log, election.KindBallot)
-		log[at], log[at+1], log[at+2] = log[at+1], log[at+2], log[at]
-		return log
+		at, closed := lastOf(log, election.KindBallot), lastOf(log, election.KindClose)
+		return slices.Concat(log[:at], log[at+1:closed+1], log[at:at+1], log[closed+1:])
 	})},
 	{name: "an entry follows the result", check: "A6", party: "board", build: editLog(func(p *poll, log [][]byte) [][]byte {
 		return append(log, p.Sign(&election.Move{Target: 1}))

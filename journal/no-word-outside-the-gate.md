@@ -5,7 +5,7 @@ This is open, and `TestEveryNewcomerInABacklogGetsAnAnswer` is expected to fail.
 **Who found it.** The model that [bounded a crowd's cost](a-crowd-at-bounded-cost.md) recorded it.
 
 **How it shows.** While a crowd stands, a member's browser may wait for the page, and show nothing. Those who wait there get in by chance, and not in order.
-If such a crowd outlasts the deadline, the poll stays open for all of [the time that a crowd may have](../docs/specification/closing.md#slow-and-crowded-nodes), to newcomers too.
+If such a crowd outlasts the deadline, the poll stays open for all of the time that a crowd may have, to newcomers too.
 
 **Cause.** A front that is short of processor time greets only as many as it can serve, and the kernel ignores the rest. Any message needs a handshake first.
 

@@ -15,6 +15,7 @@ import (
 	"hustings/internal/testkit/votertest"
 	"hustings/internal/transport/frontapi"
 	"hustings/internal/transport/remote"
+	"hustings/internal/transport/testvote"
 	"hustings/voter"
 )
 
@@ -151,7 +152,7 @@ func TestThePollClosesOnceEveryStampedMemberHasVoted(t *testing.T) {
 	c := b.Cluster()
 	c.Submit(c.Sign(&election.Stop{}))
 	c.Await(1, election.KindLastCall)
-	time.Sleep(3 * election.TestInterval)
+	time.Sleep(3 * testvote.Interval)
 	must(wallet.Vote(b.ctx, must(b.Encrypt(someMarks)), 0))
 	c.Await(1, election.KindClose)
 }

@@ -25,6 +25,11 @@ async function agree(folder: string, second: () => Promise<Report>, ...flags: st
   assert.equal(first.status, report.verdict === "verified" ? 0 : 1, first.stderr);
   assert.deepEqual(essence(report), essence(JSON.parse(first.stdout) as Verdict));
   assert.deepEqual(report.margins ?? {}, (JSON.parse(first.stdout) as Report).margins ?? {});
+  if (report.verdict === "verified") {
+    const { extensions = [], stamped_claims = [] } = JSON.parse(first.stdout) as Partial<NonNullable<Report["log"]>>;
+    const moves = extensions.map((each) => Object.fromEntries(Object.entries(each).filter(([key]) => key !== "text")));
+    assert.deepEqual([report.log?.extensions, report.log?.stamped_claims], [moves, stamped_claims]);
+  }
   return essence(report);
 }
 
@@ -41,6 +46,7 @@ for (const file of [
   "v3/custodians",
   "v4/checker",
   "v5/paper-record",
+  "v7/checker",
 ]) {
   const { cases, seed, result } = recordVectors(file);
   for (const { name, files, check, party, links_checked, ...expected } of cases) {

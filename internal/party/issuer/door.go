@@ -91,7 +91,7 @@ func (b *backend) Stamp(_ context.Context, arrival election.Arrival) ([]byte, er
 	if err != nil {
 		return nil, err
 	}
-	return is.Election.NewStamp(arrival, is.Self.Index, d.StampTime(d.now), is.Key.Signing()).Bytes(), nil
+	return is.Election.NewStamp(arrival, is.Self.Index, d.StampTime(d.now.Unix()), is.Key.Signing()).Bytes(), nil
 }
 
 // Door implements front.Backend.

@@ -13,7 +13,7 @@ type Report struct {
 	Works bool
 	// Empty says that no issuer gives timely stamps any more, and that every slot which got one has claimed.
 	Empty bool
-	// Fresh says that the replica saw the poll open at most FreshFor earlier.
+	// Fresh says that the replica saw the poll open at most 20 s earlier.
 	Fresh bool
 }
 

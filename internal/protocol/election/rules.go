@@ -113,7 +113,7 @@ type Rules struct {
 
 func newRules(version int) Rules {
 	return Rules{
-		TakesVotes: version >= 6,
+		TakesVotes: version >= Version-1,
 
 		Classes:            version >= 2,
 		Presentation:       version >= 2,

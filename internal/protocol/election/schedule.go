@@ -1,17 +1,5 @@
 package election
 
-import "time"
-
-// How an honest replica tests. The timetable's waits rest on these.
-const (
-	// TestInterval is the time from the start of one test to the start of the next.
-	TestInterval = 2 * time.Second
-	// FailureMemory is how long a replica withholds Open or Works after a test of it has failed.
-	FailureMemory = 10 * time.Second
-	// FreshFor is how long a replica's reports are Fresh after it has seen the poll open.
-	FreshFor = 20 * time.Second
-)
-
 // HasTests reports whether the poll closes by the outcome of test votes. Otherwise its
 // last call and its close are both due at the closing time, or at the officer's stop.
 func (m *Manifest) HasTests() bool {
@@ -45,11 +33,11 @@ func (s Schedule) Timely(second int64) bool { return second < s.Cutoff() }
 
 // StampTime returns the date for a stamp that is given now. It is never before the
 // closing time, so that the log does not show when a member opened their ballot.
-func (s Schedule) StampTime(now time.Time) int64 { return max(now.Unix(), s.Closing) }
+func (s Schedule) StampTime(now int64) int64 { return max(now, s.Closing) }
 
 // Testing reports whether replicas should now be sending test votes.
-func (s Schedule) Testing(now time.Time) bool {
-	return s.TestsFrom != 0 && s.Phase.Polling() && (s.Stopped || s.Phase == Closing || now.Unix() >= s.TestsFrom)
+func (s Schedule) Testing(now int64) bool {
+	return s.TestsFrom != 0 && s.Phase.Polling() && (s.Stopped || s.Phase == Closing || now >= s.TestsFrom)
 }
 
 // Schedule returns the schedule that the log gives. In version 6, a replica's own Timetable may close later.

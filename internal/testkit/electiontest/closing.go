@@ -1,6 +1,8 @@
 package electiontest
 
 import (
+	"hustings/internal/crypto/group"
+	"hustings/internal/protocol/count"
 	"hustings/internal/protocol/election"
 )
 
@@ -49,7 +51,7 @@ func (p *Poll) Report(facts election.Report, from, until int64) {
 func (p *Poll) nextReports() []election.Entry {
 	schedule := p.State.Schedule()
 	at := max(p.reported+reportStep, p.Opens*1000)
-	first := !schedule.Stopped && at < schedule.Closing*1000
+	first := !schedule.Stopped && p.reported < schedule.TestsFrom*1000
 	if first {
 		at = schedule.Closing*1000 - 1
 	}
@@ -88,6 +90,22 @@ func (p *Poll) AwaitClose() election.Entry {
 func (p *Poll) LastCall() {
 	p.t.Helper()
 	p.Post(p.AwaitLastCall())
+}
+
+// CloseLate is Close for a poll that the officer extends by a minute, and whose sign-in then fails for the 20 s before
+// its closing time. After the last call, the next members vote under stamps from the second issuer.
+func (p *Poll) CloseLate(markings ...count.Marks) {
+	p.t.Helper()
+	closes := p.Closes + 60
+	p.Post(&election.Extend{Deadline: closes})
+	p.Report(election.Report{Open: true, Works: true, Fresh: true}, 1000*(closes-20), 1000*(closes-20))
+	p.Report(election.Report{Works: true}, 1000*(closes-15), 1000*(closes-5))
+	p.LastCall()
+	for i, v := range p.NewVoters(len(markings)) {
+		v.Claim = p.Stamped(v, p.Stamp(v.Claim.Slot, 1, closes))
+		p.PostBallot(v, p.PackFor(p.ClassOf(v.Claim.Slot), markings[i]), group.RandomScalar())
+	}
+	p.Close()
 }
 
 // Close takes the poll through its last call to its close, and returns the first list.

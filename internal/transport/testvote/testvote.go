@@ -18,6 +18,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"time"
 
 	"hustings/internal/crypto/knownkey"
 	"hustings/internal/protocol/election"
@@ -37,6 +38,12 @@ const (
 
 	// Timeout is how long a test may take. A member's device gives a round up after as long.
 	Timeout = hedge.RoundTime
+	// Interval is the time from the start of one test to the start of the next. The timetable's waits rest on it and the next two.
+	Interval = 2 * time.Second
+	// FailureMemory is how long a replica withholds Open or Works after a test of it has failed.
+	FailureMemory = 10 * time.Second
+	// FreshFor is how long a replica's reports are Fresh after it has seen the poll open.
+	FreshFor = 20 * time.Second
 
 	nonceSize = 16
 	// TicketSize allows for the replica's index, the size of its log, a nonce and a signature.

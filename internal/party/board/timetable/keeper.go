@@ -4,7 +4,7 @@
 // From version 7 on those are logged, so every replica and checker finds the same steps. In version 6 each replica
 // goes by its own tests, and remembers nothing across a start, which is therefore a break.
 //  1. Tests begin at even steps, whether or not earlier ones have ended, and their outcomes are taken in that order.
-//  2. A fact is withheld for election.FailureMemory after a test has failed it.
+//  2. A fact is withheld for testvote.FailureMemory after a test has failed it.
 //  3. Nothing is reported while the board does not work, so its outage shows as a gap.
 package timetable
 
@@ -77,7 +77,7 @@ func (k *Keeper) Schedule() election.Schedule {
 
 // Failure says why the last test vote failed. It is nil while none are tried.
 func (k *Keeper) Failure() error {
-	if !k.Schedule().Testing(k.Now()) {
+	if !k.Schedule().Testing(k.Now().Unix()) {
 		return nil
 	}
 	return k.failure.Load()
@@ -128,7 +128,7 @@ func (k *Keeper) Run(ctx context.Context) error {
 	if !k.Election.HasTests() {
 		return nil
 	}
-	tests := make(chan test, testvote.Timeout/election.TestInterval+1)
+	tests := make(chan test, testvote.Timeout/testvote.Interval+1)
 	var running sync.WaitGroup
 	defer running.Wait()
 	defer close(tests)
@@ -137,7 +137,7 @@ func (k *Keeper) Run(ctx context.Context) error {
 	for wait.ForBeat(ctx, lookEvery) && k.State.Summary().Phase < election.Mixing {
 		schedule := k.Schedule()
 		now, known := k.clock()
-		if !known || !schedule.Testing(now) || stepOf(now, schedule) == stepOf(last, schedule) {
+		if !known || !schedule.Testing(now.Unix()) || stepOf(now, schedule) == stepOf(last, schedule) {
 			continue
 		}
 		last = now
@@ -159,7 +159,7 @@ func (k *Keeper) clock() (time.Time, bool) {
 
 // stepOf numbers the intervals between tests, so that one begins with the cutoff.
 func stepOf(t time.Time, schedule election.Schedule) int64 {
-	interval := election.TestInterval.Milliseconds()
+	interval := testvote.Interval.Milliseconds()
 	return (t.UnixMilli() - schedule.Cutoff()*1000%interval) / interval
 }
 
@@ -195,7 +195,7 @@ func (k *Keeper) report(ctx context.Context, tests <-chan test) {
 		if boardWorks {
 			k.give(&election.Report{
 				Replica: k.Self, At: t.began.UnixMilli(), Open: t.admitting && barred == nil, Works: broken == nil, Empty: outcome.Empty,
-				Fresh: t.began.Sub(k.opening.Load()).Abs() <= election.FreshFor,
+				Fresh: t.began.Sub(k.opening.Load()).Abs() <= testvote.FreshFor,
 			})
 		}
 	}
@@ -226,7 +226,7 @@ type memory struct {
 
 // note takes a test's outcome, and returns the failure for which the fact is withheld.
 func (m *memory) note(at time.Time, err error) error {
-	if err != nil || at.Sub(m.at).Abs() >= election.FailureMemory {
+	if err != nil || at.Sub(m.at).Abs() >= testvote.FailureMemory {
 		m.err = err
 		m.at = at
 	}

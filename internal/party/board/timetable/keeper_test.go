@@ -130,7 +130,7 @@ func (c *club) runUntil(end time.Duration) bool {
 // expect checks that something came at some time, or at most two tests later.
 func (c *club) expect(what string, got, want time.Duration) {
 	c.t.Helper()
-	if got < want || got > want+2*election.TestInterval {
+	if got < want || got > want+2*testvote.Interval {
 		c.t.Errorf("%s came at %v, and was due at %v", what, got, want)
 	}
 }
@@ -195,7 +195,7 @@ func TestALateFailureOfSignInPutsOffTheLastCall(t *testing.T) {
 			return services.Test{Entrance: errDown}
 		}
 		c.runUntil(time.Hour)
-		c.expect("the last call", c.lastCall, hangs+time.Minute+election.FailureMemory-election.TestInterval+grace+c.allowance())
+		c.expect("the last call", c.lastCall, hangs+time.Minute+testvote.FailureMemory-testvote.Interval+grace+c.allowance())
 		if logged := len(c.keeper.Postponements()); c.HasStamps() != (logged > 0) {
 			c.t.Errorf("the log has %d postponements", logged)
 		}
@@ -206,7 +206,7 @@ func TestALateFailureOfSignInPutsOffTheLastCall(t *testing.T) {
 func TestABarredEntrancePutsOffTheCloseByALimitedTime(t *testing.T) {
 	bothVersions(t, grace, func(c *club) {
 		c.world = func(at time.Duration) (test services.Test) {
-			if at/election.TestInterval%4 == 0 {
+			if at/testvote.Interval%4 == 0 {
 				test.Entrance = errDown
 			}
 			return test
@@ -244,7 +244,7 @@ func TestNewcomersAloneDoNotHoldThePollOpen(t *testing.T) {
 		c.world = world
 		c.runUntil(2 * time.Hour)
 		c.expect("the last call", c.lastCall, c.allowance())
-		c.expect("the close", c.closed, time.Minute+election.FailureMemory-election.TestInterval+grace)
+		c.expect("the close", c.closed, time.Minute+testvote.FailureMemory-testvote.Interval+grace)
 	})
 	holdPoll(t, 6, grace, func(c *club) { // Without stamps, nobody can tell who in the line was in time.
 		c.world = world
@@ -298,7 +298,7 @@ func TestTheOfficersEndNeedsNoTestToPass(t *testing.T) {
 		}
 		c.post(&election.End{Deadline: c.Closes})
 		c.runUntil(4 * time.Hour)
-		c.expect("the close", c.closed, 3*time.Hour+grace-election.TestInterval)
+		c.expect("the close", c.closed, 3*time.Hour+grace-testvote.Interval)
 	})
 }
 
@@ -307,7 +307,7 @@ func TestAFloodDoesNotHoldThePollOpen(t *testing.T) {
 	bugtest.Expect(t, "journal/flood-holds-the-poll-open.md", "hours after the closing time")
 	holdPoll(t, 7, grace, func(c *club) {
 		c.world = func(at time.Duration) services.Test {
-			if at%(4*time.Minute) < election.TestInterval {
+			if at%(4*time.Minute) < testvote.Interval {
 				return services.Test{Entrance: errDown, Path: errDown}
 			}
 			return services.Test{}

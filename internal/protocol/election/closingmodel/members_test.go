@@ -143,7 +143,8 @@ func (w *world) rest(m *member, least float64) float64 {
 // sendAway tells a member when to return. Their device asks a majority of the doors before it rests that long.
 func (w *world) sendAway(m *member, seconds float64) {
 	m.tries = 0
-	if m.lines++; m.lines%3 != 0 {
+	m.lines++
+	if m.lines%3 != 0 {
 		seconds = 1
 	}
 	w.wake(m, seconds)

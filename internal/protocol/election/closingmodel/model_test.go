@@ -96,7 +96,7 @@ func TestPlantedMistakesAreCaught(t *testing.T) {
 	if !*planted {
 		t.Skip("it needs -planted")
 	}
-	const timetable, evidence, schedule = "../timetable.go", "../evidence.go", "../schedule.go"
+	const timetable, evidence, testVote = "../timetable.go", "../evidence.go", "../../../transport/testvote/testvote.go"
 	for name, bug := range map[string][3]string{
 		"one replica suffices":              {evidence, "times[reporters-Majority(reporters)]", "times[reporters-1]"},
 		"every replica is needed":           {evidence, "times[reporters-Majority(reporters)]", "times[0]"},
@@ -115,7 +115,7 @@ func TestPlantedMistakesAreCaught(t *testing.T) {
 		"a trickle holds the poll for ever": {timetable, " || run >= t.grace+longestTrickle", ""},
 		"stamped members are not awaited":   {timetable, "t.nobodyLeft() && ballots >= claims", "ballots >= claims"},
 		"ballots are not awaited":           {timetable, "t.nobodyLeft() && ballots >= claims", "t.nobodyLeft()"},
-		"a replica forgets at once":         {schedule, "FailureMemory = 10 * time.Second", "FailureMemory = time.Millisecond"},
+		"a replica forgets at once":         {testVote, "FailureMemory = 10 * time.Second", "FailureMemory = time.Millisecond"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

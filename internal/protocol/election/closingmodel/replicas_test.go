@@ -3,9 +3,9 @@ package closingmodel
 import (
 	"math"
 	"slices"
-	"time"
 
 	"hustings/internal/protocol/election"
+	"hustings/internal/transport/testvote"
 )
 
 // board is the log, and what each replica remembers.
@@ -68,7 +68,7 @@ func (w *world) runReplicas() {
 	if w.stopAt != 0 && w.now >= w.stopAt && !w.schedule.Stopped && w.boardWorks() {
 		w.log(&election.Stop{})
 	}
-	period := tick(election.TestInterval.Seconds())
+	period := tick(testvote.Interval.Seconds())
 	for i := range 5 {
 		if !w.up(replica + i) {
 			w.own[i] = nil
@@ -76,7 +76,7 @@ func (w *world) runReplicas() {
 		}
 		schedule := w.timetable(i).Schedule()
 		w.latestClosing = max(w.latestClosing, float64(schedule.Closing))
-		if tick(w.now)%period == i && (w.liar[i] || schedule.Testing(time.Unix(int64(w.now+w.skew[i]), 0))) {
+		if tick(w.now)%period == i && (w.liar[i] || schedule.Testing(int64(w.now+w.skew[i]))) {
 			w.test(i)
 		}
 	}
@@ -144,11 +144,11 @@ func (w *world) test(i int) {
 	if !w.newcomerGetsIn() || !w.e.HasStamps() && (!works || !w.getsTurnAtOnce()) {
 		w.openFailed[i] = w.now
 	}
-	memory := election.FailureMemory.Seconds()
+	memory := testvote.FailureMemory.Seconds()
 	r := election.Report{
 		Replica: i, At: int64(1000 * clocks[len(clocks)-3]), Empty: w.doorsSayEmpty(),
 		Open: w.now-w.openFailed[i] >= memory, Works: w.now-w.worksFailed[i] >= memory,
-		Fresh: w.now-w.openedAt() <= election.FreshFor.Seconds(),
+		Fresh: w.now-w.openedAt() <= testvote.FreshFor.Seconds(),
 	}
 	if w.liar[i] {
 		r = w.lie(r)

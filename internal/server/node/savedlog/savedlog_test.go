@@ -216,6 +216,18 @@ func TestASavedLogKeepsAClaimAfterAnExtension(t *testing.T) {
 	f.replay(t, f.open(t, f.fill(t, f.open(t, nil, 0)), math.MaxInt64))
 }
 
+func TestASavedLogKeepsWhoStampedEachClaim(t *testing.T) {
+	f := newFixture(t, electiontest.Config{})
+	f.LastCall()
+	for i, v := range f.NewVoters(4) {
+		f.Post(f.Stamped(v, f.Stamp(v.Claim.Slot, i%3, f.Closes)))
+	}
+	state := f.replay(t, f.open(t, f.fill(t, f.open(t, nil, 0)), math.MaxInt64))
+	if got := state.StampedClaims(); !slices.Equal(got, []int{2, 1, 1}) {
+		t.Errorf("the issuers stamped %v", got)
+	}
+}
+
 func TestAnotherPartysLogGivesNothing(t *testing.T) {
 	f := newFixture(t, electiontest.Config{})
 	file := f.fill(t, f.open(t, nil, 0))
