@@ -66,7 +66,7 @@ func TestABreakIsAGapInTheThirdLatestReport(t *testing.T) {
 		}
 	}
 	table := readTimetable(log, 150)
-	if len(table.open.breaks) > 0 || !slices.Equal(table.works.breaks, []span{{128, 138}}) {
+	if len(table.open.breaks) > 0 || !slices.Equal(table.works.breaks, []span{{128, 136}}) {
 		t.Errorf("Open breaks in %v, and Works in %v", table.open.breaks, table.works.breaks)
 	}
 }

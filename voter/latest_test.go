@@ -38,7 +38,9 @@ func TestAMemberWhoReservedCastsThroughTheOneGroupThatIsLeft(t *testing.T) {
 	must(late.Claim(b.ctx))
 	b.Stop(election.Issuer, 1)
 	must(early.Vote(b.ctx, must(b.Encrypt(someMarks)), 0))
-	b.Reword()
+	for _, entry := range b.Cluster().Agreed(&election.Correct{Number: 1, Text: "Another title"}) {
+		b.Cluster().Submit(b.Cluster().Sign(entry))
+	}
 	if _, err := late.Vote(b.ctx, must(b.Encrypt(someMarks)), 0); !errors.Is(err, voter.ErrChanged) {
 		t.Errorf("after a correction the vote gives %v", err)
 	}

@@ -16,7 +16,11 @@ func reopenable(t *testing.T) (b session, lastCall, extend func()) {
 	b = newSession(t, votertest.Start(t, election.TestSmall, func(m *election.Manifest) { m.GraceSeconds = 3600 }).Open())
 	c := b.Cluster()
 	deadline := c.Closes
-	return b, func() { c.Submit(c.Sign(&election.LastCall{Deadline: deadline})) }, func() {
+	must(b.GetStamp(b.ctx, b.NextMember(), 0)) // The poll would otherwise close with its last call.
+	return b, func() {
+		c.Submit(c.Sign(&election.End{Deadline: deadline}))
+		c.Submit(c.Sign(&election.LastCall{Deadline: deadline}))
+	}, func() {
 		deadline += 3600
 		c.Submit(c.Sign(&election.Extend{Deadline: deadline}))
 	}

@@ -157,9 +157,15 @@ func TestThePollClosesOnceEveryStampedMemberHasVoted(t *testing.T) {
 	c.Await(1, election.KindClose)
 }
 
-func TestAPollWithoutGraceHasNoStamps(t *testing.T) {
+func TestAPollWithoutGraceHasNoStamps(t *testing.T) { voteWithoutStamps(t, graceOf(0)) }
+
+func TestAPollOfVersion6HasNoStamps(t *testing.T) {
+	voteWithoutStamps(t, func(m *election.Manifest) { m.Version = 6 })
+}
+
+func voteWithoutStamps(t *testing.T, edit func(*election.Manifest)) {
 	t.Parallel()
-	b := newSession(t, votertest.Start(t, election.TestSmall, graceOf(0)).Open())
+	b := newSession(t, votertest.Start(t, election.TestSmall, edit).Open())
 	doors := new(doorWatch)
 	must(must(b.through(doors).Wallet(t.TempDir(), b.NextMember())).Vote(b.ctx, must(b.Encrypt(someMarks)), 0))
 	_, err := b.post(election.Issuer, 0, frontapi.StampPath, make([]byte, election.ArrivalSize))

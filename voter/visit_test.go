@@ -74,12 +74,12 @@ func TestAVisitReachesNoReplica(t *testing.T) {
 		t.Errorf("the first member is not warned (%v)", err)
 	}
 	receipt := must(wallet.Vote(ctx, must(c.Encrypt(someMarks)), 0))
-	requests.expect(t, "issuer ready", "issuer claim", "intake ballot")
+	requests.expect(t, "issuer stamp", "issuer ready", "issuer claim", "intake ballot")
 
 	early := must(c.Wallet(t.TempDir(), p.NextMember()))
 	must(early.Claim(ctx))
 	must(early.Vote(ctx, must(c.Encrypt(someMarks)), 0))
-	requests.expect(t, "issuer claim", "issuer latest", "intake ballot")
+	requests.expect(t, "issuer stamp", "issuer claim", "issuer latest", "intake ballot")
 
 	p.Close()
 	must(c.FindReceipt(ctx, must(voter.BallotOf(c.Election(), receipt)).Credential))
