@@ -12,15 +12,12 @@ import (
 )
 
 // reopenable returns a poll whose last calls the test makes itself, and whose grace period outlasts the test.
+// It has version 6, whose log takes a last call without the replicas' reports.
 func reopenable(t *testing.T) (b session, lastCall, extend func()) {
-	b = newSession(t, votertest.Start(t, election.TestSmall, func(m *election.Manifest) { m.GraceSeconds = 3600 }).Open())
+	b = newSession(t, votertest.Start(t, election.TestSmall, func(m *election.Manifest) { m.Version, m.GraceSeconds = 6, 3600 }).Open())
 	c := b.Cluster()
 	deadline := c.Closes
-	must(b.GetStamp(b.ctx, b.NextMember(), 0)) // The poll would otherwise close with its last call.
-	return b, func() {
-		c.Submit(c.Sign(&election.End{Deadline: deadline}))
-		c.Submit(c.Sign(&election.LastCall{Deadline: deadline}))
-	}, func() {
+	return b, func() { c.Submit(c.Sign(&election.LastCall{Deadline: deadline})) }, func() {
 		deadline += 3600
 		c.Submit(c.Sign(&election.Extend{Deadline: deadline}))
 	}

@@ -52,7 +52,7 @@ func (d *countedHandler) claim(slot int) []byte {
 
 // datedClaim is as long as a claim can be.
 func (d *countedHandler) datedClaim() []byte {
-	return d.e.Encode(&election.Claim{Versions: make([]byte, 2), ClaimTerms: election.ClaimTerms{Deadline: d.e.Closes}})
+	return d.e.Encode(&election.Claim{Versions: make([]byte, 2), ClaimTerms: election.ClaimTerms{Deadline: d.e.Closes, Stamp: new(election.Stamp)}})
 }
 
 func (d *countedHandler) send(ctx context.Context, body io.Reader) *httptest.ResponseRecorder {
