@@ -16,8 +16,11 @@ func (l *Ledger) Foresee(batches []*core.Batch) {
 	l.foresight.start(batches, func() {
 		var raws [][]byte
 		for _, b := range batches {
-			if bytes.HasPrefix(b.Data, []byte{noticeBatch}) || len(raws) >= maxRun {
-				break // No verdict outlasts a party's entry.
+			if mayBringKeys(b) || len(raws) >= maxRun {
+				break // No verdict outlasts such a batch.
+			}
+			if bytes.HasPrefix(b.Data, []byte{noticeBatch}) {
+				continue
 			}
 			opened := l.open(b)
 			if !l.suspects(opened) {

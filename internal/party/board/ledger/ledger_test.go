@@ -127,6 +127,34 @@ func TestPrepare(t *testing.T) {
 	}
 }
 
+func TestAReportDoesNotMakeVotersEntriesBeCheckedAgain(t *testing.T) {
+	p, setUp := openPoll(t, electiontest.Config{}, 2)
+	dir := t.TempDir()
+	writeOldLog(t, p, dir, p.Entries[:setUp])
+	store, err := logstore.Open(filepath.Join(dir, logstore.FileName), p.ID)
+	check(t, err)
+	defer store.Close()
+	cfg := ledgerConfig(p.Election, p.Chunks, dir, store)
+	checks, checkOnce := 0, cfg.Check
+	cfg.Check = func(state *election.State, manner election.Manner, raws [][]byte) []election.Checked {
+		checks += len(raws)
+		return checkOnce(state, manner, raws)
+	}
+	l := ledger.New(cfg)
+	check(t, l.Load(t.Context()))
+	defer l.Close()
+	checks = 0
+	own, _ := l.Prepare(p.Entries[setUp:])
+	report := ledger.NoticeBatch(p.Sign(&election.Report{At: p.Closes * 1000, Works: true}), nil)
+	for _, batch := range [][]byte{report, own} {
+		_, err := l.Apply(t.Context(), []*core.Batch{core.NewBatch(0, 1, batch)})
+		check(t, err)
+	}
+	if added := int(store.Size()) - setUp; added != 5 || checks != added {
+		t.Errorf("%d entries took %d checks", added, checks)
+	}
+}
+
 // A valid log is held apart, also after a restart, and one with a forged entry is not.
 func TestHold(t *testing.T) {
 	p, setUp := openPoll(t, electiontest.Config{}, 3)
