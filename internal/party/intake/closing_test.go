@@ -59,7 +59,9 @@ func TestAVoterWhoCameDuringAnOutageGetsAReceipt(t *testing.T) {
 			t.Parallel()
 			p := votertest.Start(t, election.TestSmall).Open()
 			client, ctx := p.Client(), p.Cluster().Ctx
-			claim := must(client.NewClaim(ctx, voter.NewSecret(), p.NextMember()))
+			codes := p.NextMember()
+			claim := must(client.NewClaim(ctx, voter.NewSecret(), codes))
+			claim.Carry(must(client.GetStamp(ctx, codes, voter.AnyNode)))
 			starts := outage(t, p, role, 3)
 			saved := make(chan error)
 			go func() {
@@ -85,6 +87,7 @@ func TestTheOfficerEndsAPollThatIsHeldOpenButNoneBeforeItsTime(t *testing.T) {
 	if refusal, ok := errors.AsType[*election.Refusal](officer.Change{Entry: &election.End{Deadline: p.Closes}}.Make(c.Ctx, c.Officer)); !ok || refusal.Reason != election.TooEarly {
 		t.Errorf("an end before the closing time gave %v", refusal)
 	}
+	must(p.Client().GetStamp(c.Ctx, p.NextMember(), voter.AnyNode)) // Somebody is left.
 	outage(t, p, election.Intake, 3)
 	c.Check(officer.Change{Entry: &election.End{}}.Make(c.Ctx, c.Officer))
 	c.Await(1, election.KindClose)
