@@ -35,6 +35,7 @@ func TestErrorsNameTheLineAndTheFix(t *testing.T) {
 		{opens, `opens = "15/04/2030 12:00 UTC"`, "write year-month-day"},
 		{`closes = "2030-04-18`, `closes = "2030-04-14`, "must close after it opens"},
 		{`grace = "5m"`, `grace = "5 minutes"`, `written as "90s"`},
+		{`grace = "5m"`, `grace = "500ms"`, "from a second"},
 		{`title = "Annual election"`, `title = “Annual election”`, "straight quotes"},
 		{"seats = 2", "\u00a0seats = 2", "U+00A0"},
 		{"seats = 2", "seats =\u00a02", "U+00A0"},

@@ -42,7 +42,11 @@ func (p Preview) Write(w io.Writer) error {
 		fmt.Fprintf(out, "INSECURE: anyone can break the suite %s.\n\n", m.Suite)
 	}
 	fmt.Fprintf(out, "Opens   %s\nCloses  %s\n", FormatTime(m.Opens, p.Zone), FormatTime(m.Closes, p.Zone))
-	fmt.Fprintf(out, "Length  %s, then %s for those who have started to finish\n", formatLength(m.Closes-m.Opens), formatLength(m.GraceSeconds))
+	if m.GraceSeconds == 0 {
+		fmt.Fprintf(out, "Length  %s, with NO GRACE PERIOD: the poll closes on members who have started, and even in an outage\n", formatLength(m.Closes-m.Opens))
+	} else {
+		fmt.Fprintf(out, "Length  %s, then %s for those who have started to finish\n", formatLength(m.Closes-m.Opens), formatLength(m.GraceSeconds))
+	}
 	if m.ClosesByHand {
 		fmt.Fprintln(out, "The officer can extend the poll, and can also END IT EARLY.")
 	} else {
