@@ -173,7 +173,7 @@ func TestVoterCommands(t *testing.T) {
 		term.find(term.vote("", "--code", term.codes[0], "--code", early.codes[1]).failure, "different members")
 		term.find(term.voteByFlags("--check").stdout, "Nobody has used")
 		// Opening the ballot leaves only the stamp, which is no secret.
-		if left, _ := filepath.Glob(filepath.Join(term.dir, "*", "*")); len(left) != 1 || filepath.Base(left[0]) != "stamp" {
+		if left, _ := filepath.Glob(filepath.Join(term.dir, "*", "*", "*")); len(left) != 1 || filepath.Base(left[0]) != "stamp" {
 			t.Errorf("a secret was made: %v", left)
 		}
 	})

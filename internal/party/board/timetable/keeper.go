@@ -171,6 +171,7 @@ var (
 // report turns the tests' outcomes into reports.
 func (k *Keeper) report(ctx context.Context, tests <-chan test) {
 	var entrance, path memory
+	var empties repeats
 	for t := range tests {
 		outcome := <-t.outcome
 		if ctx.Err() != nil {
@@ -196,16 +197,36 @@ func (k *Keeper) report(ctx context.Context, tests <-chan test) {
 			k.give(&election.Report{
 				Replica: k.Self, At: t.began.UnixMilli(), Open: t.admitting && barred == nil, Works: broken == nil, Empty: outcome.Empty,
 				Fresh: t.began.Sub(k.opening.Load()).Abs() <= testvote.FreshFor,
-			})
+			}, &empties)
 		}
 	}
 }
 
-func (k *Keeper) give(report *election.Report) {
+// give hands a report to the timetable. After the officer's end, even one without a fact shows that time has passed.
+func (k *Keeper) give(report *election.Report, empties *repeats) {
 	k.withOwn(func(own *election.Timetable, s election.Summary) { own.Note(*report, s.Claims, s.Ballots) })
-	if k.Election.HasStamps() && (report.Open || report.Works || report.Empty || k.Schedule().Ended) {
+	schedule := k.Schedule()
+	isNews := empties.count(report.Empty, schedule) <= mostEmpties && report.Empty
+	if k.Election.HasStamps() && (report.Open || report.Works || isNews || schedule.Ended) {
 		k.Submit(k.Election.Sign(report, k.Key))
 	}
+}
+
+// The timetable remembers Empty. So in a long outage it is reported only mostEmpties times, lest it fill the log.
+const mostEmpties = 30
+
+// repeats counts how often in a row something has held under one schedule.
+type repeats struct {
+	schedule election.Schedule
+	times    int
+}
+
+func (r *repeats) count(holds bool, schedule election.Schedule) int {
+	if !holds || schedule != r.schedule {
+		*r = repeats{schedule: schedule}
+	}
+	r.times++
+	return r.times
 }
 
 func (k *Keeper) noteFailure(err error) {

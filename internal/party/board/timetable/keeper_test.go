@@ -302,6 +302,20 @@ func TestTheOfficersEndNeedsNoTestToPass(t *testing.T) {
 	})
 }
 
+// A member has claimed and not cast, and the intake nodes are gone.
+func TestALongOutageDoesNotFillTheLog(t *testing.T) {
+	t.Parallel()
+	holdPoll(t, 7, grace, func(c *club) {
+		c.world = func(at time.Duration) services.Test { return services.Test{Path: errDown, Empty: at >= c.allowance()} }
+		c.post(c.NewVoters(1)[0].Claim)
+		c.runUntil(5 * time.Minute)
+		before := c.State.Summary().Size
+		if c.runUntil(time.Hour) || c.State.Summary().Size != before {
+			c.t.Errorf("the log has grown from %d entries to %+v", before, c.State.Summary())
+		}
+	})
+}
+
 // A flood that lets no member through is a break. This one lasts for 2 s in every 4 minutes.
 func TestAFloodDoesNotHoldThePollOpen(t *testing.T) {
 	bugtest.Expect(t, "journal/flood-holds-the-poll-open.md", "hours after the closing time")
