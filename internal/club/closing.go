@@ -14,10 +14,15 @@ import (
 	"hustings/internal/util/wait"
 )
 
-// awaitClose waits for the close, and tells the officer whenever an interruption puts it off.
+// awaitClose waits for the close, and tells the officer of whatever puts it off.
 func (c *club) awaitClose(ctx context.Context) error {
 	const every = 250 * time.Millisecond
-	var told boardapi.Hold
+	type delay struct {
+		held          boardapi.Hold
+		postponements int
+		grace         bool
+	}
+	var told delay
 	for {
 		status, err := c.status(ctx)
 		if err != nil {
@@ -27,9 +32,10 @@ func (c *club) awaitClose(ctx context.Context) error {
 			c.explainSeal(status.Sealed)
 			return nil
 		}
-		if status.HeldOpen && status.HeldFor != told {
+		now := delay{status.HeldFor, len(status.Postponements), status.Phase == election.Closing && c.e.HasTests()}
+		if now != (delay{}) && now != told {
 			c.Say("%s", status.Waiting)
-			told = status.HeldFor
+			told = now
 		}
 		if !wait.Sleep(ctx, every) {
 			return context.Cause(ctx)
