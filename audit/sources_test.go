@@ -1,6 +1,10 @@
 package audit_test
 
 import (
+	"bytes"
+	"compress/gzip"
+	"errors"
+	"io"
 	"maps"
 	"net/http"
 	"strings"
@@ -50,7 +54,7 @@ func TestAFailedDownloadIsTriedElsewhereAndIsNoFailedCheck(t *testing.T) {
 		"no checkpoint":                   {[]http.Handler{without("/checkpoint")}, audit.Unfinished},
 		"no tiles":                        {[]http.Handler{without("/tile")}, audit.Unfinished},
 		"no result yet":                   {[]http.Handler{running}, audit.Unfinished},
-		"a damaged tile":                  {[]http.Handler{damaged}, audit.Wrong},
+		"a damaged tile":                  {[]http.Handler{damaged}, audit.Unfinished},
 		"another election":                {[]http.Handler{other}, audit.Wrong},
 		"each file at the second try":     {[]http.Handler{secondTry}, audit.Verified},
 		"one server is down":              {[]http.Handler{without("/"), good}, audit.Verified},
@@ -75,6 +79,64 @@ func TestAFailedDownloadIsTriedElsewhereAndIsNoFailedCheck(t *testing.T) {
 				t.Errorf("the report says:\n%s", &text)
 			}
 		})
+	}
+}
+
+func TestNoFaultOfATransportReadsAsOneOfTheRecord(t *testing.T) {
+	p := openPoll(t, electiontest.Config{}, 4)
+	p.Close()
+	p.Finish()
+	good := p.Files()
+	compress := func(file []byte) []byte {
+		var packed bytes.Buffer
+		w := gzip.NewWriter(&packed)
+		_, err := w.Write(file)
+		if err := errors.Join(err, w.Close()); err != nil {
+			t.Error(err)
+		}
+		return packed.Bytes()
+	}
+	const page = "<html>Please sign in</html>"
+	faults := map[string]func(w http.ResponseWriter, file []byte) []byte{
+		"compressed": func(w http.ResponseWriter, file []byte) []byte {
+			w.Header().Set("Content-Encoding", "gzip")
+			return compress(file)
+		},
+		"compressed in silence": func(_ http.ResponseWriter, file []byte) []byte { return compress(file) },
+		"cut short":             func(_ http.ResponseWriter, file []byte) []byte { return file[:len(file)/2] },
+		"an error page":         func(http.ResponseWriter, []byte) []byte { return []byte(page) },
+		"a redirect": func(w http.ResponseWriter, _ []byte) []byte {
+			w.Header().Set("Location", "/sign-in")
+			w.WriteHeader(http.StatusFound)
+			return nil
+		},
+	}
+	for name, fault := range faults {
+		for _, prefix := range []string{"manifest", "checkpoint", "tile/0", "tile/entries", "chunk/"} {
+			if prefix == "chunk/" && name != "compressed" {
+				continue // A chunk with the wrong hash is asked for again for two minutes, and is then a failed download.
+			}
+			t.Run(name+" "+prefix, func(t *testing.T) {
+				t.Parallel()
+				server := serve(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+					switch path := r.URL.Path[1:]; {
+					case path == "sign-in":
+						_, _ = io.WriteString(w, page)
+					case strings.HasPrefix(path, prefix) && good[path] != nil:
+						_, _ = w.Write(fault(w, good[path]))
+					default:
+						good.ServeHTTP(w, r)
+					}
+				}))
+				want := audit.Unfinished
+				if name == "compressed" {
+					want = audit.Verified
+				}
+				if r := verifyAt(t, server.URL, audit.Options{}); r.Verdict != want {
+					t.Errorf("the verdict is %s, want %s: %s", r.Verdict, want, r.Error)
+				}
+			})
+		}
 	}
 }
 

@@ -179,6 +179,12 @@ async function run(record: RecordCopy, options: Options, report: Report): Promis
 }
 
 /**
+ * The publisher's faults that signed bytes show. From a server, any other may be the transport's: a body that is cut
+ * short, or a proxy's page with the status 200, looks just like a damaged file.
+ */
+const SIGNED = ["A2", "A17"];
+
+/**
  * Checks a whole record, of which each source has a copy. A bad or unreadable record gives a report that says so, and
  * never an exception.
  */
@@ -191,6 +197,10 @@ export async function checkRecord(sources: readonly Source[], options: Options =
     if (!(error instanceof Fault)) throw error;
     report.failure = { check: error.check, party: error.party, message: error.message };
     if (error instanceof Absence) return report;
+    if (sources.every((source) => !source.list) && error.party === "publisher" && !SIGNED.includes(error.check)) {
+      report.failure.message += ". That may have happened on the way, or be an error page: try another server";
+      return report;
+    }
     if (report.log?.phase === "final" || !EARLY.includes(error.check)) report.verdict = "wrong";
   }
   return report;

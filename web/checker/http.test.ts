@@ -3,6 +3,7 @@ import { once } from "node:events";
 import { createServer, type ServerResponse } from "node:http";
 import type { AddressInfo } from "node:net";
 import { test, type TestContext } from "node:test";
+import { gzipSync } from "node:zlib";
 import { fromHex, fromUtf8 } from "../protocol/bytes.ts";
 import { spell } from "../protocol/code.ts";
 import { checkRecord, type Source } from "./check.ts";
@@ -63,9 +64,31 @@ test("what one server lacks or has wrong comes from another", async (t) => {
   assert.deepEqual((await checkRecord(halves)).result, result);
 });
 
-test("a chunk that every server has wrong is the publisher's fault, and no mixer's", async (t) => {
+test("a chunk that every server has wrong leaves the check unfinished, and is no mixer's fault", async (t) => {
   const { verdict, failure, rejected } = await checkRecord([await serve(t, flipped("chunk/"))]);
-  assert.deepEqual([verdict, failure?.check, failure?.party, rejected], ["wrong", "A7", "publisher", []]);
+  assert.deepEqual([verdict, failure?.check, failure?.party, rejected], ["unfinished", "A7", "publisher", []]);
+});
+
+test("no fault of a transport reads as a fault of the record", async (t) => {
+  const faults: Record<string, (file: Uint8Array, response: ServerResponse) => unknown> = {
+    compressed: (file, response) => response.writeHead(200, { "Content-Encoding": "gzip" }).end(gzipSync(file)),
+    "compressed in silence": (file, response) => response.end(gzipSync(file)),
+    "cut short": (file, response) => response.end(file.subarray(0, file.length >> 1)),
+    "an error page": (_, response) => response.end("<html>Please sign in</html>"),
+    "a redirect": (_, response) => response.writeHead(302, { Location: "/sign-in" }).end(),
+  };
+  for (const [name, fault] of Object.entries(faults)) {
+    for (const prefix of ["manifest", "checkpoint", "tile/", "chunk/"]) {
+      const source = await serve(t, good, ({ pathname }, response) => {
+        const path = pathname.replace("/record/", "");
+        const file = good.get(path);
+        if (pathname === "/sign-in") return response.end("<html>Please sign in</html>");
+        return file && path.startsWith(prefix) && fault(file, response);
+      });
+      const { verdict } = await checkRecord([source]);
+      assert.equal(verdict, name === "compressed" ? "verified" : "unfinished", `${name}: ${prefix}`);
+    }
+  }
 });
 
 test("servers whose standing checkpoints conflict prove a fork", async (t) => {

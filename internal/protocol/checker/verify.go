@@ -82,9 +82,19 @@ func Verify(ctx context.Context, open func(scratch *chunk.Store) (Copy, error), 
 		// Some servers may have supplied wrong data. But others did not answer, and
 		// they may have a good copy, so this is not a verdict on the record.
 		err = unavailable("the checks could not be finished: " + err.Error())
+	} else if f, ok := errors.AsType[*Finding](err); ok && c.mayBeTransport(f) {
+		f.Absent = true
+		f.Message += ". That may have happened on the way, or be an error page: try another server, or check a copy in a folder"
 	}
 	c.report.conclude(err)
 	return c.report, err
+}
+
+// mayBeTransport reports whether a finding rests on bytes from a server that nobody has signed. A body that is cut short,
+// or a proxy's page with the status 200, looks just like a damaged file. Another election's manifest, or an old checkpoint, is signed.
+func (c *checker) mayBeTransport(f *Finding) bool {
+	_, online := c.copy.(Servers)
+	return online && f.Party == verifier.ThePublisher && f.Check != verifier.CheckIdentity && f.Check != verifier.CheckFork
 }
 
 func (c *checker) run(ctx context.Context, open func(*chunk.Store) (Copy, error)) (err error) {

@@ -49,7 +49,7 @@ type Finding struct {
 	// Entry is the index of the entry in the log, if the fault lies in one.
 	Entry   *int64 `json:"entry,omitempty"`
 	Message string `json:"message"`
-	// Absent says that the copy only lacks a file, which shows nothing to be wrong.
+	// Absent says that the copy only lacks a file, or that a download did not bring it, which shows nothing to be wrong.
 	Absent bool `json:"-"`
 }
 

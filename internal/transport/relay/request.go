@@ -65,7 +65,14 @@ func (r request) do(ctx context.Context, read func(*http.Response) error) error 
 	}
 	defer resp.Body.Close()
 	if resp.StatusCode == http.StatusOK || resp.StatusCode == http.StatusPartialContent {
-		resp.Body = io.NopCloser(watch.Reader(resp.Body, r.moved))
+		body, err := remote.Decoded(resp.Header, watch.Reader(resp.Body, r.moved))
+		if err != nil {
+			return watch.Explain(err)
+		}
+		if resp.Header.Get("Content-Encoding") != "" {
+			resp.ContentLength = -1 // That was the length as sent.
+		}
+		resp.Body = io.NopCloser(body)
 		return watch.Explain(read(resp))
 	}
 	reason, _ := io.ReadAll(io.LimitReader(resp.Body, 512)) // The status says enough without it.

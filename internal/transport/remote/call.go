@@ -83,7 +83,10 @@ func readAnswer(response *http.Response, url string, limit int64, through func(i
 	// Allocating the stated length at once saves growing the buffer. The server may lie
 	// about that length, so it is capped.
 	buffer := bytes.NewBuffer(make([]byte, 0, min(max(response.ContentLength, 0), limit, 2<<20)+bytes.MinRead))
-	_, err := buffer.ReadFrom(io.LimitReader(through(response.Body), limit+1))
+	body, err := Decoded(response.Header, through(response.Body))
+	if err == nil {
+		_, err = buffer.ReadFrom(io.LimitReader(body, limit+1))
+	}
 	data := buffer.Bytes()
 	switch {
 	case err != nil:
