@@ -1,9 +1,13 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -15,6 +19,8 @@ import (
 	"hustings/internal/protocol/record"
 	"hustings/internal/server/node"
 	"hustings/internal/server/partykey"
+	"hustings/internal/setup"
+	"hustings/internal/setup/join"
 	"hustings/internal/transport/remote"
 )
 
@@ -41,6 +47,7 @@ func newShowBackupCommand() *cobra.Command {
 	secret.addFlag(cmd)
 	cmd.Flags().StringVar(&backup, "backup", "", "the `file` from 'hustings keys backup', or a folder with a copy of "+partykey.KeyFile)
 	cli.Require(cmd, "backup")
+	cmd.PreRunE = findMixerFolder
 	waitFlag(cmd, time.Minute)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		key, err := partykey.ReadBackup(backup, files.KeyDir, secret.reader(cmd))
@@ -72,6 +79,7 @@ func newEraseCommand() *cobra.Command {
 	}
 	data := cmd.Flags().String("data", "data", "the data `folder`")
 	published := recordFlag(cmd)
+	cmd.PreRunE = findMixerFolder
 	return onBoard(cmd, election.Mixer, time.Minute, func(ctx context.Context, p party) error {
 		log := published(p.Election)
 		if err := mixer.Erase(ctx, p.Identity, log, p.files.KeyDir, *data); errors.Is(err, mixer.ErrNotFinal) && log == nil {
@@ -86,6 +94,30 @@ func newEraseCommand() *cobra.Command {
 		}
 		return nil
 	})
+}
+
+// findMixerFolder lets a mixer's command be given in the folder where its group joined, unless a flag names one of its files.
+func findMixerFolder(cmd *cobra.Command, _ []string) error {
+	dir := join.FolderOf(election.Mixer)
+	steps, err := join.ReadSteps(dir)
+	if err != nil || steps.Role != election.Mixer {
+		return err
+	}
+	dir = cmp.Or(steps.Service, dir)
+	files := setup.FilesIn(dir)
+	paths := map[string]string{"manifest": files.Manifest, "network": files.Network, "keys": files.KeyDir, "data": filepath.Join(dir, join.DataFolder)}
+	if slices.ContainsFunc(slices.Collect(maps.Keys(paths)), cmd.Flags().Changed) {
+		return nil
+	}
+	if steps.Left {
+		return errors.New("your group's mixer is on another machine: give this command there")
+	}
+	for name, path := range paths {
+		if flag := cmd.Flag(name); flag != nil {
+			err = errors.Join(err, flag.Value.Set(path))
+		}
+	}
+	return err
 }
 
 // recordFlag returns a function that gives the log of the record which the command was given, or nil.

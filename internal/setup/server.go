@@ -256,10 +256,9 @@ func (s *Server) change(secret Secret, edit func(*guest) error) error {
 	return refusal
 }
 
-// admit refuses, and notes, a request from another key than the one that first used the invitation.
+// admit refuses a request from another key than the one that first used the invitation.
 func (s *Server) admit(g *guest, r *http.Request) error {
 	if node.ProvedKey(r.TLS) != g.Key {
-		g.Reused = true
 		return remote.Problemf(election.Taken, "THIS INVITATION HAS BEEN USED, by a key that begins %.16s. If that key is not yours, "+
 			"someone has stolen the invitation: phone the officer", election.Hash(g.Key))
 	}
@@ -310,6 +309,7 @@ func (s *Server) takeCard(w http.ResponseWriter, r *http.Request, found guest) e
 	return s.change(found.Secret, func(g *guest) error {
 		if g.Card != "" {
 			if err := s.admit(g, r); err != nil {
+				g.Reused = true // Only a second card shows that. A folder of another election asks for the manifest with its old key.
 				return err
 			}
 		}

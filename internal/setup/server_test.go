@@ -149,6 +149,10 @@ func TestASecondKeyIsRefusedAndShows(t *testing.T) {
 	check(t, owner.HandIn(t.Context(), owner.card))
 	check(t, CheckReuse(d.dir))
 
+	// The owner's folder of an earlier election asks only this, and must not stop the set-up.
+	wantError(t, newParty(owner.invitation, "North").ask(t.Context(), "/manifest", nil), "HAS BEEN USED")
+	check(t, CheckReuse(d.dir))
+
 	thief := newParty(owner.invitation, "North")
 	wantError(t, thief.HandIn(t.Context(), owner.card), "not that of the key which sent it")
 	wantError(t, thief.HandIn(t.Context(), thief.card), "HAS BEEN USED")

@@ -109,7 +109,7 @@ var (
 	MakeManifest   = step("makeManifest", "make the manifest, once every card is in")
 	Compare        = step("compare", "compare the fingerprint, and enter it")
 	StartNode      = step("startNode", "start the node")
-	Rejoin         = step("rejoin", "delete manifest.json and the data folder, and join again")
+	Rejoin         = step("rejoin", "leave another election's node alone, and use other ports; after a new manifest, move manifest.json and the data folder aside, and join again")
 	FixCertificate = step("fixCertificate", "give the node a good certificate")
 	StartElection  = step("startElection", "start the election, once every replica is running")
 	PostKeys       = step("postKeys", "wait while the node posts its keys")

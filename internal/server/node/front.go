@@ -56,7 +56,7 @@ func (n *Node) OpenFront(f Front) (err error) {
 	if err != nil {
 		return err
 	}
-	listen := cmp.Or(f.Listen, ListenAddress(net.JoinHostPort(public.Hostname(), cmp.Or(public.Port(), defaultPorts[public.Scheme]))))
+	listen := f.ListenAddress(public.String())
 	address, err := net.ResolveTCPAddr("tcp", listen)
 	if err != nil {
 		return err
@@ -65,6 +65,15 @@ func (n *Node) OpenFront(f Front) (err error) {
 		return fmt.Errorf("%s would serve voters in plain text: give --tls-cert and --tls-key, or --acme, or --plain-http behind a proxy that adds TLS", listen)
 	}
 	return n.listenPublic(address.String())
+}
+
+// ListenAddress returns that of the public listener for a node's URL, or nothing if there is neither.
+func (f Front) ListenAddress(publicURL string) string {
+	public, err := url.Parse(publicURL)
+	if err != nil || public.Host == "" {
+		return f.Listen
+	}
+	return cmp.Or(f.Listen, ListenAddress(net.JoinHostPort(public.Hostname(), cmp.Or(public.Port(), defaultPorts[public.Scheme]))))
 }
 
 // listenPublic opens a listener that is tuned for many short connections.

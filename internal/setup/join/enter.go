@@ -51,6 +51,11 @@ func (j *joining) invitedTo(ctx context.Context, e *election.Election) bool {
 
 // enter takes the seats from their invitations to a manifest whose fingerprint their operator has confirmed.
 func (c *Config) enter(ctx context.Context, seats []*joining) error {
+	for _, j := range seats {
+		if err := j.checkPorts(); err != nil {
+			return err
+		}
+	}
 	if err := c.makeKeys(ctx, seats); err != nil {
 		return err
 	}
@@ -128,7 +133,8 @@ func fetchElection(ctx context.Context, seats []*joining) (e *election.Election,
 			return nil, nil, errors.New("the officer's server gave your roles different elections: give the command again, and if that recurs, tell the other groups")
 		}
 		if j.holdsAnother(own) {
-			return nil, nil, fmt.Errorf("the %s in this folder is not the officer's present one: if the officer has replaced it, delete it and the data or roll folder beside it", j.files().Manifest)
+			return nil, nil, fmt.Errorf("the %s in this folder is not the officer's present one. If it is another election's, join in an empty folder. "+
+				"If the officer has replaced it, move it and the data or roll folder beside it elsewhere", j.files().Manifest)
 		}
 		e = own
 		network = book

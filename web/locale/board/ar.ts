@@ -271,7 +271,8 @@ export const ar: BoardMessages = {
   "address.plain": "عنوانه يستجيب من دون TLS.",
   "address.silent": "عنوانه لا يستجيب.",
   "next.startNode": "تشغيل الخادم",
-  "next.rejoin": "حذف manifest.json ومجلد البيانات، ثم الانضمام من جديد",
+  "next.rejoin":
+    "ترك خادم الانتخاب الآخر كما هو واستخدام منافذ أخرى؛ وبعد بيان جديد، نقل manifest.json ومجلد البيانات جانبًا، ثم الانضمام من جديد",
   "next.fixCertificate": "تزويد الخادم بشهادة سليمة",
   "next.startElection": "بدء الانتخابات بعد تشغيل جميع خوادم اللوحة",
   "next.postKeys": "الانتظار حتى ينشر الخادم مفاتيحه",

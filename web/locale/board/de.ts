@@ -302,7 +302,8 @@ export const de: BoardMessages = {
   "address.plain": "Die Adresse antwortet ohne TLS.",
   "address.silent": "Die Adresse antwortet nicht.",
   "next.startNode": "den Knoten starten",
-  "next.rejoin": "manifest.json und den Datenordner löschen und neu beitreten",
+  "next.rejoin":
+    "den Knoten einer anderen Wahl in Ruhe lassen und andere Ports nehmen; nach einem neuen Manifest manifest.json und den Datenordner beiseitelegen und neu beitreten",
   "next.fixCertificate": "dem Knoten ein gültiges Zertifikat geben",
   "next.startElection": "die Wahl starten, sobald alle Server des Protokolls laufen",
   "next.postKeys": "warten, bis der Knoten seine Schlüssel veröffentlicht",

@@ -287,7 +287,8 @@ export const en = {
   "address.plain": "Its address answers without TLS.",
   "address.silent": "Its address does not answer.",
   "next.startNode": "start the node",
-  "next.rejoin": "delete manifest.json and the data folder, and join again",
+  "next.rejoin":
+    "leave another election’s node alone, and use other ports; after a new manifest, move manifest.json and the data folder aside, and join again",
   "next.fixCertificate": "give the node a good certificate",
   "next.startElection": "start the election, once every replica is running",
   "next.postKeys": "wait while the node posts its keys",

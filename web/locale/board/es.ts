@@ -296,7 +296,8 @@ export const es: BoardMessages = {
   "address.plain": "Su dirección responde sin TLS.",
   "address.silent": "Su dirección no responde.",
   "next.startNode": "iniciar el nodo",
-  "next.rejoin": "borrar manifest.json y la carpeta de datos, y unirse de nuevo",
+  "next.rejoin":
+    "no tocar el nodo de otra elección y usar otros puertos; tras un manifiesto nuevo, apartar manifest.json y la carpeta de datos, y unirse de nuevo",
   "next.fixCertificate": "dar al nodo un certificado válido",
   "next.startElection": "iniciar la elección cuando funcionen todas las réplicas",
   "next.postKeys": "esperar a que el nodo publique sus claves",

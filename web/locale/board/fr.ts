@@ -302,7 +302,8 @@ export const fr: BoardMessages = {
   "address.plain": "Son adresse répond sans TLS.",
   "address.silent": "Son adresse ne répond pas.",
   "next.startNode": "démarrer le nœud",
-  "next.rejoin": "supprimer manifest.json et le dossier de données, puis rejoindre l’élection à nouveau",
+  "next.rejoin":
+    "ne pas toucher au nœud d’une autre élection et prendre d’autres ports ; après un nouveau manifeste, mettre de côté manifest.json et le dossier de données, puis rejoindre l’élection à nouveau",
   "next.fixCertificate": "donner au nœud un certificat valide",
   "next.startElection": "lancer l’élection, une fois que tous les serveurs du registre fonctionnent",
   "next.postKeys": "attendre que le nœud publie ses clés",

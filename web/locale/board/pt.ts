@@ -295,7 +295,8 @@ export const pt: BoardMessages = {
   "address.plain": "O endereço responde sem TLS.",
   "address.silent": "O endereço não responde.",
   "next.startNode": "iniciar o nó",
-  "next.rejoin": "apagar manifest.json e a pasta de dados, e entrar de novo",
+  "next.rejoin":
+    "não mexer no nó de outra eleição e usar outras portas; após um novo manifesto, guardar à parte manifest.json e a pasta de dados, e entrar de novo",
   "next.fixCertificate": "dar ao nó um certificado válido",
   "next.startElection": "iniciar a eleição, quando todos os servidores do registro estiverem no ar",
   "next.postKeys": "esperar o nó publicar suas chaves",
