@@ -219,6 +219,9 @@ func (s *signing) readPapers(e *election.Election) error {
 			return fmt.Errorf("%s: %w", arg, err)
 		}
 	}
+	if s.batch.Ignored != nil {
+		fmt.Fprintf(s.cmd.ErrOrStderr(), "Columns ignored: %.40q.\n", s.batch.Ignored)
+	}
 	return nil
 }
 

@@ -3,6 +3,7 @@ package registrar
 import (
 	"context"
 	"errors"
+	"fmt"
 	"strings"
 
 	"hustings/internal/party/registrar/members"
@@ -16,6 +17,9 @@ const signedIn State = "signed-in"
 
 // ErrNotReady is the error of signing in while the roll is being changed for that member.
 var ErrNotReady = errors.New("the member's code cannot go out yet")
+
+// ErrOtherSpelling is ErrNoMember for an account that is nearly a member's id. Case and spaces make no difference to an id, but they do to a subject.
+var ErrOtherSpelling = fmt.Errorf("%w has that id, though one differs only in case or spaces: spell the list's ids as the portal spells its subjects", ErrNoMember)
 
 // hasPortal reports whether members get this registrar's code by signing in.
 func (b *Book) hasPortal() bool { return b.id.Election.CodePageOf(b.id.Self.Index).Portal != "" }
@@ -41,9 +45,10 @@ func (b *Book) SignIn(subject, language, from string) (link string, err error) {
 	switch {
 	case err != nil:
 		return "", err
-	// Case and spaces make no difference to an id, but they do to a subject.
-	case m.ID() != subject || m.state == Struck:
+	case m.state == Struck:
 		return "", ErrNoMember
+	case m.ID() != subject:
+		return "", ErrOtherSpelling
 	case m.Slot >= b.Owned() || m.state != Claimed && (!m.state.canVote() || m.isBeingReplaced()):
 		return "", ErrNotReady
 	}

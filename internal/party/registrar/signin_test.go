@@ -64,7 +64,8 @@ func TestSignIn(t *testing.T) {
 		t.Error("a member who has claimed gets another code")
 	}
 	for _, subject := range []string{"m1", "M2", " m2", "m2@example.org", ""} {
-		if _, err := o.SignIn(subject, "", ""); !errors.Is(err, registrar.ErrNoMember) {
+		isNear := subject == "M2" || subject == " m2"
+		if _, err := o.SignIn(subject, "", ""); !errors.Is(err, registrar.ErrNoMember) || errors.Is(err, registrar.ErrOtherSpelling) != isNear {
 			t.Errorf("%q gets %v", subject, err)
 		}
 	}

@@ -95,6 +95,9 @@ func (s *signIns) check(ctx context.Context, in codepage.SignIn) (string, codepa
 	}
 	link, err := s.link(subject, in)
 	switch {
+	case errors.Is(err, registrar.ErrOtherSpelling):
+		s.warn("someone signed in whose account is nearly on the roll", err)
+		return "", codepage.Unlisted
 	case errors.Is(err, registrar.ErrNoMember):
 		s.warn("someone signed in who is not on the roll", errors.New("if no member can sign in, check that the portal's subjects are the list's ids"))
 		return "", codepage.Unlisted

@@ -36,6 +36,7 @@ func TestParse(t *testing.T) {
 		want Report
 	}{
 		"usual":            {usual, failed},
+		"in a mixed mail":  {strings.Replace(usual, "Multipart/Report; report-type=delivery-status", "multipart/mixed", 1), failed},
 		"CRLF":             {strings.ReplaceAll(usual, "\n", "\r\n"), failed},
 		"cut short":        {strings.TrimSuffix(usual, "\n--b/1--\n"), failed},
 		"international":    {strings.NewReplacer("message/d", "message/global-d", "text/rfc822-", "message/global-").Replace(usual), failed},

@@ -53,7 +53,8 @@ func Parse(data []byte) (*Report, error) {
 		return nil, ErrNoMail
 	}
 	kind, parameters, err := mime.ParseMediaType(message.Header.Get("Content-Type"))
-	if err != nil || kind != "multipart/report" {
+	// OpenSMTPD puts the standard parts in a mail of the second type.
+	if err != nil || kind != "multipart/report" && kind != "multipart/mixed" {
 		return nil, whyNoReport(message.Header)
 	}
 	var report *Report

@@ -12,6 +12,8 @@ import (
 // A Batch sorts opened papers into piles. It keeps neither their order, nor which marks in different contests were on one paper.
 type Batch struct {
 	Missing Missing
+	// Ignored holds the headings of the columns that were not read.
+	Ignored []string
 
 	e     *election.Election
 	piles map[pileKey]election.Pile

@@ -60,7 +60,7 @@ func ReadEnvelopes(e *election.Election, data []byte) (envelopes []Envelope, err
 		return nil
 	}
 	seen := map[[2]string]bool{}
-	err = readTable(data, header, func(cells []string) error {
+	err = readTable(data, "envelope", header, func(cells []string) error {
 		own := pickCells(cells, names, []string{"envelope", "desk", "action", "stamp"})
 		v := Envelope{Number: own[0], Desk: own[1], Codes: pickCells(cells, names, codeColumns), Checks: pickCells(cells, names, checkColumns)}
 		if own[2] != "" && !slices.Contains(names, "desk") {

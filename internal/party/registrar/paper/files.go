@@ -6,9 +6,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
+	"unicode"
 
 	"golang.org/x/text/unicode/norm"
 
@@ -23,6 +25,8 @@ const (
 	numberColumn = "paper number"
 	classColumn  = "member class"
 	spoiledWord  = "spoiled"
+	// dashes are what word processors make of a hyphen.
+	dashes = "-‐‑–—−"
 )
 
 // motionWords holds the words for a motion's options, from option 1.
@@ -80,7 +84,7 @@ func parseCell(c count.Contest, cell string) ([]int, error) {
 func readWords(c count.Contest, words []string) ([]int, error) {
 	numbers := make([]int, c.Options())
 	for i, word := range words {
-		if word == "-" {
+		if strings.Trim(word, dashes) == "" {
 			continue
 		}
 		for name := range strings.SplitSeq(word, "=") {
@@ -121,18 +125,27 @@ func (b *Batch) readHeader(names []string) (paperColumns, error) {
 		at.contests = append(at.contests, slices.Index(names, strings.ToLower(c.ID)))
 	}
 	for i, name := range names {
-		if !slices.Contains(known, name) || slices.Contains(names[:i], name) {
-			return at, fmt.Errorf("the column %.40q is unknown or repeated: the columns are %s", name, strings.Join(known, ", "))
+		isKnown := slices.Contains(known, name)
+		if isKnown && slices.Contains(names[:i], name) || !isKnown && (slices.Contains(at.contests, -1) || mayHoldMarks(name, known[2:])) {
+			return at, fmt.Errorf("the column %.40q is unknown or repeated, and may hold marks: delete it if not. The columns are %s", name, strings.Join(known, ", "))
+		}
+		if !isKnown && !slices.Contains(b.Ignored, name) {
+			b.Ignored = append(b.Ignored, name)
 		}
 	}
-	switch {
-	case at.number < 0:
-		return at, fmt.Errorf("the heading lacks the column %q", numberColumn)
-	case at.class < 0 && len(b.e.Classes) > 1:
+	if at.class < 0 && len(b.e.Classes) > 1 {
 		return at, fmt.Errorf("the heading lacks the column %q", classColumn)
 	}
 	return at, nil
 }
+
+// mayHoldMarks reports whether a column that is not known may yet bear on the count, as "board 2" or "rejected" would.
+func mayHoldMarks(name string, contests []string) bool {
+	words := strings.FieldsFunc(name, func(r rune) bool { return !unicode.IsLetter(r) })
+	return verdictHeading.MatchString(name) || slices.ContainsFunc(contests, func(id string) bool { return strings.HasPrefix(name, id) || slices.Contains(words, id) })
+}
+
+var verdictHeading = regexp.MustCompile(`spoil|reject|valid|void`)
 
 // AddCSV adds a file with a row for each paper, and a column for some or all of the contests.
 func (b *Batch) AddCSV(data []byte) error {
@@ -141,7 +154,7 @@ func (b *Batch) AddCSV(data []byte) error {
 		at, err = b.readHeader(names)
 		return err
 	}
-	return readTable(data, header, func(cells []string) error { return b.addRow(at, cells) })
+	return readTable(data, numberColumn, header, func(cells []string) error { return b.addRow(at, cells) })
 }
 
 func (b *Batch) addRow(at paperColumns, cells []string) error {

@@ -47,6 +47,8 @@ func TestPapersAsPeopleSaveThem(t *testing.T) {
 	const want = "[{0 {0 [2 1] 2}} {0 {1 [0] 1}} {0 {1 [1 3] 1}} {0 {2 [] 1}} {0 {2 [1] 1}} {1 {0 [4] 1}} {1 {2 [4] 1}}]"
 	for _, file := range []string{
 		papersFile, wide, written.String(), strings.ReplaceAll(papersFile, "\n", "\r"), strings.ReplaceAll(papersFile, ",", "; ") + ";;;;\n\n",
+		"sep=;\n" + strings.ReplaceAll(papersFile, ",", ";"), "The \"Quay\" ballot; scanned 9 May,,\n\n" + papersFile,
+		strings.Replace(strings.ReplaceAll(papersFile, "\n", ",7\n"), ",7", ",Tray", 1), strings.Replace(papersFile, "3,b,4,", "3,b,4 – 1,", 1),
 	} {
 		b := paper.NewBatch(e)
 		if err := b.AddCSV([]byte(file)); err != nil || fmt.Sprint(b.Piles()) != want {
@@ -60,6 +62,10 @@ func TestWrongPapersAreRefusedByLine(t *testing.T) {
 	for file, want := range map[string]string{
 		"":                                 "it is empty",
 		"paper number,member class,bored":  `line 1: the column "bored" is unknown`,
+		"1,a,1,,\n" + heading:              "line 1: this may be a row",
+		"Title\n" + heading + "1,c,,,":     "line 3: ",
+		"board 2," + heading:               `"board 2" is unknown`,
+		"Rejected," + heading:              `"rejected" is unknown`,
 		"paper number,board":               `lacks the column "member class"`,
 		papersFile + "1,a,,,":              "line 5: each paper needs a number of its own",
 		heading + "1,c,,,":                 `no class "c"`,

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -21,9 +22,9 @@ const MaxFileSize = 512 << 20
 // maxLine is above the length of any paper's row.
 const maxLine = 1 << 20
 
-// readTable reads a CSV file in UTF-8, or in UTF-16 with a byte-order mark. It gives header the first row in small letters,
-// and row each later one that is not empty, with as many cells.
-func readTable(data []byte, header, row func(cells []string) error) error {
+// readTable reads a CSV file in UTF-8, or in UTF-16 with a byte-order mark. It gives header, in small letters, the first
+// row that has the column key, and row each later one that is not empty, with as many cells.
+func readTable(data []byte, key string, header, row func(cells []string) error) error {
 	text, _, err := transform.Bytes(unicode.BOMOverride(unicode.UTF8.NewDecoder()), data)
 	if err != nil {
 		return err
@@ -37,24 +38,67 @@ func readTable(data []byte, header, row func(cells []string) error) error {
 			return fmt.Errorf("it has a line of more than %d bytes", maxLine)
 		}
 	}
-	rows := csv.NewReader(bytes.NewReader(text))
-	rows.FieldsPerRecord = -1
-	// No column's name holds a separator, so the first one in the heading is the file's.
-	heading, _, _ := bytes.Cut(bytes.TrimSpace(text), []byte("\n"))
-	if at := bytes.IndexAny(heading, ",;\t"); at >= 0 {
-		rows.Comma = rune(heading[at])
+	titles, separator, err := findHeading(text, key)
+	if err != nil {
+		return err
 	}
-	rows.TrimLeadingSpace = rows.Comma != '\t'
-	return readRows(rows, header, row)
+	// Empty lines in their place keep the lines' numbers.
+	blanks := bytes.NewReader(bytes.Repeat([]byte("\n"), bytes.Count(titles, []byte("\n"))))
+	return readRows(newCSV(io.MultiReader(blanks, bytes.NewReader(text[len(titles):])), separator), header, row)
 }
+
+func newCSV(r io.Reader, separator rune) *csv.Reader {
+	rows := csv.NewReader(r)
+	rows.Comma, rows.FieldsPerRecord, rows.TrimLeadingSpace = separator, -1, separator != '\t'
+	return rows
+}
+
+// cellsOf returns none for a line that is not CSV by itself.
+func cellsOf(line []byte, separator rune) []string {
+	cells, err := newCSV(bytes.NewReader(line), separator).Read()
+	if err != nil {
+		return nil
+	}
+	tidy(cells)
+	return lowered(cells)
+}
+
+// findHeading returns what stands above the heading, such as a title or "sep=;", and the heading's separator.
+func findHeading(text []byte, key string) (titles []byte, separator rune, err error) {
+	const mostTitles = 100
+	var above [][]byte
+	for line := range bytes.Lines(text) {
+		for _, separator := range ",;\t" {
+			column := slices.Index(cellsOf(line, separator), key)
+			if column < 0 {
+				continue
+			}
+			// Sorting a sheet can leave rows above its heading.
+			for i, title := range above {
+				if cells := cellsOf(title, separator); column < len(cells) && rowNumber.MatchString(cells[column]) {
+					return nil, 0, fmt.Errorf("line %d: this may be a row, but stands above the heading: move the heading to the top, or delete this line if it is a title", i+1)
+				}
+			}
+			return bytes.Join(above, nil), separator, nil
+		}
+		above = append(above, line)
+		if len(above) > mostTitles {
+			break
+		}
+	}
+	if len(bytes.TrimSpace(text)) == 0 {
+		return nil, 0, errors.New("it is empty")
+	}
+	return nil, 0, fmt.Errorf("the heading lacks the column %q", key)
+}
+
+var rowNumber = regexp.MustCompile(`^\S*\d\S*$`)
 
 func readRows(rows *csv.Reader, header, row func([]string) error) error {
 	width := 0
 	for {
 		cells, err := rows.Read()
 		switch {
-		case errors.Is(err, io.EOF) && width == 0:
-			return errors.New("it is empty")
 		case errors.Is(err, io.EOF):
 			return nil
 		case err != nil:

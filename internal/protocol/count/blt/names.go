@@ -15,6 +15,8 @@ var (
 	ballotLine   = regexp.MustCompile(`^\d+[\d\s,;]*[\s,;]0$`)
 	quotedField  = regexp.MustCompile(`"(?:[^"]|"")*"`)
 	quotedFields = regexp.MustCompile(`^((?:"(?:[^"]|"")*"[\s,;]*)+)(?:#.*)?$`)
+	// nestedQuotes is a quoted name whose own quotes are not doubled, as in "Ann "Red" Lee".
+	nestedQuotes = regexp.MustCompile(`^"((?:[^"]*\s)?"[^"\s][^"]*"(?:[^"]*\s"[^"\s][^"]*")*[^"]*)"$`)
 	// labelledName is how PrefLib gives a name, and so the files that were converted from it.
 	labelledName = regexp.MustCompile(`(?i)^#\s*ALTERNATIVE NAME (\d{1,9})\s*:\s*(.*)$`)
 )
@@ -127,7 +129,7 @@ func (b *nameList) numbered(lines []string) (texts []string, err error) {
 func splitFields(line string) []string {
 	match := quotedFields.FindStringSubmatch(line)
 	if match == nil {
-		return []string{count.OneLine(line)}
+		return []string{count.OneLine(nestedQuotes.ReplaceAllString(line, "$1"))}
 	}
 	fields := quotedField.FindAllString(match[1], -1)
 	for i, field := range fields {

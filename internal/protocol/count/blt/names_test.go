@@ -18,6 +18,7 @@ func TestEachNameStaysWithItsCandidate(t *testing.T) {
 		three + "# The names\nAnn\nBo\nCy\nQuay\n#end\n":                    "Ann|Bo|Cy|Quay",
 		two + "# ALTERNATIVE NAME 2: \"Bo\"\n# ALTERNATIVE NAME 1: Ann\nQ":  "Ann|Bo|Q",
 		two + "# ALTERNATIVE NAME 1: Ann (Ind)\n# ALTERNATIVE NAME 2: Bo\n": "Ann (Ind)|Bo|",
+		two + `"Di "Doc" Oak"` + "\n" + `""Ed" Ash"` + "\n":                 `Di "Doc" Oak|"Ed" Ash|`,
 		two: "Candidate 1|Candidate 2|",
 	} {
 		if file := mustReadBLT(t, text); strings.Join(append(file.Names, file.Title), "|") != want {

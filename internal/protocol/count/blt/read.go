@@ -5,6 +5,7 @@ package blt
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -24,8 +25,8 @@ const maxLine = 1 << 20
 
 // Read reads a ballot file in UTF-8, or in UTF-16 with a byte-order mark.
 // It allows any line ends, blank lines, # comments, commas or semicolons between
-// numbers, ballot ids in brackets, "-" for a skipped rank, and names with or
-// without quotes. It refuses, by line, whatever it would have to guess at.
+// numbers, ballot ids in brackets, "-" for a skipped rank, ballots that all lack their 0,
+// and names with or without quotes. It refuses, by line, whatever it would have to guess at.
 func Read(r io.Reader) (*count.BLT, error) {
 	p := new(parser)
 	p.take = p.addBallot
@@ -53,6 +54,8 @@ func (p *parser) read(r io.Reader) (*count.BLT, error) {
 		case line == "":
 		case strings.HasPrefix(line, "# hustings rules"): // of any version
 			err = p.readRules(line)
+		case p.names != nil && p.open != "" && strings.Trim(line, "0123456789 \t,;") == "":
+			err = fmt.Errorf("%.40q comes after the 0 that ends the ballots: put each ballot on one line, with its own 0", line)
 		case p.names != nil:
 			err = p.names.add(number, line)
 		case line[0] != '#':
@@ -90,6 +93,9 @@ type parser struct {
 	contest count.Contest
 	ranking []int
 	names   *nameList // nil until the 0 after the ballots
+	// open is the first ballot with no 0 at its end, and hasClosed says that one had it.
+	open      string
+	hasClosed bool
 }
 
 func numberFields(line string) []string {
@@ -137,6 +143,17 @@ func (p *parser) ballot(line string) error {
 	if len(fields) == 1 && fields[0] == "0" {
 		p.names = &nameList{candidates: p.contest.Candidates, labelled: map[int]string{}}
 		return nil
+	}
+	// Some programs end no ballot with a 0. Where only some lack it, a line may be broken.
+	isOpen := len(fields) > 0 && fields[len(fields)-1] != "0"
+	switch {
+	case isOpen && !p.hasClosed:
+		p.open = cmp.Or(p.open, line)
+		fields = append(fields, "0")
+	case !isOpen && p.open != "":
+		return fmt.Errorf("this ballot ends with a 0, and the earlier one %.40q does not: put each on one line, with its 0", p.open)
+	default:
+		p.hasClosed = true
 	}
 	if len(fields) < 2 || fields[len(fields)-1] != "0" {
 		return fmt.Errorf("%.40q is neither a ballot (a weight, the candidates in order, then 0) "+
