@@ -17,6 +17,6 @@ func withFragments(next http.Handler) http.Handler {
 		// The address is relative, since a proxy may have taken a prefix off the path.
 		w.Header().Set("Location", "./"+(&url.URL{Fragment: path.Base(r.URL.Path)[1:]}).String())
 		w.Header().Set("Cache-Control", "no-store")
-		w.WriteHeader(http.StatusSeeOther)
+		http.Error(w, "Your mail program has changed this link. Put # in place of %23, and open it again.", http.StatusSeeOther)
 	})
 }

@@ -151,8 +151,10 @@ func (h *header) findStatus(statuses []string, rows [][]string) {
 	}
 }
 
+// isAmong sees through case, spaces, full-width letters and a final full stop, which would otherwise cost a member their vote.
 func isAmong(values []string, written string) bool {
-	return slices.ContainsFunc(values, func(value string) bool { return strings.EqualFold(value, written) })
+	plain := func(text string) string { return string(appendFolded(nil, strings.TrimSuffix(text, "."))) }
+	return slices.Contains(values, written) || slices.ContainsFunc(values, func(value string) bool { return plain(value) == plain(written) })
 }
 
 // judgeAnswers warns of the answers that this list gives no use.

@@ -65,6 +65,7 @@ func TestExportsInOtherLanguages(t *testing.T) {
 		{english, "[Membership enabled]", Options{Eligible: []string{"Active", "Membership enabled=yes"}}, "[1]", "Di Oak, d@x.org"},
 		{withColumn("Läuft ab", "2090-06-30", "2018-06-30"), "[Läuft ab]", Options{LeaveOut: []string{"Läuft ab"}}, "[1]", "Member No1, m1@x.org"},
 		{withColumn("", "", "x"), "[column 4]", Options{LeaveOut: []string{"column 4"}}, "[1]", "Member No1, m1@x.org"},
+		{withColumn("Art", "Aktiv.", "ａｋｔｉｖ", "Aktiv?"), "[Art]", Options{Eligible: []string{"Aktiv"}}, "[1 2]", "Member No1, m1@x.org"},
 		{withColumn("†", "", "1"), "[†]", Options{LeaveOut: []string{"†"}}, "[1]", "Member No1, m1@x.org"},
 		{withColumn("Kind", "Full", "Lapsed", "Life"), "[Kind]", Options{LeaveOut: []string{"Kind"}}, "[1 3]", "Member No1, m1@x.org"},
 	} {
