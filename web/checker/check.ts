@@ -198,7 +198,8 @@ export async function checkRecord(sources: readonly Source[], options: Options =
     report.failure = { check: error.check, party: error.party, message: error.message };
     if (error instanceof Absence) return report;
     if (sources.every((source) => !source.list) && error.party === "publisher" && !SIGNED.includes(error.check)) {
-      report.failure.message += ". That may have happened on the way, or be an error page: try another server";
+      const message = `${error.message}. That may have happened on the way, or be an error page: try another server`;
+      report.failure = { check: error.check, party: error.party, message };
       return report;
     }
     if (report.log?.phase === "final" || !EARLY.includes(error.check)) report.verdict = "wrong";
