@@ -50,6 +50,7 @@ import (
 	"hustings/internal/protocol/record"
 	"hustings/internal/server/node"
 	"hustings/internal/server/partykey"
+	"hustings/internal/server/site"
 	"hustings/internal/server/sizing"
 	"hustings/internal/setup/retired"
 	"hustings/internal/transport/addressbook"
@@ -399,6 +400,11 @@ func (c *club) openNodes(log *slog.Logger) (nodes map[election.Role]*node.Node, 
 	}
 	if c.e.Has(election.KindRestore) {
 		front.Public.Handle("POST "+boardapi.LostReceiptPath, c.unlessPaused(front, front.Answer(c.serveLostReceipt)))
+	}
+	if c.paused {
+		front.Public.HandleFunc("GET /{$}", front.Answer(site.NoPage(errPaused)))
+	} else {
+		front.Public.Handle("GET /{$}", nodes[election.Issuer].Public)
 	}
 	front.Public.HandleFunc("GET "+runPath, front.Answer(c.serveRun))
 	front.Public.HandleFunc("GET "+visitPath, c.serveVisit)

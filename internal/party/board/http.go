@@ -44,7 +44,11 @@ func (r *replica) addRoutes(options Options) error {
 	}
 	r.addWords(reads)
 	r.node.HandleFunc("GET /checkpoint", r.handle(reads.ServeCheckpoint))
-	public.HandleFunc("/", r.handle(func(http.ResponseWriter, *http.Request) error {
+	public.HandleFunc("/", r.handle(func(w http.ResponseWriter, req *http.Request) error {
+		if req.URL.Path == "/" {
+			http.Redirect(w, req, "board", http.StatusFound)
+			return nil
+		}
 		return remote.Problemf(remote.NotFound, "a replica has no such path")
 	}))
 

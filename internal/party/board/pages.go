@@ -32,7 +32,6 @@ func (r *replica) addSite(source site.Source, readRate int) error {
 	for _, pattern := range []string{"GET /" + record.ManifestFile, "GET /" + site.NetworkPath, "GET /file/", "GET /keys/"} {
 		r.node.HandleFunc(pattern, files)
 	}
-	r.node.Public.Handle("GET /{$}", http.RedirectHandler("board", http.StatusFound))
 	r.node.Public.HandleFunc("GET /board", r.handle(site.ServeBoardPage))
 	page, _ := site.FindPage(r.e.Page, r.path(site.PageFile)) // If it is missing, lacksPage says so.
 	return r.usePage(page)
