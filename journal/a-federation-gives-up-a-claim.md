@@ -16,7 +16,9 @@ A tester of this fix, a model, found that a copy from between the approval and t
 
 **Tests.** `TestABoardThatGivesUpAClaimTakesNoBallot`, `TestAnApprovedBoardWaitsForTheIssuers` and `TestMembersWaitForTheIssuersWhoeverAcceptsTheRisk`.
 
-## What is open
+## What lies outside the assumptions
+
+The promises assume that at most two replicas and two mixers have lost data, and that three issuers are honest and keep theirs. The case below needs all of them to lose it, so the security page states it as a limit.
 
 If the issuers lose their checkpoints as well, no server knows of the claim. That needs no flag, and is more than [three lost disks](three-lost-disks.md). `TestAClaimThatEveryServerHasForgottenVoidsNothing` is expected to fail.
 

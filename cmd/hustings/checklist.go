@@ -41,6 +41,8 @@ func newChecklistCommand() *cobra.Command {
 		for view := (liveView{out: cmd.OutOrStdout()}); ; {
 			list, err := checklist.Fetch(cmd.Context(), servers.replicas, servers.election)
 			switch {
+			case err != nil && servers.findsMoves(cmd.Context(), warner(cmd)):
+				return cmd.RunE(cmd, urls)
 			case err != nil && *watch:
 				view.show("No replica of this election answers.\n" + servers.strays(cmd.Context()))
 			case err != nil:

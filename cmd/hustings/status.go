@@ -42,6 +42,9 @@ func newStatusCommand() *cobra.Command {
 				return err
 			}
 			status, err := servers.status(cmd.Context())
+			if err != nil && servers.findsMoves(cmd.Context(), warner(cmd)) {
+				return cmd.RunE(cmd, urls)
+			}
 			if err != nil {
 				return err
 			}
@@ -103,6 +106,30 @@ func replicaFlags(cmd *cobra.Command) func(urls []string) (boardView, error) {
 		v.replicas = remote.Servers(node.OperatorClient(guard), urls...)
 		return v, nil
 	}
+}
+
+// idleParty returns the party whose folder this is. It is nil if there is none, or if that party's node keeps the address book.
+func (v boardView) idleParty() (*node.Identity, error) {
+	if v.election == (election.Hash{}) {
+		return nil, nil
+	}
+	id, err := v.files.Load("")
+	if errors.Is(err, fs.ErrNotExist) || err == nil && node.IsOnline(id.Self.Role) {
+		return nil, nil
+	}
+	return id, err
+}
+
+// findsMoves brings an idle folder's address book up to date, and reports whether that has changed it.
+func (v boardView) findsMoves(ctx context.Context, warn func(error)) bool {
+	id, err := v.idleParty()
+	if id != nil {
+		err = id.LearnMoves(ctx)
+	}
+	if err != nil {
+		warn(fmt.Errorf("cannot look for replicas that have moved: %w", err))
+	}
+	return id != nil && err == nil && id.Addresses() != id.Network
 }
 
 func (v boardView) status(ctx context.Context) (*boardapi.Status, error) {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"net/mail"
 	"os"
 	"os/exec"
@@ -17,7 +16,6 @@ import (
 	"hustings/internal/party/registrar/mailer"
 	"hustings/internal/protocol/election"
 	"hustings/internal/server/checklist"
-	"hustings/internal/server/node"
 	"hustings/internal/transport/remote"
 	"hustings/internal/util/durable"
 	"hustings/internal/util/wait"
@@ -96,14 +94,8 @@ func (w *nightWatch) run(cmd *cobra.Command, replicas func() (boardView, error))
 
 // followMoves keeps the address book of a folder up to date, unless a node does that. It needs the folder's key.
 func (v boardView) followMoves(ctx context.Context, warn func(error)) {
-	if v.election == (election.Hash{}) {
-		return
-	}
-	id, err := v.files.Load("")
-	if errors.Is(err, fs.ErrNotExist) || err == nil && node.IsOnline(id.Self.Role) {
-		return
-	}
-	for err == nil && wait.Sleep(ctx, lookEvery) {
+	id, err := v.idleParty()
+	for id != nil && err == nil && wait.Sleep(ctx, lookEvery) {
 		err = id.LearnMoves(ctx)
 	}
 	if err != nil {

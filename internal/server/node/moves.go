@@ -8,6 +8,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -86,21 +87,27 @@ func (id *Identity) hear(moves *addressbook.Network) error {
 // SwapMoves tells the replicas of the moves that this party knows, and learns of theirs.
 // It passes over a replica that does not answer.
 func (id *Identity) SwapMoves(ctx context.Context) error {
+	_, err := id.swapMoves(ctx)
+	return err
+}
+
+// swapMoves also reports whether it asked, and no replica answered.
+func (id *Identity) swapMoves(ctx context.Context) (silence bool, err error) {
 	if id.book.swapping.Swap(true) {
-		return nil
+		return false, nil
 	}
 	defer id.book.swapping.Store(false)
 	return id.hearFrom(ctx, id.Peers(election.Board), movesPath, id.Addresses().Moves().Bytes())
 }
 
-func (id *Identity) hearFrom(ctx context.Context, replicas []remote.Peer, path string, body []byte) error {
-	_, errs := parallel.Map(replicas, func(replica remote.Peer) (none struct{}, _ error) {
+func (id *Identity) hearFrom(ctx context.Context, replicas []remote.Peer, path string, body []byte) (silence bool, err error) {
+	answered, errs := parallel.Map(replicas, func(replica remote.Peer) (bool, error) {
 		if theirs, err := askBook(ctx, replica, path, body); err == nil {
-			return none, id.hear(theirs)
+			return true, id.hear(theirs)
 		}
-		return none, nil
+		return false, nil
 	})
-	return errors.Join(errs...)
+	return !slices.Contains(answered, true), errors.Join(errs...)
 }
 
 // suspectMove lets a command, which does not follow moves as a node does, find a party that did not answer.
@@ -113,7 +120,12 @@ func (id *Identity) suspectMove() {
 }
 
 func (id *Identity) lookForMoves() error {
-	return errors.Join(id.rereadBook(), id.SwapMoves(context.Background()))
+	unread := id.rereadBook()
+	silence, err := id.swapMoves(context.Background())
+	if silence && !id.Election.IsClub() {
+		err = id.LearnMoves(context.Background())
+	}
+	return errors.Join(unread, err)
 }
 
 // findClub keeps a club's command up to date, since a club writes new ports to the address book's file at each start.
@@ -191,10 +203,33 @@ func bookProof(e *election.Election, key *partykey.Key) []byte {
 }
 
 // LearnMoves is SwapMoves by way of the replicas' public URLs, for a party whose machine may reach no peer address.
+// If every replica has moved while nothing ran in this folder, the issuers say where they are.
 func (id *Identity) LearnMoves(ctx context.Context) error {
 	client := OperatorClient(id.Guard())
 	defer client.CloseIdleConnections()
-	return id.hearFrom(ctx, remote.Servers(client, id.Addresses().URLs(id.Election, election.Board)...), bookPath, bookProof(id.Election, id.Key))
+	ask := func(urls []string) (silence bool, err error) {
+		return id.hearFrom(ctx, remote.Servers(client, urls...), bookPath, bookProof(id.Election, id.Key))
+	}
+	known := id.Addresses().URLs(id.Election, election.Board)
+	silence, err := ask(known)
+	if silence {
+		_, err = ask(slices.DeleteFunc(id.replicasByIssuers(ctx, client), func(url string) bool { return slices.Contains(known, url) }))
+	}
+	return err
+}
+
+// replicasByIssuers returns the replicas' signed URLs in the public address books of the issuers that answer.
+// Those books date no move, so they only say whom to ask.
+func (id *Identity) replicasByIssuers(ctx context.Context, client *http.Client) []string {
+	e := id.Election
+	lists, _ := parallel.Map(remote.Servers(client, id.Addresses().MembersURLs(e, election.Issuer)...), func(issuer remote.Peer) ([]string, error) {
+		book, err := askBook(ctx, issuer, bookPath, nil)
+		if err != nil || book.Verify(e) != nil {
+			return nil, err
+		}
+		return book.URLs(e, election.Board), nil
+	})
+	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(lists...))))
 }
 
 // serveBook gives the whole address book to a party that has only its key and a replica's public URL.
