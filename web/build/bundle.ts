@@ -95,11 +95,11 @@ const SMALL: BuildOptions = {
   },
 };
 
-/** Builds the voting page. */
-export async function votingPage(): Promise<string> {
+/** Builds the voting page. A test may plant bugs in it with `plugins`. */
+export async function votingPage(plugins: BuildOptions["plugins"] = []): Promise<string> {
   const policy = ["require-trusted-types-for 'script'", "trusted-types 'none'"];
   const head = LANGUAGES.map(([tag, text]) => `<meta name="language-${tag}" content="${hexHash(text)}">\n`).join("");
-  const script = await renamed(await compile("vote/main.tsx", SMALL));
+  const script = await renamed(await compile("vote/main.tsx", { ...SMALL, plugins }));
   // The licence notices at its end stay, without the list of the files that bear them.
   const code = script.replace(/^@noble\/\S+\.js:\n/gm, "");
   return page("Vote", code, await compile("vote/style.css"), policy, head);
