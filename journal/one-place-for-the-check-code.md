@@ -39,6 +39,10 @@ The next person has the history, the open tabs and the Back button. With typed c
 - A phone that discards a hidden tab gives no event, and the code is lost.
 - An own device trusts its household while the tab is open.
 
+## The walk
+
+`web/test/walk.test.ts` takes a member over the page with reloads, Back, a second tab, other pages, locks, and casts that stall. Whenever they leave a shared browser, a stranger looks, reloads or goes back, and opens the link. At the end the command must open the member's check code to their marks. Its first form often had no mishap before Cast, and never let the stranger wait for a stalled cast, so it missed two of the four planted bugs. The rarest of them, an unattended cast that keeps its presence, still needs about ten walks.
+
 ## The times
 
 The page warns after 60 s without input, and locks 30 s later. WCAG 2.2.1 asks for 20 s to answer, by a simple action, at least ten times. A shorter time would interrupt someone who is reading one statement, and a lock costs a member who came by link their marks.

@@ -12,10 +12,10 @@ const web = fileURLToPath(new URL("..", import.meta.url));
 const page = await votingPage();
 
 // A new device may receive 115 KB in all, which test/visit.test.ts checks. See journal/the-page-grew-with-its-fixes.md.
-test("the voting page has at most 97 KB compressed", (t) => {
+test("the voting page has at most 100 KB compressed", (t) => {
   const { length } = brotliCompressSync(page);
   t.diagnostic(`${length} bytes compressed, of ${Buffer.byteLength(page)}`);
-  assert.ok(length <= 97_000);
+  assert.ok(length <= 100_000);
 });
 
 test("the voting page has no use for weak randomness, cookies or another file", () => {

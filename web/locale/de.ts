@@ -10,7 +10,7 @@ export const de: Messages = {
   continue: "Fortfahren",
   done: "Fertig",
   check: "Prüfen",
-  fingerprintHelp: "Das ist kein Wahlcode. Prüfen Sie, ob diese Kennung in jedem Ihrer Schreiben steht.",
+  fingerprintHelp: "Prüfen Sie, ob diese Kennung in Ihren Schreiben steht.",
   pageHash: "SHA-256 der Wahlseite",
   about: "Über diese Seite",
   technical: "Technische Details",
@@ -66,8 +66,7 @@ export const de: Messages = {
   receiptNotOnBoard:
     "Die Server haben diesen Stimmzettel nicht gezeigt. Bewahren Sie den Beleg auf. Bleibt es dabei, informieren Sie die Wahlleitung.",
   receiptMissing: "Dieser Stimmzettel wurde nicht gefunden",
-  receiptVoteAgain:
-    "Wenn es Ihrer ist, verwenden Sie Ihren Brief erneut auf dem Gerät, auf dem Sie abgestimmt haben. Solange die Abstimmung läuft, können Sie dann noch einmal abstimmen.",
+  receiptVoteAgain: "Wenn er verloren ging, muss die Wahl wiederholt werden, und Sie erhalten einen neuen Wahlcode.",
   receiptOffline:
     "Die Unterschriften beweisen, dass der Stimmzettel gespeichert wurde. Diese Seite erreicht die Server gerade nicht, um auch dort nachzufragen.",
   entry: "Nummer im öffentlichen Protokoll",
@@ -156,8 +155,7 @@ export const de: Messages = {
   whoseMine: "Ja, das ist meiner",
   whoseOther: "Nein, ich habe einen anderen",
   startTitle: "Sie können jetzt abstimmen",
-  startText:
-    "Ihre Auswahl wird erst gesendet, wenn Sie „Stimmzettel abgeben“ drücken. Bis dahin können Sie aufhören und auf jedem Gerät neu beginnen.",
+  startText: "Ihre Auswahl wird erst mit der Abgabe gesendet.",
   startClaimed:
     "Dieser Browser hat Ihren Stimmzettel nicht abgegeben. Wenn Sie auf einem anderen Gerät abgestimmt haben, zählt jener Stimmzettel.",
   onYourBallot: "Auf Ihrem Stimmzettel",
@@ -166,9 +164,11 @@ export const de: Messages = {
   openVotesTitle: "Ihre Stimme bleibt vielleicht nicht geheim",
   openVotesText:
     "Ihr Stimmzettel wird mit denen nur weniger Mitglieder ausgezählt, und alle werden ohne Namen veröffentlicht. Das Ergebnis kann daher verraten, wie Sie abgestimmt haben.",
-  fewTitle: "Bisher haben nur wenige Mitglieder abgestimmt",
+  fewTitle: "Erst wenige Stimmen: Ist meine geheim?",
   fewText:
     "Stimmzettel in der Gruppe, mit der Ihrer ausgezählt wird: {n}. Wenn bis zum Ende nur wenige hinzukommen, kann das veröffentlichte Ergebnis verraten, wie Sie abgestimmt haben.",
+  fewAdvice:
+    "Jemand muss anfangen, und das schadet nicht, sobald andere folgen. Wenn Sie lieber warten, sehen Sie später noch einmal nach.",
   start: "Auf einem geteilten Gerät beginnen",
   startOwn: "Auf meinem eigenen Gerät beginnen",
   sharedHelp: "Ein geteiltes Gerät sperrt diese Seite, sobald Sie sie nicht mehr benutzen.",
@@ -184,10 +184,9 @@ export const de: Messages = {
     "Die frühere Auswahl wurde entfernt, weil andere dieses Gerät mitbenutzen könnten. Bitte wählen Sie erneut aus.",
   resumedChanged:
     "Willkommen zurück. Eine Person, die Sie ausgewählt hatten, kandidiert nicht mehr und wurde aus Ihrer Auswahl entfernt.",
-  rankHelp:
-    "Wählen Sie zuerst, wer Platz 1 erhalten soll, dann Platz 2 und so weiter. Um einen Namen zu entfernen, wählen Sie ihn noch einmal.",
-  rankAny: "Sie können jederzeit aufhören.",
-  seatsToFill: "Zu vergebende Sitze: {n}.",
+  rankHelp: "Wählen Sie die Namen in Ihrer Wunschreihenfolge. Um einen zu entfernen, wählen Sie ihn erneut.",
+  rankAny: "Reihen Sie so viele, wie Sie möchten.",
+  seatsToFill: "Zahl der Gewählten: {n}.",
   answersHelp: "Wählen Sie die Antworten, die Sie unterstützen.",
   mostMarks: "Sie dürfen höchstens {n} auswählen.",
   leastMarks: "Wählen Sie mindestens {n} aus, oder lassen Sie diesen Teil leer.",
@@ -215,6 +214,7 @@ export const de: Messages = {
   aboutDeclaredTie:
     "Ein Gleichstand am Ende wird nicht ausgelost. Er wird bekannt gegeben und nach den Regeln der Organisation entschieden.",
   motionsTitle: "Anträge",
+  ballotTitle: "Ihr Stimmzettel",
   motionsHelp: "Wählen Sie zu jedem eine Antwort.",
   clearAnswer: "Meine Antwort löschen",
   answeredCount: "Beantwortet: {n} von {total}.",
@@ -269,7 +269,7 @@ export const de: Messages = {
 
   reviewTitle: "Prüfen Sie Ihren Stimmzettel",
   notCast: "Ihr Stimmzettel ist noch nicht abgegeben",
-  notCastText: "Prüfen Sie Ihre Auswahl, und geben Sie ihn dann ab. Danach lässt er sich nicht mehr ändern.",
+  notCastText: "Nach der Abgabe lässt er sich nicht mehr ändern.",
   notCastHere: "Dieser Browser hat Ihren Stimmzettel nicht abgegeben",
   notCastHereText:
     "Prüfen Sie Ihre Auswahl, und geben Sie ihn dann ab. Wenn Sie schon auf einem anderen Gerät abgestimmt haben, bleibt es bei jenem Stimmzettel, und Sie sehen seinen Beleg.",
@@ -288,8 +288,10 @@ export const de: Messages = {
   recoveryText:
     "Falls sich diese Seite schließt, bevor Sie einen Beleg haben, verwenden Sie Ihr Schreiben erneut in diesem Browser. Überall sonst brauchen Sie zum Abschließen zusätzlich diesen Code. Halten Sie ihn geheim.",
   recoveryCode: "Notfallcode",
-  recoveryNoReceipt: "Das ist kein Beleg. Es beweist nicht, dass Sie abgestimmt haben.",
-  recoveryFile: "KEIN BELEG - Notfallcode",
+  backupWanted: "Eine Sicherungsdatei speichern, falls die Abgabe unterbrochen wird",
+  backupSaved: "Die Seite hat eine Sicherungsdatei gespeichert, falls dieser Browser Ihre Reservierung vergisst.",
+  recoveryNoReceipt: "Das ist kein Beleg. Sie brauchen die Datei nur, wenn Ihre Stimmabgabe unterbrochen wird.",
+  recoveryFile: "Sicherung für eine unfertige Stimmabgabe",
   recoveryDownload: "Als Datei speichern",
   elsewhereTitle: "Habe ich auf einem anderen Gerät abgestimmt?",
   elsewhereText:
@@ -304,16 +306,15 @@ export const de: Messages = {
   copyYourself: "Der Text ist markiert. Kopieren Sie ihn mit Ihrem Browser.",
   backToReview: "Zurück zur Übersicht",
   castingTitle: "Ihr Stimmzettel wird abgegeben…",
-  castingText:
-    "Lassen Sie diese Seite offen. Meist dauert das bis zu {n} Sekunden. Solange Sie keinen Beleg haben, ist Ihr Stimmzettel vielleicht nicht gespeichert.",
+  castingText: "Lassen Sie diese Seite bis zum Beleg offen, meist unter {n} Sekunden.",
   queueLead: "Gerade stimmen viele Mitglieder ab, deshalb sind Sie in einer Warteschlange.",
   queueBusy: "Warten, bis Sie an der Reihe sind",
   queueText:
     "Ihr Stimmzettel ist noch nicht abgegeben. Lassen Sie diese Seite offen. Er wird abgegeben, sobald Sie an der Reihe sind.",
   castingAsk: "Die Seite prüft, ob die Server Ihren Stimmzettel speichern können",
   castingClaim: "Ihr Stimmrecht wird bestätigt",
-  castingWait: "Kurze Pause, die hilft, Ihre Stimme geheim zu halten",
-  castingSend: "Die Seite sendet Ihren Stimmzettel und wartet auf den Beleg",
+  castingWait: "Kurze Pause, damit Ihre Stimme geheim bleibt",
+  castingSend: "Ihr Stimmzettel wird gesendet",
   castingSlow: "Das dauert länger als üblich",
   castingStalled:
     "Es ist nicht bestätigt, dass Ihr Stimmzettel gespeichert ist. Die Wahlserver sind ausgefallen oder ausgelastet, oder diese Seite erreicht sie nicht. Sie versucht es weiter, und Ihr Stimmzettel kann nicht doppelt zählen. Wenn sich auch andere Websites nicht öffnen, prüfen Sie Ihre Verbindung.",
@@ -392,7 +393,7 @@ export const de: Messages = {
   earlyText:
     "Ihr Code steht im Wählerverzeichnis. Kommen Sie wieder, wenn die Abstimmung beginnt, oder lassen Sie diese Seite offen. Sie zeigt es Ihnen dann an.",
   earlyRead: "Den Stimmzettel lesen",
-  earlyClaimTitle: "Stimmzettel reservieren und später abstimmen",
+  earlyClaimTitle: "Optional: später und privater abstimmen",
   earlyClaimText:
     "Für mehr Vertraulichkeit können Sie Ihren Stimmzettel jetzt reservieren und erst Tage später abgeben. Dazu brauchen Sie dann diesen Browser oder Ihren Notfallcode: Ohne eines von beiden können Sie nicht abstimmen.",
   earlyClaimStart: "Meinen Notfallcode anzeigen",
@@ -404,7 +405,7 @@ export const de: Messages = {
   closedText: "Es können keine Stimmzettel mehr abgegeben werden, und dieser Browser hat keinen für Sie abgegeben.",
   lostTitle: "Ihr hier abgegebener Stimmzettel ging verloren und wird nicht gezählt",
   lostText:
-    "Der Server der Wahl ist ausgefallen und läuft mit einer früheren Kopie weiter. Bitte stimmen Sie erneut ab.",
+    "Der Server der Wahl hat Stimmzettel verloren, deshalb muss die Wahl wiederholt werden. Informieren Sie die Wahlleitung, und warten Sie auf einen neuen Wahlcode.",
   lateText: "Die Abstimmung endete, bevor dieser Stimmzettel ankam. Er wurde nicht gespeichert und wird nicht gezählt.",
   lateClaimedText:
     "Die Abstimmung endete, bevor der Stimmzettel aus diesem Browser ankam. Wenn Sie auf einem anderen Gerät abgestimmt haben, ist jener Stimmzettel gespeichert und zählt.",
@@ -415,7 +416,7 @@ export const de: Messages = {
   usedClosedText:
     "Die Abstimmung ist beendet. Wenn Sie einen Beleg gesehen haben, wird Ihr Stimmzettel mitgezählt. Ohne Beleg ist das nicht sicher.",
   restoredText:
-    "Der Server der Wahl wurde verlegt oder wiederhergestellt und hat vielleicht Stimmzettel verloren. Prüfen Sie Ihren Beleg auf der Ergebnisseite. Solange die Abstimmung läuft, können Sie einen verlorenen Stimmzettel mit Ihrem Notfallcode ersetzen. Verwenden Sie Ihren neuesten Brief.",
+    "Der Server der Wahl wurde wiederhergestellt und hat vielleicht Stimmzettel verloren. Prüfen Sie Ihren Beleg auf der Ergebnisseite, und verwenden Sie Ihr neuestes Schreiben.",
   usedChoices: "Die Auswahl in diesem Browser wurde nicht abgegeben und zählt nicht.",
   usedUnfinishedTitle: "Ich war noch nicht fertig oder brauche meinen Beleg",
   usedUnfinished:

@@ -13,7 +13,7 @@ export const en = {
   continue: "Continue",
   done: "Done",
   check: "Check",
-  fingerprintHelp: "This is not a voting code. Check that each of your letters has this reference.",
+  fingerprintHelp: "Check that your letters have this reference.",
   pageHash: "SHA-256 of the voting page",
   about: "About this page",
   technical: "Technical details",
@@ -67,8 +67,7 @@ export const en = {
   receiptNotOnBoard:
     "The servers did not show this ballot. Keep the receipt. If this lasts, tell the election officer.",
   receiptMissing: "This ballot was not found in the public record",
-  receiptVoteAgain:
-    "If it is yours, use your letter again on the device where you voted. You can then vote again, while voting is open.",
+  receiptVoteAgain: "If it was lost, the election must be held again, and you will get a new voting code.",
   receiptOffline: "Its signatures prove that the ballot was saved. This page cannot reach the servers just now.",
   entry: "Number in the public record",
   ballotFingerprintHelp: "It names this sealed ballot, and will be on your receipt.",
@@ -151,7 +150,7 @@ export const en = {
   whoseMine: "Yes, it is mine",
   whoseOther: "No, I have another code",
   startTitle: "You can vote now",
-  startText: "Your choices are not sent until you press Cast. Until then you can stop, and start again on any device.",
+  startText: "Your choices are not sent until you press Cast.",
   startClaimed:
     "This browser has not cast your ballot. If you finished on another device, that ballot is the one that counts.",
   onYourBallot: "On your ballot",
@@ -160,9 +159,11 @@ export const en = {
   openVotesTitle: "Your vote may not be secret",
   openVotesText:
     "Your ballot is counted with those of only a few members, and they are published without names. So the result may show how you voted.",
-  fewTitle: "Few members have voted so far",
+  fewTitle: "Few have voted: is my vote secret?",
   fewText:
     "Ballots so far that will be counted with yours: {n}. If few others vote before the close, the result may show how you voted.",
+  fewAdvice:
+    "Someone has to be first, and that does no harm once others follow. If you would rather wait, come back later and look again.",
   start: "Start on a shared device",
   startOwn: "Start on my own device",
   sharedHelp: "A shared device locks when you stop using this page.",
@@ -177,10 +178,9 @@ export const en = {
   resumed: "Welcome back. Your choices are as you left them.",
   marksGone: "Choices that were made here before are gone, since this device may be shared. Please choose again.",
   resumedChanged: "Welcome back. A candidate whom you chose has withdrawn, and is taken out of your choices.",
-  rankHelp:
-    "Select your first choice to give it number 1, then your second, and so on. Select a name again to remove it.",
-  rankAny: "You can stop whenever you like.",
-  seatsToFill: "Seats to fill: {n}.",
+  rankHelp: "Select names in your order of preference. Select one again to remove it.",
+  rankAny: "Rank as many as you like.",
+  seatsToFill: "Number of winners: {n}.",
   answersHelp: "Choose the answers you support.",
   mostMarks: "The most you may choose: {n}.",
   leastMarks: "Choose at least {n}, or leave it blank.",
@@ -207,6 +207,7 @@ export const en = {
   aboutLimits: "The count passes over a candidate whose election would break a limit on the seats.",
   aboutDeclaredTie: "A final tie is not drawn by lot. It is announced, and settled under the organisation’s own rules.",
   motionsTitle: "Motions",
+  ballotTitle: "Your ballot",
   motionsHelp: "Choose one answer to each.",
   clearAnswer: "Clear my answer",
   answeredCount: "Answered: {n} of {total}.",
@@ -259,7 +260,7 @@ export const en = {
   // Review and casting
   reviewTitle: "Review your ballot",
   notCast: "Your ballot is not cast yet",
-  notCastText: "Check your choices, then cast it. Once cast, it cannot be changed.",
+  notCastText: "Once cast, it cannot be changed.",
   notCastHere: "This browser has not cast your ballot",
   notCastHereText:
     "Check your choices, then cast it. If you already finished on another device, that ballot stays, and you will see its receipt.",
@@ -278,8 +279,10 @@ export const en = {
   recoveryText:
     "If this page closes before you have a receipt, use your letter again in this browser. Anywhere else, you can finish only with this code as well. Keep it secret.",
   recoveryCode: "Recovery code",
-  recoveryNoReceipt: "This is not a receipt. It does not show that you have voted.",
-  recoveryFile: "NOT A RECEIPT - recovery code",
+  backupWanted: "Save a backup file, in case casting is interrupted",
+  backupSaved: "The page has saved a backup file, in case this browser forgets your reservation.",
+  recoveryNoReceipt: "This is not a receipt. You need it only if your vote is interrupted.",
+  recoveryFile: "Backup for an unfinished vote",
   recoveryDownload: "Save it as a file",
   elsewhereTitle: "Did I finish on another device?",
   elsewhereText: "The server that looks for your ballot may learn which sealed ballot is yours, but never your vote.",
@@ -293,15 +296,14 @@ export const en = {
   copyYourself: "The text is selected. Copy it with your browser.",
   backToReview: "Back to the review",
   castingTitle: "Casting your ballot…",
-  castingText:
-    "Keep this page open. This usually takes up to {n} seconds. Until you have a receipt, your ballot may not be saved.",
+  castingText: "Keep this page open for your receipt, usually under {n} seconds.",
   queueLead: "Many members are voting just now, so you are in a queue.",
   queueBusy: "Waiting for your turn",
   queueText: "Your ballot is not cast yet. Keep this page open, and it will be cast when it is your turn.",
   castingAsk: "Checking that the servers can save your ballot",
   castingClaim: "Confirming that you may vote",
-  castingWait: "Waiting a moment, which helps to keep your vote secret",
-  castingSend: "Sending your ballot, and waiting for its receipt",
+  castingWait: "Pausing, to keep your vote secret",
+  castingSend: "Sending your ballot",
   castingSlow: "This is taking longer than usual",
   castingStalled:
     "Your ballot is not confirmed as saved. The election’s servers are down or busy, or this page cannot reach them. It keeps trying, and your ballot cannot count twice. If other websites do not open either, check your connection.",
@@ -375,7 +377,7 @@ export const en = {
   earlyText:
     "Your code is on the list of voters. Come back once voting opens, or keep this page open and it will tell you.",
   earlyRead: "Read the ballot",
-  earlyClaimTitle: "Reserve your ballot, and vote later",
+  earlyClaimTitle: "Optional: vote later, more privately",
   earlyClaimText:
     "For more privacy, reserve your ballot now and cast it days later. You must then finish in this browser or with your recovery code: without one of them, you cannot vote.",
   earlyClaimStart: "Show my recovery code",
@@ -386,7 +388,8 @@ export const en = {
   closedTitle: "Voting has closed",
   closedText: "No more ballots can be cast, and this browser did not cast one for you.",
   lostTitle: "The ballot that you cast here was lost, and will not be counted",
-  lostText: "The election’s server failed, and went on from an earlier copy. Please vote again.",
+  lostText:
+    "The election’s server has lost ballots, so the election must be held again. Tell the election officer, and wait for a new voting code.",
   lateText: "Voting closed before this ballot arrived. It was not saved, and will not be counted.",
   lateClaimedText:
     "Voting closed before the ballot from this browser arrived. If you finished on another device, that ballot is saved and counts.",
@@ -397,7 +400,7 @@ export const en = {
   usedClosedText:
     "The poll has closed. If you saw a receipt, your ballot is in the count. Without a receipt, it may not be.",
   restoredText:
-    "The election’s server was moved or restored, and may have lost ballots. Check your receipt on the results page. While voting is open, your recovery code can replace a lost ballot. Use your latest letter.",
+    "The election’s server was restored, and may have lost ballots. Check your receipt on the results page, and use your latest letter.",
   usedChoices: "The choices that you made in this browser were not cast, and do not count.",
   usedUnfinishedTitle: "I did not finish, or need my receipt",
   usedUnfinished:

@@ -10,7 +10,7 @@ export const es: Messages = {
   continue: "Continuar",
   done: "Listo",
   check: "Comprobar",
-  fingerprintHelp: "No es un código de votación. Debe coincidir con la de cada una de sus cartas.",
+  fingerprintHelp: "Compruebe que sus cartas llevan esta referencia.",
   pageHash: "SHA-256 de la página de votación",
   about: "Acerca de esta página",
   technical: "Detalles técnicos",
@@ -65,8 +65,7 @@ export const es: Messages = {
   receiptNotOnBoard:
     "Los servidores no han mostrado esta papeleta. Conserve el recibo. Si sigue así, avise a la junta electoral.",
   receiptMissing: "No se encontró esta papeleta en el registro público",
-  receiptVoteAgain:
-    "Si es la suya, use de nuevo su carta en el dispositivo en el que votó. Podrá votar otra vez mientras la votación siga abierta.",
+  receiptVoteAgain: "Si se perdió, habrá que repetir la elección y recibirá un nuevo código de votación.",
   receiptOffline:
     "Sus firmas prueban que la papeleta se guardó. Ahora esta página no llega a los servidores para consultarlos también.",
   entry: "Número en el registro público",
@@ -148,8 +147,7 @@ export const es: Messages = {
   whoseMine: "Sí, es el mío",
   whoseOther: "No, tengo otro código",
   startTitle: "Ya puede votar",
-  startText:
-    "Sus opciones no se envían hasta que pulse Depositar. Hasta entonces puede parar y empezar de nuevo en cualquier dispositivo.",
+  startText: "Sus opciones no se envían hasta que deposite su papeleta.",
   startClaimed:
     "Este navegador no ha depositado su papeleta. Si terminó en otro dispositivo, aquella es la que cuenta.",
   onYourBallot: "En su papeleta",
@@ -158,9 +156,11 @@ export const es: Messages = {
   openVotesTitle: "Puede que su voto no sea secreto",
   openVotesText:
     "Su papeleta se cuenta con las de muy pocos miembros, y todas se publican sin nombres. Por eso el resultado podría revelar su voto.",
-  fewTitle: "Hasta ahora han votado pocas personas",
+  fewTitle: "Han votado pocos: ¿es secreto mi voto?",
   fewText:
     "Papeletas en el grupo con el que se cuenta la suya: {n}. Si votan pocas personas más antes del cierre, el resultado publicado podría revelar su voto.",
+  fewAdvice:
+    "Alguien tiene que ser el primero, y eso no perjudica si después votan otros. Si prefiere esperar, vuelva más tarde y mire de nuevo.",
   start: "Empezar en un dispositivo compartido",
   startOwn: "Empezar en mi propio dispositivo",
   sharedHelp: "Un dispositivo compartido se bloquea cuando deja de usar esta página.",
@@ -175,10 +175,9 @@ export const es: Messages = {
   marksGone:
     "Las opciones elegidas aquí antes se han borrado, porque este dispositivo puede ser compartido. Elija de nuevo.",
   resumedChanged: "Una candidatura que eligió se ha retirado y ya no está entre sus opciones.",
-  rankHelp:
-    "Seleccione su primera opción para darle el número 1, luego la segunda, y así sucesivamente. Para quitar un nombre, selecciónelo otra vez.",
-  rankAny: "Puede parar cuando quiera.",
-  seatsToFill: "Puestos por cubrir: {n}.",
+  rankHelp: "Seleccione los nombres por orden de preferencia. Para quitar uno, selecciónelo otra vez.",
+  rankAny: "Ordene tantos como quiera.",
+  seatsToFill: "Número de personas que se elegirán: {n}.",
   answersHelp: "Elija las respuestas que apoya.",
   mostMarks: "Máximo que puede elegir: {n}.",
   leastMarks: "Elija al menos {n}, o déjelo en blanco.",
@@ -205,6 +204,7 @@ export const es: Messages = {
   aboutLimits: "El recuento omite la candidatura cuya elección incumpliría un límite de puestos.",
   aboutDeclaredTie: "Un empate final no se sortea. Se anuncia, y se resuelve según las reglas de la organización.",
   motionsTitle: "Mociones",
+  ballotTitle: "Su papeleta",
   motionsHelp: "Elija una respuesta para cada una.",
   clearAnswer: "Borrar mi respuesta",
   answeredCount: "Respondidas: {n} de {total}.",
@@ -258,7 +258,7 @@ export const es: Messages = {
 
   reviewTitle: "Revise su papeleta",
   notCast: "Su papeleta aún no se ha depositado",
-  notCastText: "Revise sus opciones y deposítela. Después no podrá cambiarla.",
+  notCastText: "Una vez depositada, no se puede cambiar.",
   notCastHere: "Este navegador no ha depositado su papeleta",
   notCastHereText:
     "Revise sus opciones y deposítela. Si ya terminó en otro dispositivo, aquella papeleta se mantiene y verá su recibo.",
@@ -277,8 +277,10 @@ export const es: Messages = {
   recoveryText:
     "Si esta página se cierra antes de que tenga un recibo, use de nuevo su carta en este navegador. En cualquier otro solo podrá terminar si tiene además este código. Guárdelo en secreto.",
   recoveryCode: "Código de recuperación",
-  recoveryNoReceipt: "Esto no es un recibo. No demuestra que haya votado.",
-  recoveryFile: "NO ES UN RECIBO - código de recuperación",
+  backupWanted: "Guardar un archivo de respaldo, por si el envío se interrumpe",
+  backupSaved: "La página ha guardado un archivo de respaldo, por si este navegador olvida su reserva.",
+  recoveryNoReceipt: "Esto no es un recibo. Solo lo necesita si su voto se interrumpe.",
+  recoveryFile: "Respaldo de un voto sin terminar",
   recoveryDownload: "Guardarlo en un archivo",
   elsewhereTitle: "¿Terminé en otro dispositivo?",
   elsewhereText: "El servidor que busque su papeleta podría saber qué papeleta sellada es la suya, pero nunca su voto.",
@@ -292,15 +294,14 @@ export const es: Messages = {
   copyYourself: "El texto está seleccionado. Cópielo con su navegador.",
   backToReview: "Volver a la revisión",
   castingTitle: "Depositando su papeleta…",
-  castingText:
-    "Mantenga esta página abierta. Suele tardar hasta {n} segundos. Hasta que tenga un recibo, puede que su papeleta no esté guardada.",
+  castingText: "Mantenga esta página abierta hasta tener su recibo, normalmente en menos de {n} segundos.",
   queueLead: "Muchas personas están votando ahora mismo, así que usted está en una cola.",
   queueBusy: "Esperando su turno",
   queueText: "Su papeleta aún no se ha depositado. Deje esta página abierta y se depositará cuando llegue su turno.",
   castingAsk: "Comprobando que los servidores pueden guardar su papeleta",
   castingClaim: "Confirmando que usted puede votar",
-  castingWait: "Esperando un momento, lo que ayuda a mantener secreto su voto",
-  castingSend: "Enviando su papeleta y esperando el recibo",
+  castingWait: "Una pausa, para mantener secreto su voto",
+  castingSend: "Enviando su papeleta",
   castingSlow: "Está tardando más de lo normal",
   castingStalled:
     "No se ha confirmado que su papeleta esté guardada. Los servidores de la votación están caídos u ocupados, o esta página no llega a ellos. Sigue intentándolo, y su papeleta no puede contar dos veces. Si tampoco se abren otros sitios web, revise su conexión.",
@@ -378,7 +379,7 @@ export const es: Messages = {
   earlyText:
     "Su código está en la lista de votantes. Vuelva cuando se abra la votación, o deje esta página abierta y le avisará.",
   earlyRead: "Leer la papeleta",
-  earlyClaimTitle: "Reservar su papeleta y votar más tarde",
+  earlyClaimTitle: "Opcional: votar más tarde, con más privacidad",
   earlyClaimText:
     "Para mayor privacidad, reserve ahora su papeleta y deposítela días después. Deberá terminar en este navegador o con su código de recuperación: sin uno de ellos no podrá votar.",
   earlyClaimStart: "Mostrar mi código de recuperación",
@@ -389,7 +390,8 @@ export const es: Messages = {
   closedTitle: "La votación se ha cerrado",
   closedText: "Ya no se pueden depositar papeletas, y este navegador no depositó ninguna suya.",
   lostTitle: "La papeleta que depositó aquí se perdió y no se contará",
-  lostText: "El servidor de la elección falló y continuó desde una copia anterior. Vote de nuevo.",
+  lostText:
+    "El servidor de la elección ha perdido papeletas, así que hay que repetir la elección. Avise a la junta electoral y espere un nuevo código de votación.",
   lateText: "La votación se cerró antes de que llegara esta papeleta. No se guardó y no se contará.",
   lateClaimedText:
     "La votación se cerró antes de que llegara la papeleta de este navegador. Si terminó en otro dispositivo, aquella papeleta está guardada y cuenta.",
@@ -400,7 +402,7 @@ export const es: Messages = {
   usedClosedText:
     "La votación se ha cerrado. Si vio un recibo, su papeleta entra en el recuento. Sin recibo, puede que no.",
   restoredText:
-    "El servidor de la elección se trasladó o se restauró, y puede haber perdido papeletas. Compruebe su recibo en la página de resultados. Mientras la votación siga abierta, su código de recuperación permite sustituir una papeleta perdida. Use su carta más reciente.",
+    "El servidor de la elección se restauró y puede haber perdido papeletas. Compruebe su recibo en la página de resultados y use su carta más reciente.",
   usedChoices: "Las opciones marcadas en este navegador no se han depositado y no cuentan.",
   usedUnfinishedTitle: "No terminé, o necesito mi recibo",
   usedUnfinished:

@@ -10,7 +10,7 @@ export const fr: Messages = {
   continue: "Continuer",
   done: "Terminé",
   check: "Vérifier",
-  fingerprintHelp: "Ce n’est pas un code de vote. Vérifiez que chacun de vos courriers porte cette référence.",
+  fingerprintHelp: "Vérifiez que vos courriers portent cette référence.",
   pageHash: "SHA-256 de la page de vote",
   about: "À propos de cette page",
   technical: "Détails techniques",
@@ -66,8 +66,7 @@ export const fr: Messages = {
   receiptNotOnBoard:
     "Les serveurs n’ont pas montré ce bulletin. Gardez le reçu. Si cela dure, prévenez le responsable de l’élection.",
   receiptMissing: "Ce bulletin est introuvable dans le registre public",
-  receiptVoteAgain:
-    "Si c’est le vôtre, utilisez à nouveau votre lettre sur l’appareil où vous avez voté. Vous pourrez alors revoter, tant que le vote est ouvert.",
+  receiptVoteAgain: "S’il a été perdu, l’élection doit être refaite, et vous recevrez un nouveau code de vote.",
   receiptOffline:
     "Ses signatures prouvent que le bulletin a été enregistré. Pour l’instant, cette page ne peut pas joindre les serveurs pour le leur demander aussi.",
   entry: "Numéro dans le registre public",
@@ -152,8 +151,7 @@ export const fr: Messages = {
   whoseMine: "Oui, c’est le mien",
   whoseOther: "Non, j’ai un autre code",
   startTitle: "Vous pouvez voter",
-  startText:
-    "Vos choix ne sont envoyés que lorsque vous déposez votre bulletin. D’ici là, vous pouvez vous arrêter, et recommencer sur n’importe quel appareil.",
+  startText: "Vos choix ne sont pas envoyés avant le dépôt de votre bulletin.",
   startClaimed:
     "Ce navigateur n’a pas déposé votre bulletin. Si vous avez terminé sur un autre appareil, c’est ce bulletin-là qui compte.",
   onYourBallot: "Sur votre bulletin",
@@ -162,9 +160,11 @@ export const fr: Messages = {
   openVotesTitle: "Votre vote pourrait ne pas rester secret",
   openVotesText:
     "Votre bulletin est dépouillé avec ceux de quelques membres seulement, et tous sont publiés sans les noms. Le résultat peut donc révéler votre vote.",
-  fewTitle: "Peu de membres ont voté jusqu’ici",
+  fewTitle: "Peu de membres ont voté : mon vote est-il secret ?",
   fewText:
     "Bulletins dans le groupe avec lequel le vôtre sera dépouillé : {n}. Si peu d’autres membres votent avant la clôture, le résultat publié peut révéler votre vote.",
+  fewAdvice:
+    "Il faut bien un premier votant, et cela ne nuit pas si d’autres suivent. Si vous préférez attendre, revenez voir plus tard.",
   start: "Commencer sur un appareil partagé",
   startOwn: "Commencer sur mon propre appareil",
   sharedHelp: "Un appareil partagé se verrouille dès que vous n’utilisez plus cette page.",
@@ -180,10 +180,9 @@ export const fr: Messages = {
     "Les choix faits ici auparavant ont été effacés, car cet appareil est peut-être partagé. Veuillez choisir à nouveau.",
   resumedChanged:
     "Vous revoilà. Une candidature que vous aviez choisie a été retirée, et ne figure plus dans vos choix.",
-  rankHelp:
-    "Sélectionnez votre premier choix pour lui donner le numéro 1, puis le deuxième, et ainsi de suite. Pour retirer un nom, sélectionnez-le à nouveau.",
-  rankAny: "Vous pouvez vous arrêter quand vous voulez.",
-  seatsToFill: "Sièges à pourvoir : {n}.",
+  rankHelp: "Sélectionnez les noms par ordre de préférence. Pour en retirer un, sélectionnez-le à nouveau.",
+  rankAny: "Classez-en autant que vous voulez.",
+  seatsToFill: "Nombre d’élus : {n}.",
   answersHelp: "Choisissez les réponses que vous soutenez.",
   mostMarks: "Nombre maximal de choix : {n}.",
   leastMarks: "Faites au moins {n} choix, ou votez blanc.",
@@ -211,6 +210,7 @@ export const fr: Messages = {
   aboutDeclaredTie:
     "Une égalité finale n’est pas départagée par tirage au sort. Elle est annoncée, puis réglée selon les règles de l’organisation.",
   motionsTitle: "Résolutions",
+  ballotTitle: "Votre bulletin",
   motionsHelp: "Choisissez une réponse pour chacune.",
   clearAnswer: "Effacer ma réponse",
   answeredCount: "Réponses données : {n} sur {total}.",
@@ -264,7 +264,7 @@ export const fr: Messages = {
 
   reviewTitle: "Relisez votre bulletin",
   notCast: "Votre bulletin n’est pas encore déposé",
-  notCastText: "Vérifiez vos choix, puis déposez-le. Une fois déposé, il ne peut plus être modifié.",
+  notCastText: "Une fois déposé, il ne peut plus être modifié.",
   notCastHere: "Ce navigateur n’a pas déposé votre bulletin",
   notCastHereText:
     "Vérifiez vos choix, puis déposez-le. Si vous avez déjà terminé sur un autre appareil, ce bulletin-là est maintenu, et vous verrez son reçu.",
@@ -283,8 +283,10 @@ export const fr: Messages = {
   recoveryText:
     "Si cette page se ferme avant que vous ayez un reçu, réutilisez votre courrier dans ce navigateur. Partout ailleurs, il vous faudra aussi ce code pour terminer. Gardez-le secret.",
   recoveryCode: "Code de secours",
-  recoveryNoReceipt: "Ceci n’est pas un reçu, et ne prouve pas que vous avez voté.",
-  recoveryFile: "PAS UN REÇU - code de secours",
+  backupWanted: "Enregistrer un fichier de secours, au cas où le dépôt serait interrompu",
+  backupSaved: "La page a enregistré un fichier de secours, au cas où ce navigateur oublierait votre réservation.",
+  recoveryNoReceipt: "Ceci n’est pas un reçu. Il ne sert que si votre vote est interrompu.",
+  recoveryFile: "Secours pour un vote inachevé",
   recoveryDownload: "L’enregistrer dans un fichier",
   elsewhereTitle: "Ai-je terminé sur un autre appareil ?",
   elsewhereText:
@@ -299,15 +301,14 @@ export const fr: Messages = {
   copyYourself: "Le texte est sélectionné. Copiez-le avec votre navigateur.",
   backToReview: "Revenir à la relecture",
   castingTitle: "Dépôt de votre bulletin…",
-  castingText:
-    "Gardez cette page ouverte. Cela prend d’habitude {n} secondes au plus. Tant que vous n’avez pas de reçu, votre bulletin n’est peut-être pas enregistré.",
+  castingText: "Gardez cette page ouverte jusqu’au reçu, en général moins de {n} secondes.",
   queueLead: "Beaucoup de membres votent en ce moment : vous êtes dans une file d’attente.",
   queueBusy: "En attente de votre tour",
   queueText: "Votre bulletin n’est pas encore déposé. Gardez cette page ouverte : il le sera quand votre tour viendra.",
   castingAsk: "La page vérifie que les serveurs peuvent enregistrer votre bulletin",
   castingClaim: "Confirmation de votre droit de vote",
-  castingWait: "Courte attente, qui aide à garder votre vote secret",
-  castingSend: "Envoi de votre bulletin, et attente de son reçu",
+  castingWait: "Une pause, pour garder votre vote secret",
+  castingSend: "Envoi de votre bulletin",
   castingSlow: "Cela prend plus de temps que d’habitude",
   castingStalled:
     "L’enregistrement de votre bulletin n’est pas confirmé. Les serveurs de l’élection sont en panne ou surchargés, ou cette page ne peut pas les joindre. Elle continue d’essayer, et votre bulletin ne peut pas compter deux fois. Si d’autres sites ne s’ouvrent pas non plus, vérifiez votre connexion.",
@@ -389,7 +390,7 @@ export const fr: Messages = {
   earlyText:
     "Votre code figure sur la liste électorale. Revenez à l’ouverture du vote, ou gardez cette page ouverte : elle vous préviendra.",
   earlyRead: "Lire le bulletin",
-  earlyClaimTitle: "Réserver votre bulletin, et voter plus tard",
+  earlyClaimTitle: "Facultatif : voter plus tard, plus discrètement",
   earlyClaimText:
     "Pour plus de confidentialité, réservez votre bulletin maintenant et déposez-le quelques jours plus tard. Vous devrez alors terminer dans ce navigateur ou avec votre code de secours : sans l’un des deux, vous ne pourrez pas voter.",
   earlyClaimStart: "Afficher mon code de secours",
@@ -401,7 +402,7 @@ export const fr: Messages = {
   closedText: "Plus aucun bulletin ne peut être déposé, et ce navigateur n’en a déposé aucun pour vous.",
   lostTitle: "Le bulletin que vous avez déposé ici a été perdu, et ne sera pas compté",
   lostText:
-    "Le serveur de l’élection est tombé en panne, et a repris à partir d’une copie antérieure. Veuillez voter à nouveau.",
+    "Le serveur de l’élection a perdu des bulletins, et l’élection doit donc être refaite. Prévenez le responsable de l’élection, et attendez un nouveau code de vote.",
   lateText: "Le vote a été clos avant l’arrivée de ce bulletin. Il n’a pas été enregistré, et ne sera pas compté.",
   lateClaimedText:
     "Le vote a été clos avant l’arrivée du bulletin de ce navigateur. Si vous avez terminé sur un autre appareil, ce bulletin-là est enregistré et compte.",
@@ -412,7 +413,7 @@ export const fr: Messages = {
   usedClosedText:
     "Le vote est clos. Si vous avez vu un reçu, votre bulletin fait partie du dépouillement. Sans reçu, ce n’est pas certain.",
   restoredText:
-    "Le serveur de l’élection a été déplacé ou restauré, et a peut-être perdu des bulletins. Vérifiez votre reçu sur la page des résultats. Tant que le vote est ouvert, votre code de secours permet de remplacer un bulletin perdu. Utilisez votre dernière lettre.",
+    "Le serveur de l’élection a été restauré, et a pu perdre des bulletins. Vérifiez votre reçu sur la page des résultats, et utilisez votre dernier courrier.",
   usedChoices: "Les choix faits dans ce navigateur n’ont pas été déposés, et ne comptent pas.",
   usedUnfinishedTitle: "Je n’ai pas terminé, ou il me faut mon reçu",
   usedUnfinished:

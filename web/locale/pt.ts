@@ -10,7 +10,7 @@ export const pt: Messages = {
   continue: "Continuar",
   done: "Pronto",
   check: "Verificar",
-  fingerprintHelp: "Não é um código de votação. Confira se cada uma das suas cartas traz esta referência.",
+  fingerprintHelp: "Confira se as suas cartas trazem esta referência.",
   pageHash: "SHA-256 da página de votação",
   about: "Sobre esta página",
   technical: "Detalhes técnicos",
@@ -65,8 +65,7 @@ export const pt: Messages = {
   receiptNotOnBoard:
     "Os servidores não mostraram esta cédula. Guarde o comprovante. Se isso continuar, avise a comissão eleitoral.",
   receiptMissing: "Esta cédula não foi encontrada no registro público",
-  receiptVoteAgain:
-    "Se ela é sua, use a sua carta de novo no aparelho em que votou. Você poderá votar outra vez enquanto a votação estiver aberta.",
+  receiptVoteAgain: "Se ela se perdeu, a eleição terá de ser repetida, e você receberá um novo código de votação.",
   receiptOffline:
     "As assinaturas provam que a cédula foi guardada. No momento, esta página não consegue falar com os servidores para consultá-los também.",
   entry: "Número no registro público",
@@ -150,8 +149,7 @@ export const pt: Messages = {
   whoseMine: "Sim, é o meu",
   whoseOther: "Não, tenho outro código",
   startTitle: "Você já pode votar",
-  startText:
-    "As suas escolhas só são enviadas quando você deposita a cédula. Até lá, você pode parar e recomeçar em qualquer aparelho.",
+  startText: "As suas escolhas só são enviadas quando você deposita a cédula.",
   startClaimed:
     "Este navegador não depositou a sua cédula. Se você concluiu em outro aparelho, é aquela cédula que vale.",
   onYourBallot: "Na sua cédula",
@@ -160,9 +158,11 @@ export const pt: Messages = {
   openVotesTitle: "O seu voto pode não ser secreto",
   openVotesText:
     "A sua cédula é apurada com as de poucos membros, e todas são publicadas sem nomes. Por isso, o resultado pode revelar o seu voto.",
-  fewTitle: "Poucos membros votaram até agora",
+  fewTitle: "Poucos votaram: meu voto é secreto?",
   fewText:
     "Cédulas no grupo com o qual a sua é apurada: {n}. Se poucos outros votarem até o encerramento, o resultado publicado pode revelar o seu voto.",
+  fewAdvice:
+    "Alguém tem de ser o primeiro, e isso não prejudica se outros votarem depois. Se preferir esperar, volte mais tarde e veja de novo.",
   start: "Começar em um aparelho compartilhado",
   startOwn: "Começar no meu próprio aparelho",
   sharedHelp: "Um aparelho compartilhado se bloqueia quando você para de usar esta página.",
@@ -177,10 +177,9 @@ export const pt: Messages = {
   marksGone:
     "As escolhas feitas aqui antes foram apagadas, pois este aparelho pode ser compartilhado. Escolha de novo.",
   resumedChanged: "Que bom que você voltou. Uma candidatura que você escolheu foi retirada e saiu das suas escolhas.",
-  rankHelp:
-    "Selecione a sua primeira escolha para dar a ela o número 1, depois a segunda, e assim por diante. Para remover um nome, selecione-o de novo.",
-  rankAny: "Você pode parar quando quiser.",
-  seatsToFill: "Vagas a preencher: {n}.",
+  rankHelp: "Selecione os nomes na sua ordem de preferência. Para remover um, selecione-o de novo.",
+  rankAny: "Ordene quantos quiser.",
+  seatsToFill: "Número de eleitos: {n}.",
   answersHelp: "Escolha as respostas que você apoia.",
   mostMarks: "Máximo de escolhas: {n}.",
   leastMarks: "Escolha pelo menos {n} ou deixe em branco.",
@@ -208,6 +207,7 @@ export const pt: Messages = {
   aboutDeclaredTie:
     "Um empate final não é decidido por sorteio. Ele é anunciado e resolvido pelas regras da organização.",
   motionsTitle: "Propostas",
+  ballotTitle: "Sua cédula",
   motionsHelp: "Escolha uma resposta para cada uma.",
   clearAnswer: "Apagar minha resposta",
   answeredCount: "Respondidas: {n} de {total}.",
@@ -261,7 +261,7 @@ export const pt: Messages = {
 
   reviewTitle: "Revise a sua cédula",
   notCast: "A sua cédula ainda não foi depositada",
-  notCastText: "Confira as suas escolhas e deposite a cédula. Depois disso, ela não pode ser alterada.",
+  notCastText: "Depois de depositada, ela não pode ser alterada.",
   notCastHere: "Este navegador não depositou a sua cédula",
   notCastHereText:
     "Confira as suas escolhas e deposite a cédula. Se você já concluiu em outro aparelho, aquela cédula é mantida, e você verá o comprovante dela.",
@@ -280,8 +280,10 @@ export const pt: Messages = {
   recoveryText:
     "Se esta página fechar antes de você ter um comprovante, use a sua carta de novo neste navegador. Em qualquer outro, você só poderá concluir se também tiver este código. Guarde-o em segredo.",
   recoveryCode: "Código de recuperação",
-  recoveryNoReceipt: "Isto não é um comprovante. Não prova que você votou.",
-  recoveryFile: "NÃO É COMPROVANTE - código de recuperação",
+  backupWanted: "Salvar um arquivo de reserva, caso o envio seja interrompido",
+  backupSaved: "A página salvou um arquivo de reserva, caso este navegador esqueça a sua cédula reservada.",
+  recoveryNoReceipt: "Isto não é um comprovante. Você só precisa dele se o seu voto for interrompido.",
+  recoveryFile: "Reserva para um voto não concluído",
   recoveryDownload: "Salvar em um arquivo",
   elsewhereTitle: "Eu concluí em outro aparelho?",
   elsewhereText:
@@ -296,16 +298,15 @@ export const pt: Messages = {
   copyYourself: "O texto está selecionado. Copie-o com o seu navegador.",
   backToReview: "Voltar à revisão",
   castingTitle: "Depositando a sua cédula…",
-  castingText:
-    "Mantenha esta página aberta. Isso costuma levar até {n} segundos. Enquanto você não tiver um comprovante, a sua cédula pode não estar guardada.",
+  castingText: "Mantenha esta página aberta até o comprovante, em geral menos de {n} segundos.",
   queueLead: "Muitos membros estão votando agora, por isso você está em uma fila.",
   queueBusy: "Aguardando a sua vez",
   queueText:
     "A sua cédula ainda não foi depositada. Mantenha esta página aberta, e ela será depositada quando chegar a sua vez.",
   castingAsk: "Verificando se os servidores podem guardar a sua cédula",
   castingClaim: "Confirmando que você pode votar",
-  castingWait: "Aguardando um momento, o que ajuda a manter o seu voto secreto",
-  castingSend: "Enviando a sua cédula e aguardando o comprovante",
+  castingWait: "Uma pausa, para manter o seu voto secreto",
+  castingSend: "Enviando a sua cédula",
   castingSlow: "Está demorando mais que o normal",
   castingStalled:
     "Não há confirmação de que a sua cédula foi guardada. Os servidores da eleição estão fora do ar ou ocupados, ou esta página não consegue falar com eles. Ela continua tentando, e a sua cédula não pode contar duas vezes. Se outros sites também não abrirem, verifique a sua conexão.",
@@ -383,7 +384,7 @@ export const pt: Messages = {
   earlyText:
     "O seu código está na lista de votantes. Volte quando a votação abrir, ou mantenha esta página aberta e ela avisará.",
   earlyRead: "Ler a cédula",
-  earlyClaimTitle: "Reserve a sua cédula e vote depois",
+  earlyClaimTitle: "Opcional: votar depois, com mais privacidade",
   earlyClaimText:
     "Para ter mais privacidade, reserve a sua cédula agora e deposite-a dias depois. Será preciso concluir neste navegador ou com o seu código de recuperação: sem um dos dois, você não poderá votar.",
   earlyClaimStart: "Mostrar meu código de recuperação",
@@ -394,7 +395,8 @@ export const pt: Messages = {
   closedTitle: "A votação se encerrou",
   closedText: "Não é mais possível depositar cédulas, e este navegador não depositou nenhuma sua.",
   lostTitle: "A cédula que você depositou aqui foi perdida e não será contada",
-  lostText: "O servidor da eleição falhou e continuou a partir de uma cópia anterior. Vote novamente.",
+  lostText:
+    "O servidor da eleição perdeu cédulas, por isso a eleição terá de ser repetida. Avise a comissão eleitoral e aguarde um novo código de votação.",
   lateText: "A votação se encerrou antes de esta cédula chegar. Ela não foi guardada e não será contada.",
   lateClaimedText:
     "A votação se encerrou antes de a cédula deste navegador chegar. Se você concluiu em outro aparelho, aquela cédula está guardada e vale.",
@@ -405,7 +407,7 @@ export const pt: Messages = {
   usedClosedText:
     "A votação se encerrou. Se você viu um comprovante, a sua cédula entra na apuração. Sem comprovante, pode ser que não.",
   restoredText:
-    "O servidor da eleição foi transferido ou restaurado, e pode ter perdido cédulas. Confira o seu comprovante na página de resultados. Enquanto a votação estiver aberta, o seu código de recuperação permite substituir uma cédula perdida. Use a sua carta mais recente.",
+    "O servidor da eleição foi restaurado e pode ter perdido cédulas. Verifique o seu comprovante na página de resultados e use a sua carta mais recente.",
   usedChoices: "As escolhas feitas neste navegador não foram depositadas e não valem.",
   usedUnfinishedTitle: "Não concluí, ou preciso do meu comprovante",
   usedUnfinished:

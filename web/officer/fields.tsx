@@ -42,7 +42,6 @@ function Typed(props: ControlProps) {
     },
     onBlur({ currentTarget: { value: text } }: { currentTarget: { value: string } }) {
       if (!editor.typing && !refused) return;
-      if (!text && props.value === undefined && !refused && !editor.busy) return editor.note({ typing: false });
       const isNumber = setting.kind === "number" && /^\s*\d+(,\d{3})*\s*$/.test(text);
       commit(text, isNumber ? Number(text.replaceAll(",", "")) : text || undefined);
       editor.note({ typing: false });

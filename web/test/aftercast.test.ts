@@ -1,9 +1,6 @@
 /** What a member can still do after a lock, a reload or a loss of storage, in Chromium on real nodes. */
 import assert from "node:assert/strict";
-import { once } from "node:events";
 import { readFileSync } from "node:fs";
-import { createServer, request } from "node:http";
-import type { AddressInfo } from "node:net";
 import { test, type TestContext } from "node:test";
 import type { Page } from "playwright-core";
 import { de } from "../locale/de.ts";
@@ -27,6 +24,7 @@ import {
   unfold,
 } from "./browser.ts";
 import type { Member } from "./cluster.ts";
+import { startProxy } from "./proxy.ts";
 import { startVenue } from "./venue.ts";
 
 const { cluster, browser } = await startVenue();
@@ -134,7 +132,7 @@ test("on a member's own device, storage that is lost after the claim costs no vo
   await press(lost, "startOwn");
   await markFromFirst(lost);
   const [file] = await Promise.all([lost.waitForEvent("download"), loseReplies(lost, "/claim"), press(lost, "cast")]);
-  assert.match(file.suggestedFilename(), /^NOT A RECEIPT/);
+  assert.match(file.suggestedFilename(), /^Backup for an unfinished vote/);
   const [code = ""] = /\w{4}(-\w{4}){7}/.exec(readFileSync(await file.path(), "utf8")) ?? [];
   await lost.close();
   const page = await open(t, link);
@@ -175,20 +173,13 @@ test("in a household, one member's lock keeps another's marks, and their recover
 });
 
 async function reserveAtAHostThatDies(t: TestContext) {
-  const link = new URL(cluster.member().link);
-  const { hostname, port } = link;
   let isDown = false;
-  const proxy = createServer((asked, response) => {
-    if (isDown) return void response.writeHead(502).end("Bad Gateway");
-    const { method, url: path, headers } = asked;
-    const onward = request({ hostname, port, method, path, headers }, (reply) =>
-      reply.pipe(response.writeHead(reply.statusCode ?? 502, reply.headers)),
-    );
-    asked.pipe(onward.on("error", () => response.destroy()));
-  }).listen(0, hostname);
-  t.after(() => proxy.close().closeAllConnections());
-  await once(proxy, "listening");
-  link.port = String((proxy.address() as AddressInfo).port);
+  const through = await startProxy(
+    t,
+    cluster.page,
+    (_, response) => isDown && response.writeHead(502).end("Bad Gateway"),
+  );
+  const link = new URL(through(cluster.member().link));
   const page = await open(t, link.href);
   await press(page, "startOwn");
   await markFromFirst(page);

@@ -18,6 +18,11 @@ export function program(name: string, variable: string): string {
   return path ?? assert.fail(`the browser tests need ${name} on PATH, or its path in ${variable}`);
 }
 
+/** Runs in a page. */
+function keepMoving(): void {
+  setInterval(() => dispatchEvent(new Event("pointermove")), 5000);
+}
+
 /** Starts Chromium, which can reach nothing but this machine. */
 export const launch = (...flags: string[]): Promise<Browser> => chromium.launch(launchOptions(...flags));
 
@@ -28,14 +33,21 @@ export function launchOptions(...flags: string[]) {
   return { executablePath: program("chromium", "CHROMIUM"), args };
 }
 
-/** Returns a browser profile of its own. An uncaught error or a breach of the content policy in it fails the run. */
-export async function device(browser: Browser, options: BrowserContextOptions = {}) {
+/**
+ * Returns a browser profile of its own. An uncaught error or a breach of the content policy in it fails the run. Its
+ * reader keeps moving the pointer, so that no slow test meets the lock of a shared device, unless they are `still`.
+ */
+export async function device(
+  browser: Browser,
+  { still, ...options }: BrowserContextOptions & { still?: boolean } = {},
+) {
   const context = await browser.newContext({ locale: "en-GB", viewport: PHONE, ...options });
   context.setDefaultTimeout(PATIENCE_MS);
   context.on("weberror", (error) => assert.fail(error.error()));
   context.on("console", (message) => assert.doesNotMatch(message.text(), /Content Security Policy|Trusted/));
   // tsx wraps named functions in this helper, also those that a test sends to the page.
   await context.addInitScript("globalThis.__name = (value) => value");
+  if (!still) await context.addInitScript(keepMoving);
   return Object.assign(context, {
     async open(url: string): Promise<Page> {
       const page = await context.newPage();

@@ -295,7 +295,7 @@ async function castAndGo(path: string): Promise<Page> {
 test("the next person gets no check code from a cast that ends late", async () => {
   const page = await castAndGo("/ballot");
   await page.context().unrouteAll();
-  await shows(page, "leftVotedText");
+  await heading(page, en.savedTitle);
   await press(page, "checkCodeShow");
   await shows(page, "pinAsk");
 });

@@ -30,6 +30,5 @@ export function startDemo() {
 export async function markDemo(page: Page): Promise<void> {
   await press(page, "start");
   await page.getByRole("button", { name: "Chandlers", exact: true }).click();
-  await press(page, "next");
   await page.getByRole("radio", { name: "For" }).check();
 }

@@ -9,7 +9,7 @@ import { pathToFileURL } from "node:url";
 import type { Page } from "playwright-core";
 import { en } from "../locale/board/texts.ts";
 import { generate } from "../protocol/lists.ts";
-import { cast, device, heading, launch, press, shows, unfold } from "./browser.ts";
+import { cast, device, heading, launch, press, shows } from "./browser.ts";
 import { day, startClub } from "./club.ts";
 import { inspect } from "./inspect.ts";
 
@@ -74,16 +74,15 @@ void describe("examples", { concurrency: true }, () => {
       m5: "board=3 share=3",
     });
     const page = await arrive(club, "m1");
-    await unfold(page, "howCounted");
+    await page.getByText(en.howCounted).first().click();
     assert.match(
       await text(page),
       /Seats reserved for “Under 30”: 1\. The most seats that “Employee” may have: 1\..* Fir Under 30 Employee .*Meek’s/,
     );
     for (const name of ["Alder", "Birch"]) await choose(page, name);
-    await inspect(page, "reserved-seat");
-    await press(page, "next");
     await page.getByRole("radio", { name: "£1", exact: true }).check();
-    assert.doesNotMatch(await text(page), /candidate|seat/i);
+    await inspect(page, "reserved-seat");
+    assert.doesNotMatch(await page.locator(".part").last().innerText(), /candidate|seat|winner/i);
     await press(page, "toReview");
     await cast(page);
     await others;

@@ -34,7 +34,6 @@ import {
   checkCodeOf,
   comeBack,
   device,
-  fact,
   giveCheckCode,
   heading,
   launch,

@@ -28,7 +28,7 @@ const { cluster, browser } = await startVenue();
 await cluster.next();
 
 async function open(t: TestContext, url: string): Promise<Page> {
-  const context = await device(browser);
+  const context = await device(browser, { still: true });
   t.after(() => context.close());
   return context.open(url);
 }

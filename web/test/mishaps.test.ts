@@ -155,7 +155,7 @@ test("a double tap counts once, a tap on another row counts, and a slip can be u
     assert.deepEqual(await find("Ice Plant"), box, "the row has moved");
   }));
 
-test("Cast shows the recovery code at once, and another device does not call a bare claim a saved vote", async () => {
+test("Cast offers the recovery code at once, and another device does not call a bare claim a saved vote", async () => {
   const links = new Map<Reader, string>();
   await each(async (reader) => {
     const { link } = cluster.member();

@@ -207,7 +207,7 @@ test("a removed candidate takes their comments and references along", async (t) 
   await click(page, "Remove candidate 1");
   await save(page);
   assert.doesNotMatch(stored(), /^recommended|first\.jpg/m);
-  await page.getByText('add tags = ["Young"]').first().waitFor();
+  await page.getByRole("listitem").getByText('add tags = ["Young"]').waitFor();
 });
 
 test("an edit that waits behind a removal does not reach the next candidate", async (t) => {

@@ -109,7 +109,6 @@ test("paper ballots beside online ones", async () => {
   const member = await visit(await club.link("m2"));
   await press(member, "start");
   await member.getByRole("button", { name: "Alder", exact: true }).click();
-  await press(member, "next");
   await member.getByRole("radio", { name: "Against" }).check();
   await press(member, "toReview");
   await shows(member, "paperToo");

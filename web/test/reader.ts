@@ -25,9 +25,20 @@ export function readerOf(engine: Engine) {
     run(work, ...args).catch((error: unknown) => {
       if (!/Execution context was destroyed|Document was unloaded/.test(String(error))) throw error;
     });
+  let stirred = 0;
+  /** A reader who waits moves the pointer now and then, and so no slow test meets the lock of a shared device. */
+  async function stir() {
+    if (Date.now() - stirred < 5000) return;
+    stirred = Date.now();
+    await run(() => dispatchEvent(new Event("pointermove")));
+  }
   /** Waits for something in the page, which may be loading meanwhile. */
   const waitFor = <A extends unknown[], R>(what: string, work: (...args: A) => R, ...args: A) =>
-    until(what, () => run(work, ...args).catch(() => undefined)).catch(async (error: unknown) =>
+    until(what, () =>
+      stir()
+        .then(() => run(work, ...args))
+        .catch(() => undefined),
+    ).catch(async (error: unknown) =>
       assert.fail(`${String(error)}, in:\n${await run(() => document.body.innerText)}`),
     );
   const texts = (selector: string) =>

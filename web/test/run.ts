@@ -31,6 +31,7 @@ const SLOW = [
   "test/shared.test.ts",
   "test/aftercast.test.ts",
   "test/keptcheck.test.ts",
+  "test/walk.test.ts",
   "test/statements.test.ts",
   "test/desk.test.ts",
   "test/closing.test.ts",

@@ -8,7 +8,6 @@ import {
   comeBack,
   device,
   downloaded,
-  fact,
   giveCheckCode,
   heading,
   mark,

@@ -252,7 +252,7 @@ test("a page that locks with a Cast unsent says that the ballot may not be saved
       await reader.waitFor(
         "the recovery code to go",
         (words) => !document.body.innerText.includes(words),
-        en.recoveryText,
+        en.recoveryTitle,
       );
       await shows("castingTitle");
     }),

@@ -138,10 +138,7 @@ async function typeCode(page: Page, label: string, code: string) {
 async function vote(page: Page, [candidate, answer]: Choices) {
   await press(page, "start");
   await page.getByRole("checkbox", { name: candidate }).check();
-  if (answer) {
-    await press(page, "next");
-    await page.getByRole("radio", { name: answer }).check();
-  }
+  if (answer) await page.getByRole("radio", { name: answer }).check();
   await press(page, "toReview");
   await cast(page);
   await page.context().close();

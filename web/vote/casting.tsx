@@ -2,7 +2,7 @@
 import { useMemo, useRef, useState } from "preact/hooks";
 import { longestGap } from "../client/casting.ts";
 import type { Voter } from "../client/voter.ts";
-import { Action, Bar, Heading, Notice } from "../ui/parts.tsx";
+import { Action, Bar, Disclosure, Heading, Notice } from "../ui/parts.tsx";
 import { useText } from "../ui/text.tsx";
 import { useElapsed, useTicks } from "../ui/watch.ts";
 import { AskTheBoard } from "./credential.tsx";
@@ -80,8 +80,10 @@ export function Casting({ vote, queued, claiming, waitMs, closed, locked, onLeav
         </div>
       </div>
       {!closed && !locked && (
-        <div class="card">
-          <RecoveryCode voter={vote.voter} />
+        <div class="card extras">
+          <Disclosure title="recoveryTitle" open={stalled.current}>
+            <RecoveryCode voter={vote.voter} />
+          </Disclosure>
         </div>
       )}
       {(stalled.current || queued) && (

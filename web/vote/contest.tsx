@@ -3,33 +3,31 @@ import { useState } from "preact/hooks";
 import { at } from "../protocol/lists.ts";
 import { isStv, mostMarks } from "../protocol/marks.ts";
 import { useImages } from "../ui/images.tsx";
-import { Action, Dialog, Disclosure, Heading, Icon } from "../ui/parts.tsx";
-import { explainRule, explainSeats } from "../ui/rules.ts";
+import { Action, Dialog, Heading, Icon } from "../ui/parts.tsx";
 import { guardTaps } from "../ui/taps.ts";
 import { useText } from "../ui/text.tsx";
 import { ContestText, Wording } from "../ui/wording.tsx";
 import { ballotOf, hasTooFew, offered, TooFew, withMarks, type Sheet } from "./ballot.tsx";
 import { useTimeLeft } from "./deadline.tsx";
-import { instructions } from "./instructions.ts";
-import { MotionsScreen } from "./motions.tsx";
+import { Counting, Instructions } from "./instructions.tsx";
 import { partAt, WayOn, type Part } from "./paging.tsx";
 import { QuickVote } from "./quick.tsx";
 import { Candidates, Ranking } from "./ranking.tsx";
 import { Steps } from "./screen.tsx";
+import { SeveralContests } from "./several.tsx";
 import { Ticks } from "./ticks.tsx";
 
 /** `position` counts the member's own contests, from 0. */
 export function ContestScreen({ position, changing, ...props }: Sheet & { position: number; changing: boolean }) {
   const part = partAt(ballotOf(props.vote.voter, props.poll).questions, position, changing);
-  return part.questions.length > 1 ? <MotionsScreen {...props} part={part} /> : <OneContest {...props} part={part} />;
+  return part.questions.length > 1 ? <SeveralContests {...props} part={part} /> : <OneContest {...props} part={part} />;
 }
 
 function OneContest({ vote, poll, go, part, children }: Sheet & { part: Part }) {
-  const text = useText();
-  const { t, list, option: optionName } = text;
+  const { t } = useText();
   const { voter } = vote;
   const question = at(part.questions, 0);
-  const { contest, marked, withdrawn } = question;
+  const { contest, marked } = question;
   const [said, setSaid] = useState("");
   const [reordering, setReordering] = useState(false);
   const { words: timeLeft } = useTimeLeft(poll);
@@ -61,8 +59,6 @@ function OneContest({ vote, poll, go, part, children }: Sheet & { part: Part }) 
   const most = mostMarks(question.shape);
   const marking = { contest, order, marked, most, photos, onChange };
   const ranked = isStv(contest.rule);
-  const notes = contest.seats ? explainSeats(text, contest, voter.election.manifest.contests) : [];
-  if (contest.shuffle) notes.push(t("shuffled"));
   const announcement = (
     <p class="unseen" role="status">
       {said}
@@ -78,24 +74,9 @@ function OneContest({ vote, poll, go, part, children }: Sheet & { part: Part }) 
           <Wording contest={contest} />
         </Heading>
         <ContestText contest={contest} />
-        <p>{instructions(text, question).join(" ")}</p>
-        {notes.length > 0 && <p class="muted">{notes.join(" ")}</p>}
-        {withdrawn.length > 0 && (
-          <p class="correction">
-            {t("withdrawnList", { names: list(withdrawn.map((option) => optionName(contest, option).text)) })}
-          </p>
-        )}
+        <Instructions voter={voter} question={question} />
       </div>
       {children}
-      <div class="clear">
-        <button
-          class="link"
-          aria-disabled={marked.length === 0}
-          onClick={() => marked.length > 0 && onChange([], t("cleared"))}
-        >
-          {t("clear")}
-        </button>
-      </div>
       {ranked ? (
         <div class="ranking">
           <Candidates {...marking} />
@@ -107,11 +88,16 @@ function OneContest({ vote, poll, go, part, children }: Sheet & { part: Part }) 
       ) : (
         <Ticks {...marking} />
       )}
-      {contest.seats && (
-        <Disclosure title="howCounted">
-          <p>{explainRule(text, contest).join(" ")}</p>
-        </Disclosure>
-      )}
+      <div class="clear">
+        <button
+          class="link"
+          aria-disabled={marked.length === 0}
+          onClick={() => marked.length > 0 && onChange([], t("cleared"))}
+        >
+          {t("clear")}
+        </button>
+      </div>
+      <Counting contest={contest} />
       {announcement}
       <div class="pager">
         {stopped && hasTooFew(question) && <TooFew questions={part.questions} />}

@@ -2,7 +2,7 @@
 import { MAX_LIST_SIZE } from "../client/board.ts";
 import { parseJson, within } from "../client/nodes.ts";
 import type { Voter } from "../client/voter.ts";
-import { Notice } from "../ui/parts.tsx";
+import { Disclosure } from "../ui/parts.tsx";
 import { useText } from "../ui/text.tsx";
 
 /** The figure is no condition of voting, so a member waits no longer than this for it. */
@@ -38,8 +38,9 @@ export function FewBallots({ voter }: { voter: Voter }) {
   const ballots = voter.board.fewBallots.get(voter.slot) ?? Infinity;
   if (!Number.isFinite(ballots) || voter.class.openVotes) return null;
   return (
-    <Notice tone="warn" title={t("fewTitle")}>
-      {t("fewText", { n: ballots })}
-    </Notice>
+    <Disclosure title="fewTitle">
+      <p>{t("fewText", { n: ballots })}</p>
+      <p>{t("fewAdvice")}</p>
+    </Disclosure>
   );
 }

@@ -1,8 +1,11 @@
-/** How a ballot falls into screens. Motions that follow one another share one, and any other contest has its own. */
-import { at } from "../protocol/lists.ts";
+/** How a ballot falls into screens. A short ballot has one. Otherwise motions that follow one another share one, and any other contest has its own. */
+import { at, sum } from "../protocol/lists.ts";
 import { Action } from "../ui/parts.tsx";
 import type { Question } from "./ballot.tsx";
 import type { Navigation } from "./place.ts";
+
+/** Two contests with this many options between them take about two screenfuls of a phone. */
+const SHORT_BALLOT = 12;
 
 /** A screen's contests, and where it stands among the member's. Positions count the member's own contests, from 0. */
 export interface Part {
@@ -17,10 +20,11 @@ export interface Part {
   readonly changing: boolean;
 }
 
-/** Returns the screen that holds a position. To change one motion, a member sees that one alone. */
+/** Returns the screen that holds a position. To change one contest, a member sees that one alone. */
 export function partAt(all: readonly Question[], position: number, changing: boolean): Part {
   const isMotion = (i: number) => all[i]?.contest.rule === "motion";
-  const starts = [...all.keys()].filter((i) => !isMotion(i) || !isMotion(i - 1));
+  const isShort = all.length === 2 && sum(all.map(({ shape }) => shape.options)) <= SHORT_BALLOT;
+  const starts = isShort ? [0] : [...all.keys()].filter((i) => !isMotion(i) || !isMotion(i - 1));
   const index = starts.findLastIndex((start) => start <= position);
   const next = starts[index + 1];
   const questions = changing ? [at(all, position)] : all.slice(starts[index], next);

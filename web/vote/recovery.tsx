@@ -1,4 +1,4 @@
-import { useRef, useState } from "preact/hooks";
+import { useState } from "preact/hooks";
 import type { Voter } from "../client/voter.ts";
 import { Action, Code, Disclosure, Fact, Notice } from "../ui/parts.tsx";
 import { useText } from "../ui/text.tsx";
@@ -10,10 +10,32 @@ export const hurried = new WeakSet<Voter>();
 
 /** The recovery code of a member who has reserved. It is folded away unless they may never have seen it. */
 export function ReservedCode({ voter }: { voter: Voter }) {
+  const { t } = useText();
   return (
-    <Disclosure title="recoveryTitle" open={hurried.has(voter)}>
-      <RecoveryCode voter={voter} />
-    </Disclosure>
+    <>
+      {filed.has(voter) && <p class="muted">{t("backupSaved")}</p>}
+      <Disclosure title="recoveryTitle" open={hurried.has(voter)}>
+        <RecoveryCode voter={voter} />
+      </Disclosure>
+    </>
+  );
+}
+
+/** Those who want no file of their recovery code, and those for whom the page has saved one. */
+const [declined, filed] = [new WeakSet<Voter>(), new WeakSet<Voter>()];
+
+/** Says why Cast will save a file, and lets the member do without. */
+export function BackupBox({ voter }: { voter: Voter }) {
+  const [wanted, setWanted] = useState(!declined.has(voter));
+  function toggle() {
+    declined[wanted ? "add" : "delete"](voter);
+    setWanted(!wanted);
+  }
+  return (
+    <label class="confirm">
+      <input type="checkbox" checked={wanted} onChange={toggle} />
+      {useText().t("backupWanted")}
+    </label>
   );
 }
 
@@ -23,11 +45,10 @@ export function ReservedCode({ voter }: { voter: Voter }) {
  */
 export function useRecoveryFile(voter: Voter, own: boolean): () => Promise<void> {
   const text = useText();
-  const saved = useRef(false);
   return async () => {
-    if (!own || voter.claimed || voter.saved() || saved.current) return;
+    if (!own || voter.claimed || voter.saved() || filed.has(voter) || declined.has(voter)) return;
     saveRecoveryCode(text, voter.tag, await voter.recoveryCode());
-    saved.current = true;
+    filed.add(voter);
   };
 }
 

@@ -13,9 +13,10 @@ import { ClosesByHand, Deadline } from "./deadline.tsx";
 import { FewBallots } from "./few.tsx";
 import { Marked } from "./marks.tsx";
 import { NewsNotice } from "./news.tsx";
+import { BackupBox } from "./recovery.tsx";
 import { Steps } from "./screen.tsx";
 
-export function Review({ vote, poll, go }: BallotProps) {
+export function Review({ vote, poll, go, own }: BallotProps & { own: boolean }) {
   const { t, wording, language } = useText();
   const { voter } = vote;
   const { election, pin } = voter;
@@ -54,7 +55,6 @@ export function Review({ vote, poll, go }: BallotProps) {
       </Notice>
       <Deadline vote={vote} poll={poll} />
       <ClassNotices voter={voter} />
-      <FewBallots voter={voter} />
       {voter.board.election.manifest.return_address && <p class="muted">{t("paperToo")}</p>}
       <div class="card">
         {questions.map(({ contest, marked }, i) => (
@@ -70,7 +70,9 @@ export function Review({ vote, poll, go }: BallotProps) {
         ))}
       </div>
       <NewsNotice vote={vote} poll={poll} />
+      <FewBallots voter={voter} />
       {pin && <Notice tone="info">{t("pinNote", { pin })}</Notice>}
+      {own && !voter.claimed && <BackupBox voter={voter} />}
       <Form onSubmit={submit}>
         {hasBlank && (
           <Notice tone="warn" title={t("blankWarning")}>

@@ -34,9 +34,10 @@ export type Farewell = "uncast" | "claimed" | "unconfirmed" | "stopped" | "voted
 
 /**
  * How the vote stands. It is `copying` while the member has asked to see a check code that their letter would not bring
- * back, and `unbegun` while the screen shows only what their links would show to anyone.
+ * back, and `unbegun` while the screen shows only what their links would show to anyone. So does a receipt that came
+ * while they were away, which is `waiting` for them.
  */
-export type Stage = Standing["is"] | "copying" | "unbegun";
+export type Stage = Standing["is"] | "copying" | "waiting" | "unbegun";
 
 interface VisitProps {
   board: Board;
@@ -86,14 +87,17 @@ export function Visit({
   useLayoutEffect(() => {
     if (saved) restart();
   }, [saved]);
+  const leftCasting = useRef(false);
   useLayoutEffect(() => {
     if (unattended) voter.noteUnattended();
+    leftCasting.current = unattended && standing.is === "casting";
   }, [unattended]);
+  const waiting = saved && exposed && leftCasting.current;
   const [codeShown, setCodeShown] = useState(false);
   const started = useRef(false);
   started.current ||= place.is !== "start" || voter.hasChosen || voter.claimed;
   const unbegun = inHistory && !started.current && (standing.is === "arriving" || standing.is === "marking");
-  const stage = codeShown && exposed ? "copying" : unbegun ? "unbegun" : standing.is;
+  const stage = waiting ? "waiting" : codeShown && exposed ? "copying" : unbegun ? "unbegun" : standing.is;
   useLayoutEffect(() => onStage(stage), [stage]);
   const begun = voter.claimed || standing.is === "casting";
   useNoteOfUse(board.election, codes, saved ? "voted" : begun ? "claimed" : undefined);
@@ -140,7 +144,7 @@ export function Visit({
       return (
         <SavedScreen board={board} tag={voter.tag} saved={standing.saved} doubt={standing.doubt} onForget={forget}>
           {(code ?? checkCodeNeeds() === "pin") ? (
-            <CheckCodeOffer board={board} code={code} onShown={setCodeShown} />
+            <CheckCodeOffer board={board} code={code} onShown={waiting ? undefined : setCodeShown} />
           ) : (
             <NoCheckCode onCheck={check} />
           )}
@@ -167,7 +171,7 @@ export function Visit({
     if (over) return <Closed vote={vote} />;
     const shared = { vote, poll, go };
     if (poll.phase === "early") return <Start {...shared} device={device} />;
-    if (place.is === "review") return <Review {...shared} />;
+    if (place.is === "review") return <Review {...shared} own={device.own} />;
     if (place.is === "contest" && place.index < voter.class.contests.length) {
       return (
         <ContestScreen key={place.index} {...shared} position={place.index} changing={!!place.changing}>

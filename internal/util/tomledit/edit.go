@@ -66,11 +66,8 @@ func (e Edit) set(text string, tables []table) (string, error) {
 		return "", err
 	}
 	at := slices.IndexFunc(tables, func(t table) bool { return t.path == outer })
-	isSingle := outer != "" && !strings.Contains(outer, "/")
-	if at < 0 && isSingle && value != "" && within(tables, outer) == nil {
-		return text + "\n[" + outer + "]\n" + name + " = " + value + "\n", nil
-	} else if at < 0 {
-		return "", errForm
+	if at < 0 {
+		return e.setInNewTable(text, value)
 	}
 	t := tables[at]
 	for _, s := range t.settings {
@@ -78,7 +75,7 @@ func (e Edit) set(text string, tables []table) (string, error) {
 			continue
 		}
 		text = s.replace(text, value)
-		if isSingle && value == "" && len(t.settings) == 1 {
+		if isSingle(outer) && value == "" && len(t.settings) == 1 {
 			text = text[:t.lines.from] + text[lineEnd(text, t.lines.from):]
 		}
 		return text, nil
@@ -87,6 +84,25 @@ func (e Edit) set(text string, tables []table) (string, error) {
 		return text, nil
 	}
 	return text[:t.lines.to] + name + " = " + value + "\n" + text[t.lines.to:], nil
+}
+
+// isSingle reports whether a path names a table that is in no list.
+func isSingle(table string) bool { return table != "" && !strings.Contains(table, "/") }
+
+// setInNewTable sets a value in a table that has no heading.
+func (e Edit) setInNewTable(text, value string) (string, error) {
+	outer, name := e.split()
+	var values map[string]any
+	if err := toml.Unmarshal([]byte(text), &values); err != nil {
+		return "", err
+	}
+	switch {
+	case !isSingle(outer) || values[outer] != nil:
+		return "", errForm
+	case value == "":
+		return text, nil
+	}
+	return text + "\n[" + outer + "]\n" + name + " = " + value + "\n", nil
 }
 
 // replace gives the setting another value, or removes it if that is empty. The comments inside the old value move above it.

@@ -39,6 +39,23 @@ tags = []
 "Ann/Bo" = "Ana"
 # note 9`
 
+func TestASingleTableComesAndGoesWithItsSetting(t *testing.T) {
+	text := "a = 1\n"
+	for _, step := range []struct {
+		value any
+		want  string
+	}{{nil, "a = 1\n"}, {"x", "a = 1\n\n[paper]\nto = \"x\"\n"}, {nil, "a = 1\n\n"}} {
+		got, err := Edit{"set", "paper/to", step.value}.Apply(text)
+		if got != step.want || err != nil {
+			t.Fatalf("setting %v gave %q (%v)", step.value, got, err)
+		}
+		text = got
+	}
+	if got, err := (Edit{"set", "paper/to", nil}).Apply("paper = { to = 1 }\n"); err == nil {
+		t.Errorf("a table without a heading gave %q", got)
+	}
+}
+
 func decode(t rapid.TB, text string) (values map[string]any) {
 	if err := toml.Unmarshal([]byte(text), &values); err != nil {
 		t.Fatal(err, text)
