@@ -62,7 +62,7 @@ func TestAClubThatHasLostItsURLDoesNotClose(t *testing.T) {
 	c.restart("Leave this running")
 	c.await("an outage at the first", func() bool {
 		status := c.get("http://" + net.JoinHostPort(c.hosts["club"], "18081") + "/status")
-		return strings.Contains(status, "The poll will not close") && strings.Contains(c.read("cut-off"), "running from another copy")
+		return strings.Contains(status, "No member can vote now") && strings.Contains(c.read("cut-off"), "running from another copy")
 	})
 }
 
