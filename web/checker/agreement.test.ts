@@ -62,7 +62,7 @@ for (const file of [
   }
 }
 
-for (const version of [1, 2, 3, 4]) {
+for (const version of [1, 2, 3, 4, 5, 6]) {
   test(`both checkers verify the records that the release of version ${version} left`, async (t) => {
     const folder = writeFolder(t, new Map());
     await run("tar", "-xzf", `cmd/hustings/testdata/released/version${version}.tar.gz`, "-C", folder);

@@ -22,6 +22,8 @@ func (b *Book) advise(m member, events []store.Event) (tell, do string) {
 		return "Because of a mistake in the list of voters, your codes do not work. You need new ones.", "Tell the registrar that " + dispute + "."
 	case m.state == Struck:
 		return "You were struck off the list of voters, and cannot vote in this election.", "Only the election officer can hear an appeal."
+	case v.LastCall && !v.Closed && e.HasStamps():
+		return "Nobody can begin to vote any more. Your codes have not been used so far. If you opened your ballot in time, finish it now on the same device.", ""
 	case v.LastCall && m.hasPosted():
 		return "Voting has closed. Your codes were not used online, and an envelope with your return code has come.", ""
 	case v.LastCall && e.TakesPaper():

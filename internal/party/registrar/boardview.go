@@ -22,8 +22,9 @@ type boardView struct {
 	Deadline int64 `json:"deadline"`
 	// Fixed says that registrars can no longer change the roll by themselves.
 	Fixed bool `json:"fixed"`
-	// LastCall and Result say whether the log holds those entries.
+	// LastCall, Closed and Result say whether the log holds those entries. Only a poll with stamps needs Closed.
 	LastCall bool `json:"last_call"`
+	Closed   bool `json:"closed,omitempty"`
 	Result   bool `json:"result"`
 	// Stopped says that the officer has cut the poll short, so that Deadline no longer holds.
 	Stopped bool `json:"stopped,omitempty"`
@@ -128,6 +129,8 @@ func (v *boardView) note(e *election.Election, entry election.Entry) {
 		v.Stopped = true
 	case *election.LastCall:
 		v.LastCall = true
+	case *election.Close:
+		v.Closed = true
 	case *election.Result:
 		v.Result = true
 	}
