@@ -135,7 +135,7 @@ func (t *trial) readAccount() *account {
 			}
 			a.stamped[int(binary.BigEndian.Uint32(e.Entry))] = true
 			a.asked[string(e.Body)] = min(cmp.Or(a.asked[string(e.Body)], e.T0), e.T0)
-			t.check("D148 a stamp is never dated before the closing time", len(e.Body) == stampSize && dateOf(e.Body) >= t.table.announced)
+			t.check("D38 a stamp is never dated before the closing time", len(e.Body) == stampSize && dateOf(e.Body) >= t.table.announced)
 		}
 	}
 	for _, from := range since {

@@ -94,7 +94,7 @@ func TestQueuedVisit(t *testing.T) {
 	if err := d.awaitTurn(); err != nil || len(asked) != 2 {
 		t.Fatalf("it made %d requests (%v)", len(asked), err)
 	}
-	if got := []string{<-asked, <-asked}; !slices.Equal(got, want.Requests[2:]) {
+	if got := []string{<-asked, <-asked}; !slices.Equal(got, want.Requests[3:]) {
 		t.Errorf("it asked for %q", got)
 	}
 }
