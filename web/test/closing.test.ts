@@ -3,6 +3,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { en } from "../locale/en.ts";
 import { at } from "../protocol/lists.ts";
+import { STAMP_SIZE } from "../protocol/stamp.ts";
 import {
   answer,
   cast,
@@ -52,6 +53,13 @@ test("a member is warned of the close, finishes in the grace period, and learns 
   await offline.route("**/stamp*", (route) => route.abort());
   const unstamped = await offline.open(cluster.member().link);
   await mark(unstamped);
+  // This page's own front gives a false stamp, and the page never hears of the last call.
+  const deceived = await device(browser);
+  await deceived.route(`${cluster.url("issuer:1")}/stamp*`, (route) => answer(route, new Uint8Array(STAMP_SIZE)));
+  await deceived.route("**/entries*", (route) => answer(route, []));
+  await deceived.route("**/ready*", (route) => answer(route, { turn: "go" }));
+  const unaware = await deceived.open(cluster.member().link);
+  await mark(unaware);
   const board = await elsewhere.open(`${cluster.url("board:2")}/board`);
   await cluster.next(async () => {
     await shows(board, "lastCallText");
@@ -60,7 +68,7 @@ test("a member is warned of the close, finishes in the grace period, and learns 
     await shows(again, "closingText");
     await shows(again, "graceLeft");
     await mark(again);
-    await cast(again);
+    await Promise.all([cast(again), cast(unaware)]);
 
     // A newcomer hears the same at their link and at the bare address.
     for (const address of [cluster.member().link, cluster.page])
@@ -90,5 +98,5 @@ test("a member is warned of the close, finishes in the grace period, and learns 
   await inspect(anxious, "casting-closed");
   await press(anxious, "elsewhereDo");
   await heading(anxious, en.earlierTitle);
-  await Promise.all([context.close(), elsewhere.close(), offline.close(), hasty.close()]);
+  await Promise.all([context.close(), elsewhere.close(), offline.close(), deceived.close(), hasty.close()]);
 });
