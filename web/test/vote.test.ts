@@ -6,6 +6,7 @@ import { join } from "node:path";
 import { test } from "node:test";
 import { pathToFileURL } from "node:url";
 import type { BrowserContext, Page, Request, Route } from "playwright-core";
+import { recordVectors } from "../checker/testing.ts";
 import { Board } from "../client/board.ts";
 import { readShares } from "../client/claiming.ts";
 import { encrypt } from "../client/encryption.ts";
@@ -657,9 +658,10 @@ test("the verified count holds exactly those votes, and the board page shows it"
   const shown = await page.locator(".totals").first().locator("li:not(.sum) .figure strong").allInnerTexts();
   assert.deepEqual(shown.map(Number).sort(), exact.sort(), "no total is rounded");
 
-  const recordFiles = /\/(tile|chunk)\//;
+  const recordFiles = /\/(tile\/|chunk\/|manifest\.json)/;
   async function checkHere(verdict: Key, handler: (route: Route, url: string) => Promise<void>) {
     await page.reload();
+    await shows(page, "verifyHere");
     await context.route(recordFiles, (route) => handler(route, route.request().url()));
     await press(page, "verifyHere");
     await shows(page, verdict);
@@ -671,7 +673,14 @@ test("the verified count holds exactly those votes, and the board page shows it"
     return url.startsWith(cluster.url("board:5")) ? route.continue() : route.abort();
   });
   await checkHere("verifyUnfinished", (route) => answer(route, "", 404));
-  await checkHere("verifyBad", (route, url) => (url.includes("/chunk/") ? answer(route, "changed") : route.continue()));
+  // Bytes that nobody has signed may be a proxy's. Another election's manifest is signed.
+  await checkHere("verifyUnfinished", (route, url) =>
+    url.includes("/chunk/") ? answer(route, "changed") : route.continue(),
+  );
+  const another = new TextDecoder().decode(recordVectors("checker").good.get("manifest.json"));
+  await checkHere("verifyBad", (route, url) =>
+    url.includes("/manifest.json") ? answer(route, another) : route.continue(),
+  );
   await shows(page, "verifyBadText");
   await inspect(page, "board-failed");
   await context.close();
