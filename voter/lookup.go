@@ -199,12 +199,12 @@ func (c *Client) CheckCodes(ctx context.Context, codes []Code) error {
 func (c *Client) TakesPaper() bool { return c.e.TakesPaper() }
 
 // HasPaper reports whether every registrar has marked a roll slot for a paper ballot, which they do only after the close.
-// The request does not name the slot.
+// It is false once the papers have been given up. The request does not name the slot.
 func (c *Client) HasPaper(ctx context.Context, slot int) (bool, error) {
 	if !c.e.TakesPaper() {
 		return false, nil
 	}
-	entries, err := c.board.AllEntries(ctx, election.KindMarks)
+	entries, err := c.board.AllEntries(ctx, election.KindMarks, election.KindUnseal)
 	if err != nil {
 		return false, fmt.Errorf("look for a paper ballot: %w", err)
 	}

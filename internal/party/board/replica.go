@@ -276,13 +276,14 @@ func (r *replica) openRest(options Options) error {
 		BoardWorks: func() bool { return r.health.Works() || r.health.Vouched() }, TestVote: r.services.TestVote, Submit: r.pending.Submit,
 	}
 	r.health.TestFailure = r.keeper.Failure
+	limits := timetable.Limits{State: r.state, Chart: r.chart, Started: r.now()}
 	r.endorser = &endorsing.Endorser{
 		Election: r.e, Self: r.self, Key: r.key, Now: r.now, State: r.state, Mesh: r.mesh, Pending: r.pending, Counter: r.counter,
-		Keeper: r.keeper, Health: r.health, Wake: wakeEndorser,
+		Keeper: r.keeper, Limits: limits, Health: r.health, Wake: wakeEndorser,
 		RisksLogged: r.risksLogged.Load, Unchecked: r.uncheckedSize, Paused: options.Paused,
 	}
 	r.reporter = &reporting.Reporter{
-		Monitor: r.health, Node: r.node, Now: r.now, Swarm: r.blobs.Swarm, Counter: r.counter, Chart: r.chart,
+		Monitor: r.health, Node: r.node, Now: r.now, Swarm: r.blobs.Swarm, Counter: r.counter, Chart: r.chart, Limits: limits,
 		Replayed: r.replayed.Load, Unchecked: r.uncheckedSize, Keeper: r.keeper, SilentIssuers: r.silentIssuers,
 	}
 	r.metrics = newMetrics(r)

@@ -163,7 +163,7 @@ func (l limits) aims() []aim {
 		atLeast(l.IssuerThreshold, issuers, "add a false ballot for each member who begins to vote and does not finish"),
 		atLeast(1, pageHosts, "change the votes of members to whom they give the voting page, which shows if a member checks"),
 		{"add paper ballots for members who do not vote", []asset{officers, registrars}, func(h holdings) bool {
-			return l.TakesPaper() && h[officers] > 0 && h[registrars] == l.total[registrars]
+			return l.TakesPaper() && (l.Rules().TimeLimits || h[officers] > 0) && h[registrars] == l.total[registrars]
 		}},
 		{"drop saved ballots by keeping two records, which leaves proof", []asset{replicas, mixers}, l.forks},
 	}}, {"To read a vote", []power{
@@ -179,7 +179,10 @@ func (l limits) aims() []aim {
 		{"close the poll early", []asset{replicas}, l.outvotes},
 		{"prevent any result, even after seeing it", []asset{mixers, custodians}, l.withholds},
 		{"prevent any result, by not signing for the paper ballots", []asset{officers, registrars}, func(h holdings) bool {
-			return l.TakesPaper() && h[officers]+h[registrars] > 0
+			return l.TakesPaper() && !l.Rules().TimeLimits && h[officers]+h[registrars] > 0
+		}},
+		{"leave the result without a winner, by not signing for the paper ballots", []asset{registrars}, func(h holdings) bool {
+			return l.PapersLimit() != 0 && h[registrars] > 0
 		}},
 		atLeast(1, officers, "put off the result, by extending the poll in public"),
 	}}}

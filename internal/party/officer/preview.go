@@ -52,6 +52,9 @@ func (p Preview) Write(w io.Writer) error {
 	} else {
 		fmt.Fprintln(out, "The officer can extend the poll, but cannot end it early.")
 	}
+	if limit := m.EndLimit(); limit != 0 {
+		fmt.Fprintf(out, "If an outage holds the poll open for %s past its closing time, the replicas end it without the officer.\n", formatLength(limit))
+	}
 	p.writeSeal(out)
 	if len(languages) > 0 {
 		fmt.Fprintf(out, "Written in %s, with translations into %s.\n", m.Language, strings.Join(languages, ", "))

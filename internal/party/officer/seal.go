@@ -16,6 +16,7 @@ const longestHold = 92 * 24 * 60 * 60
 
 type draftPaper struct {
 	ReturnAddress string `toml:"return_address"`
+	PapersBy      string `toml:"papers_by"`
 }
 
 func (d *Draft) holdResult(until any) {
@@ -40,6 +41,9 @@ func (d *Draft) takePaper(paper *draftPaper) {
 	if !d.Manifest.TakesPaper() {
 		d.doc.failf(path, "[paper] needs a return_address, to which members post their ballots")
 	}
+	if paper.PapersBy != "" {
+		d.Manifest.PapersBySeconds = d.seconds("paper/papers_by", paper.PapersBy)
+	}
 }
 
 func (d *Draft) checkChair(m *election.Manifest) error {
@@ -59,8 +63,13 @@ func (p Preview) writeSeal(out io.Writer) {
 	}
 	if m.TakesPaper() {
 		fmt.Fprintf(out, "Members may post a paper ballot to: %s\n", strings.ReplaceAll(m.ReturnAddress, "\n", ", "))
-		fmt.Fprintln(out, "Papers are attested, NOT PROVED: whoever keeps the envelopes can read and swap them, and the officer and every registrar\n"+
-			"together can add papers for members who did not vote. There is no result until all of them have signed for the papers.")
+		fmt.Fprintln(out, "Papers are attested, NOT PROVED: whoever keeps the envelopes can read and swap them, and the registrars together\n"+
+			"can add papers for members who did not vote. Nobody is elected until every registrar has signed for the papers.")
+	}
+	if limit := m.PapersLimit(); limit != 0 {
+		fmt.Fprintf(out, "Papers must be on the record within %s of the close or the end of a hold, which is %s at the earliest.\n"+
+			"After that they are GIVEN UP FOR EVER, and the result has only the online totals, with NO WINNER.\n",
+			formatLength(limit), FormatTime(max(m.Closes, m.HeldUntil)+limit, p.Zone))
 	}
 	if m.NeedsChair() && m.HeldUntil == 0 {
 		fmt.Fprintln(out, "The chair must cast the votes that members leave to them BEFORE THE CLOSE, since the result is not held.")

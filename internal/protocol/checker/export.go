@@ -19,6 +19,9 @@ func (r *Report) checkContest(index int) error {
 	if !r.OK {
 		return errNoResult
 	}
+	if r.Incomplete {
+		return count.ErrIncomplete
+	}
 	if index < 0 || index >= len(r.Contests) {
 		return fmt.Errorf("there is no contest with the index %d", index)
 	}

@@ -34,6 +34,8 @@ func (r *Report) noteExtensions(state *election.State) {
 		switch x := n.Entry.(type) {
 		case *election.Extend:
 			r.Extensions = append(r.Extensions, Extension{Entry: n.Index, Closes: x.Deadline, Cause: "officer"})
+		case *election.ReplicaEnd:
+			r.EndedByReplicas = true
 		case *election.Postpone:
 			text := fmt.Sprintf("The closing time moved to %s for everyone, because %s for about %v from %s.",
 				r.FormatTime(x.Deadline), x.Cause.Words(), time.Duration(x.Until-x.From)*time.Second, r.FormatTime(x.From))
@@ -48,12 +50,15 @@ func (r *Report) noteExtensions(state *election.State) {
 	}
 }
 
-// DescribeClosing has a sentence for each postponement by the replicas, and for each issuer whose stamps were used after the last call.
+// DescribeClosing has a sentence for each postponement or end by the replicas, and for each issuer whose stamps were used after the last call.
 func (r *Report) DescribeClosing() (sentences []string) {
 	for _, x := range r.Extensions {
 		if x.Text != "" {
 			sentences = append(sentences, x.Text)
 		}
+	}
+	if r.EndedByReplicas {
+		sentences = append(sentences, "The replicas ended the poll at the manifest's time limit, while it could not close by itself, so some members may not have been able to vote.")
 	}
 	for _, s := range r.StampedClaims {
 		sentences = append(sentences, fmt.Sprintf("Claims after the last call, by members who began in time according to %s (%s): %d.", s.Group, s.Party, s.Claims))

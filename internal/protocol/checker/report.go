@@ -57,6 +57,8 @@ type Report struct {
 	Error   string   `json:"error,omitempty"`
 	Failure *Finding `json:"failure,omitempty"`
 	Verdict Verdict  `json:"verdict"`
+	// Incomplete says that the paper ballots were given up, so that a result has online totals and no winner.
+	Incomplete bool `json:"incomplete,omitempty"`
 	// Fork is the proof of a fork, for others to check.
 	Fork *record.Fork `json:"fork,omitempty"`
 
@@ -101,6 +103,8 @@ type Report struct {
 	Changes []Change `json:"changes,omitempty"`
 	// Extensions lists every move of the closing time, with its cause.
 	Extensions []Extension `json:"extensions,omitempty"`
+	// EndedByReplicas says that an outage held the poll open until the replicas stopped waiting.
+	EndedByReplicas bool `json:"ended_by_replicas,omitempty"`
 	// StampedClaims has an item for each issuer whose stamps let members claim after the last call.
 	StampedClaims []StampedClaims `json:"stamped_claims,omitempty"`
 	// Closing is when the poll really closed. Its entries hold no times, so Verify leaves it
@@ -136,6 +140,7 @@ func (r *Report) summarise(s election.Summary, c record.Checkpoint, status verif
 	r.Claims = s.Claims
 	r.Ballots = s.Ballots + s.OnPaper
 	r.OnPaper = s.OnPaper
+	r.Incomplete = s.Incomplete
 	r.UnusedCredentials = s.Claims - s.Ballots
 	r.Checkpoint = string(c.Note)
 	r.entries = c.N
@@ -187,6 +192,9 @@ func (r *Report) WriteText(w io.Writer, stages bool) error {
 		proof, _ := json.Marshal(r.Fork) // Every field can be marshalled.
 		fmt.Fprintf(out, "\nThis line proves the fork. Keep it, and publish it for `hustings verify --fork FILE`:\n%s\n", proof)
 	}
+	if r.OK && r.Incomplete {
+		fmt.Fprintf(out, "\n%s\n", IncompleteCaveat)
+	}
 	if r.OK {
 		r.writeCount(out, stages)
 	}
@@ -210,6 +218,9 @@ func (r *Report) WriteText(w io.Writer, stages bool) error {
 	if r.OK && r.OnPaper > 0 {
 		fmt.Fprintln(out, PaperCaveat)
 	}
+	if r.OK && r.Incomplete {
+		fmt.Fprintln(out, "The result is INCOMPLETE, and declares no outcome.")
+	}
 	return out.Flush()
 }
 
@@ -224,8 +235,12 @@ const ForgeryCaveat = "The record shows that there are no more ballots than clai
 	"collude can cast one for each credential that a member claimed and did not use, and each such ballot makes the number of unused credentials smaller."
 
 // PaperCaveat says what no record can show about paper ballots.
-const PaperCaveat = "Paper ballots are attested by the officer and every registrar, and NOT verified. The record shows that they were signed for before any online ballot " +
+const PaperCaveat = "Paper ballots are attested by every registrar, and NOT verified. The record shows that they were signed for before any online ballot " +
 	"was decrypted, and that there are no more of them than envelopes from members who did not vote online. It cannot show that they are the papers which those members sent."
+
+// IncompleteCaveat heads a result without its paper ballots.
+const IncompleteCaveat = "INCOMPLETE RESULT. The paper ballots were not all on the record by their deadline, so none of them is counted. " +
+	"These are the online totals alone. They elect nobody, and they neither carry nor defeat any motion."
 
 func (r *Report) writeCount(out io.Writer, stages bool) {
 	fmt.Fprintf(out, "\nMembers      %d (%d struck out, %d codes reissued)\nCredentials  %d (%d unused)\n", r.Members, r.Struck, r.Reissues, r.Claims, r.UnusedCredentials)
@@ -234,7 +249,7 @@ func (r *Report) writeCount(out io.Writer, stages bool) {
 	} else {
 		fmt.Fprintf(out, "Ballots      %d (%d blank, %d spoiled)\n", r.Ballots-r.OnPaper, r.Result.Blank, r.Result.Spoiled)
 	}
-	if r.Manifest.TakesPaper() {
+	if r.Manifest.TakesPaper() && !r.Incomplete {
 		fmt.Fprintf(out, "On paper     %d more, which are attested and not proved\n", r.OnPaper)
 	}
 	for i, class := range r.Manifest.ClassList {

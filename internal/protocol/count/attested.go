@@ -103,8 +103,8 @@ func (p *Poll) notePaper(results []ContestResult, seed Seed) {
 	attested := p.withBoxes(func(b *Box) { b.Tally = NewTally(b.Tally.layout) })
 	for i, alone := range proved.countContests(seed) {
 		results[i].Paper = &PaperResult{
-			Proved:         proved.describeSet(i),
-			Attested:       attested.describeSet(i),
+			Proved:         proved.gather(i).describe(p.Questions[i]),
+			Attested:       attested.gather(i).describe(p.Questions[i]),
 			Decided:        !alone.sameOutcome(&results[i]),
 			WinnersWithout: append([]int{}, alone.Winners...),
 		}
@@ -116,10 +116,9 @@ func (r *ContestResult) sameOutcome(other *ContestResult) bool {
 		slices.Equal(filter(r.Winners, r.wasInLot), filter(r.Winners, other.wasInLot))
 }
 
-func (p *Poll) describeSet(question int) SetResult {
-	v := p.gather(question)
+func (v *contestVotes) describe(q Question) SetResult {
 	set := SetResult{Papers: v.unspoiled + v.spoiled, Votes: make([]int, len(v.marks))}
-	if p.Questions[question].Rule.Ranked() {
+	if q.Rule.Ranked() {
 		for ranking, weight := range v.papers.All() {
 			set.Votes[ranking[0]-1] += weight
 		}

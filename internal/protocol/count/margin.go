@@ -36,6 +36,9 @@ type gap struct{ size, changed, added int }
 
 // Margin returns nil if no ballots could have changed the outcome, as when nobody lost.
 func (r *ContestResult) Margin(electorate []Voters) *Margin {
+	if r.IsIncomplete() {
+		return nil
+	}
 	if !r.hasKnownMargin() {
 		return &Margin{Ballots: 1, Unknown: true, ByUnused: slices.ContainsFunc(electorate, func(v Voters) bool { return v.Claims > v.Ballots })}
 	}

@@ -14,7 +14,7 @@ const ReopenName = "Re-open nominations"
 // Labels returns a name for each total of a stage. That adds the further copies of "Re-open nominations".
 func (r *ContestResult) Labels(names []string) []string {
 	labels := slices.Clone(names)
-	for seat := 2; len(labels) < len(r.Stages[0].Votes); seat++ {
+	for seat := 2; !r.IsIncomplete() && len(labels) < len(r.Stages[0].Votes); seat++ {
 		labels = append(labels, fmt.Sprintf("%s (%d)", ReopenName, seat))
 	}
 	return labels
@@ -67,6 +67,9 @@ func capital(word string) string { return strings.ToUpper(word[:1]) + word[1:] }
 
 // Outcome says who or what won, and what became of any seat that was re-opened or is undecided.
 func (r *ContestResult) Outcome(names []string) string {
+	if r.IsIncomplete() {
+		return noOutcome
+	}
 	if r.Rule == Motion {
 		return r.motionOutcome()
 	}
@@ -232,7 +235,7 @@ func (r *ContestResult) noteLeavers(notes *sentences, names []string) {
 	if r.passedOver > 0 {
 		notes.say("Papers that ranked only withdrawn candidates, and are counted as blank: %d.", r.passedOver)
 	}
-	if r.Rule == Approval && len(r.Withdrawn)+len(r.ElectedElsewhere) > 0 {
+	if r.Rule == Approval && !r.IsIncomplete() && len(r.Withdrawn)+len(r.ElectedElsewhere) > 0 {
 		notes.say("A mark for a withdrawn candidate counts for nobody, but its paper is counted as valid.")
 	}
 }

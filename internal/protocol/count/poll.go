@@ -14,6 +14,8 @@ type Poll struct {
 	Questions []Question
 	Boxes     []Box
 	Classes   []Turnout
+	// Incomplete says that the paper ballots were given up.
+	Incomplete bool
 }
 
 // Question is a contest, with the rules and facts that only its count needs.
@@ -79,12 +81,17 @@ type Box struct {
 
 // Count counts every contest, drawing any lots from seed. No tally may be added to meanwhile.
 func (p *Poll) Count(seed Seed) *Result {
-	r := &Result{Version: p.Form, Classes: p.Classes, Contests: p.countContests(seed)}
+	r := &Result{Version: p.Form, Incomplete: p.Incomplete, Classes: p.Classes}
+	if p.Incomplete {
+		r.Contests = p.totalContests(seed)
+	} else {
+		r.Contests = p.countContests(seed)
+		p.notePaper(r.Contests, seed)
+	}
 	for _, c := range p.Classes {
 		r.Ballots += c.Voted()
 		r.OnPaper += c.OnPaper
 	}
-	p.notePaper(r.Contests, seed)
 	for _, b := range p.Boxes {
 		t := b.Tally
 		r.Boxes = append(r.Boxes, BoxResult{Papers: t.papers, Blank: t.blank, Spoiled: t.spoiled})

@@ -113,7 +113,7 @@ func (r *ContestResult) explainElections(reasons *sentences, i int, names []stri
 // WriteReport writes the count for people to read. A motion needs no names. With stages, it shows
 // every stage of an STV count, each with the totals that changed; without, only the first.
 func (r *ContestResult) WriteReport(w io.Writer, names []string, stages bool) error {
-	if r.Rule == Motion {
+	if r.Rule == Motion && !r.IsIncomplete() {
 		names = MotionOptions()
 	}
 	names = r.Labels(names)
@@ -124,6 +124,10 @@ func (r *ContestResult) WriteReport(w io.Writer, names []string, stages bool) er
 	}
 	if r.ValidVotes > r.Valid {
 		fmt.Fprintf(out, ", %d votes after weighting", r.ValidVotes)
+	}
+	if r.IsIncomplete() {
+		r.writeOnline(out, names)
+		return out.Flush()
 	}
 	if r.Rule == ScottishSTV {
 		fmt.Fprintf(out, ", quota %d, decided at stage %d", r.Quota, len(r.Stages))

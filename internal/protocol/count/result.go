@@ -5,6 +5,8 @@ package count
 type Result struct {
 	// Version is 1 for a record of version 1, whose JSON leaves it out, 2 up to version 4, and then 3.
 	Version int `json:"version,omitempty"`
+	// Incomplete says that the paper ballots were given up. Each contest then has only its OnlineVotes.
+	Incomplete bool `json:"incomplete,omitempty"`
 	// Ballots is the number of members who voted. A ballot puts one paper into each
 	// box of its class, so in an election of one box, ballots and papers are the same.
 	Ballots int `json:"ballots"`
@@ -78,7 +80,9 @@ type ContestResult struct {
 	Quota  int           `json:"quota,omitempty"`
 	Motion *MotionResult `json:"motion,omitempty"`
 	Paper  *PaperResult  `json:"paper,omitempty"`
-	Stages []Stage       `json:"stages"`
+	// OnlineVotes holds each option's weighted marks or first preferences, as they were cast, if the Result is Incomplete. Winners and Stages are then empty.
+	OnlineVotes []int   `json:"online_votes,omitempty"`
+	Stages      []Stage `json:"stages"`
 	// Seed is what this contest's lots are drawn from.
 	Seed Seed `json:"seed"`
 

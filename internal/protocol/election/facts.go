@@ -17,6 +17,8 @@ type Facts struct {
 	Directions map[int]int `json:"directions,omitempty"`
 	// Piles holds the paper ballots.
 	Piles []Pile `json:"piles,omitempty"`
+	// Incomplete says that those were given up.
+	Incomplete bool `json:"incomplete,omitempty"`
 }
 
 // Facts returns the facts so far. They do not change once anything may be decrypted.
@@ -27,7 +29,7 @@ func (s *State) Facts() Facts {
 	for class := range turnout {
 		turnout[class].OnPaper = s.marks.inClass[class]
 	}
-	return Facts{turnout, withdrawn(s.changes.withdrawals), maps.Clone(s.directions), slices.Clip(s.paper.piles)}
+	return Facts{turnout, withdrawn(s.changes.withdrawals), maps.Clone(s.directions), slices.Clip(s.paper.piles), s.paper.givenUp}
 }
 
 // BoxBallots is the number of ciphertexts that the ballots so far have put in the box at an index.
@@ -55,7 +57,7 @@ func (e *Election) NewTallies() []*count.Tally {
 
 // Poll joins the facts and each box's tally into all that a count starts from.
 func (e *Election) Poll(facts Facts, tallies []*count.Tally) *count.Poll {
-	p := &count.Poll{Form: e.Rules().ResultForm, Classes: facts.Turnout}
+	p := &count.Poll{Form: e.Rules().ResultForm, Classes: facts.Turnout, Incomplete: facts.Incomplete}
 	for i, c := range e.Contests {
 		p.Questions = append(p.Questions, c.ToCount(facts.Withdrawn[i]))
 		p.Questions[i].Older = e.Rules().OlderCount

@@ -54,11 +54,13 @@ const (
 	KindAttest                Kind = 72
 	KindPapers                Kind = 73
 	KindDirection             Kind = 74
+	KindRegistrarPapers       Kind = 75
 	KindRestore               Kind = 80
 	KindReplicaRisk           Kind = 81
 	KindIssuerRisk            Kind = 82
 	KindReport                Kind = 90
 	KindPostpone              Kind = 91
+	KindReplicaEnd            Kind = 92
 )
 
 // kinds says what each kind is called, which version of the record first has it, who
@@ -118,11 +120,13 @@ var kinds = [256]struct {
 	KindAttest:                {"attest", 5, Registrar, Mixing, Mixing, blank[Attest]},
 	KindPapers:                {"papers", 5, Officer, Mixing, Mixing, blank[Papers]},
 	KindDirection:             {"direction", 5, Chair, Approved, Mixing, blank[Direction]},
+	KindRegistrarPapers:       {"registrar-papers", 7, Registrar, Mixing, Mixing, func() Entry { return &Papers{By: Party{Role: Registrar}} }},
 	KindRestore:               {"restore", 6, Issuer, Approved, Closing, blank[Restore]},
 	KindReplicaRisk:           {"replica-risk", 6, Board, Setup, Mixing, func() Entry { return &Risk{Party: Party{Role: Board}} }},
 	KindIssuerRisk:            {"issuer-risk", 6, Issuer, Setup, Mixing, func() Entry { return &Risk{Party: Party{Role: Issuer}} }},
 	KindReport:                {"report", 7, Board, Voting, Closing, blank[Report]},
 	KindPostpone:              {"postpone", 7, Board, Voting, Voting, blank[Postpone]},
+	KindReplicaEnd:            {"replica-end", 7, Board, Voting, Closing, blank[ReplicaEnd]},
 }
 
 func blank[T any, P interface {

@@ -64,7 +64,7 @@ func (x *Marks) check(s *State) *Refusal {
 	author := Party{Registrar, x.Registrar}
 	switch next := s.marks.entries[x.Registrar] + 1; {
 	case s.paper.begun:
-		return refuse(TooLate, "too late to mark an envelope: the officer has published papers")
+		return refuse(TooLate, "too late to mark an envelope: papers have been published")
 	case x.Number != next:
 		return refuse(OutOfOrder, "the marks entry of %s has number %d, not %d", author, x.Number, next)
 	case len(x.Slots) == 0:

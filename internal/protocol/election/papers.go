@@ -41,6 +41,8 @@ type paper struct {
 	next  Hash
 	piles []Pile
 	sums  map[boxContest]int
+	// givenUp says that the ballots were unsealed without the papers.
+	givenUp bool
 }
 
 func (p *paper) complete() bool { return p.begun && p.next == Hash{} }
@@ -68,7 +70,7 @@ func (x *Attest) key() uniqueKey { return keyFor(KindAttest, x.Registrar, 0, x.N
 func (x *Attest) check(s *State) *Refusal {
 	switch next := s.paper.attests[x.Registrar] + 1; {
 	case s.paper.begun:
-		return refuse(TooLate, "too late to attest papers: the officer has published some")
+		return refuse(TooLate, "too late to attest papers: some have been published")
 	case x.Number != next:
 		return refuse(OutOfOrder, "the attest entry of %s has number %d, not %d", Party{Registrar, x.Registrar}, x.Number, next)
 	}
@@ -82,15 +84,25 @@ func (x *Attest) apply(s *State) {
 
 // Papers is the next part of the paper ballots.
 type Papers struct {
+	// By is the registrar who publishes it, or zero for the officer. The attestations fix its content either way.
+	By Party
 	// Next is the PapersHash of the entry that follows, or zero in the last.
 	Next  Hash
 	Piles []Pile
 }
 
 // Kind implements Entry.
-func (*Papers) Kind() Kind { return KindPapers }
+func (x *Papers) Kind() Kind {
+	if x.By.Role == Registrar {
+		return KindRegistrarPapers
+	}
+	return KindPapers
+}
 
 func (x *Papers) fields(c *codec) {
+	if x.By.Role == Registrar {
+		c.party(Registrar, &x.By.Index)
+	}
 	c.fixed(x.Next[:])
 	for i := range counted(c, &x.Piles, pileSize(0)) {
 		pile := &x.Piles[i]
@@ -105,9 +117,9 @@ func (x *Papers) fields(c *codec) {
 
 func (x *Papers) key() uniqueKey { return keyForHash(KindPapers, x.Next) }
 
-// PapersHash names a Papers entry, and with it all that follow.
+// PapersHash names a Papers entry, and with it all that follow. The name does not depend on who publishes it.
 func (e *Election) PapersHash(x *Papers) Hash {
-	return sha256.Sum256(slices.Concat([]byte("hustings/v5/papers"), e.Encode(x)))
+	return sha256.Sum256(slices.Concat([]byte("hustings/v5/papers"), e.Encode(&Papers{Next: x.Next, Piles: x.Piles})))
 }
 
 // NewPapers returns the entries for some piles, which are in the record's order. There is always at least one.
@@ -201,13 +213,15 @@ const (
 	OwesMarks  = "mark the returned envelopes, and then attest their papers"
 	OwesAttest = "attest the papers, from the same files as every other registrar"
 	OwesPapers = "publish the attested papers"
+	// OwesPapersAny is owed by every registrar until one has done it.
+	OwesPapersAny = "publish the attested papers, by giving the command that attests them again"
 )
 
 // PapersOwed says whom the paper ballots of a closed poll are waiting for.
 func (s *State) PapersOwed() (owed []Owed) {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	if !s.e.TakesPaper() || s.summary.Phase != Mixing || s.paper.complete() {
+	if !s.e.TakesPaper() || s.summary.Phase != Mixing || s.paper.complete() || s.paper.givenUp {
 		return nil
 	}
 	attested := s.paper.attested[:len(s.e.Registrars)]
@@ -220,13 +234,19 @@ func (s *State) PapersOwed() (owed []Owed) {
 			owed = append(owed, Owed{Party{Registrar, i}, OwesAttest})
 		}
 	}
-	if owed == nil {
+	if owed != nil {
+		return owed
+	}
+	if !s.e.Has(KindRegistrarPapers) {
 		return []Owed{{Party{Role: Officer}, OwesPapers}}
+	}
+	for i := range attested {
+		owed = append(owed, Owed{Party{Registrar, i}, OwesPapersAny})
 	}
 	return owed
 }
 
-// A PaperTrail is what a log says of its paper ballots, for a party that has read only the Marks, Attest and Papers entries.
+// A PaperTrail is what a log says of its paper ballots, for a party that has read only the Marks, Attest, Papers and Unseal entries.
 type PaperTrail struct{ s *State }
 
 // NewPaperTrail takes such entries of a valid log, in order.
@@ -240,6 +260,9 @@ func (e *Election) NewPaperTrail(entries []Entry) PaperTrail {
 
 // Marked is the number of slots that every registrar has listed.
 func (t PaperTrail) Marked() int { return t.s.marks.total }
+
+// IsGivenUp reports whether the ballots were unsealed without the papers. Nothing is then marked or attested.
+func (t PaperTrail) IsGivenUp() bool { return t.s.paper.givenUp }
 
 // Attested returns what a registrar's attestation names, if one stands.
 func (t PaperTrail) Attested(registrar int) Hash { return t.s.paper.attested[registrar] }

@@ -14,6 +14,8 @@ import (
 type ClosedPoll struct {
 	Summary Summary         `json:"summary"`
 	Turnout []count.Turnout `json:"turnout,omitempty"`
+	// Closing is the Schedule's, in an election whose papers have a time limit.
+	Closing int64 `json:"closing,omitempty"`
 	// Keys holds the Confirm, MixerKey, Escrow, Withdraw and Direction entries, without signatures.
 	Keys []IndexedEntry `json:"keys"`
 }
@@ -29,6 +31,9 @@ func (s *State) ClosedPoll() (ClosedPoll, bool) {
 	poll := ClosedPoll{Summary: s.Summary(), Turnout: s.Facts().Turnout}
 	if poll.Summary.Phase < Mixing {
 		return poll, false
+	}
+	if s.e.PapersLimit() != 0 {
+		poll.Closing = s.Schedule().Closing
 	}
 	for _, n := range s.Notices(0) {
 		switch n.Entry.(type) {
@@ -49,6 +54,7 @@ func (s *State) ClosedPoll() (ClosedPoll, bool) {
 func Resume(e *Election, poll ClosedPoll) (*State, error) {
 	s := NewState(e)
 	s.resumed = true
+	s.timetable.announce(max(e.Closes, poll.Closing))
 	for _, kept := range poll.Keys {
 		entry, err := e.Parse(append(kept.Entry[:len(kept.Entry):len(kept.Entry)], make([]byte, ed25519.SignatureSize)...))
 		if err != nil {

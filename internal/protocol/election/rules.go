@@ -96,6 +96,8 @@ type Rules struct {
 	ChangesEndWithPoll bool
 	// FixedMotions: the log refuses to reword a motion once it holds a ballot.
 	FixedMotions bool
+	// TimeLimits: any registrar may publish attested papers, and in the end the replicas give up missing papers, or end the poll themselves.
+	TimeLimits bool
 
 	// OlderCount names the ways in which the count is not today's.
 	OlderCount count.Older
@@ -171,6 +173,7 @@ func newRules(version int) Rules {
 		LoggedTests:        version >= 7,
 		ChangesEndWithPoll: version >= 7,
 		FixedMotions:       version >= 7,
+		TimeLimits:         version >= 7,
 
 		ShuffleForm: min(version, lists.TallBands),
 		ResultForm:  resultForm(version),
@@ -243,6 +246,10 @@ func (e *Election) Has(kind Kind) bool {
 		return e.HasSeal()
 	case KindMarks, KindAttest, KindPapers:
 		return e.TakesPaper()
+	case KindRegistrarPapers:
+		return e.PapersLimit() != 0
+	case KindReplicaEnd:
+		return e.EndLimit() != 0
 	case KindRestore:
 		return e.Rules().Restores && e.IsClub()
 	case KindReplicaRisk, KindIssuerRisk:

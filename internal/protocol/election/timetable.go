@@ -25,7 +25,7 @@ const (
 //     and for 70 s without a claim or ballot. After a further unbroken hour, those no longer put it off.
 //  4. After the last call, the close comes at once if Empty holds and every claim has its ballot.
 //
-// The officer's stop or end brings the last call. After an end, the close needs only a grace period of any reports.
+// The officer's stop brings the last call, and so does an end by the officer or the replicas. After an end, the close needs only a grace period of any reports.
 //
 // From version 7 on, the reports are in the log, and every State runs a Timetable on them. In
 // version 6, each replica runs one of its own, on its own tests. It is not safe for concurrent use.
@@ -97,7 +97,7 @@ func (t *Timetable) Follow(n Notice) {
 		t.announce(x.Deadline)
 	case *Stop:
 		t.deadline, t.stopped, t.empty = 0, true, evidence{}
-	case *End:
+	case *End, *ReplicaEnd:
 		t.ended = true
 	case *LastCall:
 		t.phase, t.served, t.graceFrom = Closing, 0, t.now()

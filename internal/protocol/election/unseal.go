@@ -23,17 +23,35 @@ func (m *Manifest) validateSeal() error {
 }
 
 // Unseal says that the ballots may be decrypted. Nothing that the count depends on can follow it, but for the mix.
-type Unseal struct{}
+type Unseal struct {
+	// Incomplete gives up the paper ballots for ever. The result then has the online totals, and no winner.
+	Incomplete bool
+}
 
 // Kind implements Entry.
-func (*Unseal) Kind() Kind    { return KindUnseal }
-func (*Unseal) fields(*codec) {}
+func (*Unseal) Kind() Kind { return KindUnseal }
 
-func (*Unseal) check(s *State) *Refusal {
-	if s.e.TakesPaper() && !s.paper.complete() {
+func (x *Unseal) fields(c *codec) {
+	if c.e.Rules().TimeLimits {
+		c.flags(&x.Incomplete)
+	}
+}
+
+func (x *Unseal) check(s *State) *Refusal {
+	switch lacksPapers := s.e.TakesPaper() && !s.paper.complete(); {
+	case lacksPapers && !x.Incomplete:
 		return refuse(TooEarly, "too early to unseal the ballots: the paper ballots are not all on the record")
+	case !lacksPapers && x.Incomplete:
+		return refuse(TooLate, "there are no missing paper ballots to give up")
 	}
 	return nil
+}
+
+func (x *Unseal) apply(s *State) {
+	if x.Incomplete { // No part of the papers counts, not even in the turnout.
+		s.marks = marks{}
+		s.paper = paper{givenUp: true}
+	}
 }
 
 func (s *State) sealed() bool { return s.e.HasSeal() && !s.has(uniqueKey{kind: KindUnseal}) }
@@ -42,6 +60,9 @@ func (s *State) sealed() bool { return s.e.HasSeal() && !s.has(uniqueKey{kind: K
 var revealing = []Kind{KindDecryption, KindMixerHolderDecryption, KindCustodianDecryption, KindSharesDigest, KindSlice, KindSliceProof, KindResult}
 
 func (s *State) checkSeal(kind Kind) *Refusal {
+	if s.paper.givenUp && slices.Contains([]Kind{KindMarks, KindAttest, KindPapers, KindRegistrarPapers}, kind) {
+		return refuse(TooLate, "too late for a %s entry: the time for paper ballots is over, and the online ones have been unsealed", kind)
+	}
 	if s.summary.Phase == Mixing && s.sealed() && slices.Contains(revealing, kind) {
 		return refuse(TooEarly, "too early for a %s entry: the ballots are still sealed", kind)
 	}

@@ -134,7 +134,6 @@ func CheckText(field, text string) error {
 const maxLoggedGrace = 24 * 60 * 60
 
 func (m *Manifest) validateTimes() error {
-	const year = 366 * 24 * 60 * 60
 	switch {
 	case m.Opens < 0 || m.Closes <= m.Opens || m.Closes > maxTime:
 		return errors.New("the poll must close after it opens, between the years 1970 and 9999")
@@ -149,7 +148,7 @@ func (m *Manifest) validateTimes() error {
 	case m.MixerDeadlineSeconds < 1 || m.MixerDeadlineSeconds > year:
 		return errors.New("mixer_deadline_seconds must be from 1 to a year")
 	}
-	return nil
+	return m.validateLimits()
 }
 
 func (m *Manifest) validateMemberLimit() error {

@@ -35,6 +35,8 @@ type List struct {
 	Size     int64          `json:"size"`
 	Rows     []Row          `json:"parties"`
 	Hosts    []Host         `json:"hosts,omitempty"`
+	// PapersBy is the status's deadline for the paper ballots, while they are owed.
+	PapersBy int64 `json:"papers_by,omitempty"`
 }
 
 // Row is one party's line.

@@ -26,7 +26,7 @@ type Facts struct {
 
 // List works out each party's row.
 func (f *Facts) List() *List {
-	list := &List{Election: f.Election.ID, Phase: f.Status.Phase, Size: f.Status.Size}
+	list := &List{Election: f.Election.ID, Phase: f.Status.Phase, Size: f.Status.Size, PapersBy: f.Status.PapersBy}
 	offsets := map[election.Party]time.Duration{}
 	for p, card := range f.Election.Parties() {
 		probe := f.Probes[p]
@@ -112,7 +112,7 @@ func (f *Facts) standing(p election.Party) (State, Step) {
 	return Ready, ""
 }
 
-var paperSteps = map[string]Step{election.OwesMarks: MarkEnvelopes, election.OwesAttest: AttestPapers, election.OwesPapers: PublishPapers}
+var paperSteps = map[string]Step{election.OwesMarks: MarkEnvelopes, election.OwesAttest: AttestPapers, election.OwesPapers: PublishPapers, election.OwesPapersAny: AttestPapers}
 
 var lastSteps = map[election.Role]Step{
 	election.Officer: Declare, election.Registrar: EraseRoll, election.Mixer: EraseKey, election.Custodian: DestroyKey,

@@ -50,9 +50,12 @@ func (look Look) ending(name string) string {
 	return "This trouble is over."
 }
 
+// papersWarning is how long before their deadline missing paper ballots become a trouble.
+const papersWarning = 7 * 24 * time.Hour
+
 // An Alert is the beginning or the end of a trouble.
 type Alert struct {
-	// Name is cannot-vote, count-stopped, few-voters, extended or disk, or else down, fronts or certificate with a party, as in "down mixer:3",
+	// Name is cannot-vote, count-stopped, few-voters, extended, papers-due or disk, or else down, fronts or certificate with a party, as in "down mixer:3",
 	// or page or codes with an address.
 	Name    string
 	Began   bool
@@ -157,6 +160,9 @@ func (w *Watch) noteElection(found map[string]string, look Look) {
 	}
 	if s.Phase == election.Voting && (s.Postponements != nil || s.Deadline != 0 && s.Schedule.Closing > s.Deadline) {
 		found["extended"] = "A break in voting has moved the closing time. " + s.Waiting
+	}
+	if s.PapersBy != 0 && time.Unix(s.PapersBy, 0).Sub(look.At) < papersWarning {
+		found["papers-due"] = "The time for the paper ballots is running out. " + waiting
 	}
 	// Every box is thin at first. Halfway through the poll there is still time to remind members, or to extend it.
 	if look.At.Unix() >= (s.Opens+s.Deadline)/2 {

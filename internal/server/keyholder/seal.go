@@ -13,10 +13,18 @@ func (v *View) checkSeal() error {
 	switch {
 	case v.State.Summary().Sealed:
 		return ErrSealed
-	case time.Now().Unix() < v.Election.HeldUntil:
+	case time.Now().Unix() < v.sealedUntil():
 		return ErrHeld
 	}
 	return nil
+}
+
+// sealedUntil is the second before which an honest replica does not sign the log's unseal entry.
+func (v *View) sealedUntil() int64 {
+	if v.State.Summary().Incomplete {
+		return v.State.PapersBy()
+	}
+	return v.Election.HeldUntil
 }
 
 // AwaitUnsealing returns once no seal keeps the party from decrypting.
@@ -28,7 +36,7 @@ func (v *View) AwaitUnsealing(ctx context.Context) error {
 	if err := v.Await(ctx, func(s election.Summary) bool { return !s.Sealed }); err != nil {
 		return err
 	}
-	until := time.Unix(v.Election.HeldUntil, 0)
+	until := time.Unix(v.sealedUntil(), 0)
 	if time.Until(until) > time.Second {
 		v.logger.Warn("the replicas have unsealed the ballots before their time by this machine's clock, so it goes on waiting", "until", until)
 	}

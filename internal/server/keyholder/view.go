@@ -11,7 +11,8 @@
 //     that box.
 //  4. It pins a shuffle's proof before releasing it, and never releases another proof
 //     from that seed.
-//  5. If the election has a seal, it releases nothing before the unseal entry, nor before its own clock shows the manifest's time.
+//  5. If the election has a seal, it releases nothing before the unseal entry, nor before its own clock shows the end of a hold
+//     or, if the paper ballots were given up, their deadline.
 //  6. It checks each of its own shares and proofs before releasing it.
 package keyholder
 

@@ -86,6 +86,9 @@ type Status struct {
 	WaitingFor []election.Owed `json:"waiting_for"`
 	// CountRests says that the ballots are shuffled, and stay sealed for the paper ballots or until the manifest's time. That is no fault.
 	CountRests bool `json:"count_rests,omitempty"`
+	// PapersBy is when this replica gives up the paper ballots that are still owed, and EndBy is when it ends a poll that is still open. Each is 0 for never.
+	PapersBy int64 `json:"papers_by,omitempty"`
+	EndBy    int64 `json:"end_by,omitempty"`
 }
 
 // A Postponement moved the closing time to Deadline, because of a break between From and Until. All three are in seconds.

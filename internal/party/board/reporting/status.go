@@ -27,6 +27,7 @@ type Reporter struct {
 	Counter *counting.Counter
 	Chart   *timetable.Chart
 	Keeper  *timetable.Keeper
+	Limits  timetable.Limits
 	// Replayed reports whether the replica has read its own log.
 	Replayed func() bool
 	// Unchecked is as in package endorsing.
@@ -70,6 +71,12 @@ func (r *Reporter) Status() boardapi.Status {
 	}
 	s.WaitingFor = append(s.WaitingFor, owed...)
 	s.CountRests = mix.Complete && s.Sealed && (r.State.PapersOwed() != nil || r.Now().Unix() < r.Election.HeldUntil)
+	if r.State.PapersOwed() != nil {
+		s.PapersBy = r.Limits.PapersBy()
+	}
+	if s.PapersBy != 0 {
+		s.Waiting += " Unless the paper ballots are on the record by " + utc(s.PapersBy) + ", they are given up, and the result is incomplete and names no winner."
+	}
 	if s.Phase >= election.Voting {
 		s.Classes = r.State.Facts().Turnout
 		s.StampedClaims = r.State.StampedClaims()
@@ -80,6 +87,10 @@ func (r *Reporter) Status() boardapi.Status {
 		s.CanVote = s.Outage == nil
 		s.StillCasting = s.Outage != nil && casting
 		s.HeldFor = r.heldFor(s.Summary)
+		s.EndBy = r.Limits.EndBy()
+	}
+	if s.HeldFor == boardapi.HeldForOutage && s.EndBy != 0 {
+		s.Waiting += " If the poll is still open at " + utc(s.EndBy) + ", the replicas end it."
 	}
 	s.HeldOpen = s.HeldFor != ""
 	s.Closing = r.Chart.Closing.Load()
@@ -148,6 +159,9 @@ func (r *Reporter) electionWaits(s election.Summary, mix verifier.Status, castin
 		return r.closingWords(), r.unendorsed("sign the close")
 	case election.Mixing:
 		return r.mixWaits(mix)
+	}
+	if s.Incomplete {
+		return "The result is final, but incomplete: the paper ballots missed their deadline, so it has the online totals and names no winner.", nil
 	}
 	return "The result is final.", nil
 }

@@ -5,6 +5,7 @@ import (
 	"strconv"
 	"strings"
 
+	"hustings/audit"
 	"hustings/internal/protocol/count"
 	"hustings/internal/util/sheet"
 )
@@ -13,6 +14,9 @@ import (
 func (s *summary) writeCounts(w io.Writer) error {
 	out := sheet.NewWriter(w, "contest", "title", "stage", "action", "option", "name", "votes", "event", "reasons")
 	for _, c := range s.Contests {
+		for i, row := range c.OnlineRows() {
+			out.Row(sheet.Text(c.ID), sheet.Text(c.Title), "", c.Result.OnlineHeading(), strconv.Itoa(i+1), sheet.Text(row.Name), strconv.Itoa(row.Proved), "incomplete", c.Outcome())
+		}
 		for _, stage := range c.Result.Stages {
 			// A stage's reasons stand once, on its first row.
 			reasons := strings.Join(c.Reasons(stage), " ")
@@ -38,6 +42,9 @@ func (s *summary) writeCounts(w io.Writer) error {
 func (s *summary) writeTurnout(w io.Writer) error {
 	out := sheet.NewWriter(w, "contest", "measure", "value")
 	number := func(contest, measure string, n int) { out.Row(sheet.Text(contest), measure, strconv.Itoa(n)) }
+	if s.Incomplete {
+		out.Row("", "incomplete", audit.IncompleteCaveat)
+	}
 	for _, l := range s.Lines {
 		number("", l.Key, l.Count)
 	}
@@ -50,7 +57,7 @@ func (s *summary) writeTurnout(w io.Writer) error {
 		number("", "class:"+c.ID+":members", c.Members)
 		number("", "class:"+c.ID+":credentials", c.Claims)
 		number("", "class:"+c.ID+":ballots", c.Ballots)
-		if s.Manifest.TakesPaper() {
+		if s.Manifest.TakesPaper() && !s.Incomplete {
 			number("", "class:"+c.ID+":on_paper", c.OnPaper)
 		}
 	}
@@ -64,7 +71,7 @@ func (s *summary) writeTurnout(w io.Writer) error {
 			number(c.ID, "option:"+strconv.Itoa(i+1)+":proved", row.Proved)
 			number(c.ID, "option:"+strconv.Itoa(i+1)+":attested", row.Attested)
 		}
-		if c.Rule == count.ScottishSTV {
+		if c.Rule == count.ScottishSTV && !s.Incomplete {
 			number(c.ID, "quota", c.Result.Quota)
 		}
 		if margin := s.Margins[c.ID]; margin != nil && !margin.Unknown {

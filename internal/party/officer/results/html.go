@@ -23,12 +23,13 @@ const stagesPerTable = 5
 var reportSource string
 
 var report = template.Must(template.New("report").Funcs(template.FuncMap{
-	"grouped": grouped,
-	"n":       func(n int) string { return grouped(strconv.Itoa(n)) },
-	"css":     cssString,
-	"forgery": func() string { return audit.ForgeryCaveat },
-	"paper":   func() string { return audit.PaperCaveat },
-	"share":   turnoutShare,
+	"grouped":    grouped,
+	"n":          func(n int) string { return grouped(strconv.Itoa(n)) },
+	"css":        cssString,
+	"forgery":    func() string { return audit.ForgeryCaveat },
+	"paper":      func() string { return audit.PaperCaveat },
+	"incomplete": func() string { return audit.IncompleteCaveat },
+	"share":      turnoutShare,
 	"pages": func(stages []count.Stage) [][]count.Stage {
 		return slices.Collect(slices.Chunk(stages, stagesPerTable))
 	},

@@ -62,7 +62,7 @@ func Write(dir string, r *audit.Report) (paths []string, err error) {
 	write(TurnoutFile, s.writeTurnout)
 	write(JSONFile, s.writeJSON)
 	for i, c := range s.Contests {
-		if c.Rule.Ranked() {
+		if c.Rule.Ranked() && !r.Incomplete {
 			write(c.BLT, func(w io.Writer) error { return r.WriteBLT(w, i) })
 		}
 	}
@@ -123,7 +123,7 @@ func summarise(r *audit.Report) *summary {
 			Contest: listed, Result: &r.Result.Contests[i], Names: r.Result.Contests[i].Labels(listed.OptionNames()),
 			RollChange: r.RollChanges[listed.ID], BLT: fmt.Sprintf("contest-%d.blt", i+1), Margin: r.DescribeMargin(listed),
 		}
-		if c.Rule.Ranked() {
+		if c.Rule.Ranked() && !r.Incomplete {
 			c.Rules = []string{c.Rule.Explain(len(c.Limits) > 0)}
 		}
 		c.Rules = append(c.Rules, listed.OwnRules(r.Contests, r.Manifest.Rules().OlderCount)...)
@@ -149,7 +149,7 @@ func reconcile(r *audit.Report) []line {
 		{1, "members", "Members entitled to vote", r.Members},
 		{2, "unclaimed", "Claimed no credential", r.Members - r.Claims},
 	}
-	if r.Manifest.TakesPaper() {
+	if r.Manifest.TakesPaper() && !r.Incomplete {
 		lines = append(lines,
 			line{3, "on_paper", "Voted on paper: attested, and not proved", r.OnPaper},
 			line{3, "no_ballot", "Did not vote", r.Members - r.Claims - r.OnPaper},
@@ -205,6 +205,14 @@ func (c contest) PaperRows() (rows []paperRow) {
 	}
 	for i, proved := range c.Result.Paper.Proved.Votes {
 		rows = append(rows, paperRow{c.Names[i], proved, c.Result.Paper.Attested.Votes[i]})
+	}
+	return rows
+}
+
+// OnlineRows is empty unless the result is incomplete.
+func (c contest) OnlineRows() (rows []paperRow) {
+	for i, votes := range c.Result.OnlineVotes {
+		rows = append(rows, paperRow{Name: c.Names[i], Proved: votes})
 	}
 	return rows
 }
