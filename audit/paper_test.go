@@ -153,12 +153,7 @@ var sealedRecords = []recordCase{
 		return p.FilesOf(entries)
 	}},
 	{name: "the result leaves the papers out", check: "A15", party: "board", build: func(p *poll) files {
-		last := p.Mix()
-		p.Decrypt(last, p.AllMixers()...)
-		facts := p.State.Facts()
-		facts.Piles = nil
-		p.Post(&election.Result{List: last.Index, Count: p.Count(facts, p.Tallies(), p.Seed()).Digest()})
-		return p.Files()
+		return withFacts(p, func(f *election.Facts) { f.Piles = nil })
 	}},
 }
 
@@ -168,6 +163,41 @@ func TestSealedVectors(t *testing.T) {
 		base.PostPapers(threePapers()...)
 		base.Post(&election.Unseal{})
 		return makeVectors(t, base, honest, sealedRecords)
+	})
+}
+
+// incompleteRecords start from a poll whose papers were given up when a part of them was on the record.
+var incompleteRecords = []recordCase{
+	{name: "the papers are given up", build: honest},
+	{name: "the result names the winners of the online ballots", check: "A15", party: "board", build: func(p *poll) files {
+		return withFacts(p, func(f *election.Facts) { f.Incomplete = false })
+	}},
+	{name: "the result counts a part of the papers", check: "A15", party: "board", build: func(p *poll) files {
+		return withFacts(p, func(f *election.Facts) { f.Piles = threePapers()[:1] })
+	}},
+	{name: "the rest of the papers follow the unsealing", check: "A6", party: "board", build: func(p *poll) files {
+		honest(p)
+		return p.FilesOf(slices.Insert(slices.Clone(p.Entries), len(p.Entries)-1, p.Sign(&election.Papers{Piles: threePapers()[1:]})))
+	}},
+}
+
+// withFacts finishes a poll with a result that is counted from other facts.
+func withFacts(p *poll, edit func(*election.Facts)) files {
+	last := p.Mix()
+	p.Decrypt(last, p.AllMixers()...)
+	facts := p.State.Facts()
+	edit(&facts)
+	p.Post(&election.Result{List: last.Index, Count: p.Count(facts, p.Tallies(), p.Seed()).Digest()})
+	return p.Files()
+}
+
+func TestIncompleteVectors(t *testing.T) {
+	checkVectors(t, "v7/incomplete-record.json", func() vectors {
+		base := paperPoll(t, 7, election.Production)
+		first := &election.Papers{Next: base.PapersHash(&election.Papers{Piles: threePapers()[1:]}), Piles: threePapers()[:1]}
+		base.Attest(first)
+		base.Post(first, &election.Unseal{Incomplete: true})
+		return makeVectors(t, base, honest, incompleteRecords)
 	})
 }
 

@@ -4,7 +4,7 @@ import type { Board } from "../client/board.ts";
 import { Refusal } from "../client/nodes.ts";
 import { isReplaced } from "../client/poll.ts";
 import type { Code } from "../protocol/code.ts";
-import { parseEntry, type Entry } from "../protocol/entry.ts";
+import { parseEntry } from "../protocol/entry.ts";
 import { readCode } from "../ui/code.ts";
 import { Field, Form } from "../ui/forms.tsx";
 import { Busy, Notice, type Tone } from "../ui/parts.tsx";
@@ -15,15 +15,20 @@ import { Panel } from "./panel.tsx";
 /** The most entries that a replica lists at once. */
 const MOST_LISTED = 1000;
 
-/** Tells whether every registrar has listed a slot's envelope. It reads all the marks, and so does not name the slot. */
+/**
+ * Tells whether every registrar has listed a slot's envelope, and the papers have not been given up. It reads all the
+ * marks, and so does not name the slot.
+ */
 function isMarked(board: Board, slot: number, signal: AbortSignal): Promise<boolean> {
   const { election } = board;
   function read(all: Uint8Array[]) {
     if (all.length === MOST_LISTED) throw new RangeError("there are too many marks for a page to read");
-    const listing = all.filter((bytes) => (parseEntry(election, bytes) as Entry<"marks">).slots.includes(slot));
+    const entries = all.map((bytes) => parseEntry(election, bytes));
+    if (entries.some((entry) => entry.kind === "unseal" && entry.incomplete)) return false;
+    const listing = entries.filter((entry) => entry.kind === "marks" && entry.slots.includes(slot));
     return listing.length === election.cards.registrar.length;
   }
-  return board.entries(["marks"], read, signal);
+  return board.entries(["marks", "unseal"], read, signal);
 }
 
 function Answer({ board, code }: { board: Board; code: Code }) {

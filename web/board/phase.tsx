@@ -93,6 +93,7 @@ export function PhasePanel({
         <p>{t(isClub(election.manifest) ? "resultHeldClub" : "resultHeld", { time: time(held_until) })}</p>
       )}
       {status.sealed && return_address && <p>{t("papersAwaited")}</p>}
+      {status.papers_by && <p>{t("papersBy", { time: time(status.papers_by) })}</p>}
       {deadline > closes && <p>{t("extendedText", { time: time(closes) })}</p>}
       {stopped && <p>{t("stoppedText", { time: time(closes) })}</p>}
       {(over || step === "phaseClosing") && !status.held_for && held && <p>{t("heldPastText")}</p>}

@@ -13,7 +13,7 @@ import { useWatch } from "../ui/watch.ts";
 import { ContestText, Wording } from "../ui/wording.tsx";
 import type { ContestProps } from "./figures.ts";
 import { Panel } from "./panel.tsx";
-import { PaperNote } from "./paper.tsx";
+import { OnlineOnly, PaperNote } from "./paper.tsx";
 import { turnoutShare } from "./percent.ts";
 import type { Pieces } from "./pieces.ts";
 import { explainContest } from "./reasons.ts";
@@ -146,7 +146,9 @@ function Contests({ election, result, unabridged }: Pieces & { election: Electio
   return (
     <>
       {panels.map(({ isAbridged, ...props }, i) =>
-        isAbridged ? (
+        result.incomplete ? (
+          <OnlineOnly key={i} {...props} />
+        ) : isAbridged ? (
           <Panel key={i} title={<Wording contest={props.contest} />}>
             {props.contest.rule === "motion" ? <MotionOutcome {...props} /> : <Winners {...props} />}
             <button class="button" onClick={() => setOpened(i)}>
@@ -225,9 +227,10 @@ export function ResultPanels({ board, checking }: { board: Board; checking: Chec
   }
   return (
     <>
-      <Panel title={t("result")}>
+      <Panel title={t(result?.incomplete ? "incompleteTitle" : "result")}>
         {result ? (
           <>
+            {result.incomplete && <Notice tone="warn">{t("incompleteText")}</Notice>}
             <Notice tone="good" title={t("resultSigned")}>
               {t(election.cards.board.length > 1 ? "signedByMost" : "signedByOne")}
             </Notice>

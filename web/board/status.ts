@@ -38,6 +38,8 @@ export interface Status {
   readonly stamped_claims?: readonly number[];
   /** Whether decryption waits for an unseal entry. */
   readonly sealed?: boolean;
+  /** When the paper ballots that are still owed are given up. */
+  readonly papers_by?: number;
   /** The number of ballots beyond their class's claims, each of which proves that credentials were forged. */
   readonly excess?: number;
   readonly deadline: number;
@@ -81,7 +83,7 @@ export async function readStatus(board: Board, signal: AbortSignal): Promise<Sta
   function read(body: Uint8Array) {
     const status = parseJson(body) as Status;
     const { size, members, claims, ballots, deadline, turnout, mixers, waiting_for, outage = [] } = status;
-    const times = [deadline, status.last_call_at ?? 0, status.closed_at ?? 0];
+    const times = [deadline, status.last_call_at ?? 0, status.closed_at ?? 0, status.papers_by ?? 0];
     const numbers = [
       size,
       members,

@@ -78,6 +78,14 @@ export function Finding({ news }: { news: News }) {
     );
   }
   const { verdict, result, failure, error, paired = [] }: Partial<Report> = "report" in news ? news.report : news;
+  if (result?.incomplete) {
+    return (
+      <>
+        <Notice tone="good">{t("verifyOnline", { n: result.ballots })}</Notice>
+        <Notice tone="warn">{t("incompleteText")}</Notice>
+      </>
+    );
+  }
   if (result?.on_paper) {
     return (
       <>

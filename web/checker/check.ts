@@ -125,6 +125,7 @@ function countPapers(
     turnout,
     withdrawn: shapes.map((_, index) => changes.withdrawn(index)),
     directions: seal.directions,
+    incomplete: seal.incomplete,
     seed,
   });
 }

@@ -127,6 +127,8 @@ export interface Poll {
   /** By contest. */
   readonly withdrawn: readonly (readonly number[])[];
   readonly directions?: Readonly<Record<number, number>>;
+  /** Whether the paper ballots were given up. */
+  readonly incomplete?: boolean;
   readonly seed: Uint8Array;
 }
 
@@ -240,6 +242,23 @@ function countBothSets(poll: Poll): ContestResult[] {
   });
 }
 
+/** Adds up a contest's online ballots, and applies no rule. */
+function totalContest(poll: Poll, index: number): ContestResult {
+  const { id, rule, electorate, papers, blank, spoiled, short, seed } = contestIn(poll, index, []);
+  return {
+    id,
+    rule,
+    ...optional({ electorate }),
+    valid: papers.length,
+    blank,
+    ...optional({ spoiled, short, valid_votes: Number(votesOf(papers)), withdrawn: at(poll.withdrawn, index) }),
+    winners: [],
+    online_votes: describeSet(poll, index).votes,
+    stages: [],
+    seed: hex(seed),
+  };
+}
+
 /** Returns the result in its newest form. */
 export function count(poll: Poll): Result {
   const boxes = poll.boxes.map(({ papers }) => ({
@@ -247,9 +266,11 @@ export function count(poll: Poll): Result {
     blank: papers.filter((paper) => paper?.every((marks) => marks.length === 0)).length,
     spoiled: papers.filter((paper) => !paper).length,
   }));
-  const contests = countBothSets(poll);
+  const { incomplete } = poll;
+  const contests = incomplete ? poll.shapes.map((_, index) => totalContest(poll, index)) : countBothSets(poll);
   return {
     version: 3,
+    ...optional({ incomplete }),
     ballots: sum(poll.turnout.map(voted)),
     ...optional({ on_paper: sum(poll.turnout.map(({ on_paper = 0 }) => on_paper)) }),
     blank: sum(boxes.map(({ blank }) => blank)),

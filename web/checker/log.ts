@@ -98,7 +98,7 @@ function stop(log: Log): void {
   log.timetable.stop();
 }
 
-function matchDeadline(log: Log, { deadline }: Entry<"end" | "last-call" | "close">): void {
+function matchDeadline(log: Log, { deadline }: Entry<"end" | "replica-end" | "last-call" | "close">): void {
   demand(deadline === log.deadline, "L24", "the deadline is not the current one");
 }
 
@@ -113,7 +113,7 @@ function lastCall(log: Log, entry: Entry<"last-call">): void {
   log.timetable.lastCall();
 }
 
-function end(log: Log, entry: Entry<"end">): void {
+function end(log: Log, entry: Entry<"end" | "replica-end">): void {
   matchDeadline(log, entry);
   log.timetable.end();
 }
@@ -142,6 +142,12 @@ function result(log: Log, entry: Entry<"result">): void {
   demand(log.poll.excess === undefined, "C8", "the log has more ballots than claims");
   log.result = entry;
 }
+
+const papers: Rule<Entry<"papers" | "registrar-papers">> = {
+  phases: MIXING,
+  uniqueKey: (e) => [hex(e.next.subarray(0, 24))],
+  apply: (log, e) => log.seal.papers(e),
+};
 
 const RULES: { readonly [K in Kind]: Rule<Entry<K>> } = {
   start: { phases: ["unstarted"], begins: "setup" },
@@ -223,10 +229,11 @@ const RULES: { readonly [K in Kind]: Rule<Entry<K>> } = {
     uniqueKey: (e) => [hex(e.image.digest.subarray(0, 24))],
     apply: (log, e) => log.wording.image(e),
   },
-  unseal: { phases: MIXING, apply: (log) => log.seal.unseal() },
+  unseal: { phases: MIXING, apply: (log, e) => log.seal.unseal(e) },
   marks: { phases: MIXING, uniqueKey: (e) => [e.party, e.number], apply: (log, e) => log.seal.marks(e) },
   attest: { phases: MIXING, uniqueKey: (e) => [e.party, e.number], apply: (log, e) => log.seal.attest(e) },
-  papers: { phases: MIXING, uniqueKey: (e) => [hex(e.next.subarray(0, 24))], apply: (log, e) => log.seal.papers(e) },
+  papers,
+  "registrar-papers": papers,
   direction: {
     phases: [...AFTER_APPROVAL, "closing", "mixing"],
     uniqueKey: (e) => [e.contest],
@@ -245,6 +252,7 @@ const RULES: { readonly [K in Kind]: Rule<Entry<K>> } = {
     apply: (log, e) => log.timetable.report(e, log.poll.totals),
   },
   postpone: { phases: ["voting"], uniqueKey: forDeadline, apply: postpone },
+  "replica-end": { phases: ["voting", "closing"], uniqueKey: forDeadline, apply: end },
 };
 
 export class Log {
@@ -287,7 +295,8 @@ export class Log {
     try {
       const entry = parseEntry(this.election, bytes);
       const rule = RULES[entry.kind] as Rule<Entry>;
-      const taken = [entry.kind, ...(rule.uniqueKey?.(entry) ?? [entry.party])].join();
+      const keyKind = entry.kind === "registrar-papers" ? "papers" : entry.kind;
+      const taken = [keyKind, ...(rule.uniqueKey?.(entry) ?? [entry.party])].join();
       demand(!this.takenKeys.has(taken), "L2", `an earlier ${entry.kind} excludes it`);
       const phases = this.election.rules.changes ? rule.phases : (rule.oldPhases ?? rule.phases);
       demand(phases.includes(this.phase), "L3", `no ${entry.kind} may stand in the phase ${this.phase}`);

@@ -1,7 +1,7 @@
 /** What must be settled before anything is decrypted: the paper ballots and the chair's directions (unsealing.md). */
 import { sha256 } from "@noble/hashes/sha2.js";
-import { hex, join, utf8 } from "../protocol/bytes.ts";
-import type { Entry, Kind } from "../protocol/entry.ts";
+import { hex, join, uint, utf8 } from "../protocol/bytes.ts";
+import { kindNumber, type Entry, type Kind } from "../protocol/entry.ts";
 import { demand } from "../protocol/failure.ts";
 import { at, distinct, sum } from "../protocol/lists.ts";
 import type { Election } from "../protocol/manifest.ts";
@@ -22,6 +22,8 @@ const REVEALING: readonly Kind[] = [
   "slice-proof",
   "result",
 ];
+
+const ON_PAPER: readonly Kind[] = ["marks", "attest", "papers", "registrar-papers"];
 
 const NO_MORE = "0".repeat(64);
 
@@ -50,6 +52,8 @@ export class Seal {
   /** The chair's option, by contest. */
   readonly directions: Record<number, number> = {};
   sealed: boolean;
+  /** Whether the paper ballots were given up. Nothing is then marked, and there are no piles. */
+  incomplete = false;
   /** What the last papers entry names, if there is one. */
   private next?: string;
   /** The number of papers, by box and contest. */
@@ -67,11 +71,17 @@ export class Seal {
 
   admit(kind: Kind): void {
     demand(!this.sealed || !REVEALING.includes(kind), "U1", `no ${kind} may stand before the unseal entry`);
+    demand(!this.incomplete || !ON_PAPER.includes(kind), "U11", "the paper ballots have been given up");
   }
 
-  unseal(): void {
-    demand(!this.election.manifest.return_address || this.next === NO_MORE, "U2", "the papers are not all there");
+  unseal({ incomplete }: Entry<"unseal">): void {
+    const lacking = !!this.election.manifest.return_address && this.next !== NO_MORE;
+    demand(incomplete === lacking, "U2", lacking ? "the papers are not all there" : "no papers are missing");
     this.sealed = false;
+    this.incomplete = incomplete;
+    if (!incomplete) return;
+    this.marked.fill(0);
+    this.piles.length = 0;
   }
 
   marks(entry: Entry<"marks">): void {
@@ -99,8 +109,9 @@ export class Seal {
     author.attested = hex(papers);
   }
 
-  papers({ body, next, piles }: Entry<"papers">): void {
-    const name = hex(sha256(join([utf8("hustings/v5/papers"), body])));
+  papers({ kind, body, next, piles }: Entry<"papers" | "registrar-papers">): void {
+    const fields = body.subarray(kind === "papers" ? 1 : 2);
+    const name = hex(sha256(join([utf8("hustings/v5/papers"), uint(1, kindNumber("papers")), fields])));
     const wanted = this.next ? [this.next] : this.registrars.map(({ attested }) => attested);
     const attested = wanted.every((each) => each === name);
     demand(attested, "U6", "not every registrar has attested these papers");

@@ -29,7 +29,8 @@ function describeMargin({ ballots, unknown, classes, stage, by_unused_credential
 }
 
 function describeWinners(contest: ContestResult): string {
-  const { rule, question, winners } = contest;
+  const { rule, question, winners, online_votes } = contest;
+  if (online_votes) return `no outcome; online votes for each option: ${online_votes.join(", ")}`;
   if (rule === "motion") return winners[0] === 1 ? "carried" : "not carried";
   const places = isStv(rule) ? orderOfElection(contest).map((level) => level.join(" = ")) : winners;
   return `${question ? "chosen" : "elected"}: ${places.join(", ")}`;
@@ -51,7 +52,10 @@ function describeContest(contest: ContestResult, margin?: Margin): string[] {
     short && `papers spoiled by too few marks: ${short}`,
     withdrawn && `withdrawn: ${withdrawn.join(", ")}`,
     elected_elsewhere && `elected in another contest: ${elected_elsewhere.join(", ")}`,
-    (withdrawn ?? elected_elsewhere) && isStv(rule) && "papers that ranked only those are among the blank ones",
+    (withdrawn ?? elected_elsewhere) &&
+      isStv(rule) &&
+      stages.length > 0 &&
+      "papers that ranked only those are among the blank ones",
     unfilled && `seats unfilled: ${unfilled}`,
     reopened && "nominations are re-opened for those",
     ...limits.map(({ tag, waived }) => waived && `seats reserved for ${tag} that were opened to others: ${waived}`),
@@ -108,6 +112,7 @@ export function describe({
   for (const { entry, party, check, message } of rejected) {
     lines.push(`rejected: entry ${entry} by ${party} fails ${check}: ${message}`);
   }
+  if (result?.incomplete) lines.push("INCOMPLETE RESULT: the paper ballots were given up, so no outcome is declared");
   if (result) {
     lines.push(
       `seed of the lots: ${seed ?? ""}`,
@@ -125,6 +130,7 @@ export function describe({
   else if (verdict === "unfinished")
     lines.push(`COULD NOT FINISH, which does not show that the record is wrong: ${why}`);
   else if (election?.insecure) lines.push("VERIFIED, but on INSECURE groups, whose proofs prove nothing");
+  else if (result?.incomplete) lines.push("VERIFIED, but the result is INCOMPLETE");
   else lines.push(paired.length > 0 ? `VERIFIED, but ${paired.length} shuffles only as half of a pair` : "VERIFIED");
   return lines.join("\n");
 }

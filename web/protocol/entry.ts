@@ -175,6 +175,14 @@ function pile(f: Fields) {
   return { box: f.box(), contest: f.uint(1), copies: f.uint(4), marks: generate(f.uint(2), () => f.uint(2)) };
 }
 
+const papers = (f: Fields) => ({ next: f.take(32), piles: generate(f.uint(2), () => pile(f)) });
+
+function unseal(f: Fields) {
+  const flag = f.election.rules.timeLimits ? f.uint(1) : 0;
+  demand(flag <= 1, "L1", "an unseal entry has an unknown flag");
+  return { incomplete: flag === 1 };
+}
+
 const CAUSES = ["unvouched", "without", "epoch", "split", "copy", "stated"] as const;
 
 function risk(f: Fields) {
@@ -244,25 +252,28 @@ const KINDS = {
   "slice-proof": [57, "mixer", (f) => ({ box: f.box(), sum: f.sized(), lot: f.sized() })],
   "middle-list": [58, "mixer", middleList],
   image: [65, "officer", (f) => ({ image: f.blob(1) })],
-  unseal: [70, "board", nothing],
+  unseal: [70, "board", unseal],
   marks: [71, "registrar", marks],
   attest: [72, "registrar", (f) => ({ number: f.uint(2), papers: f.take(32) })],
-  papers: [73, "officer", (f) => ({ next: f.take(32), piles: generate(f.uint(2), () => pile(f)) })],
+  papers: [73, "officer", papers],
   direction: [74, "chair", (f) => ({ contest: f.uint(1), option: f.uint(1) })],
+  "registrar-papers": [75, "registrar", papers],
   restore: [80, "issuer", (f) => ({ salt: f.take(16), keys: f.election.classes.map(() => f.take(96)) })],
   "replica-risk": [81, "board", risk],
   "issuer-risk": [82, "issuer", risk],
   report: [90, "board", report],
   postpone: [91, "board", postpone],
+  "replica-end": [92, "board", deadline],
 } as const satisfies Record<string, readonly [number, Role | "voter", (f: Fields) => object]>;
 
 export type Kind = keyof typeof KINDS;
 
 export function electionHas(election: Election, kind: Kind): boolean {
   const { rules, hasSeal, manifest } = election;
-  if (kind === "report" || kind === "postpone") return hasStamps(election);
+  if (kind === "report" || kind === "postpone" || kind === "replica-end") return hasStamps(election);
   if (kind === "unseal") return hasSeal;
   if (kind === "marks" || kind === "attest" || kind === "papers") return !!manifest.return_address;
+  if (kind === "registrar-papers") return rules.timeLimits && !!manifest.return_address;
   if (kind === "restore") return rules.restores && isClub(manifest);
   if (kind === "replica-risk" || kind === "issuer-risk") return rules.loggedRisks;
   if (kind === "middle-list") return rules.pairs;

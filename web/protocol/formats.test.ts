@@ -37,7 +37,7 @@ for (const file of LOGS) {
 }
 
 test("a manifest that uses every optional field is accepted", () => {
-  for (const version of ["v2", "v3", "v4", "v5", "v6"]) {
+  for (const version of ["v2", "v3", "v4", "v5", "v6", "v7"]) {
     const { manifest, election } = readVectors(`${version}/every-field`) as LogVectors;
     assert.equal(hex(loadElection(utf8(manifest)).id), election);
   }
@@ -106,7 +106,9 @@ for (const version of VERSIONS) {
 const logs = LOGS.map((file) => readVectors(file) as LogVectors);
 
 test("fuzz: a changed manifest is refused, or is the one encoding of its value", () => {
-  const full = ["v2", "v3", "v4", "v5", "v6"].map((version) => readVectors(`${version}/every-field`) as LogVectors);
+  const full = ["v2", "v3", "v4", "v5", "v6", "v7"].map(
+    (version) => readVectors(`${version}/every-field`) as LogVectors,
+  );
   for (const [bytes] of mutations(
     [...logs, ...full].map(({ manifest }) => utf8(manifest)),
     1000,

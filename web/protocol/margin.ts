@@ -161,5 +161,5 @@ export function marginOf(
 ): Margin | undefined {
   const classes = turnout.map((each, i) => ({ ...at(election.classes, i), ...each }));
   const electorate = classes.filter((each) => each.contests.includes(index));
-  return electorate.length > 0 ? marginAmong(contest, electorate) : undefined;
+  return electorate.length > 0 && !contest.online_votes ? marginAmong(contest, electorate) : undefined;
 }

@@ -80,6 +80,8 @@ export interface ContestResult {
   readonly quota?: number;
   readonly motion?: MotionResult;
   readonly paper?: PaperResult;
+  /** In an incomplete result, each option's weighted marks or first preferences. There is then no winner or stage. */
+  readonly online_votes?: readonly number[];
   readonly stages: readonly Stage[];
   readonly seed: string;
 }
@@ -98,6 +100,8 @@ export const voted = ({ ballots, on_paper = 0 }: Pick<Turnout, "ballots" | "on_p
 /** Version 1 has no `version`, `classes` or `boxes`. */
 export interface Result {
   readonly version?: number;
+  /** Whether the paper ballots were given up. */
+  readonly incomplete?: boolean;
   readonly ballots: number;
   /** How many of the ballots were on paper. `blank`, `spoiled` and `boxes` leave those out. */
   readonly on_paper?: number;

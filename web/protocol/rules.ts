@@ -84,6 +84,8 @@ export interface Rules {
   readonly changesEndWithPoll: boolean;
   /** The log refuses to reword a motion once it holds a ballot. */
   readonly fixedMotions: boolean;
+  /** Any registrar may publish attested papers, and in the end the replicas give up missing papers, or end the poll. */
+  readonly timeLimits: boolean;
 
   /** The most slots in a roll whose manifest gives no limit. */
   readonly defaultSlots: number;
@@ -143,6 +145,7 @@ export function rulesOf(version: number): Rules {
     loggedTests: version >= 7,
     changesEndWithPoll: version >= 7,
     fixedMotions: version >= 7,
+    timeLimits: version >= 7,
 
     defaultSlots: version === 5 ? 1e8 : version >= 4 ? 2e7 : 1e9,
     mostVotes: version >= 5 ? 9e13 : 1e13,

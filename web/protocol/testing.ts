@@ -68,6 +68,8 @@ export const LOGS = [
   "v6/dropped",
   "v7/closing",
   "v7/no-grace",
+  "v7/overdue",
+  "v7/registrar-papers",
 ];
 
 /** Returns a repeatable source of whole numbers below a bound. */

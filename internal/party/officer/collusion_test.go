@@ -95,8 +95,8 @@ roles = ["chair"]`)
 	got := strings.Join(strings.Fields(Collusion(&m)), " ")
 	for _, want := range []string{
 		`who do not, it takes any one of "Society" and "Cloud", with "Scrutineer".`,
-		`who do not vote, it takes "Ann", "Society" and "Scrutineer" together.`,
-		`the paper ballots, it takes any one of "Ann", "Society" and "Scrutineer".`,
+		`who do not vote, it takes "Society" and "Scrutineer" together.`,
+		`without a winner, by not signing for the paper ballots, it takes any one of "Society" and "Scrutineer".`,
 	} {
 		if err != nil || !strings.Contains(got, want) || strings.Contains(got, "Chair") {
 			t.Errorf("%v: there is no %s in: %s", err, want, got)

@@ -19,7 +19,8 @@ func TestAVectorHasEveryFieldOfAManifest(t *testing.T) {
 	pinEveryField(t, 3)
 	pinEveryField(t, 4)
 	pinEveryField(t, 5)
-	manifest := pinEveryField(t, 6)
+	pinEveryField(t, 6)
+	manifest := pinEveryField(t, 7)
 	for _, part := range []any{election.Manifest{}, election.Sides{}, election.CodePage{}, election.ClassSpec{}, election.Contest{}, election.Candidate{}} {
 		for field := range reflect.TypeOf(part).Fields() {
 			if name, _, _ := strings.Cut(field.Tag.Get("json"), ","); !field.Anonymous && !strings.Contains(manifest, fmt.Sprintf("%q:", name)) {
@@ -57,6 +58,9 @@ func pinEveryField(t *testing.T, version int) string {
 			}
 			if m.Rules().MaxDelay {
 				m.MaxDelaySeconds = 1800
+			}
+			if m.Rules().TimeLimits {
+				m.PapersBySeconds, m.EndBySeconds = 21*86400, 7*86400
 			}
 			if m.Rules().MemberLimit {
 				m.MemberLimit = 5000

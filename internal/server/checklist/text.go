@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"strings"
 	"text/tabwriter"
+	"time"
 
 	"hustings/internal/protocol/record"
 )
@@ -58,6 +59,9 @@ func (l *List) Notes() string {
 		if row.Problem != "" {
 			fmt.Fprintf(&notes, "%s: %.300s\n", row.Party, oneLine(row.Problem))
 		}
+	}
+	if l.PapersBy != 0 {
+		fmt.Fprintf(&notes, "The paper ballots must be on the record by %s, or the result is incomplete and names no winner.\n", time.Unix(l.PapersBy, 0).UTC().Format(time.DateTime+" UTC"))
 	}
 	return notes.String() + hostLines(l.Hosts)
 }

@@ -37,6 +37,9 @@ func TestTheWatchTellsOfEachTroubleOnceAsItBeginsAndEnds(t *testing.T) {
 		if minute >= 130 {
 			s.Phase = election.Mixing
 		}
+		if within(130, 150) {
+			s.PapersBy = start.Add((week + 135) * time.Minute).Unix()
+		}
 		if minute >= 170 {
 			s.Phase = election.Final
 		}
@@ -57,7 +60,7 @@ func TestTheWatchTellsOfEachTroubleOnceAsItBeginsAndEnds(t *testing.T) {
 	want := []string{
 		"13 cannot-vote true", "22 cannot-vote false", "32 down mixer:1 true", "42 cannot-vote true", "52 cannot-vote false", "62 down mixer:1 false",
 		"73 certificate issuer:1 true", "82 certificate issuer:1 false", "92 disk true", "102 disk false",
-		"107 page https://a/ true", "117 page https://a/ false", "157 count-stopped true", "170 count-stopped false",
+		"107 page https://a/ true", "117 page https://a/ false", "138 papers-due true", "152 papers-due false", "157 count-stopped true", "170 count-stopped false",
 	}
 	if !slices.Equal(told, want) {
 		t.Errorf("the watch told\n%q, and not\n%q", told, want)

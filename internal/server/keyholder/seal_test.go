@@ -32,3 +32,22 @@ func TestNoShareUnderTheSeal(t *testing.T) {
 		}
 	}
 }
+
+// Replicas that give up the papers early open nothing.
+func TestNoShareBeforeThePapersDeadline(t *testing.T) {
+	for limit, want := range map[int64]error{1800: nil, 7200: ErrHeld} {
+		p := electiontest.New(t, electiontest.Config{Mixers: 1, Edit: func(m *election.Manifest) {
+			electiontest.TakePaper(m)
+			m.Opens, m.Closes, m.PapersBySeconds = 1, time.Now().Add(-time.Hour).Unix(), limit
+		}})
+		p.Open()
+		p.Vote(count.Marks{{1}, {1}, {count.For}})
+		p.Close()
+		p.Mix()
+		p.Post(&election.Unseal{Incomplete: true})
+		v := settledView(t, p, t.TempDir())
+		if err := v.MayDecrypt(v.BoxStatus(0), 0); !errors.Is(err, want) {
+			t.Errorf("an hour into a limit of %d s, it gives %v", limit, err)
+		}
+	}
+}

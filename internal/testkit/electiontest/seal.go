@@ -66,6 +66,9 @@ func (w *Walk) drawSeal(m *election.Manifest) {
 	if !w.oneIn(3) {
 		TakePaper(m)
 	}
+	if m.Rules().TimeLimits {
+		m.PapersBySeconds, m.EndBySeconds = pick[int64](w, 0, 60), pick[int64](w, 0, 1)
+	}
 }
 
 // advanceSeal takes a step towards the unsealing.
@@ -75,7 +78,9 @@ func (w *Walk) advanceSeal() {
 		w.direct()
 	case w.State.PapersOwed() == nil:
 		w.offer(&election.Unseal{})
-	case w.written(election.KindPapers, 0) > 0:
+	case w.PapersLimit() != 0 && w.oneIn(8):
+		w.offer(&election.Unseal{Incomplete: true})
+	case slices.ContainsFunc(w.State.Notices(0), isPapers):
 		w.offer(w.attested...)
 	case w.State.Summary().OnPaper < 3 && !w.oneIn(12):
 		w.mark()
@@ -84,8 +89,21 @@ func (w *Walk) advanceSeal() {
 	}
 }
 
+func isPapers(n election.Notice) bool {
+	_, ok := n.Entry.(*election.Papers)
+	return ok
+}
+
+// publisher returns the officer or a registrar, who may be one that the version does not allow.
+func (w *Walk) publisher() election.Party {
+	if w.PapersLimit() != 0 && w.oneIn(2) || w.oneIn(40) {
+		return election.Party{Role: election.Registrar, Index: w.IntN(len(w.Registrars))}
+	}
+	return election.Party{}
+}
+
 func (w *Walk) meddleInSeal() {
-	w.doOne(w.mark, w.direct, func() { w.offer(&election.Unseal{}) }, func() { w.offer(w.newPapers()...) })
+	w.doOne(w.mark, w.direct, func() { w.offer(&election.Unseal{Incomplete: w.oneIn(3)}) }, func() { w.offer(w.newPapers()...) })
 }
 
 func (w *Walk) direct() {
@@ -129,8 +147,8 @@ func (w *Walk) newPapers() []election.Entry {
 	if half > 0 && w.oneIn(4) {
 		piles[0].Copies += w.State.Summary().OnPaper
 	}
-	last := &election.Papers{Piles: piles[half:]}
-	return []election.Entry{&election.Papers{Next: w.PapersHash(last), Piles: piles[:half]}, last}
+	last := &election.Papers{By: w.publisher(), Piles: piles[half:]}
+	return []election.Entry{&election.Papers{By: w.publisher(), Next: w.PapersHash(last), Piles: piles[:half]}, last}
 }
 
 func (w *Walk) paperMarks(c count.Contest) (marks []int) {

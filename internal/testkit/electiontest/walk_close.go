@@ -13,7 +13,7 @@ func (w *Walk) advanceClose() {
 	case w.oneIn(5):
 		w.offer(pick[election.Entry](w, &election.LastCall{Deadline: deadline}, &election.Close{Deadline: deadline}, &election.Postpone{Deadline: deadline + 70}))
 	case w.oneIn(60):
-		w.offer(&election.End{Deadline: deadline})
+		w.offer(pick[election.Entry](w, &election.End{Deadline: deadline}, &election.ReplicaEnd{End: election.End{Deadline: deadline}}))
 	default:
 		w.report()
 	}

@@ -30,7 +30,7 @@ export const de: BoardMessages = {
     "Die Frist ist abgelaufen, aber eine Störung hat Mitglieder am Abstimmen gehindert. Sie ist behoben, und die Abstimmung bleibt offen, um ihnen Zeit zu geben.",
   heldPastText:
     "Die Abstimmung blieb länger offen, um die Zeit auszugleichen, in der Mitglieder nicht abstimmen konnten.",
-  endedText: "Die Wahlleitung hat angeordnet, die Abstimmung zu beenden, ohne das Ende einer Störung abzuwarten.",
+  endedText: "Es wurde angeordnet, die Abstimmung zu beenden, ohne das Ende einer Störung abzuwarten.",
   boardStale:
     "Die Wahlserver antworten gerade nicht. Vielleicht sind sie ausgefallen, oder dieses Gerät ist offline. Die Seite versucht es weiter. Was sie zeigt, kann veraltet sein.",
   forgedText:
@@ -113,7 +113,7 @@ export const de: BoardMessages = {
   verifyOnline:
     "In diesem Browser geprüfte Online-Stimmzettel: {n}. Jede Prüfung ist bestanden, und die Nachzählung stimmt überein.",
   verifyNotPaper:
-    "Papierstimmzettel, die nur bestätigt und nicht geprüft sind: {n}. Sie beruhen auf dem Wort der Wahlleitung und derer, die das Wählerverzeichnis führen. Keine Prüfung kann zeigen, dass die Mitglieder sie so ausgefüllt haben.",
+    "Papierstimmzettel, die nur bestätigt und nicht geprüft sind: {n}. Sie beruhen auf dem Wort derer, die das Wählerverzeichnis führen. Keine Prüfung kann zeigen, dass die Mitglieder sie so ausgefüllt haben.",
   verifyPaired:
     "In diesem Browser geprüft: Die Nachzählung stimmt überein, aber nicht für jeden Server ist das Mischen einzeln bewiesen. Stimmzettel: {n}.",
   verifyListMissing: "Die Liste zwischen {party} und seinem Partner in Urne {box} fehlt.",
@@ -158,11 +158,17 @@ export const de: BoardMessages = {
     "Das Ergebnis wird zurückgehalten bis {time}. Vorher könnte nur die Stimmzettel öffnen, wer den Rechner dieser Wahl betreibt.",
   papersAwaited:
     "Bei dieser Wahl gibt es auch Papierstimmzettel. Kein Online-Stimmzettel wird geöffnet, bevor diese nach dem Ende der Abstimmung bestätigt sind.",
+  incompleteTitle: "Unvollständiges Ergebnis",
+  incompleteText:
+    "Die Papierstimmzettel waren bei Fristablauf nicht vollständig eingetragen, deshalb wird keiner gezählt. Dies sind nur die Summen der Online-Stimmen. Mit ihnen ist niemand gewählt und kein Antrag angenommen oder abgelehnt.",
+  onlineVotes: "Es wird kein Ausgang festgestellt. Dies sind nur die online abgegebenen Stimmen.",
+  onlineFirsts: "Es wird kein Ausgang festgestellt. Dies sind nur die online abgegebenen Erstpräferenzen.",
+  papersBy: "Sind die Papierstimmzettel nicht bis {time} eingetragen, wird keiner gezählt, und niemand ist gewählt.",
   onPaper: "Davon auf Papier",
   paperDecided: "Papierstimmzettel haben diesen Ausgang entschieden",
   paperIdle: "Papierstimmzettel haben diesen Ausgang nicht entschieden",
   paperSets:
-    "Online-Stimmzettel, die bewiesen sind: {online}. Papierstimmzettel, die auf dem Wort der Wahlleitung und derer beruhen, die das Wählerverzeichnis führen: {paper}.",
+    "Online-Stimmzettel, die bewiesen sind: {online}. Papierstimmzettel, die auf dem Wort derer beruhen, die das Wählerverzeichnis führen: {paper}.",
   paperApart: "Stimmen online und auf Papier getrennt",
   paperVotes: "{online} online, {paper} auf Papier",
   chairDirected:

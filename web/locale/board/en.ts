@@ -27,7 +27,7 @@ export const en = {
   heldGraceText:
     "The closing time has passed, but a fault kept members from voting. It is over, and voting stays open to give them time.",
   heldPastText: "Voting stayed open longer, to make up for time in which members could not vote.",
-  endedText: "The election officer ordered voting to close without waiting for a fault to be mended.",
+  endedText: "Voting was ordered to close without waiting for a fault to be mended.",
   boardStale:
     "The election’s servers do not answer just now. They may be down, or this device may be offline. The page keeps trying, and what it shows may be out of date.",
   forgedText:
@@ -105,7 +105,7 @@ export const en = {
   verifyGood: "Verified in this browser: every check passes, and the recount matches. Ballots: {n}.",
   verifyOnline: "Online ballots verified in this browser: {n}. Every check passes, and the recount matches.",
   verifyNotPaper:
-    "Paper ballots, which are attested and not verified: {n}. They rest on the word of the election officer and of those who keep the list of voters. No check can show that they are what members marked.",
+    "Paper ballots, which are attested and not verified: {n}. They rest on the word of those who keep the list of voters. No check can show that they are what members marked.",
   verifyPaired:
     "Verified in this browser: the recount matches, but not every server’s own shuffle is proved. Ballots: {n}.",
   verifyListMissing: "The list between {party} and its partner in box {box} is missing.",
@@ -148,11 +148,18 @@ export const en = {
     "The result is held until {time}. Only whoever runs this election’s machine could open the ballots before then.",
   papersAwaited:
     "This election also takes paper ballots. No online ballot is opened until those have been signed for, after the close.",
+  incompleteTitle: "Incomplete result",
+  incompleteText:
+    "The paper ballots were not all on the record by their deadline, so none of them is counted. These are the online totals alone. They elect nobody, and they neither carry nor defeat any motion.",
+  onlineVotes: "No outcome is declared. These are only the votes that were cast online.",
+  onlineFirsts: "No outcome is declared. These are only the first choices that were cast online.",
+  papersBy:
+    "Unless the paper ballots are on the record by {time}, none of them is counted, and the result names no winner.",
   onPaper: "Of those, on paper",
   paperDecided: "Paper ballots decided this outcome",
   paperIdle: "Paper ballots did not decide this outcome",
   paperSets:
-    "Online ballots, which are proved: {online}. Paper ballots, which rest on the word of the election officer and of those who keep the list of voters: {paper}.",
+    "Online ballots, which are proved: {online}. Paper ballots, which rest on the word of those who keep the list of voters: {paper}.",
   paperApart: "Online and paper votes apart",
   paperVotes: "{online} online, {paper} on paper",
   chairDirected: "Votes that members left to the chair: {n}. The chair chose “{answer}”, and the totals include them.",

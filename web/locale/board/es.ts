@@ -29,7 +29,7 @@ export const es: BoardMessages = {
   heldGraceText:
     "Ya pasó la hora de cierre, pero una avería impidió votar. Ya se ha resuelto, y la votación sigue abierta para dar tiempo.",
   heldPastText: "La votación siguió abierta más tiempo, para compensar el tiempo en que no se pudo votar.",
-  endedText: "La junta electoral ordenó cerrar la votación sin esperar al fin de una avería.",
+  endedText: "Se ordenó cerrar la votación sin esperar al fin de una avería.",
   boardStale:
     "Los servidores de la elección no responden ahora. Puede que no funcionen, o que este dispositivo no tenga conexión. La página sigue intentándolo, y lo que muestra puede estar desactualizado.",
   forgedText:
@@ -111,7 +111,7 @@ export const es: BoardMessages = {
   verifyOnline:
     "Votos en línea verificados en este navegador: {n}. Se superan todas las comprobaciones y el recuento coincide.",
   verifyNotPaper:
-    "Votos por correo, que están certificados pero no verificados: {n}. Dependen de la palabra de la junta electoral y de quienes llevan la lista de votantes. Ninguna comprobación puede demostrar que son lo que marcaron los votantes.",
+    "Votos por correo, que están certificados pero no verificados: {n}. Dependen de la palabra de quienes llevan la lista de votantes. Ninguna comprobación puede demostrar que son lo que marcaron los votantes.",
   verifyPaired:
     "Verificado en este navegador: el recuento coincide, pero no está probado por separado el barajado de cada servidor. Papeletas: {n}.",
   verifyListMissing: "Falta la lista entre {party} y su pareja en la urna {box}.",
@@ -155,11 +155,18 @@ export const es: BoardMessages = {
     "El resultado se reserva hasta el {time}. Solo quien maneja la máquina de esta elección podría abrir las papeletas antes.",
   papersAwaited:
     "Esta elección también admite votos por correo. No se abre ningún voto en línea hasta que aquellos se hayan certificado, tras el cierre.",
+  incompleteTitle: "Resultado incompleto",
+  incompleteText:
+    "Los votos por correo no constaban todos en el registro al vencer el plazo, así que no se cuenta ninguno. Estos son solo los totales en línea. No eligen a nadie, ni aprueban ni rechazan ninguna moción.",
+  onlineVotes: "No se proclama ningún resultado. Estos son solo los votos emitidos en línea.",
+  onlineFirsts: "No se proclama ningún resultado. Estas son solo las primeras preferencias emitidas en línea.",
+  papersBy:
+    "Si los votos por correo no constan en el registro antes de esta fecha, no se contará ninguno y nadie resultará elegido: {time}.",
   onPaper: "De ellas, por correo",
   paperDecided: "Los votos por correo decidieron este resultado",
   paperIdle: "Los votos por correo no decidieron este resultado",
   paperSets:
-    "Votos en línea, que están demostrados: {online}. Votos por correo, que dependen de la palabra de la junta electoral y de quienes llevan la lista de votantes: {paper}.",
+    "Votos en línea, que están demostrados: {online}. Votos por correo, que dependen de la palabra de quienes llevan la lista de votantes: {paper}.",
   paperApart: "Votos en línea y por correo, por separado",
   paperVotes: "{online} en línea, {paper} por correo",
   chairDirected: "Votos confiados a la presidencia: {n}. La presidencia eligió «{answer}», y los totales los incluyen.",

@@ -30,7 +30,7 @@ export const fr: BoardMessages = {
     "L’heure de clôture est passée, mais une panne a empêché des membres de voter. Elle est terminée, et le vote reste ouvert pour leur laisser du temps.",
   heldPastText:
     "Le vote est resté ouvert plus longtemps, pour compenser le temps où des membres ne pouvaient pas voter.",
-  endedText: "Le responsable de l’élection a ordonné de clore le vote sans attendre la fin d’une panne.",
+  endedText: "Il a été ordonné de clore le vote sans attendre la fin d’une panne.",
   boardStale:
     "Les serveurs de l’élection ne répondent pas pour le moment. Ils sont peut-être en panne, ou cet appareil est hors ligne. La page continue d’essayer, et ce qu’elle affiche n’est peut-être plus à jour.",
   forgedText:
@@ -113,7 +113,7 @@ export const fr: BoardMessages = {
   verifyOnline:
     "Bulletins en ligne vérifiés dans ce navigateur : {n}. Tous les contrôles réussissent, et le recomptage concorde.",
   verifyNotPaper:
-    "Bulletins papier, qui sont attestés et non vérifiés : {n}. Ils reposent sur la parole du responsable de l’élection et de ceux qui tiennent la liste électorale. Aucun contrôle ne peut montrer qu’ils sont bien ceux que les membres ont remplis.",
+    "Bulletins papier, qui sont attestés et non vérifiés : {n}. Ils reposent sur la parole de ceux qui tiennent la liste électorale. Aucun contrôle ne peut montrer qu’ils sont bien ceux que les membres ont remplis.",
   verifyPaired:
     "Vérifié dans ce navigateur : le recomptage concorde, mais le mélange de certains serveurs n’est pas prouvé séparément. Bulletins : {n}.",
   verifyListMissing: "La liste entre {party} et son partenaire, dans l’urne {box}, est manquante.",
@@ -158,11 +158,18 @@ export const fr: BoardMessages = {
     "Le résultat est retenu jusqu’au {time}. Seule la personne qui gère la machine de cette élection pourrait ouvrir les bulletins avant.",
   papersAwaited:
     "Cette élection accepte aussi des bulletins papier. Aucun bulletin en ligne n’est ouvert avant qu’ils aient été attestés, après la clôture.",
+  incompleteTitle: "Résultat incomplet",
+  incompleteText:
+    "Les bulletins papier n’étaient pas tous inscrits au registre à la date limite, donc aucun n’est compté. Ce sont les seuls totaux du vote en ligne. Ils n’élisent personne, et n’adoptent ni ne rejettent aucune motion.",
+  onlineVotes: "Aucune issue n’est proclamée. Ce sont seulement les voix exprimées en ligne.",
+  onlineFirsts: "Aucune issue n’est proclamée. Ce sont seulement les premiers choix exprimés en ligne.",
+  papersBy:
+    "Si les bulletins papier ne sont pas inscrits au registre à la date limite ({time}), aucun ne sera compté et personne ne sera élu.",
   onPaper: "Dont sur papier",
   paperDecided: "Les bulletins papier ont décidé de cette issue",
   paperIdle: "Les bulletins papier n’ont pas décidé de cette issue",
   paperSets:
-    "Bulletins en ligne, qui sont prouvés : {online}. Bulletins papier, qui reposent sur la parole du responsable de l’élection et de ceux qui tiennent la liste électorale : {paper}.",
+    "Bulletins en ligne, qui sont prouvés : {online}. Bulletins papier, qui reposent sur la parole de ceux qui tiennent la liste électorale : {paper}.",
   paperApart: "Votes en ligne et sur papier, séparément",
   paperVotes: "{online} en ligne, {paper} sur papier",
   chairDirected:

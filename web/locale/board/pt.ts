@@ -29,7 +29,7 @@ export const pt: BoardMessages = {
   heldGraceText:
     "O horário de encerramento já passou, mas uma falha impediu membros de votar. Ela foi resolvida, e a votação continua aberta para lhes dar tempo.",
   heldPastText: "A votação ficou aberta por mais tempo, para compensar o período em que membros não puderam votar.",
-  endedText: "A comissão eleitoral mandou encerrar a votação sem esperar o fim de uma falha.",
+  endedText: "Foi determinado o encerramento da votação sem esperar o fim de uma falha.",
   boardStale:
     "Os servidores da eleição não respondem no momento. Eles podem estar fora do ar, ou este dispositivo pode estar sem conexão. A página continua tentando, e o que ela mostra pode estar desatualizado.",
   forgedText:
@@ -110,7 +110,7 @@ export const pt: BoardMessages = {
   verifyOnline:
     "Cédulas on-line verificadas neste navegador: {n}. Todas as verificações passaram, e a recontagem confere.",
   verifyNotPaper:
-    "Cédulas de papel, que são atestadas e não verificadas: {n}. Elas dependem da palavra da comissão eleitoral e de quem mantém a lista de votantes. Nenhuma verificação pode mostrar que são o que os membros marcaram.",
+    "Cédulas de papel, que são atestadas e não verificadas: {n}. Elas dependem da palavra de quem mantém a lista de votantes. Nenhuma verificação pode mostrar que são o que os membros marcaram.",
   verifyPaired:
     "Verificado neste navegador: a recontagem confere, mas nem todo servidor tem seu próprio embaralhamento provado. Cédulas: {n}.",
   verifyListMissing: "Falta a lista entre {party} e seu par na urna {box}.",
@@ -153,11 +153,17 @@ export const pt: BoardMessages = {
     "O resultado fica retido até {time}. Só quem opera a máquina desta eleição poderia abrir as cédulas antes disso.",
   papersAwaited:
     "Esta eleição também aceita cédulas de papel. Nenhuma cédula on-line é aberta antes que elas sejam atestadas, após o encerramento.",
+  incompleteTitle: "Resultado incompleto",
+  incompleteText:
+    "As cédulas de papel não constavam todas do registro no fim do prazo, por isso nenhuma é contada. Estes são apenas os totais on-line. Não elegem ninguém, nem aprovam ou rejeitam nenhuma moção.",
+  onlineVotes: "Nenhum desfecho é proclamado. Estes são apenas os votos dados on-line.",
+  onlineFirsts: "Nenhum desfecho é proclamado. Estas são apenas as primeiras preferências dadas on-line.",
+  papersBy: "Se as cédulas de papel não constarem do registro até {time}, nenhuma será contada e ninguém será eleito.",
   onPaper: "Dessas, em papel",
   paperDecided: "As cédulas de papel decidiram este resultado",
   paperIdle: "As cédulas de papel não decidiram este resultado",
   paperSets:
-    "Cédulas on-line, que são provadas: {online}. Cédulas de papel, que dependem da palavra da comissão eleitoral e de quem mantém a lista de votantes: {paper}.",
+    "Cédulas on-line, que são provadas: {online}. Cédulas de papel, que dependem da palavra de quem mantém a lista de votantes: {paper}.",
   paperApart: "Votos on-line e em papel, separados",
   paperVotes: "{online} on-line, {paper} em papel",
   chairDirected: "Votos confiados à presidência: {n}. A presidência escolheu “{answer}”, e os totais os incluem.",
