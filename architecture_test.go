@@ -166,7 +166,7 @@ func reach(imports map[string][]string, dir string) []string {
 }
 
 func TestClientAndCheckerImportNoServer(t *testing.T) {
-	server := regexp.MustCompile(`^hustings/(web|internal/(party|server))\b|raft|prometheus`)
+	server := regexp.MustCompile(`^hustings/(web|internal/(party|server))\b|raft|prometheus|aws-sdk`)
 	imports := product(t)
 	for _, dir := range []string{"voter", "audit"} {
 		all := reach(imports, dir)

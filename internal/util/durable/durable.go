@@ -42,6 +42,20 @@ func CreateStream(path string, perm fs.FileMode, fill func(io.Writer) error) err
 	return publish(path, perm, fill, renameExclusive)
 }
 
+// LinkFile is CreateFile for a folder in which other machines create files too. It refuses a file system without hard links.
+func LinkFile(path string, data []byte, perm fs.FileMode) error {
+	return publish(path, perm, writeAll(data), func(from, to string) error {
+		err := os.Link(from, to)
+		if errors.Is(err, errors.ErrUnsupported) || errors.Is(err, fs.ErrPermission) {
+			return errors.New("the file system has no hard links, as with FAT, exFAT and some shares")
+		}
+		if err != nil {
+			return err
+		}
+		return os.Remove(from)
+	})
+}
+
 // MkdirAll creates the folder at path and any missing parents.
 func MkdirAll(path string, perm fs.FileMode) error {
 	path = filepath.Clean(path)
