@@ -8,7 +8,7 @@ GOTESTSUM := gotest.tools/gotestsum@v1.13.0
 PEBBLE := github.com/letsencrypt/pebble/v2/cmd/...@v2.10.3
 WEB_PACKAGES := web/node_modules/.package-lock.json
 
-.PHONY: judge planted model tools haproxy postfix every-path emulated race fuzz second-check pages browser build demo test quick suite-packages suite-commands suite-web lint install release clean
+.PHONY: judge planted model tools haproxy seaweedfs postfix every-path emulated race fuzz second-check pages browser build demo test quick suite-packages suite-commands suite-web lint install release clean
 
 build: pages
 	$(TUNED) go build -trimpath -ldflags='$(STAMP)' -o bin/ $(PROGRAMS)
@@ -45,7 +45,7 @@ WEB_FLAGS :=
 
 # What the suites share is compiled first, on all the cores. Each test of the web folder that starts
 # a cluster would otherwise compile the same packages at the same time.
-test: build browser postfix tools bin/pebble bin/gotestsum
+test: build browser postfix tools seaweedfs bin/pebble bin/gotestsum
 	$(TUNED) go build ./...
 	go build ./web/test/cluster ./audit
 	$(MAKE) $(SUITES) suite-packages suite-commands suite-web
@@ -157,7 +157,7 @@ postfix:
 # The tests of the shipped proxy configurations and alert rules use these programs. Those that are
 # not installed are only unpacked, since installing them would start their servers. Nothing but the programs is
 # unpacked: a package's example Go files would count as part of this module.
-TOOL_PATH := $(PATH):/usr/sbin:$(CURDIR)/bin/tools/usr/bin:$(CURDIR)/bin/tools/usr/sbin
+TOOL_PATH := $(PATH):/usr/sbin:$(CURDIR)/bin/tools/usr/bin:$(CURDIR)/bin/tools/usr/sbin:$(CURDIR)/bin/tools/seaweedfs/bin
 lacks = $(if $(shell PATH='$(TOOL_PATH)'; command -v $1),,$2)
 TOOLS = $(call lacks,nginx,nginx) $(call lacks,caddy,caddy) $(call lacks,promtool,prometheus)
 test quick: export PATH := $(TOOL_PATH)
@@ -174,6 +174,11 @@ haproxy:
 		for deb in *.deb; do dpkg-deb -x $$deb . && rm $$deb || exit; done && \
 		printf '#!/bin/sh\nLD_LIBRARY_PATH="%s" exec "%s" "$$@"\n' "$$(echo "$$PWD"/usr/lib/*-linux-*)" "$$PWD/usr/sbin/haproxy" >../usr/sbin/haproxy && \
 		chmod +x ../usr/sbin/haproxy; }
+
+# One test keeps a journal in a real S3 server, which it starts on loopback. Without that server, the summary names the test as skipped.
+seaweedfs:
+	@test -z "$(call lacks,weed,weed)" || micromamba create --yes --quiet --prefix $(CURDIR)/bin/tools/seaweedfs --channel conda-forge seaweedfs || \
+		echo 'SeaweedFS could not be installed with micromamba, so its test will be skipped.' >&2
 
 # PREFIX is /usr/local unless you give another. Under sudo it installs what `make build` made.
 install: $(if $(SUDO_USER),,build)

@@ -16,11 +16,17 @@ func inviteTwoRegistrars(t *testing.T) *invited { return inviteRegistrars(t, "ea
 // that of north. They have handed in their cards, and are stopped.
 func inviteRegistrars(t *testing.T, groups ...string) *invited {
 	t.Parallel()
+	return inviteAfter(t, func(*invited) {}, groups...)
+}
+
+// inviteAfter first lets prepare change the election file, the flags or the environment.
+func inviteAfter(t *testing.T, prepare func(*invited), groups ...string) *invited {
 	v := &invited{running: map[string]*process{}, parties: []string{"north/board", "north/issuer", "north/intake", "north/mixer"}}
 	v.guided = &guided{world: newWorld(t, "officer.north", "board.north", "issuer.north", "intake.north", "mixer.north")}
 	v.officer("Describe the election")
 	v.editElection("officer/election.toml")
 	v.declineCustodians("officer/election.toml")
+	prepare(v)
 	file, registrars := v.read("officer/election.toml"), []string{"north/registrar"}
 	for _, group := range groups {
 		file += fmt.Sprintf("\n[[group]]\nname = %q\nroles = [\"registrar\"]\n", group)

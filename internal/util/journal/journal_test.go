@@ -15,6 +15,7 @@ import (
 	"sync"
 	"testing"
 
+	"hustings/internal/testkit/disktest"
 	"hustings/internal/util/journal"
 	"hustings/internal/util/journal/journaltest"
 )
@@ -73,11 +74,11 @@ func files(j *journal.Journal, pattern string) []string {
 	return must(filepath.Glob(filepath.Join(j.Locator().Place.Folder, j.Locator().Name, pattern)))
 }
 
-func TestAFolderHoldsAJournal(t *testing.T) { holdsAJournal(t, journaltest.Place(t)) }
-func TestABucketHoldsAJournal(t *testing.T) { holdsAJournal(t, journaltest.NewBucket(t).Place) }
+func TestAFolderHoldsAJournal(t *testing.T) { holdsAJournal(t, journaltest.Place(t), 20) }
+func TestABucketHoldsAJournal(t *testing.T) { holdsAJournal(t, journaltest.NewBucket(t).Place, 20) }
 
 // holdsAJournal takes a journal through its whole life in one kind of place.
-func holdsAJournal(t *testing.T, place journal.Place) {
+func holdsAJournal(t *testing.T, place journal.Place, races uint64) {
 	ctx := t.Context()
 	j := must(journal.Create(ctx, place, "life"))
 	large := make([]byte, journal.MaxData+1000)
@@ -88,7 +89,7 @@ func holdsAJournal(t *testing.T, place journal.Place) {
 	wantError(t, err, journal.ErrExists)
 
 	copies := []*journal.Journal{j, must(journal.Open(ctx, j.Locator())), must(journal.Open(ctx, j.Locator()))}
-	for race := range 20 {
+	for race := range races {
 		var racers sync.WaitGroup
 		ends, errs := make([]journal.Position, len(copies)), make([]error, len(copies))
 		for i, racer := range copies {
@@ -103,7 +104,7 @@ func holdsAJournal(t *testing.T, place journal.Place) {
 		}
 		at, want = ends[winner], append(want, fmt.Sprint(race, winner))
 	}
-	if segments := must(j.Check(ctx, at)); segments != 21 {
+	if segments := must(j.Check(ctx, at)); segments != 1+races {
 		t.Fatalf("it has %d segments", segments)
 	}
 
@@ -276,4 +277,14 @@ func TestALocatorFollowsItsJournal(t *testing.T) {
 	backup := must(journal.Unseal(sealed, secret))
 	backup.Place = moved.Place
 	wantFacts(t, must(journal.Open(t.Context(), backup)), "a")
+}
+
+func TestAJournalSurvivesAPowerCut(t *testing.T) {
+	disk := disktest.New(t)
+	j := must(journal.Create(t.Context(), journal.Place{Folder: filepath.Join(disk.Dir, "new")}, "cut"))
+	at := must(j.Append(t.Context(), journal.Position{}, nil, must(writeBulk(t, j, "base"))))
+	appendAll(t, j, at, "a")
+	l := j.Locator()
+	l.Place.Folder = filepath.Join(disk.Reboot().Dir, "new")
+	wantFacts(t, must(journal.Open(t.Context(), l)), "base", "a")
 }

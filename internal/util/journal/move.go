@@ -93,20 +93,17 @@ func (j *Journal) copyTo(ctx context.Context, target *Journal) error {
 	if err != nil {
 		return err
 	}
-	// Bulk data is listed after the segments, because it is stored before them.
-	names, err := j.store.List(ctx, j.prefix()+bulkWord)
+	// Bulk data is stored before the segment that names it, so it is listed later and copied earlier.
+	parts, err := j.store.List(ctx, j.prefix()+bulkWord)
 	if err != nil {
 		return err
-	}
-	for number := range segments {
-		names = append(names, j.segmentName(number))
 	}
 	held, err := target.store.List(ctx, target.prefix())
 	if err != nil {
 		return err
 	}
 	slices.Sort(held)
-	err = forEach(ctx, names, func(ctx context.Context, name string) error {
+	copyOne := func(ctx context.Context, name string) error {
 		renamed := target.prefix() + strings.TrimPrefix(name, j.prefix())
 		if _, ok := slices.BinarySearch(held, renamed); ok {
 			return nil
@@ -116,11 +113,19 @@ func (j *Journal) copyTo(ctx context.Context, target *Journal) error {
 			return err
 		}
 		return target.createSame(ctx, renamed, object)
-	})
-	if err == nil {
-		// If this is still there, then nothing had been deleted when the rest was listed.
-		_, err = j.need(ctx, j.intactName())
 	}
+	if err := forEach(ctx, parts, copyOne); err != nil {
+		return err
+	}
+	var names []string
+	for number := range segments {
+		names = append(names, j.segmentName(number))
+	}
+	if err := forEach(ctx, names, copyOne); err != nil {
+		return err
+	}
+	// If this is still there, then nothing had been deleted when the rest was listed.
+	_, err = j.need(ctx, j.intactName())
 	return err
 }
 

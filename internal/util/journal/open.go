@@ -15,9 +15,12 @@ import (
 	"hustings/internal/util/durable"
 )
 
+// storeAt is a variable so that the random test can put places in memory.
+var storeAt = Place.store
+
 // attach returns the journal that a locator names, without asking its store anything.
 func attach(l Locator) *Journal {
-	return &Journal{locator: l, store: retrying{l.Place.store(l.Name), l.Place, patience}}
+	return &Journal{locator: l, store: retrying{storeAt(l.Place, l.Name), l.Place, patience}}
 }
 
 // Create begins a journal with a new key, and no segments. The caller stores its Locator, and then appends the base.

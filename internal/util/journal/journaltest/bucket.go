@@ -38,7 +38,11 @@ func NewBucket(t testing.TB) *Bucket {
 	}
 	b := &Bucket{server: gofakes3.New(backend).Server(), Env: []string{bucket.KeyIDVariable + "=" + id, bucket.SecretVariable + "=" + secret}}
 	server := httptest.NewServer(b)
-	t.Cleanup(server.Close)
+	t.Cleanup(func() {
+		b.Set(nil)
+		b.Deliver()
+		server.Close()
+	})
 	b.Place.Bucket = bucket.Address{Name: name, Prefix: "test", Endpoint: server.URL, Region: "us-east-1", KeyID: id, Secret: secret}
 	b.URL = b.Place.String()
 	return b

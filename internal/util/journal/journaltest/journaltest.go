@@ -33,6 +33,7 @@ const (
 	Drop            // The request fails, and has no effect.
 	LoseReply       // It has its effect, and seems to fail.
 	Late            // It seems to fail, and has its effect at the next call of Deliver.
+	Hold            // It waits for the next call of Deliver, and then goes through.
 )
 
 // An Op is a request to a store.
@@ -71,7 +72,7 @@ func (f *Faults) Delay(d time.Duration) {
 	f.delay = d
 }
 
-// Deliver lets the late requests arrive.
+// Deliver lets the late and the held requests arrive.
 func (f *Faults) Deliver() {
 	f.mu.Lock()
 	late := f.late
@@ -93,10 +94,18 @@ func (f *Faults) run(op Op, request func()) (answered bool) {
 	} else if f.choose != nil {
 		fault = f.choose(op)
 	}
-	if fault == Late {
+	delivered := make(chan struct{})
+	switch fault {
+	case Late:
 		f.late = append(f.late, request)
+	case Hold:
+		f.late = append(f.late, func() { close(delivered) })
 	}
 	f.mu.Unlock()
+	if fault == Hold {
+		<-delivered
+		fault = None
+	}
 	if op.Method == "Create" {
 		time.Sleep(delay)
 	}
