@@ -24,7 +24,15 @@ import (
 const (
 	exitRefused   = 1 // a check failed, or input was refused
 	exitWrongCall = 2
+	exitFinal     = 3 // a server has stopped for good, and its service must not start it again
 )
+
+type finalError struct{ error }
+
+func (f finalError) Unwrap() error { return f.error }
+
+// Final marks an error after which a server must not be started again unattended.
+func Final(err error) error { return finalError{err} }
 
 // usageError is a wrong call that only a command's own code can notice.
 type usageError struct{ error }
@@ -85,6 +93,9 @@ func Run(commands []func() *cobra.Command, args []string) int {
 	}
 	if hint := Hint(err); hint != "" {
 		fmt.Fprintln(os.Stderr, "hint:", hint)
+	}
+	if errors.As(err, new(finalError)) {
+		return exitFinal
 	}
 	return exitRefused
 }

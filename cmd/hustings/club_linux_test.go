@@ -14,6 +14,7 @@ import (
 	"github.com/ncruces/go-sqlite3"
 
 	"hustings/internal/party/registrar/smtptest"
+	"hustings/internal/util/durable"
 )
 
 // plainClub is a club on loopback that can be stopped and started.
@@ -106,12 +107,12 @@ func TestAClubsRestartKeepsACorrectedAddress(t *testing.T) {
 func TestAClubDoesNotGoOnFromItsBackupAlone(t *testing.T) {
 	c := startPlainClub(t, 3, false, "Leave this running")
 	c.check(c.running.stop())
-	c.run("", "rm -r club && cp -r stick/* club")
+	c.run("", "rm -r club state && cp -r stick/* club")
 	said := c.run("", "! timeout 60 "+c.command()+" 2>&1")
 	if sent := len(c.mail.Messages()); sent != 3 {
 		t.Errorf("%d codes were mailed to 3 members", sent)
 	}
-	c.contains(said, "none of its data")
+	c.contains(said, "is not there", "club rerun")
 }
 
 func TestAClubsResultDoesNotWaitForItsMail(t *testing.T) {
@@ -216,7 +217,7 @@ func TestACopyOfTheThirdReleaseBringsBackNoClerk(t *testing.T) {
 	}
 }
 
-func TestAClubDoesNotGoOnFromAnOlderCopyOfItsData(t *testing.T) {
+func TestAClubCatchesUpFromAnOlderCopyOfItsData(t *testing.T) {
 	c := startPlainClub(t, 3, true, "Leave this running")
 	c.stop()
 	c.run("", "cp -a club/data older")
@@ -227,10 +228,10 @@ func TestAClubDoesNotGoOnFromAnOlderCopyOfItsData(t *testing.T) {
 		return signed && strings.Contains(c.run("club", "cat keys/issuer/*.checkpoint || true"), tree)
 	})
 	c.stop()
-	c.run("", "mv club/data latest && mv older club/data")
-	c.contains(c.run("", "! timeout 60 "+c.command()+" 2>&1"), "older than", "Put back")
-	c.run("", "rm -r club/data && mv latest club/data")
+	c.run("", "rm -r club/data && mv older club/data")
 	c.restart("Leave this running")
+	c.contains(c.read("said"), "up to date from the journal")
+	c.vote(3)
 }
 
 func TestAClubRebuildsALogThatIsLostOrDamaged(t *testing.T) {
@@ -265,4 +266,27 @@ func TestAClubFollowsItsList(t *testing.T) {
 	c.contains(c.read("listing.csv"), "ann@members.example,,struck")
 	c.contains(c.run("club", "! hustings roll import ../listing.csv --yes --keys keys/registrar 2>&1"), "listing of a roll")
 	c.contains(c.run("club", "hustings roll correct ../listing.csv --keys keys/registrar 2>&1"), "Members corrected: 0.")
+}
+
+// A list that is longer than max_members is refused while the election file can still be put right.
+func TestClubChecksTheLimitFirst(t *testing.T) {
+	c := newPlainClub(t, 3, true)
+	c.run("", "sed -i '/^max_members/d; 1i max_members = 2' election.toml")
+	c.contains(c.refusal(""), "max_members")
+	c.run("", "sed -i 's/^max_members = 2/max_members = 3/' election.toml")
+	c.restart("Leave this running")
+	c.run("", "echo 4,Late Comer,late@members.example >>members.csv")
+	c.refused("club", "hustings roll check ../members.csv", "max_members")
+	c.refused("club", "hustings roll import ../members.csv --keys keys/registrar --yes", "max_members")
+}
+
+// If the comparison took the turn, it could take it from the operator's own import of that list.
+func TestAClubComparesItsListBesideAnImport(t *testing.T) {
+	c := startPlainClub(t, 3, true, "Leave this running")
+	turn, err := durable.LockJob(c.path("club/roll"), "importing-or-publishing")
+	c.check(err)
+	defer turn.Close()
+	c.run("", "echo 4,Late Comer,late@members.example >>members.csv")
+	c.await("the comparison", func() bool { return strings.Contains(c.read("said"), "warning: members.csv") })
+	c.contains(c.read("said"), "differs from the roll")
 }

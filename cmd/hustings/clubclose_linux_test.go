@@ -25,21 +25,3 @@ func TestClubExplainsAShortWait(t *testing.T) {
 		t.Errorf("the club waits for %s: %v", said[1], err)
 	}
 }
-
-// On a very slow machine the copy is from after the opening, and the same must hold.
-func TestACopyFromBeforeTheOpeningCanBeStopped(t *testing.T) {
-	c := newPlainClub(t, 3, true)
-	opens := time.Now().Add(10*time.Second).UTC().Format(time.DateTime) + " UTC"
-	c.write("election.toml", strings.Replace(c.read("election.toml"), "2020-01-01 09:00 Europe/Paris", opens, 1))
-	c.restart("Leave this running")
-	c.stop()
-	c.run("", "cp -a club copy")
-	c.restart("Leave this running")
-	c.awaitOpening()
-	c.pauseOnCopy()
-	c.await("the opening", func() bool { return strings.Contains(c.get(c.url()+"/status"), `"voting"`) })
-	c.run("", "! "+c.voting("early", c.mail.Messages()[0].Code(), "--claim-only --timeout 1s"))
-	c.run("club", "hustings officer stop --keys keys/officer --yes")
-	c.run("club", "hustings club resume --keys keys/officer --yes")
-	c.await("the result", func() bool { return strings.Contains(c.read("said"), "Publish ") })
-}

@@ -5,7 +5,6 @@ import (
 	"flag"
 	"fmt"
 	"math/rand/v2"
-	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -29,9 +28,6 @@ type copyStory struct {
 	*plainClub
 	random  *rand.Rand
 	members []*storyMember
-	// copied is how many members the copy knows, and forgotten holds the registrar's later commands about those.
-	copied    int
-	forgotten []string
 }
 
 func TestAClubFromAnyCopyCountsEachMemberOnce(t *testing.T) {
@@ -43,16 +39,15 @@ func TestAClubFromAnyCopyCountsEachMemberOnce(t *testing.T) {
 			copyAt := s.random.IntN(steps)
 			for step := range steps {
 				if step == copyAt {
-					s.copied = len(s.members)
 					s.keepCopy()
 				}
 				s.step()
 			}
-			s.pauseOnCopy()
-			for _, command := range append(s.forgotten, "import ../members.csv") {
-				s.run("club", "hustings roll "+command+" --keys keys/registrar --yes")
+			mails := len(s.mail.Messages())
+			s.putBackCopy("Leave this running")
+			if len(s.mail.Messages()) != mails {
+				t.Error("the copy has mailed a code again")
 			}
-			s.resume()
 			s.replay()
 			s.checkResult()
 		})
@@ -123,11 +118,7 @@ func (s *copyStory) step() {
 }
 
 func (s *copyStory) askRegistrar(verb string, m *storyMember) {
-	command := fmt.Sprint(verb, " ", m.number)
-	s.run("club", "hustings roll "+command+" --keys keys/registrar --yes")
-	if m.number <= s.copied {
-		s.forgotten = append(s.forgotten, command)
-	}
+	s.roll(fmt.Sprint(verb, " ", m.number))
 }
 
 // replay has everyone try each code that they were sent, on their own device and on a new one, in a random order.
@@ -169,134 +160,7 @@ func (s *copyStory) checkResult() {
 			s.Errorf("candidate %d has %q votes, and not %s", number, got, want)
 		}
 	}
-	s.run("", "hustings results club/record --manifest club/manifest.json --out audited")
-	s.run("", "hustings results "+s.url()+" --manifest club/manifest.json --export published")
-	s.run("", "cp -r published bare && rm bare/index.html && hustings verify bare >verified")
-	for _, page := range []string{"club/results/report.html", "club/record/index.html", "audited/report.html", "published/index.html", "verified"} {
-		if !strings.Contains(s.read(page), "may be missing") {
-			s.Errorf("%s does not tell of the loss", page)
-		}
-	}
-}
-
-// voting returns the command with which a device votes.
-func (c *plainClub) voting(device, code, flags string) string {
-	return fmt.Sprintf("hustings vote --manifest club/manifest.json --network club/network.json --yes --gap 0 --dir %s --code %s %s", device, code, flags)
-}
-
-func (c *plainClub) keepCopy() {
-	c.awaitOpening()
-	c.stop()
-	c.run("", "cp -a club copy")
-	c.restart("Leave this running")
-}
-
-// pauseOnCopy kills the club, and starts the copy on a new machine.
-func (c *plainClub) pauseOnCopy() {
-	c.kill()
-	c.run("", "rm -r club state; cp -a copy club")
-	c.flags = ""
-	c.flags = " --accept-risk " + logName.FindStringSubmatch(c.refusal(""))[1]
-	c.restart("The club is paused")
-}
-
-func (c *plainClub) resume() {
-	const pause = "The club is paused"
-	c.await("the pause", func() bool { return strings.Contains(c.read("said"), pause) })
-	c.run("club", "hustings club resume --keys keys/officer --yes")
-	c.await("the codes", func() bool {
-		_, since, _ := strings.Cut(c.read("said"), pause)
-		return strings.Contains(since, "Leave this running")
-	})
-}
-
-func (c *plainClub) finish() {
-	c.run("club", "hustings officer stop --keys keys/officer --yes")
-	c.await("the result", func() bool { return strings.Contains(c.read("said"), "Publish ") })
-}
-
-// The usual --yes ends no pause. That outlasts a restart, and meanwhile nobody votes and no mail goes.
-func TestARestoredClubWaitsForItsOperator(t *testing.T) {
-	c := startPlainClub(t, 3, true, "Leave this running")
-	c.keepCopy()
-	c.run("", "echo 4,Late Comer,late@members.example >>members.csv")
-	c.pauseOnCopy()
-	c.restart("The club is paused")
-	c.run("", "! "+c.voting("early", c.mail.Messages()[0].Code(), "--claim-only --timeout 1s"))
-	c.contains(c.run("club", "hustings status || true"), "4 members, 0 claims")
-	if mails := len(c.mail.Messages()); mails != 3 || c.get(c.url()+"/can-vote") != "" {
-		t.Errorf("the paused club says that members can vote, or has mailed a code: there are %d mails", mails)
-	}
-	c.refused("club", "hustings club resume --keys keys/officer </dev/null", "Have you repeated")
-	c.resume()
-	c.vote(3)
-}
-
-// One copy is restored twice. The credential and the return code that the first restore gave out are void after the second.
-func TestTwoRestoresOfOneCopyShareNothing(t *testing.T) {
-	c := newPlainClub(t, 3, true)
-	c.write("election.toml", c.read("election.toml")+"\n[paper]\nreturn_address = \"1 Quay Street\"\n")
-	c.restart("Leave this running")
-	c.keepCopy()
-	c.run("", "echo 4,Late Comer,late@members.example >>members.csv")
-	var seen []string
-	for round := range 2 {
-		c.pauseOnCopy()
-		c.resume()
-		c.run("", c.voting("phone", c.mail.Messages()[0].Code(), "--claim-only"))
-		letter := c.run("club", fmt.Sprintf("hustings roll export --yes --member 4 --keys keys/registrar --out ../merge%d; cat ../merge%[1]d/*.csv", round))
-		seen = append(seen, c.run("", "cat phone/*/*/signature"), c.mail.Messages()[3+round].Code(), regexp.MustCompile(`,\w{4}(-\w{4}){5}[,\r]`).FindString(letter))
-	}
-	if len(slices.Compact(slices.Sorted(slices.Values(seen)))) != len(seen) {
-		t.Errorf("a signature, a code or a return code was given out twice: %q", seen)
-	}
-}
-
-func TestNoOldCopyStartsUnasked(t *testing.T) {
-	c := startPlainClub(t, 3, true, "Leave this running")
-	c.vote(0)
-	c.stop()
-	c.run("", "cp -a state volume; cp -a club on-volume; cp -a club unmarked; rm unmarked/custody.json; hustings club move stick-copy")
-	c.onMachine("new")
-	c.contains(c.refusal(" --dir stick-copy </dev/null"), "Is it the latest?", "--accept-risk")
-	c.contains(c.refusal(" --dir unmarked </dev/null"), "Is it the latest?", "--accept-risk")
-	if c.run("", "stat -c %W volume") == "0\n" {
-		t.Skip("this file system keeps no time of birth, so a copy of an anchor does not show")
-	}
-	c.onMachine("volume")
-	c.contains(c.refusal(" --dir on-volume --yes"), "is itself a copy", "--accept-risk")
-}
-
-// The copy holds the member's claim, and lacks their ballot.
-func TestALostBallotCanBeCastAgain(t *testing.T) {
-	c := startPlainClub(t, 3, true, "Leave this running")
-	vote := func(flags string) string { return c.voting("phone", c.mail.Messages()[0].Code(), flags) }
-	c.run("", vote("--claim-only"))
-	c.keepCopy()
-	c.run("", vote("--mark rules=for"))
-	c.pauseOnCopy()
-	c.resume()
-	c.contains(c.run("", vote("--mark rules=against 2>&1")), "has lost the ballot", "Your ballot is saved")
-	c.refused("", vote("--mark rules=for"), "already voted")
-	c.contains(c.run("club", "hustings status || true"), "1 claim", "1 ballot")
-}
-
-// A late member's slot goes to another after the restore. The two share a device, on which the first tries their old code.
-func TestAWalletShowsNoOtherMembersReceipt(t *testing.T) {
-	c := startPlainClub(t, 3, true, "Leave this running")
-	c.keepCopy()
-	first := c.read("members.csv")
-	c.write("members.csv", first+"4,Late Comer,late@members.example\n")
-	c.restart("Leave this running")
-	c.write("members.csv", first+"5,Later Comer,later@members.example\n")
-	c.pauseOnCopy()
-	c.resume()
-	if before, after := c.mail.Messages()[3], c.mail.Messages()[4]; strings.Contains(before.Body, "failed") || !strings.Contains(after.Body, "failed") {
-		t.Errorf("only the second mail should tell of the loss:\n%s\n%s", before.Body, after.Body)
-	}
-	c.run("", c.voting("shared", c.mail.Messages()[4].Code(), "--mark rules=for"))
-	said := c.run("", "! "+c.voting("shared", c.mail.Messages()[3].Code(), "--mark rules=for 2>&1"))
-	if strings.Contains(said, "already voted") {
-		t.Errorf("the first member is shown the receipt of the second:\n%s", said)
+	if strings.Contains(s.read("club/results/report.html"), "may be missing") {
+		s.Error("the declaration tells of a loss")
 	}
 }

@@ -44,9 +44,8 @@ func TestARestoreHidesNoWithdrawalFromARunningDevice(t *testing.T) {
 		return err
 	}
 	err := vote(marksForSecond, func() {
-		c.pauseOnCopy()
+		c.vouchForCopy()
 		c.run("club", "hustings officer withdraw board 2 --keys keys/officer --yes")
-		c.resume()
 	})
 	if !errors.Is(err, voter.ErrChanged) {
 		t.Fatalf("a vote for a candidate who has withdrawn gave %v", err)
@@ -61,8 +60,7 @@ func TestARunningDeviceReservesAgainAfterARestore(t *testing.T) {
 	_, wallet := c.device(nil)
 	_, err := wallet.Claim(t.Context())
 	c.check(err)
-	c.pauseOnCopy()
-	c.resume()
+	c.vouchForCopy()
 	_, err = wallet.Claim(t.Context())
 	c.check(err)
 	c.contains(c.run("club", "hustings status || true"), "1 claim")
@@ -92,8 +90,7 @@ func TestABallotThatTheCopyHoldsHasArrived(t *testing.T) {
 		t.Fatalf("a vote that was stopped gave %v", err)
 	}
 	c.keepCopy()
-	c.pauseOnCopy()
-	c.resume()
+	c.vouchForCopy()
 	_, wallet = c.device(nil)
 	if marks, err := wallet.Arrived(t.Context()); !reflect.DeepEqual(marks, marksForSecond) {
 		t.Errorf("the ballot that arrived has the marks %v (%v)", marks, err)

@@ -51,12 +51,17 @@ func TestAVisitedClubWatchesItsCertificate(t *testing.T) {
 	c.awaitUnreached()
 }
 
+// visit answers a club that asks for a visit from outside.
+func (c *plainClub) visit() {
+	c.write("club/visited", "")
+	c.contains(c.get(c.url()+"/reach"), "Members can reach")
+}
+
 // The public URL does not lead to the new machine.
 func TestAVisitDoesNotMoveWithItsClub(t *testing.T) {
 	c := startPlainClub(t, 3, true, "Leave this running")
-	c.write("club/visited", c.url())
+	c.visit()
 	c.stop()
-	c.run("", "hustings club move moved")
 	c.flags = " --dir moved" + c.elsewhere()
 	c.restart("Vote at")
 	c.await("the check of the URL", func() bool {

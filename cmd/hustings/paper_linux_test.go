@@ -121,23 +121,6 @@ func TestHeldPapersOutlastTheirSignersMachine(t *testing.T) {
 	}
 }
 
-// The log stands still while a result is held, so only the book can show that the copy is older.
-func TestAClubRefusesACopyWithReplacedPapers(t *testing.T) {
-	c := closeHeldClub(t, 48*time.Hour)
-	c.await("the shuffle", func() bool { return strings.Contains(c.run("club", "hustings status "+c.url()), "stay sealed") })
-	c.stop()
-	c.run("", "cp -a club copy")
-	c.restart("waits for the paper ballots")
-	c.write("club/signing", "")
-	c.start("club", "hustings officer papers --keys keys/officer --none --yes >signing 2>&1 & echo $! >pid")
-	c.await("the command", func() bool { return strings.Contains(c.read("club/signing"), "Leave this running") })
-	c.run("club", "kill -9 $(cat pid)")
-	c.restart("waits for the paper ballots")
-	c.stop()
-	c.run("", "rm -r club; mv copy club")
-	c.contains(c.refusal(" --yes"), "--accept-risk")
-}
-
 // Neither the papers nor their hash may reach the log before the meeting.
 func TestPapersWaitForTheMeeting(t *testing.T) {
 	c := closeHeldClub(t, 48*time.Hour)

@@ -13,7 +13,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"hustings/cmd/cli"
-	"hustings/internal/club"
 	"hustings/internal/party/registrar"
 	"hustings/internal/protocol/election"
 	"hustings/internal/setup/join"
@@ -52,21 +51,16 @@ func limitRollMemory() (lift func()) {
 func withBook(cmd *cobra.Command, run func(*registrar.Book, []string) error) *cobra.Command {
 	dir := rollFolderFlag(cmd)
 	return asParty(cmd, election.Registrar, func(p party) error {
-		return club.UnderAnchor(p.files.KeyDir, p.Election, warner(cmd), func() error {
-			book, err := registrar.Open(*dir, p.files.KeyDir, p.Identity)
-			if err != nil {
-				return err
-			}
-			if err := club.CheckNotMoved(p.files.KeyDir, p.Election); err != nil {
-				return errors.Join(err, book.Close())
-			}
-			book.Warn = warner(cmd)
-			book.AdoptClerks(p.files.KeyDir)
-			if err := join.CompareWithBackups(book); err != nil {
-				return errors.Join(err, book.Close())
-			}
-			return errors.Join(run(book, cmd.Flags().Args()), book.Close())
-		})
+		book, err := registrar.Open(*dir, p.files.KeyDir, p.Identity)
+		if err != nil {
+			return err
+		}
+		book.Warn = warner(cmd)
+		book.AdoptClerks(p.files.KeyDir)
+		if err := join.CompareWithBackups(book); err != nil {
+			return errors.Join(err, book.Close())
+		}
+		return errors.Join(run(book, cmd.Flags().Args()), book.Close())
 	})
 }
 

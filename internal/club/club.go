@@ -1,13 +1,13 @@
 // Package club holds a real election on one machine, with one party in each role.
 //
-// Every step can be repeated, so after a crash Run goes on where it was. The
-// election's folder holds:
+// Every step can be repeated, so after a crash Run goes on where it was. Each fact is in a journal before
+// it is confirmed, so Run also goes on from an old copy of the election's folder, or from none. That folder holds:
 //
 //	manifest.json, network.json   as in any election
-//	custody.json                  whether the election is held here, as anchor.go says
-//	restore.json                  what a copy owes before it may go on, as restore.go says
+//	journal.json                  a recent head of the log's journal
+//	custody.json                  a version at which releases without a journal stop
 //	keys/ROLE                     each party's key folder
-//	data/ROLE, roll               the replica's and mixer's data, and the registrar's book
+//	data/ROLE, roll               the nodes' data and the registrar's book, which are caches of the journals
 //	letters                       codes for the members whom mail does not reach
 //	visited                       the public URL, if it was shown to work from outside
 //	log.jsonl                     the nodes' log
@@ -15,6 +15,7 @@
 package club
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -35,6 +36,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"hustings/audit"
+	"hustings/internal/club/logjournal"
 	"hustings/internal/party/board"
 	"hustings/internal/party/board/ledger"
 	"hustings/internal/party/intake"
@@ -50,10 +52,12 @@ import (
 	"hustings/internal/protocol/record"
 	"hustings/internal/server/node"
 	"hustings/internal/server/partykey"
+	"hustings/internal/server/risk"
 	"hustings/internal/server/sizing"
 	"hustings/internal/transport/addressbook"
 	"hustings/internal/transport/boardapi"
 	"hustings/internal/util/durable"
+	"hustings/internal/util/journal"
 	"hustings/internal/util/wait"
 )
 
@@ -61,7 +65,7 @@ import (
 const Trust = `All the keys are on this machine, so members must trust whoever controls it. That person could
   - vote for members who do not vote,
   - learn how members voted, by watching who connects when and opening the ballots,
-  - keep members from voting. And if the disk is lost, so are the ballots.
+  - keep members from voting.
 Anyone can still check that the result is the count of the ballots on the record, and each member
 that their ballot is there. If the result may be disputed, have rival groups run the servers.`
 
@@ -69,8 +73,8 @@ that their ballot is there. If the result may be disputed, have rival groups run
 type Config struct {
 	// Dir is the election's folder, and Backup one on other storage for its keys.
 	Dir, Backup string
-	// Anchor is the folder for the anchor, in place of the usual ones. AcceptRisk is the name of a log from which to go on without it.
-	Anchor, AcceptRisk string
+	// Journal is the text of a [journal.Place]. If it is empty, the journals stay where they are, and new ones are local.
+	Journal string
 	// ElectionFile is read only for a new election, and MembersFile at each start until the close.
 	ElectionFile, MembersFile string
 	// Reading says how to read MembersFile.
@@ -111,29 +115,35 @@ func (c *club) servers() map[election.Role]func(context.Context, *node.Node) err
 }
 
 func (c *club) runBoard(ctx context.Context, n *node.Node) error {
-	risks, err := c.ledger().Uses()
-	if err != nil {
-		return err
-	}
-	return board.Run(ctx, n, board.Options{
-		AskCondition: c.askCondition, Known: c.known(), Anchor: c.anchor.advance,
+	options := board.Options{
+		AskCondition: c.askCondition,
 		// A paused club has no issuer or mixer to wait for, and Known holds the issuer's head.
 		Paused: c.paused, AcceptRisk: c.paused,
-		DeclineExcess: len(risks) > 0 && !c.e.Has(election.KindRestore),
-	})
+		DeclineExcess: len(c.state().Risks) > 0 && !c.e.Has(election.KindRestore),
+	}
+	if head := c.issuerHead(); head.N > 0 {
+		options.Known = []record.Checkpoint{head}
+	}
+	if c.journal != nil {
+		options.Journal = c.journal
+	}
+	return board.Run(ctx, n, options)
 }
 
 type club struct {
 	Config
-	e          *election.Election
-	keys       map[election.Role]*partykey.Key
-	ids        map[election.Role]*node.Identity
-	nodes      map[election.Role]*node.Node
-	anchor     *anchor
+	e     *election.Election
+	keys  map[election.Role]*partykey.Key
+	ids   map[election.Role]*node.Identity
+	nodes map[election.Role]*node.Node
+	// journal writes to log. Both are nil if a finished election has lost its journal.
+	log     *journal.Journal
+	journal *logjournal.Writer
+	// noted is the head in the folder's file, which noting guards while the nodes run.
+	noted      logjournal.Head
+	noting     sync.Mutex
 	backupTurn *semaphore.Weighted
-	// startedAt is the anchor's checkpoint at this start, which the log must extend.
-	startedAt record.Checkpoint
-	// paused says that only the replica runs, as restore.go explains.
+	// paused says that only the replica runs, as vouch.go explains.
 	paused bool
 	// run names this start at random, and twin says if the public URL leads to another.
 	run         string
@@ -146,12 +156,18 @@ type club struct {
 	expectsVisit atomic.Bool
 	introduced   sync.Once
 	described    sync.Once
-	traceUnread  sync.Once
+	backupFailed sync.Once
+}
+
+const manifestFile = "manifest.json"
+
+func newClub(config Config) *club {
+	return &club{Config: config, run: rand.Text(), backupTurn: semaphore.NewWeighted(1), keys: map[election.Role]*partykey.Key{}, ids: map[election.Role]*node.Identity{}}
 }
 
 // Run holds the election, and then serves its result until ctx ends.
 func Run(ctx context.Context, config Config) error {
-	c := &club{Config: config, run: rand.Text(), backupTurn: semaphore.NewWeighted(1), keys: map[election.Role]*partykey.Key{}, ids: map[election.Role]*node.Identity{}}
+	c := newClub(config)
 	if err := c.load(); err != nil {
 		return err
 	}
@@ -163,18 +179,12 @@ func Run(ctx context.Context, config Config) error {
 	if _, err := readVisit(c.Dir); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	c.anchor, err = openAnchor(c.Dir, c.Anchor, c.e)
-	if err != nil {
-		return err
-	}
-	defer c.anchor.Close()
 	if err := c.findTwin(ctx); err != nil {
-		return err
+		return Halt{err}
 	}
-	if err := c.takeCustody(ctx); err != nil {
-		return err
+	if err := c.takeOver(ctx); err != nil {
+		return c.explain(err)
 	}
-	c.startedAt = c.anchor.checkpoint
 	if err := sizing.CheckDisk(&c.e.Manifest, c.Dir, election.Roles...); err != nil {
 		c.Say("warning: %v", err)
 	}
@@ -183,25 +193,28 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	defer log.Close()
-	err = node.ErrRestart
-	for errors.Is(err, node.ErrRestart) { // A pause has ended, or a replica that has lost its votes begins a new epoch.
-		err = c.serve(ctx, slog.New(slog.NewJSONHandler(log, nil)))
+	return c.explain(c.keepServing(ctx, slog.New(slog.NewJSONHandler(log, nil))))
+}
+
+// keepServing starts the nodes again when a pause has ended, a replica has begun a new epoch, or their data had to be rebuilt.
+func (c *club) keepServing(ctx context.Context, log *slog.Logger) error {
+	for mayRebuild := c.journal != nil; ; {
+		err := c.serve(ctx, log)
 		if loss, ok := errors.AsType[shownLoss](err); ok {
 			err = c.admitLoss(ctx, loss)
+		} else if mayRebuild && (errors.Is(err, board.ErrLost) || errors.Is(err, ledger.ErrFork) || errors.Is(err, logjournal.ErrOtherLog)) {
+			mayRebuild = false
+			err = cmp.Or(c.rebuild(ctx), node.ErrRestart)
+		}
+		if !errors.Is(err, node.ErrRestart) {
+			return err
 		}
 	}
-	if errors.Is(err, board.ErrLost) || errors.Is(err, ledger.ErrFork) {
-		return c.explainLoss(err)
-	}
-	return err
 }
 
 // serve runs the nodes and takes the election's steps, until ctx ends or one of them fails.
 func (c *club) serve(ctx context.Context, log *slog.Logger) error {
-	owed, err := readDuties(c.Dir)
-	if err != nil {
-		return err
-	}
+	owed := c.state().Duties
 	c.paused = owed.NewKeys || owed.Settlement
 	steps := c.takeSteps
 	if c.paused {
@@ -230,20 +243,14 @@ func (c *club) serve(ctx context.Context, log *slog.Logger) error {
 		}
 		return nil
 	})
-	group.Go(func() error { return c.leaveTraces(running) })
-	group.Go(func() error { return c.watchForResult(running) })
+	if c.journal != nil {
+		group.Go(func() error { return c.watchJournal(running) })
+		group.Go(func() error { return c.reportTrouble(running) })
+		group.Go(func() error { return c.watchBackup(running) })
+	}
 	group.Go(func() error { return c.watchForTwin(running) })
 	group.Go(func() error { return c.awaitLostReceipt(running) })
 	return group.Wait()
-}
-
-// explainLoss says why the replica could not reach a checkpoint that has stood.
-func (c *club) explainLoss(err error) error {
-	if c.anchor.checkpoint.N > 0 && c.issuerHead().N <= board.StoredLog(c.boardData(), c.e).N {
-		return c.doubt(fmt.Sprintf("its log does not reach the %d entries that %s has noted", c.anchor.checkpoint.N, c.anchor.path))
-	}
-	return fmt.Errorf("%w.\nIn a club, that means that %s is damaged, or older than %s. Put back the latest copy. "+
-		"If there is none, hold a new election in an empty folder, and tell the members that the earlier codes are void", err, c.path("data"), c.path("keys"))
 }
 
 func (c *club) path(names ...string) string {
@@ -260,28 +267,38 @@ func (c *club) address(role election.Role) (a addressbook.Address) {
 	return a
 }
 
-// load reads the folder's election, or makes one if it has none.
+// offline returns a party's identity, for work that asks no node.
+func (c *club) offline(role election.Role) (*node.Identity, error) {
+	nowhere := addressbook.Address{Peer: "127.0.0.1:0"}
+	nodes := map[election.Party]addressbook.Address{{Role: election.Board}: nowhere, {Role: election.Mixer}: nowhere}
+	return node.NewIdentity(c.e, &addressbook.Network{Version: addressbook.NetworkVersion, Nodes: nodes}, c.keys[role], role)
+}
+
+func (c *club) ledger() risk.Ledger { return risk.In(c.keyDir(election.Board), c.e) }
+
+// load reads the folder's election, or the backup's if the folder is lost. It makes one if there is neither.
 func (c *club) load() (err error) {
-	files := node.Files{Manifest: c.path("manifest.json")}
-	if c.e, err = files.Election(); errors.Is(err, fs.ErrNotExist) {
-		return c.create(files.Manifest)
-	} else if err != nil {
+	c.e, err = c.findElection()
+	if err != nil {
 		return err
 	}
-	if _, err := os.Stat(c.path("data")); errors.Is(err, fs.ErrNotExist) {
-		return fmt.Errorf("%s holds an election's keys and none of its data, as a backup does. To go on would forget every ballot, and deal the codes out to other members. "+
-			"Put back the whole folder, or hold a new election in an empty one and tell the members that the earlier codes are void", c.Dir)
-	} else if err != nil {
+	if c.e == nil {
+		return c.create(c.path(manifestFile))
+	}
+	if !c.isAtPublic(c.e) {
+		return fmt.Errorf("the election in %s takes ballots only at %s: give that as --public, and point its name at this machine. "+
+			"If that address was a mistake and no code has gone out, start again in a new folder", c.Dir, c.e.IntakeAddresses[0])
+	}
+	if err := durable.MkdirAll(c.Dir, 0o700); err != nil {
 		return err
 	}
-	for _, role := range rolesIn(&c.e.Manifest) {
-		if c.keys[role], err = partykey.Load(c.keyDir(role)); err != nil {
+	if !exists(c.path(manifestFile)) {
+		if err := durable.CreateFile(c.path(manifestFile), c.e.Bytes, 0o644); err != nil {
 			return err
 		}
 	}
-	if fixed := c.e.IntakeAddresses; len(fixed) > 0 && fixed[0] != c.address(election.Intake).Public {
-		return fmt.Errorf("the election in %s takes ballots only at %s: give that as --public, and point its name at this machine. "+
-			"If that address was a mistake and no code has gone out, start again in a new folder", c.Dir, fixed[0])
+	if err := c.loadKeys(); err != nil {
+		return err
 	}
 	c.Say("Going on with the election in %s.\n", c.Dir)
 	if old, err := addressbook.ReadNetwork(c.path("network.json")); err == nil && old.URLs(c.e, election.Board)[0] != c.Public {
@@ -290,16 +307,27 @@ func (c *club) load() (err error) {
 	return nil
 }
 
-// issuerHead returns the last checkpoint that the issuer has read, which is among the keys.
-func (c *club) issuerHead() record.Checkpoint {
-	// The issuer reports a damaged checkpoint of its own, and goes on without it.
-	head, _ := issuer.StoredHead(c.keyDir(election.Issuer), c.e)
-	return head
+// findElection returns nil if there is none yet.
+func (c *club) findElection() (*election.Election, error) {
+	e, err := node.Files{Manifest: c.path(manifestFile)}.Election()
+	if errors.Is(err, fs.ErrNotExist) {
+		return c.findInBackup()
+	}
+	return e, err
 }
 
-// known lists the checkpoints that the replica must reach. Its witness's memory is in the same folder as its log, and shows no more.
-func (c *club) known() []record.Checkpoint {
-	return slices.DeleteFunc([]record.Checkpoint{c.anchor.checkpoint, c.issuerHead()}, func(known record.Checkpoint) bool { return known.N == 0 })
+func (c *club) loadKeys() (err error) {
+	for _, role := range rolesIn(&c.e.Manifest) {
+		if c.keys[role], err = c.loadKey(role); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// isAtPublic reports whether an election can take its ballots at the public URL.
+func (c *club) isAtPublic(e *election.Election) bool {
+	return len(e.IntakeAddresses) == 0 || e.IntakeAddresses[0] == c.address(election.Intake).Public
 }
 
 // create checks all input before it writes, and writes the manifest last.
@@ -313,6 +341,9 @@ func (c *club) create(manifest string) error {
 		return err
 	}
 	c.describe(list)
+	if _, err := c.place(); err != nil {
+		return err
+	}
 	var cards []officer.Card
 	for _, role := range rolesIn(&draft.Manifest) {
 		// A start that stopped halfway may have left some keys.

@@ -2,6 +2,7 @@ package club
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -9,8 +10,7 @@ import (
 	"os"
 	"slices"
 
-	"golang.org/x/mod/sumdb/tlog"
-
+	"hustings/internal/club/logjournal"
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
 	"hustings/internal/server/node"
@@ -18,20 +18,18 @@ import (
 	"hustings/internal/transport/remote"
 )
 
-// If the whole machine goes back to a snapshot, only members' devices may know. One whose ballot is missing hands in its
-// receipt, which the club has itself signed. The club then does all that it would have done for a copy that its operator had named.
+// If the journal goes back with its machine, only members' devices and the backup may know. A device whose ballot is
+// missing hands in its receipt, which the club has itself signed. That proves a loss, and so ends the election.
 
 // A shownLoss stops the nodes of a club whose log has gone back to at most so many entries.
 type shownLoss struct {
-	by      string
+	why     string
 	entries int64
-	// isBranch says that the lost history had keys of its own.
-	isBranch bool
 }
 
-func (l shownLoss) Error() string {
-	return l.by + " shows that the club has gone back, as to a snapshot of its machine"
-}
+func (l shownLoss) Error() string { return l.why }
+
+var errCalledOff = remote.Problemf(remote.Busy, "this receipt shows that the club has lost ballots, so the election has ended and must be held again")
 
 func (c *club) serveLostReceipt(w http.ResponseWriter, r *http.Request) error {
 	text, err := io.ReadAll(io.LimitReader(r.Body, record.MaxReceiptSize))
@@ -47,8 +45,13 @@ func (c *club) serveLostReceipt(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	if loss != nil && c.hasKeys() {
+		if !c.state().Final {
+			if err := c.amend(r.Context(), endFor(loss.Error())); err != nil {
+				return err
+			}
+		}
 		c.lostReceipt.Set(loss)
-		return errPaused
+		return errCalledOff
 	}
 	if loss != nil {
 		c.Say("warning: a member's receipt shows that the result lacks ballots. The keys are deleted, so the declaration cannot say so.")
@@ -62,7 +65,7 @@ func (c *club) hasKeys() bool {
 	return err == nil
 }
 
-// unknownLoss returns nil unless a receipt is for a ballot that the log lacks, and that no earlier restore accounts for.
+// unknownLoss returns nil unless a receipt is for a ballot that the log lacks, and whose loss the club has not declared.
 func (c *club) unknownLoss(ctx context.Context, receipt *record.Receipt) (*shownLoss, error) {
 	board := c.front.Board
 	entry, err := c.e.Parse(receipt.Entry)
@@ -74,34 +77,11 @@ func (c *club) unknownLoss(ctx context.Context, receipt *record.Receipt) (*shown
 	if err != nil && !errors.Is(err, boardapi.ErrNone) || err == nil && bytes.Equal(found.Entry, receipt.Entry) {
 		return nil, err
 	}
-	key, errKey := c.keyOf(ctx, ballot)
-	known, errKnown := readDuties(c.Dir)
-	closes, errCloses := board.AllEntries(ctx, election.KindClose)
-	risks, errRisks := c.ledger().Uses()
-	isDeclared := lastLossIn(risks) > 0
-	isAccountedFor := key < 0 && known.LostBranch || key >= 0 && key < known.LostKeys
-	if err := errors.Join(errKey, errKnown, errCloses, errRisks); err != nil || isDeclared && (isAccountedFor || len(closes) > 0) {
+	isDeclared, err := c.hasDeclaredLossOf(ctx, ballot)
+	if err != nil || isDeclared {
 		return nil, err
 	}
-	return &shownLoss{by: "a member's receipt", entries: receipt.Index, isBranch: key < 0}, nil
-}
-
-// keyOf returns the number of restores that came before a ballot's credential, or -1 if the log lacks its key.
-func (c *club) keyOf(ctx context.Context, ballot *election.Ballot) (int, error) {
-	first, errKeys := c.front.Board.FirstKeys(ctx)
-	restores, err := c.front.Board.AllEntries(ctx, election.KindRestore)
-	if err := errors.Join(errKeys, err); err != nil {
-		return 0, err
-	}
-	all := []*election.Keys{first}
-	for _, restore := range restores {
-		keys, refusal := first.After(restore.(*election.Restore))
-		if refusal != nil {
-			return 0, refusal
-		}
-		all = append(all, keys)
-	}
-	return slices.IndexFunc(all, func(k *election.Keys) bool { return k.CheckBallots([]*election.Ballot{ballot})[0] == nil }), nil
+	return &shownLoss{why: "a member's receipt shows that the club has lost a ballot, as by going back to a snapshot of its machine", entries: receipt.Index}, nil
 }
 
 // awaitLostReceipt stops the nodes once a loss is shown.
@@ -112,23 +92,18 @@ func (c *club) awaitLostReceipt(ctx context.Context) error {
 	return nil
 }
 
-// admitLoss is for a club whose nodes have stopped. It has them start again.
+// admitLoss is for a club whose nodes have stopped. If it has a result already, they start again, so that the declaration tells of the loss.
 func (c *club) admitLoss(ctx context.Context, loss shownLoss) error {
-	ctx = context.WithoutCancel(ctx) // An interrupt must not make the club forget what it was shown.
-	if err := c.checkNoResultElsewhere(ctx); err != nil {
-		return err
+	state := c.state()
+	if !state.Final {
+		return c.end(ctx, loss.Error())
 	}
-	// A declaration leaves out a risk that was taken with the whole log.
-	entries := min(loss.entries, c.stake().N-1)
 	c.lostReceipt.Set(nil)
-	c.Say("warning: %v. Ask the members to check their receipts.", loss)
-	if err := c.noteLoss(ctx, tlog.Tree{N: entries}, c.anchor.checkpoint); err != nil {
+	c.Say("warning: %v. The result lacks ballots, and its declaration now says so. 'hustings club rerun' holds the election again.", loss)
+	// A declaration leaves out a risk that was taken with the whole log.
+	risk := newRisk(election.RiskCopy, min(loss.entries, state.Log.N-1))
+	if err := c.amend(ctx, func(s *logjournal.State) { s.Risks = append(slices.Clip(s.Risks), risk) }); err != nil {
 		return err
 	}
-	if loss.isBranch {
-		if err := changeDuties(c.Dir, oweForBranch); err != nil {
-			return err
-		}
-	}
-	return node.ErrRestart
+	return cmp.Or(c.ledger().Recall([]election.Risk{risk}), node.ErrRestart)
 }

@@ -4,140 +4,158 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
 
-	"hustings/internal/party/board"
+	"hustings/internal/party/board/logstore"
+	"hustings/internal/party/registrar"
 	"hustings/internal/protocol/election"
-	"hustings/internal/protocol/record"
 	"hustings/internal/server/node"
 	"hustings/internal/util/durable"
+	"hustings/internal/util/journal"
 )
 
-// Move copies a club's folder to a new one, which can start on any machine. It keeps the old one, and every other copy, from starting.
-// anchors and confirm are as in Config. It can be repeated with the same folders.
-func Move(ctx context.Context, dir, anchors, to string, confirm func(question string) error) error {
-	c := &club{Config: Config{Dir: dir, Confirm: confirm, Say: func(string, ...any) {}}}
-	var err error
-	c.e, err = node.Files{Manifest: c.path("manifest.json")}.Election()
+// IsFolder reports whether dir is a club's folder.
+func IsFolder(dir string) bool {
+	return exists(filepath.Join(dir, manifestFile)) && exists(filepath.Join(dir, "keys", string(election.Board)))
+}
+
+// Move describes a move of a stopped club's journals. The fields are as in Config, and Backup may be empty.
+type Move struct {
+	Dir, Backup, Place string
+	// StoreIsGone begins the journals anew from the folder, on the operator's word that it is the latest.
+	StoreIsGone bool
+	Confirm     func(question string) error
+	Say         func(format string, args ...any)
+}
+
+// MoveJournals ends a club's journals where they are, and goes on with them elsewhere. It can be repeated.
+func MoveJournals(ctx context.Context, m Move) (err error) {
+	c := newClub(Config{Dir: m.Dir, Backup: m.Backup, Journal: m.Place, Confirm: m.Confirm, Say: m.Say})
+	c.e, err = node.Files{Manifest: c.path(manifestFile)}.Election()
 	if err != nil {
 		return err
 	}
-	lock, err := durable.Lock(dir)
+	lock, err := durable.Lock(c.Dir)
 	if err != nil {
-		return err
+		return fmt.Errorf("stop the club first: %w", err)
 	}
 	defer lock.Close()
-	book, err := durable.Lock(c.path("roll"))
+	to, errPlace := c.place()
+	c.noted, err = readHead(c.path(headFile))
+	if err := errors.Join(err, errPlace, c.loadKeys()); err != nil {
+		return err
+	}
+	if m.StoreIsGone {
+		err = c.replaceJournals(ctx, to)
+	} else {
+		err = c.moveJournals(ctx, to)
+	}
 	if err != nil {
-		return fmt.Errorf("a help desk or other command of the registrar's would go on in the old folder: %w", err)
-	}
-	defer book.Close()
-	c.anchor, err = openAnchor(dir, anchors, c.e)
-	if err != nil {
 		return err
 	}
-	defer c.anchor.Close()
-	if c.hasLeftFor(to) {
-		return c.handOver(to)
-	}
-	if err := c.takeCustody(ctx); err != nil {
-		return errors.Join(errors.New("only a folder that can start can be moved"), err)
-	}
-	latest := c.anchor.checkpoint
-	if board.StoredLog(c.boardData(), c.e).N < latest.N {
-		return fmt.Errorf("%s is an older copy, or its club did not stop cleanly: start the club, stop it, and try again", dir)
-	}
-	if err := copyFolder(dir, to); err != nil {
+	if err := voidVisit(c.Dir); err != nil {
 		return err
 	}
-	if err := writeMark(to, copied, latest); err != nil {
-		return err
+	if c.hasBackup() {
+		return c.sealLocators(c.backupFolder())
 	}
-	return c.handOver(to)
+	c.Say("Start the club with its backup attached, so that the backup learns the new place.")
+	return nil
 }
 
-// CheckNotMoved refuses a key folder that is part of a club's folder which Move has closed.
-func CheckNotMoved(keys string, e *election.Election) error {
-	mark, err := markAbove(keys, e)
-	if mark.State == left {
-		return errors.New("this election has moved away with 'hustings club move': give the command in the folder which that wrote")
+func (c *club) moveJournals(ctx context.Context, to journal.Place) error {
+	if !c.isMigrated() {
+		return fmt.Errorf("%s has no journal yet: give the club's command with --journal", c.Dir)
 	}
-	return err
-}
-
-// markAbove returns the mark of the club whose folder holds a key folder. It is absent if there is none.
-func markAbove(keys string, e *election.Election) (custody, error) {
-	if !e.IsClub() {
-		return custody{}, nil
-	}
-	mark, err := readCustody(filepath.Join(keys, "..", "..", markFile), e)
-	if errors.Is(err, errDamaged) { // The club's start judges that.
-		return custody{}, nil
-	}
-	return mark, err
-}
-
-// hasLeftFor reports whether an earlier Move has closed the anchor, and filled a folder that has not started since.
-func (c *club) hasLeftFor(to string) bool {
-	mark, err := readCustody(filepath.Join(to, markFile), c.e)
-	filled := err == nil && (mark.State == copied || mark.State == packed)
-	return filled && c.anchor.State == left && mark.checkpoint.Tree == c.anchor.checkpoint.Tree
-}
-
-// handOver closes the old folder before it opens the new one, so a crash never leaves two that can start.
-func (c *club) handOver(to string) error {
-	latest := c.anchor.checkpoint
-	if err := c.anchor.set(left, latest); err != nil {
-		return err
-	}
-	if err := writeMark(c.Dir, left, record.Checkpoint{}); err != nil {
-		return err
-	}
-	return writeMark(to, packed, latest)
-}
-
-// copyFolder makes a durable copy, which only its owner can read. The copy cannot start.
-func copyFolder(from, to string) error {
-	source, errFrom := filepath.Abs(from)
-	target, errTo := filepath.Abs(to)
-	if err := errors.Join(errFrom, errTo); err != nil {
-		return err
-	}
-	if _, err := os.Lstat(to); !errors.Is(err, fs.ErrNotExist) || within(source, target) {
-		return fmt.Errorf("%s must be a new folder outside %s; if an earlier move stopped while it wrote there, delete it first", to, from)
-	}
-	if err := durable.MkdirAll(to, 0o700); err != nil {
-		return err
-	}
-	if err := writeMark(to, left, record.Checkpoint{}); err != nil {
-		return err
-	}
-	if err := copyFiles(from, to); err != nil {
-		return err
-	}
-	return voidVisit(to)
-}
-
-// copyFiles makes a durable copy of a folder, without its mark and locks.
-func copyFiles(from, to string) error {
-	return fs.WalkDir(os.DirFS(from), ".", func(name string, entry fs.DirEntry, err error) error {
-		switch {
-		case err != nil || name == markFile || entry.Name() == "lock":
-			return err
-		case entry.IsDir():
-			return durable.MkdirAll(filepath.Join(to, name), 0o700)
+	for _, role := range journalRoles {
+		l, _, err := c.findLocator(ctx, role)
+		if errors.Is(err, fs.ErrNotExist) && role == election.Registrar {
+			continue // It was erased.
 		}
-		file, err := durable.Open(filepath.Join(from, name), os.O_RDONLY)
 		if err != nil {
 			return err
 		}
-		defer file.Close()
-		return durable.CreateStream(filepath.Join(to, name), 0o600, func(w io.Writer) error {
-			_, err := io.Copy(w, file)
+		l, err = journal.Move(ctx, l, to)
+		if err != nil {
 			return err
-		})
-	})
+		}
+		if err := l.Write(c.locatorPath(role)); err != nil {
+			return err
+		}
+	}
+	c.sayWhere(to)
+	return nil
+}
+
+// replaceJournals goes on from the folder alone.
+func (c *club) replaceJournals(ctx context.Context, to journal.Place) error {
+	log, err := c.bestLog()
+	if err != nil {
+		return err
+	}
+	if log == nil {
+		return fmt.Errorf("%s holds no log to go on from: hold the election again with 'hustings club rerun'", c.Dir)
+	}
+	defer log.Close()
+	if !c.isMigrated() {
+		return c.vouchForEarlier(ctx, log, to)
+	}
+	if err := c.checkVouchable(ctx, log); err != nil {
+		return err
+	}
+	state := c.noted.State
+	if err := c.vouch(&state, log, "its journal is gone"); err != nil {
+		return err
+	}
+	// The book goes first, since the club does not start until its log's journal owes a restore entry.
+	if err := c.replaceBook(ctx, to); err != nil {
+		return err
+	}
+	l, _, err := c.findLocator(ctx, election.Board)
+	if err != nil {
+		return err
+	}
+	j, err := journal.Replace(ctx, l, to, func(j *journal.Journal) error { return c.writeBase(ctx, j, state, log) })
+	if err != nil {
+		return err
+	}
+	c.sayWhere(to)
+	return errors.Join(j.Locator().Write(c.locatorPath(election.Board)), os.RemoveAll(c.path(headFile)))
+}
+
+func (c *club) replaceBook(ctx context.Context, to journal.Place) error {
+	id, err := c.offline(election.Registrar)
+	if err != nil {
+		return err
+	}
+	return registrar.ReplaceJournal(ctx, c.path("roll"), c.keyDir(election.Registrar), id, to)
+}
+
+// checkVouchable refuses the operator's word if the journal is there to go by, or anything proves the folder old.
+func (c *club) checkVouchable(ctx context.Context, log *logstore.Store) error {
+	if c.noted.Ended != "" {
+		return c.errEnded(c.noted.Ended)
+	}
+	asked := newClub(Config{Dir: c.Dir, Backup: c.Backup, Say: c.Say})
+	asked.e, asked.keys, asked.noted = c.e, c.keys, c.noted
+	if _, head, err := asked.openLog(ctx); err == nil && head.Ended != "" {
+		return c.errEnded(head.Ended)
+	} else if err == nil {
+		holds, err := logHolds(log, head.Log)
+		if !holds || err != nil || asked.checkBook(ctx) == nil {
+			return errors.Join(errors.New("the journal is not gone: start the club, or move the journal without --store-is-gone"), err)
+		}
+	}
+	for _, tree := range c.seen() {
+		if holds, err := logHolds(log, tree); !holds || err != nil {
+			return errors.Join(c.errDoubt(proved("its log is older than the rest of it")), err)
+		}
+	}
+	f, err := c.findProofInBackup(ctx, log)
+	if f.isProved {
+		return c.errDoubt(f)
+	}
+	return err
 }

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"time"
 
+	"hustings/internal/club/logjournal"
 	"hustings/internal/protocol/election"
 	"hustings/internal/server/node"
 	"hustings/internal/util/wait"
@@ -62,11 +63,18 @@ func (c *club) awaitReach(ctx context.Context) error {
 func (c *club) serveVisit(w http.ResponseWriter, r *http.Request) {
 	if !c.expectsVisit.Load() && !c.hasVoidVisit() {
 		http.NotFound(w, r)
-	} else if err := writeVisit(c.Dir, c.Public); err != nil {
+	} else if err := c.noteVisit(r.Context()); err != nil {
 		c.front.Refuse(w, r, err)
 	} else {
 		fmt.Fprintln(w, "Members can reach the club at this address.")
 	}
+}
+
+func (c *club) noteVisit(ctx context.Context) error {
+	if err := c.amend(ctx, func(s *logjournal.State) { s.NeedsVisit = true }); err != nil {
+		return err
+	}
+	return writeVisit(c.Dir, c.Public)
 }
 
 // watchReach tells the officer whenever the public URL stops or starts answering. The replica holds the poll open meanwhile.

@@ -5,23 +5,18 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"path/filepath"
 	"sync"
 	"time"
 
 	"hustings/audit"
 	"hustings/internal/party/board/export"
-	"hustings/internal/party/mixer"
 	"hustings/internal/party/officer"
 	"hustings/internal/party/officer/results"
 	"hustings/internal/party/registrar"
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
-	"hustings/internal/server/node"
-	"hustings/internal/server/partykey"
 	"hustings/internal/transport/boardapi"
 	"hustings/internal/transport/hedge"
-	"hustings/internal/util/durable"
 	"hustings/internal/util/wait"
 )
 
@@ -51,7 +46,7 @@ func (c *club) takeSteps(ctx context.Context) error {
 		if err := c.awaitReach(ctx); err != nil {
 			return fmt.Errorf("members could not reach %s, so no code was sent: %w", c.Public, err)
 		}
-		if err := officer.PostImages(ctx, self, c.path("manifest.json")); err != nil {
+		if err := officer.PostImages(ctx, self, c.path(manifestFile)); err != nil {
 			return err
 		}
 		if err := c.backUp(ctx); err != nil {
@@ -122,37 +117,6 @@ func (c *club) checkTimeLeft(ctx context.Context) error {
 		officer.FormatTime(status.Deadline, time.Local), c.ElectionFile, c.Dir)
 }
 
-// backUp copies the keys, and shows that the copy restores the mixer's.
-func (c *club) backUp(ctx context.Context) error {
-	folder := c.backupFolder()
-	for role, key := range c.keys {
-		dir := filepath.Join(folder, "keys", string(role))
-		if err := durable.MkdirAll(dir, 0o700); err != nil {
-			return err
-		}
-		if err := durable.WriteFile(filepath.Join(dir, partykey.KeyFile), key.Bytes(), 0o600); err != nil {
-			return err
-		}
-	}
-	if err := durable.WriteFile(filepath.Join(folder, "manifest.json"), c.e.Bytes, 0o600); err != nil {
-		return err
-	}
-	key, err := partykey.ReadBackup(filepath.Join(folder, "keys", string(election.Mixer)), c.keyDir(election.Mixer),
-		func() (string, error) { return "", errors.New("it has changed since it was written") })
-	if err != nil {
-		return err
-	}
-	restored, err := node.NewIdentity(c.e, c.ids[election.Mixer].Network, key, election.Mixer)
-	if err != nil {
-		return err
-	}
-	if err := mixer.ShowBackup(ctx, restored); err != nil && !errors.As(err, new(*boardapi.TakenError)) {
-		return err
-	}
-	c.Say("The keys are backed up, unencrypted, in %s. Let nobody else read it.", folder)
-	return nil
-}
-
 // withBook holds the registrar's book only while it is used, so that `hustings roll erase` works beside a running club.
 func (c *club) withBook(use func(*registrar.Book) error) error {
 	book, err := registrar.Open(c.path("roll"), c.keyDir(election.Registrar), c.ids[election.Registrar])
@@ -160,7 +124,6 @@ func (c *club) withBook(use func(*registrar.Book) error) error {
 		return err
 	}
 	book.Warn = func(err error) { c.Say("warning: %s", record.Printable(err.Error())) }
-	book.AdoptClerks(c.keyDir(election.Registrar))
 	return errors.Join(use(book), book.Close())
 }
 
@@ -218,9 +181,6 @@ func (c *club) declare(ctx context.Context) error {
 	if _, err := hedge.Retry(ctx, func() ([]*record.Receipt, error) { return self.Board.Entries(ctx, 0, 1, election.KindResult) }); err != nil {
 		return err
 	}
-	if err := noteResultIn(filepath.Dir(c.anchor.path)); err != nil {
-		return err
-	}
 	folder := c.path("record")
 	verify := func() (*audit.Report, error) {
 		return audit.Verify(ctx, folder, audit.Options{Election: c.e.ID.String(), EveryLink: true})
@@ -251,7 +211,7 @@ func (c *club) declare(ctx context.Context) error {
 		return err
 	}
 	c.keepResultBackedUp(ctx, func() {
-		c.Say("Publish %s, then delete %s and the backup. Members can see the result at %s/board until you press Ctrl-C.", folder, c.path("keys"), c.Public)
+		c.Say("Publish %s, then delete %s, the backup and the journal. Members can see the result at %s/board until you press Ctrl-C.", folder, c.path("keys"), c.Public)
 	})
 	return nil
 }

@@ -13,7 +13,7 @@ import (
 )
 
 // The election has one public URL. If that leads to a twin, which is another running copy of the club, this copy
-// does not start. If it runs already, it sends no code and does not close the poll, so it makes no second result.
+// does not start. So an old machine that reboots does not fence the one that members can reach.
 const (
 	runPath             = "/run"
 	twinEvery, twinWait = time.Second, 2 * time.Second

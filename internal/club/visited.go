@@ -1,12 +1,11 @@
 package club
 
 import (
-	"errors"
 	"fmt"
-	"io/fs"
 	"path/filepath"
 	"strings"
 
+	"hustings/internal/club/logjournal"
 	"hustings/internal/util/durable"
 )
 
@@ -38,14 +37,18 @@ func writeVisit(dir, url string) error {
 
 // voidVisit is for a folder that may be on another machine, of which the visit shows nothing.
 func voidVisit(dir string) error {
-	_, err := readVisit(dir)
-	if errors.Is(err, fs.ErrNotExist) {
+	if !exists(filepath.Join(dir, visitedFile)) {
 		return nil
 	}
-	if err != nil {
-		return err
-	}
 	return writeVisit(dir, "")
+}
+
+// followVisit asks for a new visit if the club has needed one, and has run elsewhere since. last is the state before this start.
+func (c *club) followVisit(last logjournal.State) error {
+	if last.NeedsVisit && last.Run != c.noted.Run {
+		return writeVisit(c.Dir, "")
+	}
+	return nil
 }
 
 func (c *club) hasVoidVisit() bool {

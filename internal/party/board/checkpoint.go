@@ -10,6 +10,8 @@ import (
 	"golang.org/x/mod/sumdb/tlog"
 
 	"hustings/internal/party/board/ledger"
+	"hustings/internal/party/board/logstore"
+	"hustings/internal/protocol/chunk"
 	"hustings/internal/protocol/record"
 	"hustings/internal/server/hotstuff"
 	"hustings/internal/server/hotstuff/core"
@@ -41,7 +43,7 @@ func (r *replica) runPublisher(ctx context.Context) error {
 		}
 		if err == nil && state.Serving && state.Standing != served {
 			served = state.Standing
-			err = r.publish(hotstuff.Checkpoint(r.e, served))
+			err = r.publish(ctx, hotstuff.Checkpoint(r.e, served))
 		}
 		if err == nil && state.Serving != r.joined.Load() {
 			err = r.setJoined(state.Serving)
@@ -82,15 +84,25 @@ func (r *replica) checkExtends(standing tlog.Tree) error {
 	return cmp.Or(r.ledger.Err(), ledger.ErrFork)
 }
 
-func (r *replica) publish(checkpoint record.Checkpoint) error {
+// A Journal keeps a lone replica's log on other storage.
+type Journal interface {
+	// Store returns nil once the journal covers a checkpoint of the log. Its error stops the replica.
+	Store(ctx context.Context, checkpoint tlog.Tree, log *logstore.Store, chunks chunk.Source) error
+	// Trouble says why Store would have to wait now.
+	Trouble() error
+}
+
+func (r *replica) unstored() bool { return r.options.Journal != nil && r.options.Journal.Trouble() != nil }
+
+func (r *replica) publish(ctx context.Context, checkpoint record.Checkpoint) error {
 	if r.spare != nil {
 		err := copyCommit(r.spare, r.store)
 		if err != nil {
 			return fmt.Errorf("store the spare copy of the log: %w", err)
 		}
 	}
-	if r.options.Anchor != nil {
-		err := r.options.Anchor(checkpoint)
+	if r.options.Journal != nil {
+		err := r.options.Journal.Store(ctx, checkpoint.Tree, r.store, r.blobs.Swarm)
 		if err != nil {
 			return err
 		}

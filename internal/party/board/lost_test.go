@@ -30,7 +30,7 @@ func TestLoneReplicaThatLostSavedBallotsStops(t *testing.T) {
 	cutBoth := func(length int64) damager {
 		return func(c *cluster, dir, _ string, lastBallot []byte) {
 			cut(c, filepath.Join(dir, logFile), length)
-			cut(c, filepath.Join(dir, spareLogFile), length)
+			cut(c, filepath.Join(dir, SpareLogFile), length)
 			// The votes would give that ballot back, and any number of records may follow it there.
 			votes := slices.Max(must(filepath.Glob(filepath.Join(dir, hotstuff.VotesDir, "*.wal"))))
 			c.check(os.Truncate(votes, int64(bytes.Index(must(os.ReadFile(votes)), lastBallot))))
@@ -51,9 +51,9 @@ func TestLoneReplicaThatLostSavedBallotsStops(t *testing.T) {
 	}{
 		"the log's last commit":   {1, cutBoth(1)},
 		"both of its commits":     {1, cutBoth(1500)},
-		"the saved checkpoint":    {1, restore(logFile, spareLogFile, hotstuff.VotesDir)},
-		"the same, in version 2":  {2, restore(logFile, spareLogFile, hotstuff.VotesDir)},
-		"only the mixer's memory": {2, restore(logFile, spareLogFile, hotstuff.VotesDir, record.CheckpointFile)},
+		"the saved checkpoint":    {1, restore(logFile, SpareLogFile, hotstuff.VotesDir)},
+		"the same, in version 2":  {2, restore(logFile, SpareLogFile, hotstuff.VotesDir)},
+		"only the mixer's memory": {2, restore(logFile, SpareLogFile, hotstuff.VotesDir, record.CheckpointFile)},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -94,7 +94,7 @@ func TestLoneReplicaMendsItself(t *testing.T) {
 		for _, damage := range []struct {
 			file string
 			do   func(string) error
-		}{{spareLogFile, cut}, {logFile, cut}, {spareLogFile, os.Remove}, {logFile, os.Remove}, {hotstuff.VotesDir, os.RemoveAll}} {
+		}{{SpareLogFile, cut}, {logFile, cut}, {SpareLogFile, os.Remove}, {logFile, os.Remove}, {hotstuff.VotesDir, os.RemoveAll}} {
 			receipts = append(receipts, c.vote(c.newVoters(1), 0)()...)
 			c.stop(0)
 			c.check(damage.do(filepath.Join(c.replicas[0].dir, damage.file)))

@@ -93,8 +93,8 @@ type Options struct {
 	DeclineExcess bool
 	// Known holds checkpoints that have stood. The replica serves none until its log extends them, and a lone one stops if it cannot.
 	Known []record.Checkpoint
-	// Anchor, if set, is given each checkpoint before any reader or receipt is. Its error stops the replica.
-	Anchor func(record.Checkpoint) error
+	// Journal, if set, stores each checkpoint before any reader or receipt has it.
+	Journal Journal
 	// Clock gives the time by which the poll opens and closes.
 	Clock func() time.Time
 	// AskCondition, if set, takes the place of asking a node at its public URL.
@@ -266,7 +266,7 @@ func (r *replica) openRest(options Options) error {
 	}
 	r.health = &health.Monitor{
 		Election: r.e, Quorum: hotstuff.QuorumOf(r.e), Log: r.log, State: r.state, Member: r.member, Mesh: r.mesh, Services: r.services,
-		Joined: r.joined.Load, Applied: r.appliedSize, Signed: r.signedSize, Fetched: func() int64 { return r.fetched.Load() + r.blobs.Progress() },
+		Unstored: r.unstored, Joined: r.joined.Load, Applied: r.appliedSize, Signed: r.signedSize, Fetched: func() int64 { return r.fetched.Load() + r.blobs.Progress() },
 	}
 	r.endorser = &endorsing.Endorser{
 		Election: r.e, Self: r.self, Key: r.key, Log: r.log, Now: r.now, State: r.state, Mesh: r.mesh, Pending: r.pending, Counter: r.counter,

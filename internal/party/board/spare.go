@@ -8,16 +8,16 @@ import (
 	"hustings/internal/party/board/logstore"
 )
 
-// spareLogFile is a lone replica's second copy of its log, since it has no peer from which to mend the first.
+// SpareLogFile is a lone replica's second copy of its log, since it has no peer from which to mend the first.
 // The spare holds each entry before that has a receipt.
-const spareLogFile = "log.spare"
+const SpareLogFile = "log.spare"
 
 // openSpare opens the spare, and gives the log whatever it lacks of it. A spare that is damaged, or of another log, is begun again.
 func (r *replica) openSpare() error {
 	if len(r.e.Replicas) > 1 {
 		return nil
 	}
-	path := r.path(spareLogFile)
+	path := r.path(SpareLogFile)
 	spare, err := r.openSameLog(path)
 	if err != nil {
 		r.log.Warn("the spare copy of the log is of no use, and will be written again", "error", err)

@@ -16,7 +16,7 @@ import (
 	"hustings/internal/util/wait"
 )
 
-// The log is remembered outside the agreement too: in the saved checkpoint, by a club's anchor, and by the issuers.
+// The log is remembered outside the agreement too: in the saved checkpoint, and by the issuers.
 // A replica gathers those checkpoints at each start, so that the board stops if it has lost more disks than it outlasts.
 
 const (

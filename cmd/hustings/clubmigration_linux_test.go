@@ -1,0 +1,131 @@
+package main
+
+import (
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/gofrs/flock"
+)
+
+// testdata/released/make-anchored-club.sh says what these clubs of release 6 hold.
+
+// unpackClub6 leaves a stopped club as an upgrade finds it. It takes turns with other tests, since the manifest fixes the port.
+func unpackClub6(t *testing.T, kind string) (c *plainClub, codes []string) {
+	c = newPlainClub(t, 0, true)
+	c.public = map[string]string{"anchored": "http://127.0.0.1:21426", "paused": "http://127.0.0.1:21436"}[kind]
+	c.unconfirmed = true
+	archive, err := filepath.Abs("testdata/released/club6" + kind + ".tar.gz")
+	c.check(err)
+	turn := flock.New(archive)
+	c.check(turn.Lock())
+	t.Cleanup(func() {
+		if c.running != nil {
+			_ = c.running.wait() // The test's end has killed it.
+		}
+		c.check(turn.Close())
+	})
+	c.run("", "tar --touch --no-same-owner -xzf '"+archive+"'")
+	// The anchor holds its own file's time of birth.
+	c.run("", `a=$(echo state/hustings/clubs/*/anchor.json); born=$(stat -c %w $a)
+		if [[ $born != - ]]; then text=$(sed "s/\"born\":\"[^\"]*/\"born\":\"$(date -d "$born" +%FT%T.%N%:z)/" $a); echo "$text" >$a; fi`)
+	return c, strings.Fields(c.read("codes.txt"))
+}
+
+// finishPaperless ends an election that takes paper, of which none came back.
+func (c *plainClub) finishPaperless() string {
+	c.closeAndMark("")
+	c.run("club", "hustings officer papers --keys keys/officer --none --yes")
+	c.says("Publish ")
+	return c.run("", "hustings verify club/record --seen voter-1/*/*/receipt")
+}
+
+// contents names every file of the club's, its anchor's and its backup's, with a hash.
+func (c *plainClub) contents() string {
+	return c.run("", "find club state stick -type f ! -name 'lock*' ! -name '*.lock' ! -name '*-shm' ! -name '*-wal' | sort | xargs sha256sum")
+}
+
+func TestAClubOfRelease6GoesOnWithAJournal(t *testing.T) {
+	c, codes := unpackClub6(t, "anchored")
+	c.run("", "cp -a club before")
+	c.flags = " --journal share"
+	c.restart("Leave this running")
+	c.awaitOpening()
+	c.run("", c.voting("voter-2", codes[1], "--mark rules=for"))
+	c.refused("", c.voting("voter-3", codes[2], "--mark rules=for"), "already voted")
+	c.stop()
+	c.contains(c.run("", "cat club/custody.json state/hustings/clubs/*/anchor.json"), `{"version":2}{"version":2}`)
+
+	c.run("", "rm -r club; mv before club")
+	c.contains(c.refusal(" --backup none --yes"), "old copy")
+	c.restart("Leave this running")
+	c.kill()
+	c.run("", "rm -r club state")
+	c.restart("Leave this running")
+	c.awaitOpening()
+	c.contains(c.get(c.url()), "<html")
+	c.run("", c.voting("voter-4", codes[3], "--mark rules=for"))
+	report := c.finishPaperless()
+	c.contains(report, "3 of 4 votes")
+	if strings.Contains(report, "may be missing") || len(c.mail.Messages()) > 0 {
+		t.Errorf("the club tells of a loss, or has sent a code again:\n%s", report)
+	}
+	c.run("club", "hustings roll erase --keys keys/registrar --yes")
+	c.restart("Publish ")
+	c.refused("club", "hustings roll list --keys keys/registrar", "erased")
+}
+
+// The usual --yes ends no pause. That outlasts the loss of the folder, and meanwhile nobody votes.
+func TestAClubThatRelease6PausedWaitsForItsOperator(t *testing.T) {
+	c, codes := unpackClub6(t, "paused")
+	c.restart("The club is paused")
+	c.kill()
+	c.run("", "rm -r club")
+	c.flags = " --yes"
+	c.restart("The club is paused")
+	c.run("", "! "+c.voting("voter-4", codes[3], "--claim-only --timeout 1s"))
+	c.contains(c.run("club", "hustings status || true"), "2 claims")
+	c.refused("club", "hustings club resume --keys keys/officer </dev/null", "Have you repeated")
+	c.run("club", "hustings club resume --keys keys/officer --yes")
+	c.says("Leave this running")
+	c.awaitOpening()
+	c.contains(c.run("", c.voting("voter-3", codes[2], "--mark rules=for 2>&1")), "has lost the ballot", "Your ballot is saved")
+	c.run("", c.voting("voter-2", codes[1], "--mark rules=for"))
+	c.restart("Leave this running")
+	c.contains(c.finishPaperless(), "2 of 3 votes", "may be missing")
+}
+
+func TestAClubOfRelease6WithoutItsAnchorNeedsItsOperatorsWord(t *testing.T) {
+	c, codes := unpackClub6(t, "anchored")
+	c.run("", "rm -r state/*")
+	before := c.contents()
+	c.contains(c.halts(" --yes"), "its anchor is not", "--store-is-gone")
+	if c.contents() != before {
+		t.Error("the refusal has changed the folder")
+	}
+	c.run("club", vouching)
+	c.restart("Leave this running")
+	c.awaitOpening()
+	c.run("", c.voting("voter-2", codes[1], "--mark rules=for"))
+	if c.get(c.url()+"/entries?kind=restore") == c.get(c.url()+"/entries?kind=result") {
+		t.Error("the log has no restore entry")
+	}
+	c.contains(c.finishPaperless(), "2 of 3 votes", "word")
+}
+
+func TestAnOldCopyOfRelease6IsOfferedARerun(t *testing.T) {
+	c, _ := unpackClub6(t, "anchored")
+	c.run("", "rm -r club; mv older club")
+	before := c.contents()
+	c.contains(c.halts(" --yes --backup none"), "is an old copy, since its anchor", "rerun")
+	c.refused("club", vouching, "is an old copy")
+	c.onMachine("new")
+	c.contains(c.halts(" --yes"), "is an old copy, since the backup")
+	if c.contents() != before {
+		t.Error("a refusal has changed the folder")
+	}
+	c.run("", "hustings export club/data/board exported")
+	c.running = c.start("", strings.Replace(c.command(), "club", "club rerun", 1)+" --yes >said 2>&1 &")
+	c.await("the codes", func() bool { return len(c.mail.Messages()) == 4 })
+	c.vote(0)
+}
