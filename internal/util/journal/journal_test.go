@@ -215,6 +215,15 @@ func TestAJournalWithoutABaseMoves(t *testing.T) {
 	appendAll(t, must(journal.Open(t.Context(), j.Locator())), journal.Position{}, "base")
 }
 
+func TestAMoveFindsAJournalWhoseDiskHasAnotherPath(t *testing.T) {
+	j, to := journaltest.New(t), journal.Place{Folder: filepath.Join(t.TempDir(), "mounted")}
+	appendAll(t, j, journal.Position{}, "a")
+	wantError(t, os.Rename(j.Locator().Place.Folder, to.Folder), nil)
+	_, err := journal.Move(t.Context(), j.Locator(), journaltest.Place(t))
+	wantError(t, err, journal.ErrMissing)
+	wantFacts(t, must(journal.Open(t.Context(), must(journal.Move(t.Context(), j.Locator(), to)))), "a")
+}
+
 func TestAReplacedJournalEndsTheOldOne(t *testing.T) {
 	ctx, old := t.Context(), journaltest.New(t)
 	at := appendAll(t, old, journal.Position{}, "a", "b")

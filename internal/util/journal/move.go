@@ -14,13 +14,23 @@ import (
 // It copies the objects, writes the tombstone, and copies what was added meanwhile. Every confirmed segment is then in the new place,
 // since its writer found no tombstone after creating it. Only now does the new generation begin, and the old one's objects are deleted.
 func Move(ctx context.Context, l Locator, to Place) (Locator, error) {
+	if l.Place.String() == to.String() {
+		l.Place = to // Its credentials may be new.
+	}
 	j, next, err := find(ctx, l)
+	if errors.Is(err, ErrMissing) {
+		// Its disk may be mounted under another path. If it is not, the first error is the one to report.
+		l.Place = to
+		if there, elsewhere := Open(ctx, l); elsewhere == nil && there.locator.Place == to {
+			return there.locator, nil
+		}
+	}
 	for err == nil {
 		switch {
 		case next != nil:
 			j, next, err = j.finishMove(ctx, *next)
 		case j.locator.Place.String() == to.String():
-			j.locator.Place = to // Its credentials may be new.
+			j.locator.Place = to
 			return j.locator, nil
 		default:
 			next, err = j.startMove(ctx, to)

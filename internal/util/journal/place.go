@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"unicode/utf8"
 
 	"hustings/internal/util/journal/bucket"
 )
@@ -22,6 +23,14 @@ type Place struct {
 
 // ParsePlace reads "local", a folder, or the address of a bucket. local is the folder that the first stands for, as does an empty text.
 func ParsePlace(text, local string) (Place, error) {
+	p, err := parsePlace(text, local)
+	if err == nil && !utf8.ValidString(p.String()+p.Bucket.Region) {
+		return Place{}, fmt.Errorf("%q is not UTF-8 text, so it cannot be stored as a journal's place", p)
+	}
+	return p, err
+}
+
+func parsePlace(text, local string) (Place, error) {
 	switch scheme, _, isURL := strings.Cut(text, "://"); {
 	case isURL && strings.EqualFold(scheme, "s3"):
 		address, err := bucket.Parse(text)

@@ -1,0 +1,41 @@
+# One journal in place of every restore
+
+## The problem
+
+A club or a registrar confirmed facts that one folder held. After a restore it guessed what that folder had forgotten, with anchors, counts of commits, saved corrections, pauses and questions. Eleven of the sixth release's expected failures had this one cause, among them a second vote, a cancelled paper that counted, and a second result. Each round of guessing had mended some cases and opened others, because an old copy has the same inputs as an honest one.
+
+## What was chosen
+
+Each fact goes into a series of numbered objects before it is confirmed, and the folder is a cache. A store has to do only one hard thing, which is to create a name once. That one call is both the write and the fence.
+
+| option | why not |
+| --- | --- |
+| A head object, updated by compare-and-swap | It takes two writes for each fact, and a folder has no such call. |
+| A lease | It needs clocks, and a paused machine outlives its lease without knowing. |
+| The replicas as a registrar's store | Two copies could split five replicas, so it needs a second agreement. Rivals would also hold members' data that nobody could make them erase. |
+| A storage server of our own | It is one more server to secure, and a share or a bucket does its job. |
+| Shipping SQLite's log in the background | It confirms first and copies later, which is the fault itself. |
+| The backup's stick as the default place | The guides lock that stick away, it would hold the list beside the list's key, and FAT cannot create a name atomically. |
+| A lock and a rule on empty files, to allow FAT | Locks do not span machines on every share, so one copy could overwrite another's segment. Such file systems are refused. |
+
+## What changed while it was built
+
+**A move copies objects, and writes no new base.** The first design had each party write its whole state to the new place, and end the old journal with a last segment. That needs a hook in each party, and makes every stored position void. Copying knows nothing of the contents. Deleting the old objects then frees their numbers for a stale writer, but erasure has the same hole, and its cure serves both: a tombstone under a fixed name, which a writer looks for after each create. It costs one small read for each write.
+
+**Readers need the tombstone too.** A stale writer can leave an unconfirmed segment in the old place that chains correctly. A reader that applied it would later be told that the journal had lost data. So a reader looks between fetching and applying. Planting the opposite order fails the random test.
+
+**A writer takes its segment back only after an erasure.** After a move, another copy may already have built on that segment, and deleting it would leave a gap.
+
+**Generations.** A journal that goes from a machine to a disk and back would meet its own tombstone. Numbering each stay avoids that without ever deleting a tombstone.
+
+**A club has two locators.** One key for both of its journals was the first idea, but erasing the roll would then have destroyed the log's journal as well.
+
+**A first guess at "the old place is still whole" was wrong.** A resumed move looked for segment 0, but a registrar that has not imported yet has none. An object of its own now says so.
+
+**Credentials are stored with the locator.** Reading them from the environment at each start would have meant a change to every service file, and a desk that fails after a reboot.
+
+## How it is tested
+
+`TestRandomHistoriesLoseNothing` runs three writers and two movers on a fake clock, over stores that drop requests, lose replies and deliver late. All are killed at random, and writers go back to old copies. 1,500 histories lost nothing, and five planted bugs each fail the default 60.
+
+SeaweedFS 4.18 takes about five seconds for each race of three writers, because the losers poll for a lock. Its test therefore has two races, and the folder and the fake bucket have twenty. No hosted bucket was tried.
