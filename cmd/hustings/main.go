@@ -18,7 +18,7 @@ import (
 // commands holds a constructor for each top-level command.
 var commands = []func() *cobra.Command{
 	// Setting up.
-	newInitCommand, newPreviewCommand, newOfficerCommand, newJoinCommand, newKeysCommand, newFingerprintCommand, newRollCommand, newClubCommand,
+	newInitCommand, newPreviewCommand, newOfficerCommand, newJoinCommand, newKeysCommand, newFingerprintCommand, newRollCommand, newClubCommand, newJournalCommand,
 	// Running the nodes.
 	newBoardCommand, newIssuerCommand, newIntakeCommand, newFrontCommand, newCodePageCommand, newMixerCommand, newCustodianCommand, newServiceCommand, newRestoreCommand,
 	newPageCommand, newSiteCommand, newStatusCommand, newChecklistCommand, newVersionCommand,
