@@ -24,9 +24,10 @@ export async function startClub(
   for (const [name, content] of Object.entries(files)) writeFileSync(join(dir, name), content);
   const url = at ?? `http://127.0.0.1:${await freePort()}`;
   const args = ["club", "election.toml", "members.csv", "--public", url, "--backup", "backup", ...front];
+  const env = { ...process.env, XDG_STATE_HOME: join(dir, "state") };
   let said = "";
   function start() {
-    const child = spawn(PROGRAM, args, { cwd: dir, env: { ...process.env, XDG_STATE_HOME: join(dir, "state") } });
+    const child = spawn(PROGRAM, args, { cwd: dir, env });
     const kill = () => child.kill();
     process.once("exit", kill);
     child.once("exit", () => process.off("exit", kill));
@@ -70,31 +71,28 @@ export async function startClub(
       const given = ["--election", letter.get("e") ?? "", "--code", letter.get("c") ?? "", ...flags];
       return hustings("vote", "--board", url, ...given, "--dir", join(dir, `wallet-${member}`), "--gap", "0", "--yes");
     },
-    async restart(whileStopped?: () => Promise<void>, ready = "Leave this running") {
+    async restart(whileStopped?: () => Promise<void>) {
       await halt();
       try {
         await whileStopped?.();
       } finally {
         said = "";
         running = start();
-        await says(ready);
+        await says("Leave this running");
       }
     },
-    /** Goes on with --accept-risk from the copy that `putBack` leaves in the club's place. */
-    async restore(putBack: () => void, whilePaused?: () => Promise<void>) {
+    /** Loses the journal and the backup, and goes on by the operator's word from the copy that `putBack` leaves in the club's place. */
+    async restore(putBack: () => void) {
       await this.restart(async () => {
         putBack();
-        await once(start().child, "close");
-        args.push("--accept-risk", /--accept-risk (\d+-\w+)/.exec(said)?.[1] ?? assert.fail(said));
-      }, "The club is paused");
-      await whilePaused?.();
-      await this.resume();
+        for (const lost of ["state", "backup"]) rmSync(join(dir, lost), { recursive: true, force: true });
+        const vouching = ["journal", "move", "local", "--store-is-gone", "--yes"];
+        await promisify(execFile)(PROGRAM, vouching, { cwd: join(dir, "club"), env });
+      });
     },
-    async resume() {
-      await says("The club is paused");
-      said = "";
-      await as("officer", "club")("resume");
-      await says("Leave this running");
+    /** Waits until a proved loss has ended the election. */
+    async ends() {
+      assert.deepEqual(await running.exited, [3, null], said);
     },
     async stop() {
       await halt();

@@ -1,12 +1,11 @@
-/** A club goes on from a copy, while members' pages hold what the lost machine gave them. */
+/** A club goes on from a copy by its operator's word, while members' pages hold what the lost machine gave them. */
 import assert from "node:assert/strict";
 import { renameSync, rmSync } from "node:fs";
 import { cp } from "node:fs/promises";
 import { after, test } from "node:test";
 import type { Page } from "playwright-core";
-import { en as board } from "../locale/board/texts.ts";
 import { en } from "../locale/en.ts";
-import { cast, comeBack, device, downloaded, heading, launch, press, reserve, shows } from "./browser.ts";
+import { cast, comeBack, device, heading, launch, press, reserve, shows } from "./browser.ts";
 import { day, startClub } from "./club.ts";
 import { hustings } from "./cluster.ts";
 
@@ -15,7 +14,7 @@ title = "Harbour Club"
 opens = "${day(0)}"
 closes = "${day(3)}"
 closes_by_hand = true
-grace = "2s"
+grace = "0s"
 
 [[contest]]
 id = "board"
@@ -59,9 +58,9 @@ test("a page that has seen a withdrawal which the copy lacks says so, and can st
 
 test("a page shows a club that it has gone back unawares, also if its first try is lost", async (t) => {
   const files = { "election.toml": ELECTION, "members.csv": "id,name\na,Ann\nb,Bo\nc,Cy\n" };
-  const unaware = await startClub(files, ["--yes", "--anchor", "anchor"]);
+  const unaware = await startClub(files, ["--yes"]);
   t.after(() => unaware.stop());
-  const disk = ["club", "anchor", "backup"].map((name) => unaware.path(`../${name}`));
+  const disk = ["club", "state", "backup"].map((name) => unaware.path(`../${name}`));
   const link = await unaware.link("a");
   await unaware.restart(async () => {
     for (const folder of disk) await cp(folder, `${folder}.snapshot`, { recursive: true });
@@ -77,32 +76,24 @@ test("a page shows a club that it has gone back unawares, also if its first try 
   await page.route("**/lost-receipt", (route) => route.abort());
   await comeBack(page);
   await shows(page, "lostTitle");
-  await mark(page);
   await page.unroute("**/lost-receipt");
-  await Promise.all([cast(page), unaware.resume()]);
-  await shows(await (await device(browser)).open(link), "restoredText");
+  await Promise.all([comeBack(page), unaware.ends()]);
 });
 
 test("after a restore, each member's page ends with exactly one counted ballot", async () => {
   const links = [await club.link("a"), await club.link("b"), await club.link("c")] as const;
   const open = async (link: string) => mark(await (await device(browser)).open(link));
-  const [kept, lost, orphaned] = await Promise.all([open(links[0]), open(links[1]), open(links[2])]);
+  const [kept, reserved, orphaned] = await Promise.all([open(links[0]), open(links[1]), open(links[2])]);
   await cast(kept);
-  await reserve(lost);
-  await shows(lost, "claimed");
+  await reserve(reserved);
+  await shows(reserved, "claimed");
   await keepCopy();
-  await cast(lost);
-  const receipt = await downloaded(lost, "downloadReceipt");
   await reserve(orphaned);
   await shows(orphaned, "claimed");
 
-  await club.restore(putBack, async () => {
-    const paused = await (await device(browser)).open(`${club.url}/board`);
-    await paused.getByText(/(can|cannot) vote just now/).waitFor();
-    assert.doesNotMatch(await paused.locator("body").innerText(), /receipt are safe/);
-    await paused.close();
-  });
+  await club.restore(putBack);
   await cast(orphaned);
+  await cast(reserved);
   await heading(
     await kept
       .context()
@@ -110,13 +101,7 @@ test("after a restore, each member's page ends with exactly one counted ballot",
       .then((page) => page.goto(links[0]).then(() => page)),
     en.earlierTitle,
   );
-  const overview = await (await device(browser)).open(`${club.url}/board`);
-  await overview.getByText(board.riskTitle).waitFor();
-  await overview.locator("input[type=file]").first().setInputFiles(receipt.path);
-  await shows(overview, "receiptMissing");
-  await comeBack(lost);
-  await shows(lost, "lostTitle");
-  await cast(await mark(lost));
+  await shows(await (await device(browser)).open(links[0]), "restoredText");
 
   await club.officer("stop");
   await club.says("Publish ");

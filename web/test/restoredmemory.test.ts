@@ -5,7 +5,7 @@ import { cp } from "node:fs/promises";
 import { after, test, type TestContext } from "node:test";
 import type { Page } from "playwright-core";
 import { en } from "../locale/en.ts";
-import { cast, comeBack, device, downloaded, heading, launch, loseReplies, press, reserve, shows } from "./browser.ts";
+import { cast, comeBack, device, heading, launch, loseReplies, press, reserve, shows } from "./browser.ts";
 import { day, startClub } from "./club.ts";
 
 const ELECTION = `version = 6
@@ -134,10 +134,9 @@ test("no change stops a ballot that the copy holds, though its receipt never cam
 });
 
 test("a ballot that cannot be looked up is not called saved, and the page asks again", async (t) => {
-  const { open, restore } = await begin(t);
+  const { club, open, restore } = await begin(t);
   const page = await mark(await open());
   await cast(page);
-  await downloaded(page, "downloadReceipt");
   async function dropLookUps() {
     await page.route("**/ballot/*", (route) => route.abort());
     await comeBack(page);
@@ -149,8 +148,5 @@ test("a ballot that cannot be looked up is not called saved, and the page asks a
   await restore();
   await dropLookUps();
   await shows(page, "lostTitle");
-  // Only the lost ballot's receipt has been downloaded.
-  await cast(await mark(page));
-  await press(page, "forget");
-  await shows(page, "forgetAskText");
+  await club.ends();
 });

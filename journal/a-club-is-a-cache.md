@@ -1,0 +1,35 @@
+# A club's folder is a cache
+
+## The problem
+
+Release 6 had eight expected failures about copies of a club. All had one cause: the club confirmed a ballot that only its folder held. An anchor, a file's time of birth, a trace in the backup, a pause and a set of questions each found some old copies, and each fix left a case over. Finding an old copy also mended nothing, since the ballots were gone.
+
+## The decision
+
+The replica's publisher already saw each checkpoint before any reader. It now stores the checkpoint's new entries and chunks in a journal there. Each start creates a segment, which fences every other copy, and rebuilds the folder's data if its log does not begin with the journal's.
+
+| choice | why | rejected |
+| --- | --- | --- |
+| Keep a folder whose log extends the journal's. | Its further entries were never shown, so they are an honest continuation. | Cutting the log back needs surgery on the votes, the spare and the saved logs. |
+| Otherwise rebuild the whole of `data`, and swap it in. | One path serves an old, forked, damaged or missing folder. The nodes already start from a bare log. | Appending what is missing is faster, but is wrong for a folder whose unshown entries are of another branch. |
+| Leave the key folders alone. | They hold the pins, which keep a mixer from decrypting a second list. | |
+| Fence before rebuilding. | A busy twin could otherwise outrun the rebuild for ever. | |
+| Put the whole small state in every segment. | The last segment then answers every question of a start. | Files beside the log would each need their own ordering. |
+| Note the head in the folder only every five seconds. | It only saves reading, and shows a journal that went back. | A sync for each checkpoint would add to every voter's wait. |
+| Retry inside the publisher, and report the trouble as ill health. | An error there stops the replica. Ill health already counts as an outage. | |
+| Default to a journal on the club's own machine. | The guides lock the backup away, and a stick often has no hard links. | A journal on the backup would stop the poll whenever that was unplugged. |
+| Keep the check of the public URL. | An old machine that reboots would otherwise fence the one that members reach. | |
+| End the election at a proved loss, in the journal. | Unplugging the backup or starting again then changes nothing. | Release 6 went on after a pause, and so needed rules for repeated losses, revived papers and second results. |
+| Log a restore entry whenever the operator's word is taken. | A wrong word would otherwise leave a member with two credentials. | Logging only the risk. |
+
+A write whose outcome is unknown is kept across a restart of the nodes, and sent again first. Without that, a club takes its own late segment for another copy's, and stops. That is one of the planted bugs.
+
+A lost folder's election is found in the backup by its URL and its election file. Taking any election at that URL would have revived an abandoned trial. Taking none when the file had been edited would have mailed every member a second code, so that case asks.
+
+## What stays impossible
+
+If the journal goes back with its machine, every input of the next start equals that of an honest one. `TestASnapshotThatLeftNoTraceIsNoticed` shows it. The backup's note and members' receipts can prove the loss later.
+
+## Earlier folders
+
+The checks of release 6 run once, in `migration_anchor.go`, and sort a folder into three: shown to be the latest, possibly old, and proved old. A possible loss needs the operator's word by a command of its own, since a service may have `--yes` standing. Release 6 let a folder go on that was proved old. Now it is offered a rerun.
