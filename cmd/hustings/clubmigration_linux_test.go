@@ -110,7 +110,8 @@ func TestAClubOfRelease6WithoutItsAnchorNeedsItsOperatorsWord(t *testing.T) {
 	if c.get(c.url()+"/entries?kind=restore") == c.get(c.url()+"/entries?kind=result") {
 		t.Error("the log has no restore entry")
 	}
-	c.contains(c.finishPaperless(), "2 of 3 votes", "word")
+	c.contains(c.run("club", "hustings status"), "3 ballots")
+	c.contains(c.get(c.url()+"/risks/board"), "stated")
 }
 
 func TestAnOldCopyOfRelease6IsOfferedARerun(t *testing.T) {

@@ -269,7 +269,7 @@ func (w *world) get(url string) string {
 // editElection replaces the template's examples, and makes its poll open now and close by hand.
 func (w *world) editElection(name string) {
 	opens := regexp.MustCompile(`(?m)^opens = .*$`).ReplaceAllString(w.read(name), `opens = "2020-01-01 09:00 Europe/Paris"`)
-	w.write(name, strings.NewReplacer("closes_by_hand = false", "closes_by_hand = true", `grace = "5m"`, `grace = "0s"`,
+	w.write(name, strings.NewReplacer("closes_by_hand = false", "closes_by_hand = true", `grace = "5m"`, `grace = "1s"`,
 		" Candidate", " Nominee", "statement = ", "# ", "The wording of the motion.", "That the club meet in May.").Replace(opens))
 }
 

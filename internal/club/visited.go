@@ -1,7 +1,9 @@
 package club
 
 import (
+	"errors"
 	"fmt"
+	"io/fs"
 	"path/filepath"
 	"strings"
 
@@ -37,8 +39,12 @@ func writeVisit(dir, url string) error {
 
 // voidVisit is for a folder that may be on another machine, of which the visit shows nothing.
 func voidVisit(dir string) error {
-	if !exists(filepath.Join(dir, visitedFile)) {
+	_, err := readVisit(dir)
+	if errors.Is(err, fs.ErrNotExist) {
 		return nil
+	}
+	if err != nil {
+		return err
 	}
 	return writeVisit(dir, "")
 }

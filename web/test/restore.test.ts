@@ -14,7 +14,7 @@ title = "Harbour Club"
 opens = "${day(0)}"
 closes = "${day(3)}"
 closes_by_hand = true
-grace = "0s"
+grace = "2s"
 
 [[contest]]
 id = "board"
