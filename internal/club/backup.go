@@ -137,12 +137,12 @@ func (c *club) locatorInBackup(ctx context.Context, role election.Role) (journal
 }
 
 // findInBackup returns the election that a club whose folder is lost was holding, or nil if the command is for a new one.
-func (c *club) findInBackup() (found *election.Election, err error) {
+// edited is an unfinished one at the same URL, from which the election file differs.
+func (c *club) findInBackup() (found, edited *election.Election, err error) {
 	folders, err := os.ReadDir(c.Backup)
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil, nil
+		return nil, nil, nil
 	}
-	var edited *election.Election
 	for _, entry := range folders {
 		folder := filepath.Join(c.Backup, entry.Name())
 		e, unread := node.Files{Manifest: filepath.Join(folder, manifestFile)}.Election()
@@ -151,18 +151,14 @@ func (c *club) findInBackup() (found *election.Election, err error) {
 		}
 		switch isSame := officer.CheckUnedited(c.ElectionFile, e) == nil; {
 		case isSame && found != nil:
-			return nil, fmt.Errorf("%s holds two elections of %s, %s and %s: move away the folder of the one that is over", c.Backup, c.ElectionFile, found.Fingerprint(), entry.Name())
+			return nil, nil, fmt.Errorf("%s holds two elections of %s, %s and %s: move away the folder of the one that is over", c.Backup, c.ElectionFile, found.Fingerprint(), entry.Name())
 		case isSame:
 			found = e
 		case !exists(filepath.Join(folder, declaredFile)):
 			edited = e
 		}
 	}
-	if found == nil && edited != nil && err == nil {
-		err = c.Confirm(fmt.Sprintf("%s holds an unfinished election at this URL, %s, which differs from %s. To go on with it, copy its %s into %s.\nHold a new election?",
-			c.Backup, edited.Fingerprint(), c.ElectionFile, manifestFile, c.Dir))
-	}
-	return found, err
+	return found, edited, err
 }
 
 // loadKey takes from the backup a key that the folder has lost.
@@ -170,6 +166,9 @@ func (c *club) loadKey(role election.Role) (*partykey.Key, error) {
 	key, err := partykey.Load(c.keyDir(role))
 	if !errors.Is(err, fs.ErrNotExist) || !c.hasBackup() || exists(filepath.Join(c.backupFolder(), calledOffFile)) {
 		return key, err
+	}
+	if head, unread := readHead(c.path(headFile)); head.Final || unread != nil { // After the result, a key is deleted on purpose.
+		return nil, errors.Join(err, unread)
 	}
 	key, err = partykey.Load(filepath.Join(c.backupFolder(), "keys", string(role)))
 	if err != nil {

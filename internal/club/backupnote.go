@@ -1,6 +1,7 @@
 package club
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -10,6 +11,7 @@ import (
 
 	"golang.org/x/mod/sumdb/tlog"
 
+	"hustings/internal/club/logjournal"
 	"hustings/internal/party/board/logstore"
 	"hustings/internal/protocol/election"
 	"hustings/internal/util/durable"
@@ -107,7 +109,7 @@ func (c *club) compareWithBackup(ctx context.Context) error {
 
 // checkNote says why a note proves a loss, if it does.
 func (c *club) checkNote(ctx context.Context, note backupNote) (string, error) {
-	why, err := note.disproof(c.folderHolds, c.state().Final)
+	why, err := note.disproof(c.journalHolds, c.state().Final)
 	if why != "" || err != nil || note.Book.Segments == 0 {
 		return why, err
 	}
@@ -122,6 +124,23 @@ func (c *club) checkNote(ctx context.Context, note backupNote) (string, error) {
 		return "", nil
 	}
 	return "", err
+}
+
+// journalHolds reports whether the journal's log begins with a tree. A no ends the election, so damage to the folder must never give one.
+func (c *club) journalHolds(tree tlog.Tree) (bool, error) {
+	stored := c.state().Log
+	if tree.N == 0 || tree.N >= stored.N {
+		return tree.N == 0 || tree == stored, nil
+	}
+	log, err := c.readLog(logstore.FileName)
+	if err != nil {
+		return false, err
+	}
+	defer log.Close()
+	if isWhole, err := logjournal.Holds(log, stored); !isWhole {
+		return false, cmp.Or(err, logjournal.ErrOtherLog)
+	}
+	return logjournal.Holds(log, tree)
 }
 
 // watchBackup keeps the note up to date until ctx has ended, and stops the club if a backup is attached that proves a loss.

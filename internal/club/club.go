@@ -278,7 +278,12 @@ func (c *club) ledger() risk.Ledger { return risk.In(c.keyDir(election.Board), c
 
 // load reads the folder's election, or the backup's if the folder is lost. It makes one if there is neither.
 func (c *club) load() (err error) {
-	c.e, err = c.findElection()
+	var edited *election.Election
+	c.e, edited, err = c.findElection()
+	if err == nil && c.e == nil && edited != nil {
+		err = c.Confirm(fmt.Sprintf("%s holds an unfinished election at this URL, %s, which differs from %s. To go on with it, copy its %s into %s.\nHold a new election?",
+			c.Backup, edited.Fingerprint(), c.ElectionFile, manifestFile, c.Dir))
+	}
 	if err != nil {
 		return err
 	}
@@ -307,13 +312,13 @@ func (c *club) load() (err error) {
 	return nil
 }
 
-// findElection returns nil if there is none yet.
-func (c *club) findElection() (*election.Election, error) {
-	e, err := node.Files{Manifest: c.path(manifestFile)}.Election()
+// findElection returns the folder's election, or else what findInBackup does.
+func (c *club) findElection() (e, edited *election.Election, err error) {
+	e, err = node.Files{Manifest: c.path(manifestFile)}.Election()
 	if errors.Is(err, fs.ErrNotExist) {
 		return c.findInBackup()
 	}
-	return e, err
+	return e, nil, err
 }
 
 func (c *club) loadKeys() (err error) {

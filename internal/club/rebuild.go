@@ -39,7 +39,7 @@ func treeOf(log *logstore.Store) tlog.Tree {
 	return log.Committed().Tree
 }
 
-// folderHolds reports whether the folder's log begins with a tree. The replica may be running.
+// folderHolds reports whether the folder's log begins with a tree.
 func (c *club) folderHolds(tree tlog.Tree) (bool, error) {
 	if tree.N == 0 {
 		return true, nil

@@ -1,6 +1,7 @@
 package club
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,6 +10,7 @@ import (
 	"strings"
 
 	"hustings/internal/club/logjournal"
+	"hustings/internal/protocol/election"
 	"hustings/internal/util/durable"
 	"hustings/internal/util/journal"
 )
@@ -26,7 +28,9 @@ func (c *club) end(ctx context.Context, why string) error {
 			return err
 		}
 	}
-	return c.errEnded(why)
+	c.noted.Ended = why // The folder remembers too, in case the journal is then lost.
+	c.noted.Version = logjournal.Version
+	return errors.Join(c.errEnded(why), writeJSON(c.path(headFile), c.noted))
 }
 
 func (c *club) errEnded(why string) error {
@@ -37,10 +41,12 @@ func (c *club) errEnded(why string) error {
 // Rerun calls off an election that cannot go on, or is over, and then holds a new one from the same files.
 func Rerun(ctx context.Context, config Config) (err error) {
 	c := newClub(config)
-	c.e, err = c.findElection()
+	var edited *election.Election
+	c.e, edited, err = c.findElection()
 	if err != nil {
 		return err
 	}
+	c.e = cmp.Or(c.e, edited)
 	if c.e != nil {
 		if err := c.callOff(ctx); err != nil {
 			return err

@@ -65,8 +65,8 @@ func (c *club) takeOver(ctx context.Context) (err error) {
 			c.journal = nil
 			return nil // A finished election needs no journal.
 		}
-		if !errors.Is(err, journal.ErrUnavailable) || c.noted.Log.N == 0 && !c.hasBackup() {
-			return err // In set-up, the operator has more likely mistyped the place.
+		if !errors.Is(err, journal.ErrUnavailable) || !c.isMigrated() && exists(c.path("data")) {
+			return err // Before there is a journal, the operator has more likely mistyped the place.
 		}
 		if !warned {
 			c.Say("warning: the club waits for its journal: %v", err)
@@ -191,6 +191,9 @@ func (c *club) watchJournal(ctx context.Context) error {
 	for wait.Sleep(ctx, lookEvery) && !c.state().Final {
 		if err := errors.Join(c.journal.Look(ctx), c.noteHead()); err != nil && ctx.Err() == nil {
 			return err
+		}
+		if why := c.state().Ended; why != "" { // The request that showed it was given up while the store failed.
+			return c.errEnded(why)
 		}
 	}
 	return c.noteHead()
