@@ -56,6 +56,7 @@ func holdingClub(hold func(context.Context, club.Config) error, cmd *cobra.Comma
 				return err
 			}
 		}
+		config.Reading.Ask = columnAsker(cmd)
 		config.Page = pageHash(cmd)
 		config.Say = func(format string, args ...any) { fmt.Fprintf(cmd.ErrOrStderr(), format+"\n", args...) }
 		config.Declare = func(r *audit.Report) error { return writeResults(cmd, filepath.Join(config.Dir, "results"), r) }

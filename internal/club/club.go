@@ -341,11 +341,12 @@ func (c *club) create(manifest string) error {
 	if err != nil {
 		return err
 	}
-	list, err := c.readMembers(&draft.Manifest)
+	list, err := c.readMembers(&draft.Manifest, c.Reading)
 	if err != nil {
 		return err
 	}
 	c.describe(list)
+	c.Reading.Answers = list.Answers() // The first import stores them.
 	if _, err := c.place(); err != nil {
 		return err
 	}
