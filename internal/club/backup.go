@@ -107,7 +107,9 @@ func sealedPath(folder string, role election.Role) string {
 	return filepath.Join(folder, string(role)+".journal.sealed")
 }
 
-func (c *club) locatorSecret(role election.Role) [32]byte { return c.keys[role].Secret(c.e.ID, "journal") }
+func (c *club) locatorSecret(role election.Role) [32]byte {
+	return c.keys[role].Secret(c.e.ID, "journal")
+}
 
 // sealLocators also removes from the backup the locator of a book that has been erased.
 func (c *club) sealLocators(folder string) error {

@@ -69,7 +69,9 @@ func (c *club) noteInBackup(ctx context.Context) backupNote {
 
 func (c *club) warnOfBackup(ctx context.Context, err error) {
 	if ctx.Err() == nil {
-		c.backupFailed.Do(func() { c.Say("warning: the backup cannot show whether this machine has gone back to a snapshot: %v", err) })
+		c.backupFailed.Do(func() {
+			c.Say("warning: the backup cannot show whether this machine has gone back to a snapshot: %v", err)
+		})
 	}
 }
 

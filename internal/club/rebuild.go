@@ -97,9 +97,11 @@ func (c *club) replayInto(ctx context.Context, dir string) error {
 	}
 	defer log.Close()
 	err = logjournal.Replay(ctx, c.log, c.journal.Head(), logjournal.Sink{
-		Log:   log,
-		Chunk: func(data []byte) error { return durable.WriteFile(chunk.Folder(dir).Path(sha256.Sum256(data)), data, 0o600) },
-		File:  func(file logjournal.File) error { return c.saveFile(dir, file) },
+		Log: log,
+		Chunk: func(data []byte) error {
+			return durable.WriteFile(chunk.Folder(dir).Path(sha256.Sum256(data)), data, 0o600)
+		},
+		File: func(file logjournal.File) error { return c.saveFile(dir, file) },
 	})
 	if err != nil {
 		return err

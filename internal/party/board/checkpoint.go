@@ -92,7 +92,9 @@ type Journal interface {
 	Trouble() error
 }
 
-func (r *replica) unstored() bool { return r.options.Journal != nil && r.options.Journal.Trouble() != nil }
+func (r *replica) unstored() bool {
+	return r.options.Journal != nil && r.options.Journal.Trouble() != nil
+}
 
 func (r *replica) publish(ctx context.Context, checkpoint record.Checkpoint) error {
 	if r.spare != nil {
