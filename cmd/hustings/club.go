@@ -71,6 +71,7 @@ func holdingClub(hold func(context.Context, club.Config) error, cmd *cobra.Comma
 	flags.StringVar(&config.Backup, "backup", "", "a `folder` on other storage for a copy of the keys")
 	flags.StringVar(&config.Dir, "dir", "club", "the election's `folder`")
 	flags.StringVar(&config.Journal, "journal", "", journal.PlaceUsage)
+	cli.AsItStandsFlag(cmd, &config.AsItStands)
 	config.Confirm = yesFlag(cmd)
 	cli.FrontFlags(cmd, &config.Front)
 	listFlags(cmd, &config.Reading)

@@ -54,6 +54,7 @@ import (
 	"hustings/internal/server/partykey"
 	"hustings/internal/server/risk"
 	"hustings/internal/server/sizing"
+	"hustings/internal/setup/retired"
 	"hustings/internal/transport/addressbook"
 	"hustings/internal/transport/boardapi"
 	"hustings/internal/util/durable"
@@ -87,6 +88,8 @@ type Config struct {
 	// Mail sends the codes. If it is nil, every member gets a letter.
 	Mail   *mailer.Server
 	Letter letter.Options
+	// AsItStands goes on with an open poll that this release takes no votes for.
+	AsItStands bool
 
 	// Say tells the officer of progress, a line at a time.
 	Say func(format string, args ...any)
@@ -119,7 +122,6 @@ func (c *club) runBoard(ctx context.Context, n *node.Node) error {
 		AskCondition: c.askCondition,
 		// A paused club has no issuer or mixer to wait for, and Known holds the issuer's head.
 		Paused: c.paused, AcceptRisk: c.paused,
-		DeclineExcess: len(c.state().Risks) > 0 && !c.e.Has(election.KindRestore),
 	}
 	if head := c.issuerHead(); head.N > 0 {
 		options.Known = []record.Checkpoint{head}
@@ -304,6 +306,11 @@ func (c *club) load() (err error) {
 	}
 	if err := c.loadKeys(); err != nil {
 		return err
+	}
+	if !c.AsItStands {
+		if err := retired.CheckLog(c.e, c.boardData()); err != nil {
+			return err
+		}
 	}
 	c.Say("Going on with the election in %s.\n", c.Dir)
 	if old, err := addressbook.ReadNetwork(c.path("network.json")); err == nil && old.URLs(c.e, election.Board)[0] != c.Public {
