@@ -25,7 +25,7 @@ func newKeysBackupCommand(dir *string) *cobra.Command {
 		Short: "Write a backup of the key, encrypted with a passphrase",
 		Long: "One backup, made on the first day, restores all that the party needs in any election.\n" +
 			"In a group's folder, it takes the key of each role on this machine.\n" +
-			"A registrar also needs the order of its slots, which is written beside FILE once its roll is published.\n" +
+			"A registrar also needs its journal's place and key, which are written beside FILE once it has a journal.\n" +
 			"One who does not use 'hustings join' must give this command after the import for that.\n" +
 			"FILE is a short text in the age format. Keep it off this machine, apart from its passphrase.",
 		Args: cobra.ExactArgs(1),
@@ -41,8 +41,8 @@ func newKeysBackupCommand(dir *string) *cobra.Command {
 			if key == nil {
 				return nil
 			}
-			if err := join.AddBackup(key, args[0], warner(cmd)); err != nil {
-				return cli.WithHint(err, "the key is backed up, but not this registrar's slots")
+			if err := join.AddBackup(key, args[0]); err != nil {
+				return cli.WithHint(err, "the key is backed up, but not the place and key of this registrar's journal")
 			}
 			return nil
 		},

@@ -19,6 +19,7 @@ import (
 	"hustings/internal/setup/join"
 	"hustings/internal/setup/service"
 	"hustings/internal/transport/addressbook"
+	"hustings/internal/util/journal"
 )
 
 func newJoinCommand() *cobra.Command {
@@ -62,6 +63,9 @@ func (j *joinFlags) accept(invitations setup.Invitations) (err error) {
 	}
 	if slices.Contains(roles, election.Registrar) != (j.members != "") {
 		return errors.New("a registrar, and no other party, gives its member list with --members")
+	}
+	if j.Journal != "" && j.members == "" {
+		return errors.New("only a registrar has a journal: leave out --journal")
 	}
 	j.Seats, err = j.machine.seats(j.withCodePage(roles), len(roles) > 1)
 	if err != nil {
@@ -122,6 +126,7 @@ func (j *joinFlags) add(cmd *cobra.Command) {
 	j.list.addFlags(cmd)
 	j.more.add(cmd)
 	cmd.Flags().StringVar(&j.members, "members", "", "a registrar's member list, a CSV or .xlsx `file`")
+	cmd.Flags().StringVar(&j.Journal, "journal", "", "for a registrar, "+journal.PlaceUsage+" (default: local, or where it is already)")
 	cmd.Flags().StringVar(&j.Fingerprint, "fingerprint", "", "the `fingerprint` that you have heard from the others, in place of being asked for it")
 	// --service saves the command 'hustings service', and is off since it needs root and systemd. Turn it on where you have both. See journal/three-parties.md.
 	cmd.Flags().BoolVar(&j.service, "service", false, "hand the nodes to systemd once they are set up, as 'hustings service' does; needs root")
@@ -154,6 +159,11 @@ func (j *joinFlags) checkList(cmd *cobra.Command) error {
 func (j *joinFlags) run(cmd *cobra.Command, steps func() error) error {
 	if err := j.checkMore(); err != nil {
 		return err
+	}
+	if j.Journal != "" {
+		if _, err := registrar.ParsePlace(j.Journal); err != nil {
+			return cli.WrongCall(err)
+		}
 	}
 	runsHere := func(seat join.Seat) bool {
 		return seat.Role == partykey.AnyRole || node.IsOnline(seat.Role) && !seat.Elsewhere

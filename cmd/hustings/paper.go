@@ -1,7 +1,6 @@
 package main
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -28,7 +27,7 @@ func newPaperCommand() *cobra.Command {
 		Long: "After the close, each registrar in turn marks the envelopes. Clerks then open those that count, and key their papers.\n" +
 			"Each registrar attests the papers, and the officer publishes them with 'hustings officer papers'. The result follows.",
 	}
-	cmd.AddCommand(newPaperMarkCommand(), newPaperKeyedCommand(), newPaperAttestCommand(), newPaperNumberedCommand(), newPaperWriteOffCommand(), newPaperDecideCommand())
+	cmd.AddCommand(newPaperMarkCommand(), newPaperKeyedCommand(), newPaperAttestCommand())
 	return cmd
 }
 
@@ -43,8 +42,8 @@ func newPaperMarkCommand() *cobra.Command {
 	}
 	out := cmd.Flags().String("out", "", "the CSV `file` to write, with this registrar's checks added")
 	cli.Require(cmd, "out")
-	counted := cmd.Flags().String("counted", "", "the `number` of envelopes by a hand count, at every desk and bureau together; with --yes, it is needed only if the desk has lost records")
-	confirm := yesFlag(cmd)
+	counted := cmd.Flags().String("counted", "", "the `number` of envelopes by a hand count, at every desk and bureau together; with --yes, it is needed only after a restore without a journal")
+	decide, confirm := decisionFlags(cmd), yesFlag(cmd)
 	waitFlag(cmd, rollWait)
 	return withBook(cmd, func(book *registrar.Book, args []string) error {
 		e := book.Identity().Election
@@ -54,11 +53,14 @@ func newPaperMarkCommand() *cobra.Command {
 		}
 		ctx, cancel := startWait(cmd)
 		defer cancel()
+		if err := decide(ctx, book); err != nil {
+			return err
+		}
 		marking, err := book.CheckEnvelopes(ctx, filed)
 		if err != nil {
 			return err
 		}
-		if err := checkHandCount(ctx, cmd, book, *counted, marking); err != nil {
+		if err := checkHandCount(cmd, book, *counted, marking); err != nil {
 			return err
 		}
 		for _, name := range marking.Overtaken {
@@ -106,9 +108,9 @@ func readEnvelopes(e *election.Election, args []string) ([]paper.Envelope, error
 }
 
 // checkHandCount compares a registrar's total with the envelopes themselves, before it is shown.
-// Nothing else can reveal a bureau's file that nobody was given, or all that a snapshot has lost.
-func checkHandCount(ctx context.Context, cmd *cobra.Command, book *registrar.Book, typed string, marking *paper.Marking) (err error) {
-	loss := book.CheckDeposit(ctx)
+// Nothing else can reveal a bureau's file that nobody was given.
+func checkHandCount(cmd *cobra.Command, book *registrar.Book, typed string, marking *paper.Marking) (err error) {
+	loss := book.CheckCounted()
 	if loss != nil && !errors.Is(loss, registrar.ErrNeedsHandCount) {
 		return loss
 	}
@@ -127,9 +129,7 @@ func checkHandCount(ctx context.Context, cmd *cobra.Command, book *registrar.Boo
 	if err := compareHandCount(typed, marking); err != nil {
 		return err
 	}
-	ctx, cancel := startWait(cmd)
-	defer cancel()
-	return book.NoteHandCount(ctx)
+	return book.NoteHandCount()
 }
 
 func compareHandCount(typed string, marking *paper.Marking) error {

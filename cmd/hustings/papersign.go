@@ -9,6 +9,7 @@ import (
 	"os/signal"
 	"path/filepath"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -77,15 +78,18 @@ type signing struct {
 	missing *[]string
 	confirm func(question string) error
 
-	// open sets the book, the officer and their key folders, for the network that the party's files last gave.
+	// open sets the book, the officer and their notes, for the network that the party's files last gave.
 	open    func(*node.Identity) error
 	party   party
 	network []byte
 	book    *registrar.Book
 	officer *node.Identity
-	keyDirs []string
+	// notes are the book, if there is one. In a club it speaks for the officer too.
+	notes paper.Notes
 
-	batch *paper.Batch
+	// connecting guards notes, which a vigil reads while a try may load them again.
+	connecting sync.Mutex
+	batch      *paper.Batch
 }
 
 func newSigning(cmd *cobra.Command) *signing {
@@ -103,14 +107,14 @@ func newSigning(cmd *cobra.Command) *signing {
 }
 
 func (s *signing) openBook(dir, keyDir string, id *node.Identity) (err error) {
-	s.book, err = registrar.Open(dir, keyDir, id)
-	s.keyDirs = append(s.keyDirs, keyDir)
+	s.book, err = openBook(s.cmd, dir, keyDir, id)
+	s.notes = s.book
 	return err
 }
 
 func (s *signing) openAsOfficer(keyDir string, id *node.Identity) error {
 	s.officer = id
-	s.keyDirs = append(s.keyDirs, keyDir)
+	s.notes = paper.KeyFolder(id.Election, keyDir)
 	clubsRegistrar, err := club.Party(election.Registrar, id, keyDir)
 	if err != nil || clubsRegistrar == nil {
 		return err
@@ -123,13 +127,19 @@ func (s *signing) close() (err error) {
 		err = s.book.Close()
 	}
 	s.book = nil
-	s.keyDirs = nil
+	s.notes = nil
 	s.network = nil
 	return err
 }
 
 // connect loads the signer, and again whenever the address book has changed. A club's replica has a new port after each restart.
 func (s *signing) connect() error {
+	s.connecting.Lock()
+	defer s.connecting.Unlock()
+	return s.load()
+}
+
+func (s *signing) load() error {
 	network, err := addressbook.ReadNetwork(s.party.files.Network)
 	if err != nil || bytes.Equal(network.Bytes(), s.network) {
 		return err
@@ -142,6 +152,7 @@ func (s *signing) connect() error {
 		return err
 	}
 	if err := s.open(id); err != nil {
+		s.notes = nil
 		return err
 	}
 	s.network = network.Bytes()
@@ -150,7 +161,11 @@ func (s *signing) connect() error {
 
 // run reads all the papers, shows how they compare with the marks, and then signs for them.
 func (s *signing) run(question string, p party) (err error) {
-	defer func() { err = errors.Join(err, s.close()) }()
+	defer func() {
+		s.connecting.Lock()
+		defer s.connecting.Unlock()
+		err = errors.Join(err, s.close())
+	}()
 	s.party = p
 	e := p.Election
 	if err := s.readPapers(e); err != nil {
@@ -164,29 +179,23 @@ func (s *signing) run(question string, p party) (err error) {
 	if err := s.confirm(question); err != nil {
 		return err
 	}
-	if s.book != nil {
-		if err := s.book.NoteAgreement(); err != nil {
-			return err
-		}
-	}
-	keyDirs := s.keyDirs
-	if err := papers.Intend(keyDirs...); err != nil {
+	if err := papers.Intend(s.notes); err != nil {
 		return err
 	}
 	if e.HeldUntil == 0 {
 		return s.sign(s.cmd.Context())
 	}
-	return s.keepVigil(papers, keyDirs)
+	return s.keepVigil(papers)
 }
 
-func (s *signing) keepVigil(papers *paper.Return, keyDirs []string) (err error) {
+func (s *signing) keepVigil(papers *paper.Return) (err error) {
 	e := s.party.Election
 	interrupts := make(chan os.Signal, 1)
 	signal.Notify(interrupts, os.Interrupt)
 	defer func() {
 		signal.Stop(interrupts) // This waits for a signal that is being delivered.
 		if len(interrupts) > 0 {
-			err = errors.Join(err, papers.TakeBack(keyDirs...))
+			err = errors.Join(err, s.withNotes(papers.TakeBack))
 		}
 	}()
 	if time.Now().Unix() < e.HeldUntil {
@@ -195,7 +204,7 @@ func (s *signing) keepVigil(papers *paper.Return, keyDirs []string) (err error) 
 	}
 	return paper.Vigil{
 		Due:      time.Unix(e.HeldUntil, 0),
-		Intended: func() error { return papers.CheckIntended(keyDirs...) },
+		Intended: func() error { return s.withNotes(papers.CheckIntended) },
 		Check: func(ctx context.Context) error {
 			_, err := s.reconcile(ctx)
 			return err
@@ -205,6 +214,18 @@ func (s *signing) keepVigil(papers *paper.Return, keyDirs []string) (err error) 
 			fmt.Fprintf(s.cmd.ErrOrStderr(), "Waiting, and trying again, since %s\n", record.Printable(obstacle.Error()))
 		},
 	}.Keep(s.cmd.Context())
+}
+
+// withNotes loads the signer again if the last try has failed to.
+func (s *signing) withNotes(use func(paper.Notes) error) error {
+	s.connecting.Lock()
+	defer s.connecting.Unlock()
+	if s.notes == nil {
+		if err := s.load(); err != nil {
+			return err
+		}
+	}
+	return use(s.notes)
 }
 
 func (s *signing) readPapers(e *election.Election) error {

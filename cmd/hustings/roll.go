@@ -15,6 +15,7 @@ import (
 	"hustings/cmd/cli"
 	"hustings/internal/party/registrar"
 	"hustings/internal/protocol/election"
+	"hustings/internal/server/node"
 	"hustings/internal/setup/join"
 	"hustings/internal/util/durable"
 )
@@ -34,7 +35,7 @@ func newRollCommand() *cobra.Command {
 	cmd.AddCommand(
 		newRollCheckCommand(), newRollImportCommand(), newRollCorrectCommand(), newRollSlotsCommand(), newRollPublishCommand(),
 		newRollStrikeCommand(), newAgreeCommand(), newRollReissueCommand(), newRollStatusCommand(), newRollListCommand(),
-		newRollSendCommand(), newRollRemindCommand(), newRollServeCommand(), newRollBouncesCommand(), newRollLettersCommand(), newRollExportCommand(), newRollDeskCommand(), newRollAcceptCopyCommand(), newRollConfirmCommand(), newRollEraseCommand(),
+		newRollSendCommand(), newRollRemindCommand(), newRollServeCommand(), newRollBouncesCommand(), newRollLettersCommand(), newRollExportCommand(), newRollDeskCommand(), newRollEraseCommand(),
 	)
 	return cmd
 }
@@ -51,17 +52,28 @@ func limitRollMemory() (lift func()) {
 func withBook(cmd *cobra.Command, run func(*registrar.Book, []string) error) *cobra.Command {
 	dir := rollFolderFlag(cmd)
 	return asParty(cmd, election.Registrar, func(p party) error {
-		book, err := registrar.Open(*dir, p.files.KeyDir, p.Identity)
+		if place := cmd.Flags().Lookup("journal"); place != nil && place.Changed {
+			if err := join.BeginJournal(cmd.Context(), *dir, p.files.KeyDir, p.Identity, place.Value.String(), warner(cmd)); err != nil {
+				return err
+			}
+		}
+		book, err := openBook(cmd, *dir, p.files.KeyDir, p.Identity)
 		if err != nil {
 			return err
 		}
-		book.Warn = warner(cmd)
-		book.AdoptClerks(p.files.KeyDir)
-		if err := join.CompareWithBackups(book); err != nil {
-			return errors.Join(err, book.Close())
-		}
 		return errors.Join(run(book, cmd.Flags().Args()), book.Close())
 	})
+}
+
+// openBook tells of the journal that an earlier release's folder is given.
+func openBook(cmd *cobra.Command, dir, keyDir string, id *node.Identity) (*registrar.Book, error) {
+	book, err := registrar.Open(dir, keyDir, id)
+	if err != nil {
+		return nil, err
+	}
+	book.Warn = warner(cmd)
+	join.TellOfNewJournal(book)
+	return book, nil
 }
 
 func rollFolderFlag(cmd *cobra.Command) *string {
@@ -77,8 +89,7 @@ func newRollSlotsCommand() *cobra.Command {
 		if err := errors.Join(book.WriteSlots(out), out.close()); err != nil {
 			return err
 		}
-		fmt.Fprintf(cmd.ErrOrStderr(), "Wrote %d slots to %s. Give it to the other registrars only: with it, the board shows who has voted.\n"+
-			"It can restore a lost data folder only if this folder had already published those slots.\n", book.Len(), *path)
+		fmt.Fprintf(cmd.ErrOrStderr(), "Wrote %d slots to %s. Give it to the other registrars only: with it, the board shows who has voted.\n", book.Len(), *path)
 		return nil
 	})
 }
@@ -120,9 +131,7 @@ func newRollPublishCommand() *cobra.Command {
 			return err
 		}
 		fmt.Fprintf(cmd.ErrOrStderr(), "The board has this registrar's keys for all %d slots.\n", book.Len())
-		if err := join.BackUpSlots(book); err != nil {
-			book.Warn(err)
-		}
+		join.BackUpLocator(book)
 		adviseOnBook(cmd, book)
 		return nil
 	})
@@ -258,7 +267,7 @@ func adviseOnRoll(out io.Writer, s registrar.Status) {
 		return
 	}
 	if s.NeedsConfirming {
-		fmt.Fprintf(out, "No mailing can begin, since %v.\n", registrar.ErrNotConfirmed)
+		fmt.Fprintf(out, "No mailing can begin, since %v.\n", registrar.ErrNotVouched)
 	}
 	var steps []string
 	if len(s.Behind) > 0 {

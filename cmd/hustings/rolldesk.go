@@ -18,7 +18,6 @@ import (
 	"hustings/internal/party/registrar"
 	"hustings/internal/party/registrar/desk"
 	"hustings/internal/protocol/election"
-	"hustings/internal/setup/join"
 )
 
 // deskRate lets twenty clerks send a mail at once.
@@ -67,9 +66,7 @@ func newRollDeskCommand() *cobra.Command {
 			return err
 		}
 		config.Book = book
-		if config.Clerks, err = clerksOf(cmd, book); err != nil {
-			return err
-		}
+		config.Clerks = book.Clerks()
 		fmt.Fprintf(cmd.ErrOrStderr(), "The help desk is at %s. Give each clerk a password with 'hustings roll desk add NAME'.\n", url)
 		return serveDesk(cmd.Context(), book, listener, desk.New(config))
 	})
@@ -82,10 +79,6 @@ func serveDesk(ctx context.Context, book *registrar.Book, listener net.Listener,
 	group.Go(func() error {
 		book.Follow(ctx)
 		return server.Shutdown(context.WithoutCancel(ctx))
-	})
-	group.Go(func() error {
-		join.KeepCorrections(ctx, book)
-		return nil
 	})
 	group.Go(func() error {
 		book.AttestHeld(ctx)
@@ -126,19 +119,11 @@ func listenPrivately(ctx context.Context, address, cert, key string) (_ net.List
 	return tls.NewListener(listener, &tls.Config{Certificates: []tls.Certificate{certificate}}), "https://" + listener.Addr().String(), nil
 }
 
-func clerksOf(cmd *cobra.Command, book *registrar.Book) (*registrar.Clerks, error) {
-	return book.Clerks(cmd.Flag("keys").Value.String())
-}
-
 func newClerkCommands() []*cobra.Command {
 	command := func(use, short string, run func(cmd *cobra.Command, clerks *registrar.Clerks, name string) error) *cobra.Command {
 		cmd := &cobra.Command{Use: use, Short: short, Args: cobra.ExactArgs(strings.Count(use, " "))}
 		return withBook(cmd, func(book *registrar.Book, args []string) error {
-			clerks, err := clerksOf(cmd, book)
-			if err != nil {
-				return err
-			}
-			return run(cmd, clerks, strings.Join(args, ""))
+			return run(cmd, book.Clerks(), strings.Join(args, ""))
 		})
 	}
 	return []*cobra.Command{

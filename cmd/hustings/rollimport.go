@@ -18,6 +18,7 @@ import (
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
 	"hustings/internal/setup/join"
+	"hustings/internal/util/journal"
 )
 
 func newRollImportCommand() *cobra.Command {
@@ -31,6 +32,7 @@ func newRollImportCommand() *cobra.Command {
 		Args: cobra.ExactArgs(1),
 	}
 	im.addFlags(cmd)
+	cmd.Flags().String("journal", "", "for the first import, "+journal.PlaceUsage+" (default: local)")
 	confirm := yesFlag(cmd)
 	waitFlag(cmd, rollWait)
 	return withBook(cmd, func(book *registrar.Book, args []string) error {
@@ -44,26 +46,27 @@ func newRollImportCommand() *cobra.Command {
 			}
 			return confirm("Change the roll?")
 		}
+		_, hadJournal := book.Locator()
 		d, err := im.into(cmd.Context(), cmd, book, im.ImportOptions)
 		if err != nil {
 			return err
 		}
 		im.list.Drop()
+		if !hadJournal {
+			join.TellOfNewJournal(book)
+		}
 		err = finishInClub(cmd, book)
 		if err != nil {
 			return err
 		}
 		if d.Slots > book.Owned() {
-			fmt.Fprintln(cmd.ErrOrStderr(), "Next, once the officer has started the election, run 'hustings roll publish', and back up the data folder.")
+			fmt.Fprintln(cmd.ErrOrStderr(), "Next, once the officer has started the election, run 'hustings roll publish'.")
 			if im.Slots == nil && len(book.Identity().Election.Registrars) > 1 {
 				fmt.Fprintln(cmd.ErrOrStderr(), "The other registrars need your slot file, from 'hustings roll slots'. Publish only when each has imported it, which compares the lists.")
 			}
 		}
 		if d.Earlier == 0 || book.Owned() == 0 {
 			return nil
-		}
-		if err := join.BackUpSlots(book); err != nil {
-			book.Warn(err)
 		}
 		return settle(cmd, book)
 	})
@@ -126,9 +129,6 @@ func newRollCorrectCommand() *cobra.Command {
 		if book.Owned() == 0 {
 			return nil
 		}
-		if err := join.BackUpCorrections(book); err != nil {
-			book.Warn(err)
-		}
 		return settle(cmd, book)
 	})
 }
@@ -147,7 +147,7 @@ func (im *importer) addFlags(cmd *cobra.Command) {
 	// --trust-slots restores a roll from an early slot file, and is off since another draw would mail members one another's codes. Turn it on only
 	// if that file's draw is known to be the published one. See journal/slot-file-of-another-draw.md.
 	cmd.Flags().BoolVar(&im.TrustSlots, "trust-slots", false, "vouch that a slot file which was written before the roll was published has the published order; if not, members get one another's codes")
-	im.Decide = numberFlags(cmd, "strike", "replace", "readmit", "claimed", "undo", "differ", "doubt", "namesakes")
+	im.Decide = numberFlags(cmd, "strike", "replace", "readmit", "claimed", "undo", "differ", "namesakes")
 	im.papers = papersFlag(cmd)
 	listFlags(cmd, &im.reading)
 	skipFlag(cmd, &im.reading)

@@ -107,8 +107,11 @@ func newRollSendCommand() *cobra.Command {
 	// --test shows the mail before any member gets it, and is off since it sends no code. Turn it on to try a mail server or new wording.
 	testOnly := cmd.Flags().Bool("test", false, "only mail the sender a sample in each language")
 	hint := "correct their addresses with 'hustings roll correct' and send again, or run 'hustings roll letters'"
-	confirm := yesFlag(cmd)
+	vouch, confirm := vouchFlag(cmd), yesFlag(cmd)
 	return withMailing(cmd, confirm, hint, func(book *registrar.Book, server *mailer.Server, o letter.Options) (registrar.Tally, error) {
+		if err := vouch(book); err != nil {
+			return registrar.Tally{}, err
+		}
 		if *testOnly {
 			outcome, refused, err := book.SendTest(cmd.Context(), server, o)
 			if refused {
@@ -281,7 +284,11 @@ func withCodeFiles(cmd *cobra.Command, s *registrar.Selection, write codeWriter)
 	cli.Require(cmd, "out")
 	selectionFlags(cmd, s)
 	letterFlags(cmd, &o)
+	vouch := vouchFlag(cmd)
 	return withBook(cmd, func(book *registrar.Book, _ []string) error {
+		if err := vouch(book); err != nil {
+			return err
+		}
 		showProgress(cmd, book, func(t registrar.Tally) string { return fmt.Sprintf("Codes written: %d of %d.", t.Sent, t.Total) })
 		files, n, err := write(book, cmd.Context(), *dir, *s, o)
 		for _, file := range files {

@@ -144,7 +144,7 @@ func (o *Officer) conduct(ctx context.Context, tasks *errgroup.Group) error {
 			surveying = true
 			tasks.Go(func() error { return o.server.survey.Run(ctx, o.id) })
 			tasks.Go(func() error {
-				paper.PublishHeld(ctx, o.id, Files.KeyDir, o.Warn)
+				paper.PublishHeld(ctx, o.id, paper.KeyFolder(o.id.Election, Files.KeyDir), o.Warn)
 				return nil
 			})
 		}

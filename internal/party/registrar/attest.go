@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"strconv"
 	"time"
 
 	"github.com/gofrs/flock"
@@ -22,7 +23,7 @@ func (b *Book) awaitPaperTurn(ctx context.Context) (io.Closer, error) {
 	if _, err := turn.TryLockContext(ctx, 5*time.Millisecond); err != nil {
 		return nil, fmt.Errorf("another command is marking envelopes or attesting papers, so try again when it has ended: %w", err)
 	}
-	return turn, nil
+	return b.guarded(turn)
 }
 
 // Reconcile checks some papers against the log, and both against the book's envelopes and keyed papers.
@@ -34,7 +35,7 @@ func (b *Book) Reconcile(ctx context.Context, batch *paper.Batch) (*paper.Return
 	if err != nil {
 		return nil, err
 	}
-	if err := b.CheckDeposit(ctx); err != nil {
+	if err := b.CheckCounted(); err != nil {
 		return nil, err
 	}
 	register, err := b.register()
@@ -59,7 +60,7 @@ func (b *Book) Attest(ctx context.Context, batch *paper.Batch) error {
 	if err != nil {
 		return err
 	}
-	if err := papers.CheckIntended(b.keyDir); err != nil {
+	if err := papers.CheckIntended(b); err != nil {
 		return err
 	}
 	attester, err := b.attester()
@@ -69,12 +70,22 @@ func (b *Book) Attest(ctx context.Context, batch *paper.Batch) error {
 	return attester.Attest(ctx, papers)
 }
 
-func (b *Book) attester() (paper.Attester, error) {
-	signed, err := b.db.Attestations()
-	return paper.Attester{Identity: b.id, Signed: signed, Note: b.db.CountAttestations}, err
+// attestationsNote holds, in digits, the highest number that the registrar has given an attestation.
+const attestationsNote = "attestations"
+
+func (b *Book) attester() (a paper.Attester, err error) {
+	a.Identity = b.id
+	a.Note = func(number int) error {
+		return b.SetNotes(map[string][]byte{attestationsNote: fmt.Append(nil, number)})
+	}
+	signed, err := b.Note(attestationsNote)
+	if err == nil && signed != nil {
+		a.Signed, err = strconv.Atoi(string(signed))
+	}
+	return a, err
 }
 
-// withdraw ends any attestation of this registrar. Unless it must be sure, it needs the board only if the key folder has counted one.
+// withdraw ends any attestation of this registrar. Unless it must be sure, it needs the board only if the book has counted one.
 func (b *Book) withdraw(ctx context.Context, mustBeSure bool) error {
 	attester, err := b.attester()
 	if err != nil || attester.Signed == 0 && !mustBeSure {
@@ -85,11 +96,29 @@ func (b *Book) withdraw(ctx context.Context, mustBeSure bool) error {
 
 // AttestHeld attests, at a held result's time, the papers of a command that may have been killed since.
 func (b *Book) AttestHeld(ctx context.Context) {
-	paper.SignHeld(ctx, b.id.Election, b.keyDir, b.Attest, b.warn)
+	paper.SignHeld(ctx, b.id.Election, b, b.Attest, b.warn)
 }
 
-// papersAgreed says that a person has agreed to some papers. It has no slot.
-const papersAgreed State = "papers-agreed"
+// Note makes a book a paper.Notes, with NotedAt and SetNotes.
+func (b *Book) Note(name string) ([]byte, error) {
+	if b.db == nil {
+		return nil, errEmpty
+	}
+	return b.db.Note(name)
+}
 
-// NoteAgreement counts that as a change, so that a copy with earlier papers shows as an old one.
-func (b *Book) NoteAgreement() error { return b.record(papersAgreed, noSlot, 0, "") }
+// NotedAt returns when a note was last set.
+func (b *Book) NotedAt(name string) (time.Time, error) {
+	if b.db == nil {
+		return time.Time{}, errEmpty
+	}
+	return b.db.NotedAt(name)
+}
+
+// SetNotes returns once some notes are in the journal.
+func (b *Book) SetNotes(notes map[string][]byte) error {
+	if b.db == nil {
+		return errEmpty
+	}
+	return b.db.SetNotes(notes)
+}

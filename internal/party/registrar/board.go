@@ -77,10 +77,10 @@ func (b *Book) loadBoard() *boardView {
 // seal appends a checksum.
 func seal(data []byte) []byte { return fmt.Appendf(data, "\n%x", sha256.Sum256(data)) }
 
-// sync brings the view up to date, at least as far as some receipts, and checks that the book agrees with it.
+// sync brings the book up to date, and the view too, at least as far as some receipts, and checks that the book agrees with it.
 func (b *Book) sync(ctx context.Context, receipts ...*record.Receipt) error {
-	if b.db == nil {
-		return errEmpty
+	if err := b.CatchUp(); err != nil {
+		return err
 	}
 	if err := b.readBoard(ctx, receipts...); err != nil {
 		return err
@@ -97,8 +97,8 @@ func (b *Book) sync(ctx context.Context, receipts ...*record.Receipt) error {
 func (b *Book) checkKnown(v *boardView, known int) error {
 	if published := v.Lengths[v.self]; published > known {
 		return fmt.Errorf("the board has %d slots from %s that %s does not know of, so its codes would go to the wrong members: "+
-			"put back a later copy of that folder, or move it away and give the member list to 'hustings restore', which reads the file that ends in .slots beside your backup. "+
-			"Or ask a registrar who has published for a new slot file, and import with --slots", published, b.id.Self, b.dir)
+			"this registrar's journal has them, so run 'hustings restore' with your backup in an empty folder. "+
+			"If that journal is lost, ask a registrar who has published for a new slot file, and import with --slots", published, b.id.Self, b.dir)
 	}
 	return nil
 }
@@ -185,7 +185,6 @@ func (b *Book) Follow(ctx context.Context) {
 	var chores sync.WaitGroup
 	defer chores.Wait()
 	chores.Go(func() { b.reportWhenDue(ctx) })
-	chores.Go(func() { b.depositWhenDue(ctx) })
 	chores.Go(func() { b.keepIndex(ctx) })
 	chores.Go(func() {
 		b.learnMoves(ctx)

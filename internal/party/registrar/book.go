@@ -1,7 +1,8 @@
 // Package registrar gives members their voting codes, and publishes the codes'
 // public keys as the roll. Registrars alone know which member has which slot.
 //
-// A registrar's data folder, its book, holds:
+// Every change to a registrar's book goes to its journal before anything is confirmed, mailed, printed, marked or attested.
+// The data folder is a cache of that journal, and holds:
 //
 //	members.db  each slot's member, and what was done for them
 //	board       what the verified log said when it was last read; can be deleted
@@ -18,13 +19,13 @@
 //  5. A code is noted as sent only after it has gone, so a crash can send the same code twice but cannot leave a member out.
 //  6. An entry for the board is noted as begun before it leaves, so the history shows it even if no answer ever comes.
 //
-// The key folder counts the book's commits, so an old copy opens only once AcceptCopy has been called.
-// Then, that it has no note of a code does not show that the code has not gone out, and it
-// sends codes only to members who are named until Confirm has been called.
+// Copies of the folder on other machines may be open too. Each catches up before it acts, and a write from one that is behind fails.
+// The files whose names begin with migrate are for books whose history has gaps: those of earlier releases, and those whose journal was lost.
 package registrar
 
 import (
 	"bufio"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -42,6 +43,7 @@ import (
 	"hustings/internal/party/registrar/store"
 	"hustings/internal/server/node"
 	"hustings/internal/util/durable"
+	"hustings/internal/util/journal"
 )
 
 const (
@@ -82,6 +84,9 @@ type folder struct {
 	// classes maps the id of each class to its index.
 	classes map[string]int
 	lock    io.Closer
+	// journal is nil until the registrar has one.
+	journal      *journal.Journal
+	beganJournal bool
 	// db is nil until members have been imported.
 	db          *store.DB
 	size, owned atomic.Int64
@@ -90,43 +95,45 @@ type folder struct {
 	marked atomic.Int64
 	// hasKeyed says that this process has stored a keying.
 	hasKeyed atomic.Bool
-	// isDeposited says that most replicas answered when this process last told them of its last envelope.
-	isDeposited atomic.Bool
-
-	corrected correctedIDs
-
 	follower
 	reporting sync.Mutex
 }
 
 func newBook(dir, keyDir string, id *node.Identity) *Book {
 	b := &Book{folder: &folder{dir: dir, keyDir: keyDir, id: id, classes: map[string]int{}}}
-	b.corrected.ids = map[string]bool{}
 	b.reading = semaphore.NewWeighted(1)
 	return b
 }
 
-// Open opens the book in a folder, which it makes if need be. keyDir is the registrar's key folder.
-func Open(dir, keyDir string, id *node.Identity) (_ *Book, err error) {
+// lockBook returns the book in a folder, which it makes if need be, with nothing opened.
+func lockBook(dir, keyDir string, id *node.Identity, lock func(dir string) (io.Closer, error)) (_ *Book, err error) {
 	b := newBook(dir, keyDir, id)
 	for _, class := range id.Election.Classes {
 		b.classes[class.ID] = class.Index
 	}
-	if b.codes, err = NewCodes(id.Election, id.Key); err != nil {
+	b.codes, err = NewCodes(id.Election, id.Key)
+	if err != nil {
 		return nil, err
 	}
-	if b.unlogged, err = readUnlogged(keyDir, id.Election); err != nil {
+	b.lock, err = lock(dir)
+	if err != nil {
 		return nil, err
 	}
+	if _, err := os.Stat(b.path(erasedFile)); err == nil {
+		return nil, errors.Join(fmt.Errorf("%s: %w: use another folder for another election", dir, ErrErased), b.Close())
+	}
+	return b, nil
+}
+
+// Open opens the book in a folder, and brings it up to date with its journal. A folder that is missing is built again.
+// keyDir is the registrar's key folder. A book of an earlier release is given a local journal.
+func Open(dir, keyDir string, id *node.Identity) (*Book, error) {
 	// Erase takes this lock for itself, as every command of the earlier releases did.
-	if b.lock, err = durable.Share(dir); err != nil {
+	b, err := lockBook(dir, keyDir, id, durable.Share)
+	if err != nil {
 		return nil, err
 	}
-	if _, err = os.Stat(b.path(erasedFile)); err == nil {
-		err = fmt.Errorf("%s: %w: use another folder for another election", dir, ErrErased)
-	} else if err = b.migrate(); err == nil {
-		_, err = b.facts()
-	}
+	_, err = b.facts()
 	if err == nil {
 		err = b.reviewUpgrade()
 	}
@@ -136,16 +143,46 @@ func Open(dir, keyDir string, id *node.Identity) (_ *Book, err error) {
 	return b, nil
 }
 
+// openDatabase fails with errEmpty if no members have been imported.
+func (b *Book) openDatabase() (err error) {
+	if b.journal == nil {
+		if err := b.openJournal(context.Background()); err != nil {
+			return err
+		}
+	}
+	if b.journal == nil && !b.hasFile(databaseFile) && !b.hasFile(membersFile) {
+		return errEmpty
+	}
+	if b.journal == nil || b.hasFile(membersFile) {
+		if err := b.beginLocalJournal(); err != nil {
+			return err
+		}
+	}
+	b.db, err = store.Open(b.path(databaseFile), b.owner(), b.journal)
+	if errors.Is(err, store.ErrUnjournalled) { // Its migration was cut short.
+		if err := b.beginLocalJournal(); err != nil {
+			return err
+		}
+		b.db, err = store.Open(b.path(databaseFile), b.owner(), b.journal)
+	}
+	if errors.Is(err, store.ErrEmpty) {
+		return errEmpty
+	}
+	if err != nil {
+		return withRemedy(err)
+	}
+	return b.readUnlogged()
+}
+
+func (b *Book) hasFile(name string) bool {
+	_, err := os.Stat(b.path(name))
+	return !errors.Is(err, fs.ErrNotExist)
+}
+
 // facts opens the database if need be, and notes its size. Without one, the error is errEmpty.
 func (b *Book) facts() (facts store.Facts, err error) {
 	if b.db == nil {
-		b.db, err = store.Open(b.path(databaseFile), b.owner(), b.countsDir())
-		switch {
-		case errors.Is(err, fs.ErrNotExist):
-			return facts, errEmpty
-		case errors.Is(err, store.ErrBehind):
-			return facts, fmt.Errorf("%w. Put back the latest copy of %s. If this is the latest, run 'hustings roll accept-copy'", err, b.dir)
-		case err != nil:
+		if err := b.openDatabase(); err != nil {
 			return facts, err
 		}
 	}
@@ -167,6 +204,9 @@ func (b *Book) Close() (err error) {
 // Dir is the book's folder.
 func (b *Book) Dir() string { return b.dir }
 
+// KeyDir is the registrar's key folder.
+func (b *Book) KeyDir() string { return b.keyDir }
+
 // Identity is the book's registrar.
 func (b *Book) Identity() *node.Identity { return b.id }
 
@@ -183,6 +223,7 @@ const (
 	reminding      = "mailing reminders"
 	writingCodes   = "writing codes to files"
 	readingBounces = "reading bounces"
+	changingClerks = "changing the clerks"
 )
 
 // takeTurn keeps other processes from a job until the result is closed.
@@ -191,7 +232,27 @@ func (b *Book) takeTurn(job string) (io.Closer, error) {
 	if errors.Is(err, durable.ErrLocked) {
 		return nil, fmt.Errorf("another command is %s: %w", job, err)
 	}
-	return lock, err
+	if err != nil {
+		return nil, err
+	}
+	return b.guarded(lock)
+}
+
+// A turn is a lock of the folder, and the guard that stands in for it at other copies.
+type turn struct{ lock, guard io.Closer }
+
+func (t turn) Close() error { return errors.Join(t.guard.Close(), t.lock.Close()) }
+
+// guarded makes a turn of a lock that has just been taken.
+func (b *Book) guarded(lock io.Closer) (io.Closer, error) {
+	if b.db == nil {
+		return lock, nil // Only one copy can make the first import.
+	}
+	guard, err := b.db.Guard()
+	if err != nil {
+		return nil, errors.Join(withRemedy(err), lock.Close())
+	}
+	return turn{lock, guard}, nil
 }
 
 var (

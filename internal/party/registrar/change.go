@@ -82,11 +82,6 @@ func (b *Book) publishAfter(ctx context.Context, earlier ...*record.Receipt) err
 	if err := b.db.Write(change); err != nil {
 		return err
 	}
-	if first == 0 && b.id.Election.TakesPaper() {
-		if err := b.CountEnvelopes(0); err != nil {
-			return err
-		}
-	}
 	receipt, err := publish(ctx, b.id, first, size-first, func(slot int) int { return int(classes[slot]) }, draw, b.votingSalt(first, 0, draw))
 	// An interrupted run may have landed fewer slots since the board was read.
 	if taken, raced := errors.AsType[*boardapi.TakenError](err); raced {
@@ -235,7 +230,7 @@ func (b *Book) post(ctx context.Context, slot int, entry election.Entry) (*recor
 	if reissue, ok := entry.(*election.Reissue); ok {
 		kind = reissued
 		number = reissue.Version
-		detail = onlyBegun
+		detail = inJournal
 	}
 	if err := b.record(kind, slot, number, detail); err != nil {
 		return nil, err

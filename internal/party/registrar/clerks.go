@@ -3,115 +3,59 @@ package registrar
 import (
 	"crypto/rand"
 	"crypto/sha256"
-	"encoding/hex"
-	"errors"
 	"fmt"
-	"io/fs"
 	"maps"
-	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 
 	"hustings/internal/party/registrar/members"
-	"hustings/internal/protocol/election"
-	"hustings/internal/util/durable"
 )
 
-// Clerks is who may use the help desk. They are kept in the registrar's key folder, and not in
-// its book, so that an old copy of the book cannot bring back a clerk who was removed.
-//
-// The file has a heading, and for each clerk the hash of their credential, a space and their name.
-type Clerks struct {
-	dir     string
-	heading string
+// Clerks is who may use the help desk.
+type Clerks struct{ book *Book }
+
+// clerksNote has a heading, and for each clerk the hash of their credential, a space and their name.
+const clerksNote = "clerks"
+
+// Clerks returns the book's.
+func (b *Book) Clerks() *Clerks { return &Clerks{b} }
+
+func (c *Clerks) heading() string {
+	return fmt.Sprintf("hustings-clerks 1 %s\n", c.book.id.Election.ID)
 }
 
-const (
-	clerksFile    = "clerks"
-	maxClerksSize = 16 << 20
-)
-
-func clerksIn(keyDir string, e *election.Election) *Clerks {
-	return &Clerks{filepath.Join(keyDir, e.ID.String()+".desk"), fmt.Sprintf("hustings-clerks 1 %s\n", e.ID)}
-}
-
-// Clerks returns the clerks of the registrar who has a key folder. The first call moves there those that the book
-// holds. It makes their file even if there are none, so that it never takes those of a copy that is put back later.
-func (b *Book) Clerks(keyDir string) (*Clerks, error) {
-	if _, err := b.facts(); err != nil {
-		return nil, err
-	}
-	c := clerksIn(keyDir, b.id.Election)
-	former, err := b.db.FormerClerks()
-	if err != nil {
-		return nil, err
-	}
-	if _, err := os.Stat(filepath.Join(c.dir, clerksFile)); err != nil {
-		hashes := map[string]string{}
-		for name, hash := range former {
-			hashes[name] = hex.EncodeToString(hash)
-		}
-		if err := c.write(durable.CreateFile, hashes); err != nil && !errors.Is(err, fs.ErrExist) {
-			return nil, err
-		}
-	}
-	if len(former) == 0 {
-		return c, nil
-	}
-	return c, b.db.DropFormerClerks()
-}
-
-// AdoptClerks makes that move for a command that needs no clerk, since it may be the first after an upgrade.
-func (b *Book) AdoptClerks(keyDir string) {
-	if _, err := b.Clerks(keyDir); err != nil && !errors.Is(err, errEmpty) {
-		b.warn(fmt.Errorf("the help desk's clerks were not moved to the key folder: %w", err))
-	}
-}
-
-// VoidClerks ends every clerk's access, also that of the clerks in a book of the third release.
-func VoidClerks(keyDir string, e *election.Election) error {
-	return clerksIn(keyDir, e).write(durable.WriteFile, nil)
-}
-
-// read returns the hash of each clerk's credential, by name.
+// read returns the hash of each clerk's credential, by name. It catches up first, so a clerk who was removed at any copy is gone.
 func (c *Clerks) read() (map[string]string, error) {
-	hashes, path := map[string]string{}, filepath.Join(c.dir, clerksFile)
-	data, err := durable.ReadFile(path, maxClerksSize)
-	if errors.Is(err, fs.ErrNotExist) {
-		return hashes, nil
-	} else if err != nil {
+	if err := c.book.CatchUp(); err != nil {
 		return nil, err
 	}
-	lines, ok := strings.CutPrefix(string(data), c.heading)
-	if !ok {
-		return nil, fmt.Errorf("%s is damaged, or is of a later release: delete it, and add the clerks again", path)
+	data, err := c.book.Note(clerksNote)
+	hashes := map[string]string{}
+	// An earlier release's file that was damaged gives nobody access.
+	if lines, ok := strings.CutPrefix(string(data), c.heading()); ok {
+		for line := range strings.Lines(lines) {
+			hash, name, _ := strings.Cut(strings.TrimSuffix(line, "\n"), " ")
+			hashes[name] = hash
+		}
 	}
-	for line := range strings.Lines(lines) {
-		hash, name, _ := strings.Cut(strings.TrimSuffix(line, "\n"), " ")
-		hashes[name] = hash
-	}
-	return hashes, nil
+	return hashes, err
 }
 
-func (c *Clerks) write(write func(string, []byte, fs.FileMode) error, hashes map[string]string) error {
-	if err := durable.MkdirAll(c.dir, 0o700); err != nil {
-		return err
-	}
-	data := []byte(c.heading)
+func (c *Clerks) encode(hashes map[string]string) []byte {
+	data := []byte(c.heading())
 	for name, hash := range hashes {
 		data = fmt.Appendf(data, "%s %s\n", hash, name)
 	}
-	return write(filepath.Join(c.dir, clerksFile), data, 0o600)
+	return data
 }
 
 // edit fails if another command is doing the same.
 func (c *Clerks) edit(change func(hashes map[string]string) error) error {
-	lock, err := durable.Lock(c.dir)
+	turn, err := c.book.takeTurn(changingClerks)
 	if err != nil {
 		return err
 	}
-	defer lock.Close()
+	defer turn.Close()
 	hashes, err := c.read()
 	if err == nil {
 		err = change(hashes)
@@ -119,7 +63,7 @@ func (c *Clerks) edit(change func(hashes map[string]string) error) error {
 	if err != nil {
 		return err
 	}
-	return c.write(durable.WriteFile, hashes)
+	return c.book.SetNotes(map[string][]byte{clerksNote: c.encode(hashes)})
 }
 
 // A clerk's credential is 128 random bits, so its hash needs no salt and no stretching.

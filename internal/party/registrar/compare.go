@@ -17,8 +17,6 @@ type comparison struct {
 	list *members.List
 	// file is nil if there is no slot file.
 	file *slotIndex
-	// saved holds the members whom a lost folder had corrected.
-	saved map[members.Key]savedMember
 	// misfits holds the ways in which the slot file does not fit the list.
 	misfits []string
 	// usurped holds the id of each published slot that the slot file gives to another.

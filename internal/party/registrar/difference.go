@@ -23,7 +23,7 @@ type Counts struct {
 	// Confirmed counts the members whose details are no longer in doubt.
 	Confirmed int
 	// Each of these is a Decision.
-	Strike, Replace, Readmit, Claimed, Undo, Differ, Doubt, Namesakes int
+	Strike, Replace, Readmit, Claimed, Undo, Differ, Namesakes int
 }
 
 // Difference is what a list does to the book, member by member.
@@ -84,7 +84,6 @@ func (c Counts) AllDecisions() []Decision {
 		{"undo", c.Undo, "members whose corrections the list undoes", "It has their old details under another name. If one is the same person, put the correction on the list, or their code goes to the old address."},
 		{"differ", c.Differ, "members who have another name or a namesake's address on the first registrar's list, or whom only one of the two lists strikes", "Make sure that each id is the same person on both lists, or they cannot vote."},
 		{"namesakes", c.Namesakes, "namesakes whose ids may be swapped", "No address shows that the registrars' lists give them the same ids. Make sure that each address is that of the member with the id, or they cannot vote."},
-		{"doubt", c.Doubt, "members with another name or address than the lost folder had", "Either may be the later. They keep their codes and are sent nothing, until you give each one's right details to 'hustings roll correct', which replaces a code that went elsewhere."},
 	}
 }
 
@@ -125,7 +124,6 @@ const (
 	lineVoided
 	lineUndecided
 	lineUndone
-	lineStranger
 	lineDiffers
 	lineExchanged
 	lineOnlyOurs
@@ -136,35 +134,32 @@ const (
 	lineDropped
 	lineStruck
 	lineVoterChanged
-	lineVoterStranger
 	lineVoterLeft
 	lineVoterUnknown
 )
 
 // lineFormats are given the id, the details as they were, and as they become.
 var lineFormats = [...]string{
-	lineKept:          "keep     %q: the list has (%s), which was corrected to (%s)",
-	lineAsked:         "keep     %q (%s), whom a registrar has asked to strike%s",
-	lineUnconfirmed:   "confirm  %q keeps (%s), though the list has (%s)",
-	lineChanged:       "change   %q from (%s) to (%s)",
-	lineReplaced:      "replace  %q: a new code, since (%s) becomes (%s)",
-	lineVoided:        "void     %q (%s) has posted an envelope, which will not count; their next letter says so%s",
-	lineUndecided:     "decide   %q (%s) may have had a paper there: 'hustings paper decide' says whether it counts%s",
-	lineUndone:        "undo     %q, who was corrected to (%s), becomes (%s)",
-	lineStranger:      "doubt    %q (%s) had another name or address in the lost folder%s",
-	lineVoterStranger: "claimed  %q (%s) has used their code, and had another name or address%s",
-	lineDiffers:       "differs  %q (%s) from the first registrar's member%s",
-	lineExchanged:     "namesake %q (%s) gets an address that another of that name had%s",
-	lineOnlyOurs:      "differs  %q (%s) is on your list, and not on the first registrar's%s",
-	lineOnlyTheirs:    "differs  %q (%s) is on the first registrar's list, and not on yours%s",
-	lineResumed:       "readmit  %q (%s), whom you have asked to strike%s",
-	lineReadmitted:    "readmit  %q, who was struck as (%s), as (%s)",
-	lineMoved:         "move     %q: strike (%s), and add (%s)",
-	lineDropped:       "strike   %q (%s), who was not yet published%s",
-	lineStruck:        "strike   %q (%s)%s",
-	lineVoterChanged:  "claimed  %q has used their code as (%s), and is listed as (%s)",
-	lineVoterLeft:     "claimed  %q (%s) has used their code, and cannot be struck%s",
-	lineVoterUnknown:  "claimed  %q with a code that this folder never sent, so the voter may be someone other than (%s)%s",
+	lineKept:         "keep     %q: the list has (%s), which was corrected to (%s)",
+	lineAsked:        "keep     %q (%s), whom a registrar has asked to strike%s",
+	lineUnconfirmed:  "confirm  %q keeps (%s), though the list has (%s)",
+	lineChanged:      "change   %q from (%s) to (%s)",
+	lineReplaced:     "replace  %q: a new code, since (%s) becomes (%s)",
+	lineVoided:       "void     %q (%s) has posted an envelope, which will not count; their next letter says so%s",
+	lineUndecided:    "decide   %q (%s) may have had a paper there: 'hustings paper mark' will ask whether it counts%s",
+	lineUndone:       "undo     %q, who was corrected to (%s), becomes (%s)",
+	lineDiffers:      "differs  %q (%s) from the first registrar's member%s",
+	lineExchanged:    "namesake %q (%s) gets an address that another of that name had%s",
+	lineOnlyOurs:     "differs  %q (%s) is on your list, and not on the first registrar's%s",
+	lineOnlyTheirs:   "differs  %q (%s) is on the first registrar's list, and not on yours%s",
+	lineResumed:      "readmit  %q (%s), whom you have asked to strike%s",
+	lineReadmitted:   "readmit  %q, who was struck as (%s), as (%s)",
+	lineMoved:        "move     %q: strike (%s), and add (%s)",
+	lineDropped:      "strike   %q (%s), who was not yet published%s",
+	lineStruck:       "strike   %q (%s)%s",
+	lineVoterChanged: "claimed  %q has used their code as (%s), and is listed as (%s)",
+	lineVoterLeft:    "claimed  %q (%s) has used their code, and cannot be struck%s",
+	lineVoterUnknown: "claimed  %q with a code that this folder never sent, so the voter may be someone other than (%s)%s",
 }
 
 func (d *Difference) note(kind lineKind, was, now members.Row) {

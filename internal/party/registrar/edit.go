@@ -4,13 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
 	"slices"
 
 	"hustings/internal/party/registrar/members"
 	"hustings/internal/party/registrar/store"
 	"hustings/internal/protocol/election"
-	"hustings/internal/util/durable"
 )
 
 // An edit gathers one change to the book's members, from a list, a file of corrections or the help desk.
@@ -39,6 +37,9 @@ type edit struct {
 
 func (b *Book) beginEdit(ctx context.Context, from source, papers PaperChoice) (*edit, error) {
 	e := &edit{book: b, source: from, papers: papers, view: &boardView{}, duties: map[int][]store.Duty{}, watched: map[int]bool{}, rewritten: map[int]members.Row{}}
+	if err := b.CatchUp(); err != nil && !errors.Is(err, errEmpty) {
+		return nil, err
+	}
 	if err := e.watch(); err != nil {
 		return nil, err
 	}
@@ -252,7 +253,7 @@ func (e *edit) apply(ctx context.Context, c Confirmer, agree func(Order) error) 
 	var err error
 	if b.db == nil {
 		err = b.create(e.change)
-	} else if !e.change.IsEmpty() { // A commit makes every copy of the book an old one.
+	} else if !e.change.IsEmpty() {
 		err = b.db.Write(e.change)
 	}
 	if errors.Is(err, store.ErrChanged) {
@@ -264,21 +265,14 @@ func (e *edit) apply(ctx context.Context, c Confirmer, agree func(Order) error) 
 	return err
 }
 
-// create makes the database. It first destroys what an import that was killed has left, which may be nearly as large.
+// create makes the database, and a local journal if the registrar has chosen no other.
 func (b *Book) create(first store.Change) error {
-	files, err := os.ReadDir(b.dir)
-	if err != nil {
-		return err
-	}
-	for _, f := range files {
-		if !durable.IsTemp(f.Name()) {
-			continue
-		}
-		if err := durable.Shred(b.path(f.Name())); err != nil {
+	if b.journal == nil {
+		if err := b.beginLocalJournal(); err != nil {
 			return err
 		}
 	}
-	return store.Create(b.path(databaseFile), b.owner(), first)
+	return store.Create(b.path(databaseFile), b.owner(), b.journal, first)
 }
 
 // checkInTime refuses to owe the board an entry that it would not take.

@@ -53,9 +53,9 @@ func (b *Book) returnCode(c election.Code, to members.Row) string {
 }
 
 // RecordEnvelope notes a returned envelope, and returns the number to write on it. If one with the same codes has come before,
-// it returns that one's, and calls it new only if it came in the same form. A snapshot can lose it until Deposit succeeds.
+// it returns that one's, and calls it new only if it came in the same form.
 func (b *Book) RecordEnvelope(ctx context.Context, typed []string, form string) (number int, isNew bool, err error) {
-	if err := b.HasAllEnvelopes(); err != nil {
+	if err := b.CatchUp(); err != nil {
 		return 0, false, err
 	}
 	typed, err = b.presentCodes(typed)

@@ -1,6 +1,7 @@
 package registrar
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -17,18 +18,18 @@ import (
 // ErrErased is the error of opening a book after Erase.
 var ErrErased = errors.New("this registrar's map from slots to members was erased")
 
-// Erase destroys the map from slots to members in a book's folder, and the record
-// of what was sent. The log must show the result. That is the board's, unless
+// Erase destroys the map from slots to members, and the record of what was sent, in a book's
+// folder and in its journal. The log must show the result. That is the board's, unless
 // published is that of an exported record. Erase can safely be repeated.
 //
 // confirm is called once those checks have passed, and its error stops the erasure.
 func Erase(ctx context.Context, dir, keyDir string, id *node.Identity, published *record.Log, confirm func() error) error {
-	b := newBook(dir, "", id)
+	b := newBook(dir, keyDir, id)
 	// The folder must be this election's, before anything in it is touched.
 	err := b.readFile(erasedFile, func(string, []byte) error { return nil })
 	begun := err == nil
 	if errors.Is(err, fs.ErrNotExist) {
-		err = checkBook(dir, keyDir, id)
+		err = b.checkErasable()
 	}
 	if err != nil {
 		return err
@@ -49,27 +50,33 @@ func Erase(ctx context.Context, dir, keyDir string, id *node.Identity, published
 			return err
 		}
 	}
+	// The tombstone comes first, so that no other copy writes anything more. The folder is erased even if the store cannot be reached.
+	errJournal := b.eraseJournal(ctx)
 	files, err := os.ReadDir(dir)
 	for _, f := range files {
 		if name := f.Name(); slices.Contains(append(store.Files(databaseFile), membersFile, journalFile, boardFile), name) || durable.IsTemp(name) {
 			err = errors.Join(err, durable.Shred(b.path(name)))
 		}
 	}
-	return errors.Join(err, durable.SyncDir(dir))
+	return cmp.Or(errors.Join(err, durable.SyncDir(dir)), errJournal)
 }
 
-func checkBook(dir, keyDir string, id *node.Identity) error {
-	if _, err := os.Stat(dir); errors.Is(err, fs.ErrNotExist) {
-		return errEmpty
+// checkErasable fails unless the registrar has a book in the folder, however old, or a journal.
+func (b *Book) checkErasable() error {
+	if b.hasFile(membersFile) {
+		return b.readFile(membersFile, func(string, []byte) error { return nil })
 	}
-	b, err := Open(dir, keyDir, id)
-	if errors.Is(err, store.ErrBehind) {
-		return nil // An old copy must be erased too.
-	} else if err != nil {
+	if err := store.CheckOwner(b.path(databaseFile), b.owner()); !errors.Is(err, store.ErrEmpty) {
 		return err
 	}
-	_, err = b.facts()
-	return errors.Join(err, b.Close())
+	if _, err := os.Stat(b.dir); errors.Is(err, fs.ErrNotExist) {
+		return errEmpty // A mistyped name must not leave the real folder whole.
+	}
+	_, err := Locate(b.keyDir, b.id)
+	if errors.Is(err, fs.ErrNotExist) {
+		return errEmpty
+	}
+	return err
 }
 
 // checkOver does not go by the clock, since the poll may have been extended, and an outage holds it open.

@@ -2,7 +2,6 @@ package registrar
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -48,7 +47,7 @@ func (c *comparison) checkSlot(p pair, filings []filing) error {
 	case own != f.class && p.Slot >= c.file.published:
 		c.differ(otherClass, f.id, f.class, own)
 	// The file has the present name only at the slot where a member is still to vote.
-	case c.file.isOwn || hasLater || c.view.isStruck(p.Slot) || c.view.claimed(p.Slot) || c.hasVoted(p.Entry):
+	case hasLater || c.view.isStruck(p.Slot) || c.view.claimed(p.Slot) || c.hasVoted(p.Entry):
 	case p.isListed() && f.hasLeft:
 		c.Differ++
 		c.note(lineOnlyOurs, p.Row, "")
@@ -84,7 +83,6 @@ var errOtherList = fmt.Errorf("the registrars' lists must agree, and the slot fi
 type arrivals struct {
 	// listedLeavers holds the slots among the leavers whose id the list has.
 	listedLeavers map[int]bool
-	strangers     []stranger
 	// voters holds those who have claimed in an earlier slot that is just as new, and asked those whom this registrar has asked to strike.
 	voters, asked []store.Entry
 }
@@ -110,7 +108,7 @@ func (c *comparison) follow(ctx context.Context) error {
 		if err := c.followID(listed, filings, a); err != nil {
 			return err
 		}
-		return errors.Join(c.checkSize(), checkDiffering(len(a.strangers)))
+		return c.checkSize()
 	})
 	if err != nil {
 		return err
@@ -126,7 +124,7 @@ func (c *comparison) follow(ctx context.Context) error {
 	c.change.Owned = f.published
 	if c.book.db == nil && f.published > 0 {
 		// If this registrar has published too, another folder has sent the codes.
-		c.change.Events = append(c.change.Events, c.book.event(forgot, noSlot, f.published, ""))
+		c.change.Events = append(c.change.Events, c.book.event(forgot, noSlot, f.published, ""), c.book.event(recountDue, noSlot, 0, ""))
 	}
 	return c.takeOver(a)
 }
@@ -142,7 +140,7 @@ func (c *comparison) followID(listed members.Listed, filings []filing, a *arriva
 		switch {
 		case f.slot < c.change.First:
 		case isListed && isPresent && c.needsSlot[listed.Index]:
-			e := c.takeSlot(listed, f, filings, a)
+			e := c.takeSlot(listed, f, filings)
 			// A folder that is lost may not have told the member what became of their earlier slot.
 			if i > 0 && c.book.db == nil && isPublished && c.book.id.Election.TakesPaper() {
 				c.change.Events = append(c.change.Events, c.book.lateNotice(e.Slot, e.Slot < c.view.Size))
@@ -158,9 +156,6 @@ func (c *comparison) followID(listed members.Listed, filings []filing, a *arriva
 			c.differ("%.80q is on the first registrar's list, and not on yours", f.id)
 		default:
 			e := store.Entry{Slot: f.slot, Row: members.Member{ID: f.id, Class: f.class}.Row()}
-			if isPresent {
-				e.Row = c.recallLeaver(e)
-			}
 			c.change.Added.Count++
 			c.leavers = append(c.leavers, e)
 			a.listedLeavers[e.Slot] = isListed
@@ -174,29 +169,14 @@ func (c *comparison) followID(listed members.Listed, filings []filing, a *arriva
 }
 
 // takeSlot seats a listed member where one of their filings says.
-func (c *comparison) takeSlot(listed members.Listed, f filing, filings []filing, a *arrivals) store.Entry {
-	saved, wasCorrected := c.saved[members.KeyOf(listed.ID())]
-	if wasCorrected && c.isAdded[listed.Index] {
-		c.correctAgain(listed, saved)
-	}
+func (c *comparison) takeSlot(listed members.Listed, f filing, filings []filing) store.Entry {
 	c.keepVotersClass(listed, f)
 	c.seat(listed.Index, f.slot)
 	e := store.Entry{Slot: f.slot, Row: c.rowOf(listed)}
-	if wasCorrected {
-		c.recallAgain(e, saved)
-	}
 	if own := c.book.slotClass(e.Row); own != f.class {
 		c.differ(otherClass, f.id, f.class, own)
 	}
-	if !c.file.isOwn {
-		c.checkName(nameCheck{row: e.Row, index: listed.Index, isNew: true}, f, filings)
-	}
-	if !c.file.isOwn && !wasCorrected {
-		return e
-	}
-	if s, found := c.findStranger(e, f); found {
-		a.strangers = append(a.strangers, s)
-	}
+	c.checkName(nameCheck{row: e.Row, index: listed.Index, isNew: true}, f, filings)
 	return e
 }
 
@@ -250,7 +230,7 @@ func (c *comparison) makeRoom(e store.Entry, isPresent bool) error {
 	return err
 }
 
-// takeOver strikes, doubts or readmits in the published slots that are new to the book.
+// takeOver strikes or readmits in the published slots that are new to the book.
 func (c *comparison) takeOver(a *arrivals) error {
 	// These come first, since a member is shown once, and a leaver's slot has no name.
 	for _, e := range a.voters {
@@ -268,14 +248,6 @@ func (c *comparison) takeOver(a *arrivals) error {
 		c.change.Events = append(c.change.Events, c.book.event(resumed, e.Slot, 0, ""))
 		c.Readmit++
 		c.note(lineResumed, e.Row, "")
-	}
-	for _, s := range a.strangers {
-		switch {
-		case c.view.claimed(s.Slot):
-			c.decide(lineVoterStranger, s.Entry, "", "class "+c.book.slotClass(s.Row))
-		case !c.view.isStruck(s.Slot):
-			c.leaveUnconfirmed(s)
-		}
 	}
 	return nil
 }

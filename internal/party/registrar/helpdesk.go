@@ -32,7 +32,7 @@ func (b *Book) Index(ctx context.Context, begin func()) error {
 // keepIndex adds to any index the members whom other commands change, until ctx ends, so that no clerk waits for that.
 func (b *Book) keepIndex(ctx context.Context) {
 	for wait.Sleep(ctx, followEvery) {
-		if err := b.db.CatchUp(); err != nil {
+		if err := b.db.UpdateIndex(); err != nil {
 			b.warn(err) // The next search tries again.
 			return
 		}

@@ -100,7 +100,7 @@ func (b *Book) History(ctx context.Context, id string) (*History, error) {
 	}
 	h.Tell, h.Do = b.advise(m, events)
 	g, err := b.gaps()
-	if g.needsConfirming && h.CanVote {
+	if g.needsVouching && h.CanVote {
 		h.Do = "Take care: this folder was restored, and may lack a correction, so check the addresses with the member first. " + h.Do
 	}
 	return h, err

@@ -38,10 +38,6 @@ type ImportOptions struct {
 	MustCompare bool
 	// Agree, if not nil, is called once such a list is confirmed, and before it is stored. Its error stops that.
 	Agree func(Order) error
-	// OwnSlots says that this registrar wrote the slot file, so that its marks show where the codes have gone.
-	OwnSlots bool
-	// Corrections is what WriteCorrections wrote for a book that is lost, if anything.
-	Corrections []byte
 	// TrustSlots takes the slot file's order for the published one, even if it was written before that.
 	TrustSlots bool
 	// SkipProblems leaves out the rows that the list refused, and imports the rest. A member who has a slot keeps it,
@@ -112,16 +108,11 @@ func (b *Book) Import(ctx context.Context, list *members.List, o ImportOptions) 
 			return nil, err
 		}
 		defer file.drop()
-		file.isOwn = o.OwnSlots
 		if o.TrustSlots {
 			file.published = file.len()
 		}
 	}
 	c, err := b.compare(ctx, list, file, o.Papers)
-	if err != nil {
-		return nil, err
-	}
-	c.saved, err = b.readCorrections(o.Corrections)
 	if err != nil {
 		return nil, err
 	}

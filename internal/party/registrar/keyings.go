@@ -71,16 +71,11 @@ func (b *Book) Key(ctx context.Context, next paper.Keying, seen int) (keyed pape
 	if err := b.admitKeying(ctx, keyed, next); err != nil {
 		return keyed, err
 	}
-	// The key folder has not counted an attestation from before an upgrade or a restore.
+	// The book has not counted an attestation of the fifth release, or one that a lost journal had.
 	if err := b.withdraw(ctx, keyed.Agreed || !b.hasKeyed.Load()); err != nil {
 		return keyed, err
 	}
 	b.hasKeyed.Store(true)
-	if keyed.Agreed {
-		if err := b.noteMending(ctx, next.Number); err != nil {
-			return keyed, err
-		}
-	}
 	keyed.Add(next)
 	return keyed, b.addKeying(next)
 }
@@ -119,10 +114,6 @@ func (b *Book) checkPaperNumber(ctx context.Context, number int) error {
 	}
 	return nil
 }
-
-// ForgetKeyings ends every reading. A book that has gone back with its key folder cannot tell which papers were mended since.
-// And the fifth release took readings before any envelope was marked, as when clerks tried the page.
-func (b *Book) ForgetKeyings() error { return b.db.DropKeyings() }
 
 // EachKeyed visits, in order, the papers numbered first to last that have a reading.
 func (b *Book) EachKeyed(first, last int, visit func(paper.Keyed)) error {

@@ -11,7 +11,7 @@ import (
 )
 
 // A club's lost machine may have given out return codes after the copy, and their papers may be in the post.
-// This file makes a club's codes, and finds whose one is, whoever has its slot now. doubtedcodes.go says whether it counts.
+// This file makes a club's codes, and finds whose one is, whoever has its slot now. migratecodes.go says whether it counts.
 
 // newReturnCode returns the one that goes with a voting code. An older club's stay as its release made them, until it has a salt.
 func (b *Book) newReturnCode(c election.Code, to members.Row) paper.Code {

@@ -22,7 +22,7 @@ func (b *Book) Envelopes() (envelopes []paper.Envelope, err error) {
 		codes := strings.Fields(e.Codes)
 		envelopes = append(envelopes, paper.Envelope{Number: strconv.Itoa(e.N), Desk: b.id.Self.String(), Codes: codes, Checks: make([]string, len(codes))})
 	}
-	return envelopes, withRemedy(err)
+	return envelopes, err
 }
 
 // allEnvelopes returns all the envelopes of the book's register, its desk and a file.
@@ -121,7 +121,7 @@ func (b *Book) MarkEnvelopes(ctx context.Context, filed []paper.Envelope) (*pape
 	if err != nil {
 		return nil, err
 	}
-	if err := b.CheckDeposit(ctx); err != nil {
+	if err := b.CheckCounted(); err != nil {
 		return nil, err
 	}
 	if err := b.prepareToMark(ctx, marking); err != nil {
@@ -139,8 +139,8 @@ func (b *Book) MarkEnvelopes(ctx context.Context, filed []paper.Envelope) (*pape
 
 // prepareToMark ends what a marking shows to have come too early: any keying before the first marks, and an attestation before the last.
 func (b *Book) prepareToMark(ctx context.Context, marking *paper.Marking) error {
-	if marking.IsFirst() {
-		if err := b.ForgetKeyings(); err != nil {
+	if marking.IsFirst() { // The fifth release took readings at any time, as when clerks tried the page.
+		if err := b.db.DropKeyings(); err != nil {
 			return err
 		}
 	}

@@ -1,112 +1,149 @@
 package registrar
 
 import (
-	"bytes"
-	"cmp"
-	"crypto/sha256"
+	"encoding/hex"
 	"errors"
 	"fmt"
-	"hash/crc32"
 	"io/fs"
+	"math"
 	"os"
-	"strconv"
-	"strings"
+	"path/filepath"
 
-	"hustings/internal/party/registrar/members"
+	"hustings/internal/party/registrar/paper"
 	"hustings/internal/party/registrar/store"
 	"hustings/internal/protocol/election"
 	"hustings/internal/util/durable"
+	"hustings/internal/util/journal"
 )
 
-// A book of version 1 or 2 has two text files in place of the database.
-const (
-	// membersFile has a heading, each slot's row, and the SHA-256 of those lines.
-	membersFile = "members"
-	// journalFile has a heading, and a line for each event.
-	journalFile = "journal"
-)
+// Releases 1 to 6 had no journal, and kept some facts in the key folder. This file makes such a book, with those facts, the base of one.
 
-// migrate moves such files into a database, and then destroys them. It can be stopped at any point.
-func (b *Book) migrate() error {
-	if _, err := os.Stat(b.path(membersFile)); errors.Is(err, fs.ErrNotExist) {
-		return nil
+// ErrOldCopy is the error of migrating a book that has fewer changes than its key folder counts.
+var ErrOldCopy = store.ErrOldCopy
+
+func countsIn(keyDir string, e *election.Election) string {
+	return filepath.Join(keyDir, e.ID.String()+".roll")
+}
+
+// Commits returns how many changes an earlier release has counted in a key folder, for each book that it served.
+func Commits(keyDir string, e *election.Election) (map[string]int64, error) {
+	return store.Commits(countsIn(keyDir, e))
+}
+
+// checkFormerBook returns nil if the folder has a book that can be migrated, and store.ErrEmpty if it has none.
+func (b *Book) checkFormerBook() error {
+	switch err := store.CheckUnjournalled(b.path(databaseFile), b.owner(), countsIn(b.keyDir, b.id.Election)); {
+	case errors.Is(err, ErrOldCopy):
+		return fmt.Errorf("%w. Put back the latest copy of %s. If this is the latest, run 'hustings journal move PLACE --store-is-gone'", err, b.dir)
+	case errors.Is(err, store.ErrHasJournal) && b.journal != nil:
+		return withRemedy(fmt.Errorf("the journal in %s %w: it is empty, and %w", b.journal.Locator().Place, journal.ErrLost, err))
+	case errors.Is(err, store.ErrHasJournal):
+		return fmt.Errorf("%w, of which %s does not know: put back the latest key folder, or run 'hustings restore' with your backup. "+
+			"If the journal is lost, run 'hustings journal move PLACE --store-is-gone'", err, b.keyDir)
+	default:
+		return err
 	}
-	turn, err := b.takeTurn(changingSlots)
+}
+
+// formerFiles returns the path of each file of the key folder that is now a note in the book, by the note's name.
+func (b *Book) formerFiles() map[string]string {
+	prefix := filepath.Join(b.keyDir, b.id.Election.ID.String())
+	return map[string]string{
+		clerksNote:          filepath.Join(prefix+".desk", "clerks"),
+		saltsNote:           prefix + ".salts.json",
+		paper.IntentionNote: prefix + "." + paper.IntentionNote,
+		paper.HeldNote:      prefix + "." + paper.HeldNote,
+	}
+}
+
+// rebase makes the book the base of a journal, and then destroys the files that it has taken over. The counts stay, since they hold no secret.
+func (b *Book) rebase(j *journal.Journal, inherit func(*store.DB) (store.Inheritance, error)) error {
+	if err := store.Rebase(b.path(databaseFile), b.owner(), j, inherit); err != nil {
+		return err
+	}
+	for _, path := range b.formerFiles() {
+		if err := durable.Shred(path); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// inheritFiles returns what the key folder holds for a book of an earlier release.
+func (b *Book) inheritFiles(db *store.DB) (in store.Inheritance, err error) {
+	in.Notes = map[string][]byte{}
+	in.Notes[clerksNote], err = b.formerClerks(db)
 	if err != nil {
-		return err
+		return in, err
 	}
-	defer turn.Close()
-	if _, err = b.facts(); errors.Is(err, errEmpty) {
-		var all store.Change
-		if err = errors.Join(b.readMembers(&all), b.readJournal(&all)); err == nil {
-			err = store.CreateMigrated(b.path(databaseFile), b.owner(), all)
+	for name, path := range b.formerFiles() {
+		const maxSize = 1 << 29
+		data, err := durable.ReadFile(path, maxSize)
+		if err == nil {
+			in.Notes[name] = data
+		} else if !errors.Is(err, fs.ErrNotExist) {
+			return in, err
 		}
 	}
-	if err != nil {
-		return err
+	counts := countsIn(b.keyDir, b.id.Election)
+	attested, _, errAttested := store.ReadCount(counts, store.AttestationCount)
+	numbered, isCounted, errNumbered := store.ReadCount(counts, store.EnvelopeCount)
+	hasAll, errHeld := db.HasEnvelopesUpTo(numbered)
+	facts, err := db.Facts()
+	if err := errors.Join(errAttested, errNumbered, errHeld, err); err != nil {
+		return in, err
 	}
-	if err := durable.Shred(b.path(journalFile)); err != nil {
-		return err
+	in.Notes[attestationsNote] = fmt.Append(nil, attested)
+	in.Envelopes = int(numbered)
+	if b.id.Election.TakesPaper() && facts.Owned > 0 && (!isCounted || !hasAll) {
+		in.Events = append(in.Events, b.event(recountDue, noSlot, 0, ""))
 	}
-	return errors.Join(durable.Shred(b.path(membersFile)), durable.SyncDir(b.dir))
+	return in, nil
 }
 
-func (b *Book) readMembers(into *store.Change) error {
-	var rows []members.Row
-	sum, sealed := sha256.New(), false
-	err := b.readFile(membersFile, func(heading string, line []byte) error {
-		if len(rows) == 0 {
-			fmt.Fprintln(sum, heading)
-		}
-		// Every row has tabs, and the checksum has none.
-		row := string(line)
-		sealed = !strings.Contains(row, "\t") && row == fmt.Sprintf("%x", sum.Sum(nil))
-		if !sealed {
-			sum.Write(line)
-			sum.Write([]byte{'\n'})
-			rows = append(rows, members.Row(row))
-		}
-		return nil
-	})
-	if err == nil && !sealed {
-		return fmt.Errorf("%s is damaged or was edited: restore it from a backup", b.path(membersFile))
+// formerClerks returns the note for the clerks whom the third release kept in the database. The file of any later release takes its place.
+func (b *Book) formerClerks(db *store.DB) ([]byte, error) {
+	former, err := db.FormerClerks()
+	hashes := map[string]string{}
+	for name, hash := range former {
+		hashes[name] = hex.EncodeToString(hash)
 	}
-	into.Added = store.InSlots(0, rows...)
-	return err
+	return b.Clerks().encode(hashes), err
 }
 
-// readJournal skips a line that a crash has torn, which can only cause a code to be sent again.
-func (b *Book) readJournal(into *store.Change) error {
-	err := b.readFile(journalFile, func(_ string, line []byte) error {
-		switch e, ok := parseEvent(line); {
-		case !ok:
-		case e.Kind == "owned":
-			into.Owned = max(into.Owned, e.Slot)
-		case e.Kind == "tested":
-			into.Tested = true
-		default:
-			into.Events, into.Tested = append(into.Events, e), into.Tested || State(e.Kind) == Mailed
-		}
-		return nil
-	})
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
+// inheritOnTrust returns what a book is given that nothing shows to be the latest. Whatever a later one may have taken back is dropped.
+func (b *Book) inheritOnTrust(db *store.DB) (in store.Inheritance, err error) {
+	at, errPosition := db.Position()
+	facts, errFacts := db.Facts()
+	g, err := gapsOf(db)
+	if err := errors.Join(errPosition, errFacts, err); err != nil {
+		return in, err
 	}
-	return err
+	in.Notes = map[string][]byte{}
+	if at.Segments == 0 {
+		in, err = b.inheritFiles(db)
+		if err != nil {
+			return in, err
+		}
+	}
+	for _, name := range []string{clerksNote, paper.IntentionNote, paper.HeldNote} {
+		in.Notes[name] = nil
+	}
+	in.DropKeyings = true
+	// A club gives any later slot new codes, and its pause is the time for repeating corrections.
+	isClub, forgotten := b.isInClub(), math.MaxInt32
+	if isClub {
+		forgotten = max(g.forgotten, facts.Size)
+	}
+	in.Events = append(in.Events, b.event(forgot, noSlot, forgotten, ""), b.event(recountDue, noSlot, 0, ""))
+	if isKnownOld := errors.Is(b.checkFormerBook(), ErrOldCopy); !g.needsVouching && (isClub || !isKnownOld) {
+		in.Events = append(in.Events, b.event(confirmed, noSlot, 0, ""))
+	}
+	return in, nil
 }
 
-// parseEvent reads a CRC-32, the kind, the slot, the number and the detail, separated by
-// spaces. In version 2 the time is joined to the kind by @.
-func parseEvent(line []byte) (store.Event, bool) {
-	sum, body, _ := bytes.Cut(line, []byte(" "))
-	fields := strings.SplitN(string(body), " ", 4)
-	if n, err := strconv.ParseUint(string(sum), 16, 32); err != nil || uint32(n) != crc32.ChecksumIEEE(body) || len(fields) != 4 {
-		return store.Event{}, false
-	}
-	slot, errSlot := strconv.ParseUint(fields[1], 10, 31)
-	number, errNumber := strconv.ParseUint(fields[2], 10, 8)
-	kind, when, _ := strings.Cut(fields[0], "@")
-	seconds, errTime := strconv.ParseInt(cmp.Or(when, "0"), 10, 64)
-	e := store.Event{Slot: int(slot), Time: seconds, Kind: kind, Number: int(number), Detail: fields[3]}
-	return e, errors.Join(errSlot, errNumber, errTime) == nil && slot <= election.MaxMembers
+// isInClub reports whether the registrar's key folder is one of a club's.
+func (b *Book) isInClub() bool {
+	_, err := os.Stat(filepath.Join(b.keyDir, "..", string(election.Officer)))
+	return err == nil && b.id.Election.IsClub()
 }

@@ -2,13 +2,7 @@ package registrar
 
 import (
 	"context"
-	"errors"
-	"fmt"
-	"slices"
-	"strconv"
-	"strings"
 
-	"hustings/internal/party/registrar/members"
 	"hustings/internal/party/registrar/paper"
 	"hustings/internal/party/registrar/store"
 	"hustings/internal/protocol/election"
@@ -111,93 +105,4 @@ func (b *Book) paperRoll(envelopes []paper.Envelope) (roll paper.Roll, unexplain
 		}
 	}
 	return roll, unexplained, nil
-}
-
-// undecided returns the replacements between two versions of which a history does not show what they did to the return codes.
-func undecided(history []store.Event, from, to int) (versions []int) {
-	for _, e := range history {
-		if State(e.Kind) == paperKept {
-			from = max(from, e.Number)
-		}
-	}
-	for version := from + 1; version <= to; version++ {
-		isExplained := hasEvent(history, reissueTaken, version) || hasEvent(history, paperSpared, version)
-		if hasEvent(history, paperUndecided, version) || !isExplained {
-			versions = append(versions, version)
-		}
-	}
-	return versions
-}
-
-func (b *Book) askToDecide(slots map[int]bool) error {
-	var ids []string
-	name := func(e store.Entry) {
-		if slots[e.Slot] {
-			ids = append(ids, strconv.Quote(e.ID()))
-		}
-	}
-	superseded, err := b.db.Superseded()
-	if err := errors.Join(err, b.db.Members(name)); err != nil {
-		return err
-	}
-	for _, e := range superseded {
-		name(e)
-	}
-	slices.Sort(ids)
-	return fmt.Errorf("these members have an envelope with an earlier return code, and this folder does not show why their code was replaced: %s\n"+
-		"Give those whose letter may have been in other hands to 'hustings paper decide cancel', and the others to 'hustings paper decide keep'", strings.Join(ids, " "))
-}
-
-// DecidePaper says whether some members' undecided return codes count. To keep a member's earliest keeps them all.
-// To cancel it leaves any later one undecided, since that may be the member's own. A club may name single return codes among the ids.
-func (b *Book) DecidePaper(ctx context.Context, ids []string, cancel bool) error {
-	if err := b.sync(ctx); err != nil {
-		return err
-	}
-	events, ids, err := b.decideCodes(ids, cancel)
-	if err != nil {
-		return err
-	}
-	found, err := b.findAll(ids)
-	if err != nil {
-		return err
-	}
-	earlier, err := b.earlierSlots(b.view())
-	if err != nil {
-		return err
-	}
-	for _, m := range found {
-		decisions, err := b.decideSlots(append(earlier[members.KeyOf(m.ID())], m.Entry), cancel)
-		if err != nil {
-			return err
-		}
-		if len(decisions) == 0 {
-			return fmt.Errorf("there is nothing to decide for member %q: their history shows what became of each return code", m.ID())
-		}
-		events = append(events, decisions...)
-	}
-	return b.db.Record(events)
-}
-
-// decideSlots returns an event for each of a member's slots that has undecided return codes.
-func (b *Book) decideSlots(slots []store.Entry, cancel bool) (events []store.Event, err error) {
-	for _, e := range slots {
-		history, err := b.eventsOf(e.Slot)
-		if err != nil {
-			return nil, err
-		}
-		m := b.view().member(e, sumUp(history))
-		open := undecided(history, m.oldestReturnCode(), m.version)
-		switch {
-		case len(open) == 0:
-		case cancel:
-			events = append(events, b.event(paperCancelled, m.Slot, open[0], ""))
-		default:
-			events = append(events, b.event(paperKept, m.Slot, slices.Max(open), ""))
-		}
-		if cancel && len(open) > 1 {
-			b.warn(fmt.Errorf("for member %q this cancels the letters from before replacement code %d: decide once more, for the letter with that code", m.ID(), open[0]))
-		}
-	}
-	return events, nil
 }

@@ -90,7 +90,7 @@ func (b *Book) begin(ctx context.Context, job string, ids []string, o letter.Opt
 	if job == reminding || list.len() == 0 {
 		return r, nil
 	}
-	if err := b.CheckConfirmed(); err != nil {
+	if err := b.checkVouched(); err != nil {
 		r.end()
 		return nil, err
 	}

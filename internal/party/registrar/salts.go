@@ -1,27 +1,21 @@
 package registrar
 
 import (
-	"context"
-	"crypto/rand"
 	"crypto/sha256"
 	"crypto/subtle"
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io/fs"
 	"maps"
 	"math"
-	"path/filepath"
 	"slices"
 
 	"hustings/internal/protocol/election"
-	"hustings/internal/server/node"
-	"hustings/internal/util/durable"
 )
 
 // A club that goes on from a copy publishes some slots and versions for a second time, perhaps for other members than
 // those who hold the first codes. So each code is derived with the salt of the last restore entry before its publication.
-// A record before version 6 has no such entry, so the key folder holds what it would.
+// A record before version 6 has no such entry, so a note in the book holds what it would. Only earlier releases wrote one.
 
 // A restore is such an entry, with all that this registrar had published before it.
 type restore struct {
@@ -105,56 +99,25 @@ func (c Codes) salted(salt election.Salt) Codes {
 	return c
 }
 
-const saltsVersion = 1
+const (
+	saltsNote    = "salts"
+	saltsVersion = 1
+)
 
 type saltsFile struct {
 	Version  int       `json:"version"`
 	Restores []restore `json:"restores"`
 }
 
-func saltsPath(keyDir string, e *election.Election) string {
-	return filepath.Join(keyDir, e.ID.String()+".salts.json")
-}
-
-func readUnlogged(keyDir string, e *election.Election) ([]restore, error) {
-	path := saltsPath(keyDir, e)
-	data, err := durable.ReadFile(path, maxBoardViewSize)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, nil
-	}
-	if err != nil {
-		return nil, err
+func (b *Book) readUnlogged() error {
+	data, err := b.Note(saltsNote)
+	if err != nil || data == nil {
+		return err
 	}
 	var file saltsFile
 	if err := errors.Join(election.RefuseLater(data, saltsVersion), json.Unmarshal(data, &file)); err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
+		return fmt.Errorf("the salts of the club's codes: %w", err)
 	}
-	return file.Restores, nil
-}
-
-// SaltLaterCodes takes the place of a restore entry, in a record that has none. No book may be open meanwhile.
-func SaltLaterCodes(ctx context.Context, keyDir string, id *node.Identity) error {
-	earlier, err := readUnlogged(keyDir, id.Election)
-	if err != nil {
-		return err
-	}
-	published, err := id.Board.AllEntries(ctx, election.KindRoll, election.KindReissue)
-	if err != nil {
-		return err
-	}
-	next := restore{Versions: map[int]int{}}
-	_, _ = rand.Read(next.Salt[:]) // It never fails.
-	for _, entry := range published {
-		switch x := entry.(type) {
-		case *election.Roll:
-			next.Slots = x.First + x.Keys.Rows
-		case *election.Reissue:
-			next.Versions[x.Slot] = x.Version
-		}
-	}
-	data, err := json.Marshal(saltsFile{saltsVersion, append(earlier, next)})
-	if err != nil {
-		return err
-	}
-	return durable.WriteFile(saltsPath(keyDir, id.Election), data, 0o600)
+	b.unlogged = file.Restores
+	return nil
 }

@@ -1,6 +1,7 @@
 package registrar
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -23,7 +24,7 @@ const (
 	// maxDeferrals is the number of mailings in a row after which a member who has a letter is not tried
 	// again, and no member keeps a mailing to everyone again unfinished.
 	maxDeferrals = 3
-	// maxNotedAhead is the most mails that are noted as begun with one sync. After a crash, the history says of each that it may have gone.
+	// maxNotedAhead is the most mails that are noted as begun with one write. After a crash, the history says of each that it may have gone.
 	maxNotedAhead = 500
 )
 
@@ -210,24 +211,21 @@ func (b *Book) mail(ctx context.Context, server *mailer.Server, r *run, note fun
 			stop(err)
 		}
 	}
-	var mu sync.Mutex
 	tally := Tally{Total: r.members.len(), Held: r.held, Began: time.Now()}
-	err := mailer.Send(sending, server, mails, func(p posting, failure *mailer.Failure) error {
-		kind, detail := p.outcome(failure)
-		if err := b.record(kind, p.Slot, p.number, detail); err != nil {
-			return err
-		}
-		mu.Lock()
-		defer mu.Unlock()
-		tally.add(p, failure)
+	count := func(o outcome) {
+		tally.add(o.posting, o.failure)
 		if b.Progress != nil {
 			b.Progress(tally)
 		}
+	}
+	outcomes, recorded := make(chan outcome, maxQueuedOutcomes), make(chan error, 1)
+	go func() { recorded <- b.recordOutcomes(outcomes, count, stop) }()
+	err := mailer.Send(sending, server, mails, func(p posting, failure *mailer.Failure) error {
+		outcomes <- outcome{p, failure}
 		return nil
 	})
-	if err == nil {
-		err = context.Cause(sending)
-	}
+	close(outcomes)
+	err = cmp.Or(<-recorded, err, context.Cause(sending))
 	if errors.Is(err, mailer.ErrUnreachable) && tally.Sent+tally.Failed+tally.Deferred == 0 {
 		for _, p := range begun {
 			err = errors.Join(err, b.record(deferred, p.Slot, p.number, "it could not be reached."))

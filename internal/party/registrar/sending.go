@@ -116,7 +116,7 @@ func (s *sending) apply(e store.Event) {
 		s.hasEnvelope = true
 		s.returned = max(s.returned, number)
 	}
-	// A reissue that was only begun may have failed, and been made again after this folder was copied.
+	// Without a journal, a reissue that was only begun may have failed, and been made again after this folder was copied.
 	isTaken := kind == reissueTaken || kind == reissued && e.Detail != onlyBegun
 	if isTaken && number == s.known+1 {
 		s.known = number

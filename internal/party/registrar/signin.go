@@ -37,6 +37,9 @@ func (b *Book) ReportSignIn(ctx context.Context) {
 // SignIn returns the link with the code of the member for whom the portal has vouched. A member who has claimed gets it too, since they need it to finish
 // their vote. The link leads back to the origin from, if that is one of the member's hosts. The book must follow the board.
 func (b *Book) SignIn(subject, language, from string) (link string, err error) {
+	if err := b.CatchUp(); err != nil {
+		return "", err
+	}
 	m, events, err := b.find(subject)
 	switch {
 	case err != nil:

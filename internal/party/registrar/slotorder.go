@@ -25,7 +25,6 @@ type Order struct {
 	// pending is nil, or else a change that is not stored yet. rewritten holds its new details, by slot.
 	pending   *store.Change
 	rewritten map[int]members.Row
-	isBackup  bool
 }
 
 // Order returns the slots as they stand.
@@ -33,15 +32,6 @@ func (b *Book) Order() Order { return Order{book: b} }
 
 // WriteSlots is the book's SlotFile, for the other registrars.
 func (b *Book) WriteSlots(w io.Writer) error { return b.Order().Write(w) }
-
-// WritePublishedSlots is WriteSlots for this registrar's backup. It lacks the slots that may yet be drawn again.
-func (b *Book) WritePublishedSlots(w io.Writer) error {
-	facts, err := b.facts()
-	if err != nil {
-		return err
-	}
-	return Order{book: b, isBackup: true}.write(w, min(facts.Size, facts.Owned), facts.Owned)
-}
 
 func (o Order) facts() (store.Facts, error) {
 	facts, err := o.book.facts()
@@ -58,11 +48,7 @@ func (o Order) Write(w io.Writer) error {
 	if err != nil {
 		return err
 	}
-	return o.write(w, facts.Size, facts.Owned)
-}
-
-func (o Order) write(w io.Writer, slots, published int) error {
-	b := o.book
+	b, slots, published := o.book, facts.Size, facts.Owned
 	draw, err := o.draw(slots)
 	if err != nil {
 		return err
@@ -83,9 +69,6 @@ func (o Order) write(w io.Writer, slots, published int) error {
 			line += hasLeft
 		}
 		line += "\t" + b.postalMarksOf(e.Row)
-		if o.isBackup {
-			line += "\t" + b.printsOf(e.Row)
-		}
 		return strings.TrimRight(line, "\t") + "\n"
 	})
 	if err != nil {
@@ -229,4 +212,16 @@ func (o Order) writeBySlot(w io.Writer, slots int, describe func(store.Entry) st
 		_, err := w.Write(record[slotSize:])
 		return err
 	})
+}
+
+func (b *Book) marksOf(row members.Row) members.Marks { return row.Member().Marks(b.id.Election.ID[:]) }
+
+// postalMarksOf returns the marks that a member would have with no email address. It is empty unless they have both kinds.
+func (b *Book) postalMarksOf(row members.Row) string {
+	m := row.Member()
+	if m.Email == "" || m.Address == "" {
+		return ""
+	}
+	m.Email = ""
+	return m.Marks(b.id.Election.ID[:]).String()
 }

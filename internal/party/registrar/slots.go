@@ -17,7 +17,7 @@ import (
 // A SlotFile writes out a slot file, which may be larger than the memory. That has a heading, which ends in the number of slots that
 // its writer has published and the name of their draw, and then a line for each slot: the member's id, their class if the election has classes,
 // their marks, and hasLeft if the writer has struck the slot or means to, with tabs between them. Version 3 lacks the last, and earlier ones the marks too.
-// A member who has both kinds of address has a fifth field, with their postal marks. A registrar's own backup has a sixth, with their prints.
+// A member who has both kinds of address has a fifth field, with their postal marks.
 // It lets nobody vote, but with the board it shows who has claimed.
 type SlotFile func(io.Writer) error
 
@@ -85,15 +85,6 @@ func readHeading(heading string) (published int, draw election.Draw, err error) 
 		return 0, draw, errors.New("the first line of the slot file does not end in the number of slots that are published, and the name of their draw")
 	}
 	return int(n), draw, nil
-}
-
-// AsPublished marks as published all the slots in a file of an earlier version, which could not say so itself.
-func AsPublished(file []byte) []byte {
-	heading, order, _ := bytes.Cut(file, []byte("\n"))
-	if fields := strings.Fields(string(heading)); len(fields) == 3 && fields[1] < "3" {
-		return fmt.Appendf(nil, "%s 3 %s %d\n%s", fields[0], fields[2], bytes.Count(order, []byte("\n")), order)
-	}
-	return file
 }
 
 // MaxSlotsSize is more than the size of any slot file of an election, with the longest ids and classes, even when it is sealed.

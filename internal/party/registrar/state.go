@@ -100,8 +100,13 @@ const (
 	reissueTaken State = "reissue-taken"
 )
 
-// onlyBegun is the detail of a reissued event. Earlier releases gave none, and recorded it once they had the receipt.
-const onlyBegun = "begun"
+// The details of a reissued event. The earliest releases gave none, and recorded it once they had the receipt.
+const (
+	// inJournal says that no copy of the book can have asked for that version without knowing of this request.
+	inJournal = "journal"
+	// onlyBegun is that of the later releases that had no journal.
+	onlyBegun = "begun"
+)
 
 // event returns an event that happens now, in the name of the book's clerk.
 func (b *Book) event(kind State, slot, number int, detail string) store.Event {

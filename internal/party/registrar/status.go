@@ -35,7 +35,7 @@ type Status struct {
 	Overtaken int `json:"overtaken"`
 	// Behind lists the registrars who have published fewer slots than the book has.
 	Behind []string `json:"behind"`
-	// NeedsConfirming says that no mailing begins until Confirm has been called.
+	// NeedsConfirming says that no mailing begins until Vouch has been called.
 	NeedsConfirming bool `json:"needs_confirming,omitempty"`
 	// Ended says that the poll has closed or been stopped, so that nothing more can be done for anyone.
 	Ended bool `json:"ended,omitempty"`
@@ -56,7 +56,7 @@ func (b *Book) Status(ctx context.Context) (Status, error) {
 	if err != nil {
 		return Status{}, err
 	}
-	s.NeedsConfirming = g.needsConfirming
+	s.NeedsConfirming = g.needsVouching
 	s.Ended = b.view().isEnding()
 	s.Owed = b.view().holds.undone
 	s.Overtaken = b.view().holds.claimed

@@ -34,6 +34,8 @@ type Config struct {
 	Install func(context.Context) error
 	// Backup is the path of the key's backup.
 	Backup string
+	// Journal, if set, is the place of a registrar's journal. Without it, a new journal is local, and a restored one is where it last was.
+	Journal string
 	// Fingerprint, if set, takes the place of asking for it with ReadLine. Restore needs it.
 	Fingerprint string
 	// AsItStands goes on with an open poll that this release takes no votes for.

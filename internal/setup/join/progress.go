@@ -40,7 +40,7 @@ type Steps struct {
 	// OwnList and FirstsList are the digests of a registrar's list and of the first registrar's, when they were last found to agree.
 	OwnList    election.Hash `json:"own_list,omitzero"`
 	FirstsList election.Hash `json:"firsts_list,omitzero"`
-	// Backups are the files of a registrar's key, beside each of which it keeps the order of its slots.
+	// Backups are the files of a registrar's key, beside each of which it keeps its journal's locator.
 	Backups []string `json:"backups,omitempty"`
 	// Done says that a node or custodian has no step left.
 	Done bool `json:"done,omitempty"`

@@ -130,7 +130,7 @@ func (j *joining) rebuild(ctx context.Context, r *recovered) error {
 	}
 	switch j.Role {
 	case election.Registrar:
-		j.Backup = r.keys[at].backup // Its slots are beside that one.
+		j.Backup = r.keys[at].backup // Its journal's locator is beside that one.
 	case election.Officer:
 		if err := fetchImages(ctx, r.election, remote.Servers(remote.Direct, r.url)[0]); err != nil {
 			j.Warn(fmt.Errorf("not every image was restored from %s: %w", r.url, err))

@@ -27,6 +27,9 @@ func (j *joining) publishRoll(ctx context.Context, id *node.Identity) (err error
 	if err := j.progress.noteBackup(j.Backup); err != nil {
 		return err
 	}
+	if err := BeginJournal(ctx, rollFolder, setup.Files.KeyDir, id, j.Journal, j.Warn); err != nil {
+		return err
+	}
 	book, err := registrar.Open(rollFolder, setup.Files.KeyDir, id)
 	if err != nil {
 		return err
@@ -36,13 +39,9 @@ func (j *joining) publishRoll(ctx context.Context, id *node.Identity) (err error
 	book.Warn = j.Warn
 	// Slots that were drawn afresh would differ from those that the other registrars have.
 	if book.Len() < j.progress.Slots {
-		return fmt.Errorf("the folder %s lacks members of the roll of %d that this registrar agreed to: put back a later copy, "+
-			"or give the member list to 'hustings restore'", rollFolder, j.progress.Slots)
+		return fmt.Errorf("the folder %s lacks members of the roll of %d that this registrar agreed to: "+
+			"run 'hustings restore' with your backup in an empty folder", rollFolder, j.progress.Slots)
 	}
-	if err := CompareWithBackups(book); err != nil {
-		return err
-	}
-	book.AdoptClerks(setup.Files.KeyDir)
 	r := &rolling{joining: j, id: id, book: book}
 	if id.Self.Index == 0 {
 		err = r.lead(ctx)
@@ -53,7 +52,7 @@ func (j *joining) publishRoll(ctx context.Context, id *node.Identity) (err error
 		err = r.follow(ctx)
 	}
 	if err == nil {
-		j.say("The board has this registrar's keys for all %d slots. Back up the folder roll. Once every registrar has published, run %s.", book.Len(), book.NextCommands())
+		j.say("The board has this registrar's keys for all %d slots. Once every registrar has published, run %s.", book.Len(), book.NextCommands())
 	}
 	return err
 }
@@ -363,14 +362,7 @@ func (r *rolling) publishAgreed(ctx context.Context) error {
 	return r.notePublished(r.book)
 }
 
-// notePublished puts the slots of a book that has published beside the backup.
 func (j *joining) notePublished(book *registrar.Book) error {
 	j.progress.Slots = book.Len()
-	if err := j.progress.Save(); err != nil {
-		return err
-	}
-	if err := BackUpSlots(book); err != nil {
-		j.Warn(err)
-	}
-	return nil
+	return j.progress.Save()
 }

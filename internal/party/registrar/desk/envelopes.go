@@ -1,15 +1,11 @@
 package desk
 
 import (
-	"context"
 	"crypto/rand"
 	"errors"
 	"fmt"
 	"net/http"
 	"net/url"
-	"strconv"
-	"strings"
-	"time"
 
 	"hustings/internal/party/registrar"
 	"hustings/internal/party/registrar/paper"
@@ -17,11 +13,7 @@ import (
 	"hustings/internal/protocol/election"
 )
 
-const (
-	maxLatest = 10
-	// depositPatience is how long a clerk waits for the replicas, since the desk must work without them.
-	depositPatience = 2 * time.Second
-)
+const maxLatest = 10
 
 // envelopePage is the form for one returned envelope. It has a field for each registrar's code, and each is required,
 // so the Enter that a scanner sends after one code moves on to the next.
@@ -29,8 +21,6 @@ type envelopePage struct {
 	Codes []field
 	// Form is stored with the envelope, and tells a form that is sent twice from a second envelope with the same codes.
 	Form string
-	// Lacking says which envelopes must be recorded again, if any must. The form then asks for the Number too.
-	Lacking, Number string
 	// Total counts the desk's envelopes, and Latest holds the last few.
 	Total  int
 	Latest []store.Envelope
@@ -57,7 +47,7 @@ func (d *desk) envelopeForm(w http.ResponseWriter, r *http.Request, p page) {
 
 // showEnvelope shows the form, with anything that the clerk had typed.
 func (d *desk) showEnvelope(w http.ResponseWriter, p page, typed url.Values) {
-	form := &envelopePage{Form: rand.Text(), Number: typed.Get("number")}
+	form := &envelopePage{Form: rand.Text()}
 	p.Envelope = form
 	codes := make([]string, len(d.election().Registrars))
 	copy(codes, typed["code"])
@@ -66,12 +56,7 @@ func (d *desk) showEnvelope(w http.ResponseWriter, p page, typed url.Values) {
 	}
 	var err error
 	form.Total, form.Latest, err = d.Book.LatestEnvelopes(maxLatest)
-	if err == nil {
-		err = d.Book.HasAllEnvelopes()
-	}
-	if lacking, lacksSome := errors.AsType[store.LackingError](err); lacksSome {
-		form.Lacking = lacking.Error()
-	} else if err != nil {
+	if err != nil {
 		p.Problem = explain(err)
 	}
 	d.answer(w, p)
@@ -93,39 +78,18 @@ func (d *desk) recordEnvelope(w http.ResponseWriter, r *http.Request, p page) {
 		kept = r.PostForm
 	case !isNew:
 		p.Problem = fmt.Sprintf("These codes are already recorded, as envelope %d. If another envelope bears that number, "+
-			"set this one aside with its inner envelope unopened. If none does, give it to this one.", number) + d.deposit(r.Context(), number)
-	case r.PostForm.Has("number"):
-		p.Done = fmt.Sprintf("Envelope %d is recorded again.", number)
+			"set this one aside with its inner envelope unopened. If none does, give it to this one.", number)
 	default:
-		p.Done = fmt.Sprintf("Recorded. Write %d on the outer envelope, and keep the inner one sealed inside it.", number) + d.deposit(r.Context(), number)
+		p.Done = fmt.Sprintf("Recorded. Write %d on the outer envelope, and keep the inner one sealed inside it.", number)
 	}
 	d.showEnvelope(w, p, kept)
-}
-
-// deposit tells the replicas of an envelope. If they do not answer, only the clerk can remember it when this machine forgets it, so it returns what they must do.
-func (d *desk) deposit(ctx context.Context, number int) (instruction string) {
-	ctx, cancel := context.WithTimeoutCause(ctx, depositPatience, errors.New("they are too slow"))
-	defer cancel()
-	if err := d.Book.Deposit(ctx); err != nil {
-		return fmt.Sprintf(" Only this machine knows of envelope %d so far. Keep it apart from the others, and record it again later, "+
-			"until this sentence no longer appears. For the registrar: %v.", number, err)
-	}
-	return ""
 }
 
 func record(r *http.Request, book *registrar.Book) (number int, isNew bool, err error) {
 	if err := r.ParseForm(); err != nil {
 		return 0, false, err
 	}
-	codes, form := r.PostForm["code"], r.PostForm.Get("form")
-	if !r.PostForm.Has("number") {
-		return book.RecordEnvelope(r.Context(), codes, form)
-	}
-	number, err = strconv.Atoi(strings.TrimSpace(r.PostForm.Get("number")))
-	if err != nil {
-		return 0, false, errors.New("type the envelope's number in digits")
-	}
-	return book.RecordEnvelopeAgain(number, codes, form)
+	return book.RecordEnvelope(r.Context(), r.PostForm["code"], r.PostForm.Get("form"))
 }
 
 // answer shows a page, with the status that its problem calls for.

@@ -6,6 +6,7 @@ import (
 
 	"hustings/internal/party/registrar"
 	"hustings/internal/party/registrar/mailer"
+	"hustings/internal/util/journal"
 )
 
 // A mailError covers a mail that was refused, and one that may have gone.
@@ -30,6 +31,8 @@ func explain(err error) string {
 		return "Take care: the election's servers have not confirmed the change, and may yet make it. In a few minutes, replace the code once more, and then send it."
 	case errors.Is(err, registrar.ErrBeingReplaced):
 		return "Nothing was sent, since the replacement of this code is not confirmed, and it may stop working. Replace the code once more, and then send it."
+	case errors.Is(err, journal.ErrUnavailable):
+		return "That is not confirmed, so try again in a few minutes. If this goes on, tell the registrar that " + err.Error()
 	case errors.Is(err, registrar.ErrNoBoard):
 		return "Nothing was done, since the election's servers do not answer. Take the member's details, and try again in a few minutes. If this goes on, tell the registrar."
 	case isMail && errors.Is(mail.cause, context.DeadlineExceeded):

@@ -6,18 +6,14 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io/fs"
-	"os"
-	"path/filepath"
 	"time"
 
 	"hustings/internal/protocol/election"
 	"hustings/internal/server/node"
-	"hustings/internal/util/durable"
 	"hustings/internal/util/wait"
 )
 
-// The command that waits for a held result may be killed. So the key folder has the papers too, and any program that runs with that key signs for them.
+// The command that waits for a held result may be killed. So the signer's notes have the papers too, and any program that runs with those signs for them.
 
 const (
 	heldVersion = 1
@@ -39,41 +35,29 @@ type heldBatch struct {
 // IsHeld reports whether an election has papers that wait for a held result.
 func IsHeld(e *election.Election) bool { return e.TakesPaper() && e.HeldUntil != 0 }
 
-func heldPath(e *election.Election, keyDir string) string {
-	return filepath.Join(keyDir, e.ID.String()+".held-papers")
-}
-
-func (r *Return) hold(keyDir string) error {
+// held returns the note with the papers, unless they need not wait.
+func (r *Return) held() ([]byte, error) {
 	b := r.batch
 	if !IsHeld(b.e) {
-		return nil
+		return nil, nil
 	}
 	held := heldBatch{Version: heldVersion, Missing: b.Missing, Piles: b.Piles(), Rows: b.rows}
 	for at, papers := range b.ofClass {
 		held.OfClass = append(held.OfClass, [3]int{at[0], at[1], papers})
 	}
-	data, err := json.Marshal(held)
-	if err != nil {
-		return err
-	}
-	return durable.WriteFile(heldPath(b.e, keyDir), data, 0o600)
+	return json.Marshal(held)
 }
 
 // TakeBack keeps other programs from signing for these papers. It leaves any that have replaced them.
-func (r *Return) TakeBack(keyDirs ...string) (err error) {
-	for _, dir := range keyDirs {
-		if !errors.Is(r.CheckIntended(dir), ErrReplaced) {
-			err = errors.Join(err, DropHeld(r.batch.e, dir))
-		}
+func (r *Return) TakeBack(signer Notes) error {
+	if errors.Is(r.CheckIntended(signer), ErrReplaced) {
+		return nil
 	}
-	return err
+	return signer.SetNotes(map[string][]byte{HeldNote: nil})
 }
 
-// DropHeld destroys the papers in a key folder, if it has any.
-func DropHeld(e *election.Election, keyDir string) error { return durable.Shred(heldPath(e, keyDir)) }
-
-func readHeld(e *election.Election, keyDir string) (*Return, error) {
-	data, err := durable.ReadFile(heldPath(e, keyDir), maxHeldSize)
+func readHeld(e *election.Election, signer Notes) (*Return, error) {
+	data, err := signer.Note(HeldNote)
 	if err != nil {
 		return nil, err
 	}
@@ -94,44 +78,44 @@ func readHeld(e *election.Election, keyDir string) (*Return, error) {
 		b.ofClass[[2]int{n[0], n[1]}] = n[2]
 	}
 	r := b.unreconciled()
-	return r, r.CheckIntended(keyDir)
+	return r, r.CheckIntended(signer)
 }
 
-// SignHeld signs, from a held result's time on, for the papers that a key folder has. It returns once some are published, or ctx has ended.
-func SignHeld(ctx context.Context, e *election.Election, keyDir string, sign func(context.Context, *Batch) error, warn func(error)) {
-	due, path := time.Unix(e.HeldUntil, 0), heldPath(e, keyDir)
+// SignHeld signs, from a held result's time on, for the papers that a signer has noted. It returns once some are published, or ctx has ended.
+func SignHeld(ctx context.Context, e *election.Election, signer Notes, sign func(context.Context, *Batch) error, warn func(error)) {
+	due := time.Unix(e.HeldUntil, 0)
 	var tried time.Time
 	for IsHeld(e) && wait.Sleep(ctx, vigilPause) {
-		file, err := os.Stat(path)
-		if errors.Is(err, fs.ErrNotExist) || time.Now().Before(due) || err == nil && file.ModTime().Equal(tried) {
+		noted, err := signer.NotedAt(HeldNote)
+		if time.Now().Before(due) || err == nil && (noted.IsZero() || noted.Equal(tried)) {
 			continue
 		}
 		if err == nil {
-			tried = file.ModTime()
-			err = signOnce(ctx, e, keyDir, sign, warn)
+			tried = noted
+			err = signOnce(ctx, e, signer, sign, warn)
 		}
 		if errors.Is(err, ErrPublished) || ctx.Err() != nil {
 			return
 		}
 		if err != nil {
-			warn(fmt.Errorf("the papers in %s are not signed for, so see that a signing command runs: %w", path, err))
+			warn(fmt.Errorf("the held papers are not signed for, so see that a signing command runs: %w", err))
 		}
 	}
 }
 
-func signOnce(ctx context.Context, e *election.Election, keyDir string, sign func(context.Context, *Batch) error, warn func(error)) error {
-	r, err := readHeld(e, keyDir)
+func signOnce(ctx context.Context, e *election.Election, signer Notes, sign func(context.Context, *Batch) error, warn func(error)) error {
+	r, err := readHeld(e, signer)
 	if err != nil {
 		return err
 	}
 	return Vigil{
 		Due: time.Unix(e.HeldUntil, 0),
 		Intended: func() error {
-			_, err := os.Stat(heldPath(e, keyDir))
-			if errors.Is(err, fs.ErrNotExist) {
+			noted, err := signer.NotedAt(HeldNote)
+			if err == nil && noted.IsZero() {
 				return ErrReplaced
 			}
-			return cmp.Or(err, r.CheckIntended(keyDir))
+			return cmp.Or(err, r.CheckIntended(signer))
 		},
 		Check: func(context.Context) error { return nil },
 		Sign: func(ctx context.Context) error {
@@ -144,6 +128,6 @@ func signOnce(ctx context.Context, e *election.Election, keyDir string, sign fun
 }
 
 // PublishHeld is SignHeld for the officer.
-func PublishHeld(ctx context.Context, officer *node.Identity, keyDir string, warn func(error)) {
-	SignHeld(ctx, officer.Election, keyDir, func(ctx context.Context, b *Batch) error { return Publish(ctx, officer, b) }, warn)
+func PublishHeld(ctx context.Context, officer *node.Identity, signer Notes, warn func(error)) {
+	SignHeld(ctx, officer.Election, signer, func(ctx context.Context, b *Batch) error { return Publish(ctx, officer, b) }, warn)
 }

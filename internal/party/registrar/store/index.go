@@ -67,11 +67,11 @@ func (d *DB) Index(begin func()) error {
 	if err != nil {
 		return err
 	}
-	return d.CatchUp()
+	return d.UpdateIndex()
 }
 
-// CatchUp adds to the index, if there is one, until few members are left out of it.
-func (d *DB) CatchUp() error {
+// UpdateIndex adds to the index, if there is one, until few members are left out of it.
+func (d *DB) UpdateIndex() error {
 	d.indexing.Lock()
 	defer d.indexing.Unlock()
 	var behind bool

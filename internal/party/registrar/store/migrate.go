@@ -10,13 +10,20 @@ import (
 	"github.com/ncruces/go-sqlite3"
 )
 
+// toVersion7 makes the tables of version 6 into those of version 7, also in a new database. It rewrites no row.
+const toVersion7 = `
+CREATE TABLE notes (name TEXT NOT NULL UNIQUE, time INTEGER NOT NULL, data BLOB NOT NULL, sum INTEGER NOT NULL);
+CREATE TABLE journal (position TEXT NOT NULL, replays INTEGER NOT NULL);
+INSERT INTO journal VALUES ('', 0);
+PRAGMA user_version = 7;`
+
 // toVersion6 makes the tables of version 5 into those of version 6, also in a new database. It rewrites no row.
 const toVersion6 = `
 ALTER TABLE envelopes ADD form TEXT NOT NULL DEFAULT '';
 CREATE TABLE register (n INTEGER PRIMARY KEY, envelope TEXT NOT NULL, sum INTEGER NOT NULL);
 PRAGMA user_version = 6;`
 
-// Upgraded is the kind of the event that follows the last one of an earlier version. It has no slot.
+// Upgraded is the kind of the event that follows the last one of a version before 6. It has no slot.
 // Its number is that of the slots whose codes may have been mailed with no event to show it.
 const Upgraded = "upgraded"
 
@@ -47,8 +54,8 @@ INSERT INTO unsummed VALUES ('members', %d), ('events', %[1]d);`, beforeAll)
 
 // migrate brings a database of an earlier version up to date. Every transaction is small and notes how far it came,
 // so the memory is bounded, and any process goes on where another stopped.
-func (d *DB) migrate(found int) error {
-	if found < version {
+func (d *DB) migrate() error {
+	if d.version < version {
 		if err := d.transact(alterTables); err != nil {
 			return err
 		}
@@ -70,8 +77,8 @@ func alterTables(c *sqlite3.Conn) error {
 	if err != nil || found == version {
 		return err
 	}
-	steps := []string{3: toVersion4, 4: toVersion5, 5: toVersion6}
-	if err := c.Exec(strings.Join(steps[found:], "")); err != nil {
+	steps := []string{3: toVersion4, 4: toVersion5, 5: toVersion6, 6: toVersion7}
+	if err := c.Exec(strings.Join(steps[found:], "")); err != nil || found >= 6 {
 		return err
 	}
 	return noteUpgrade(c)
@@ -128,11 +135,10 @@ func inNextRange(c *sqlite3.Conn, table string, after int64, statement string) (
 	return last, c.Exec(fmt.Sprintf("%s AND rowid > %d AND rowid <= %d", statement, after, last))
 }
 
-// deleteFrom deletes a table's rows for the slots from first on.
-func deleteFrom(c *sqlite3.Conn, table string, first int) (err error) {
+// deleteWhere deletes the rows of a table that meet a condition.
+func deleteWhere(c *sqlite3.Conn, table, condition string) (err error) {
 	for after := beforeAll; after != afterAll && err == nil; {
-		// The plus sign keeps SQLite from going through an index of all those slots for each range.
-		after, err = inNextRange(c, table, after, fmt.Sprintf("DELETE FROM %s WHERE +slot >= %d", table, first))
+		after, err = inNextRange(c, table, after, "DELETE FROM "+table+" WHERE "+condition)
 	}
 	return err
 }

@@ -2,13 +2,8 @@ package store
 
 import (
 	"errors"
-	"fmt"
-	"io/fs"
-	"path/filepath"
 
 	"github.com/ncruces/go-sqlite3"
-
-	"hustings/internal/util/durable"
 )
 
 // paperTables hold what clerks record of paper ballots. Nothing in them ties a keying to an envelope.
@@ -28,7 +23,7 @@ func (k Keying) sum() int64 { return checksum(int64(k.Paper), k.Marks, k.Clerk) 
 
 // AddKeying stores a keying.
 func (d *DB) AddKeying(k Keying) error {
-	return d.counted(func(c *sqlite3.Conn) error {
+	return d.journalled(func(c *sqlite3.Conn) error {
 		return execute(c, "INSERT INTO keyings VALUES (NULL, ?, ?, ?, ?)", []Keying{k}, 1, func(s *sqlite3.Stmt, _ int, k Keying) error {
 			return errors.Join(s.BindInt(1, k.Paper), s.BindText(2, k.Marks), s.BindText(3, k.Clerk), s.BindInt64(4, k.sum()))
 		})
@@ -52,7 +47,7 @@ const dropKeyings = "DELETE FROM keyings"
 
 // DropKeyings deletes them all.
 func (d *DB) DropKeyings() error {
-	return d.counted(func(c *sqlite3.Conn) error { return c.Exec(dropKeyings) })
+	return d.journalled(func(c *sqlite3.Conn) error { return c.Exec(dropKeyings) })
 }
 
 // CountKeyings returns the N of the last keying.
@@ -79,35 +74,11 @@ func (d *DB) Register() (rows []string, err error) {
 func (d *DB) SaveRegister(rows []string) error {
 	const statement = `INSERT INTO register VALUES (?, ?, ?)
 		ON CONFLICT DO UPDATE SET envelope = excluded.envelope, sum = excluded.sum WHERE envelope != excluded.envelope`
-	return d.counted(func(c *sqlite3.Conn) error {
+	return d.journalled(func(c *sqlite3.Conn) error {
 		n := int64(-1)
 		return execute(c, statement, rows, 1, func(s *sqlite3.Stmt, _ int, row string) error {
 			n++
 			return errors.Join(s.BindInt64(1, n), s.BindText(2, row), s.BindInt64(3, checksum(n, row)))
 		})
 	})
-}
-
-const attestationCountFile = "attestations"
-
-// attestationCount is beside the count of commits, so that an old copy of the database does not take it back.
-func (d *DB) attestationCount() countFile {
-	return countFile(filepath.Join(filepath.Dir(string(d.count)), attestationCountFile))
-}
-
-// Attestations returns the number that CountAttestations was last given, or 0.
-func (d *DB) Attestations() (int, error) {
-	count, err := d.attestationCount().read()
-	if errors.Is(err, errSum) {
-		return 0, fmt.Errorf("%s is damaged, so delete it: %w", d.attestationCount(), err)
-	}
-	if errors.Is(err, fs.ErrNotExist) {
-		return 0, nil
-	}
-	return int(count), err
-}
-
-// CountAttestations notes the highest number that the registrar has given an attestation. Callers must take turns.
-func (d *DB) CountAttestations(highest int) error {
-	return durable.WriteFile(string(d.attestationCount()), countText(int64(highest)), 0o600)
 }

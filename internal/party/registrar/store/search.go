@@ -70,7 +70,7 @@ func (f *finding) offer(e Entry) error {
 }
 
 func (d *DB) search(q query, limit int) ([]Entry, error) {
-	if err := d.CatchUp(); err != nil {
+	if err := d.UpdateIndex(); err != nil {
 		return nil, err
 	}
 	// These are read before the segments, to which another process may be moving them.

@@ -1,12 +1,12 @@
 // Package store keeps a registrar's members and their history in one SQLite
-// database, which any number of goroutines and processes may use at once.
+// database, which any number of goroutines and processes may use at once. It is a cache of the registrar's journal.
 //
-//  1. A write that has returned survives a power cut, and any other is kept whole or not at all.
+//  1. A write that has returned is in the journal, and any other is kept whole or not at all.
 //  2. An owned slot's member never changes, and none of its events is changed or deleted.
 //  3. Damage gives an error and not another member. Every page of the main file has a checksum. One in
 //     the write-ahead log is checked only after a crash, so every row has a checksum too.
-//  4. A database that has lost a write which returned does not open, until its owner accepts it.
-//  5. Nothing but the count of its commits is written outside the database's own Files.
+//  4. A database that is old or missing catches up as it opens. All copies that have caught up have the same rows.
+//  5. A write succeeds only on a database that has every earlier one, from any copy.
 package store
 
 import (
@@ -20,6 +20,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"time"
 
 	"github.com/ncruces/go-sqlite3"
 	"github.com/ncruces/go-sqlite3/driver"
@@ -27,11 +28,12 @@ import (
 
 	"hustings/internal/util/batch"
 	"hustings/internal/util/durable"
+	"hustings/internal/util/journal"
 )
 
 // version is the database's user_version. Versions 1 and 2 were text files, version 3 had no sums, version 4 did not count its commits,
-// and version 5 noted a code only after it had gone out.
-const version = 6
+// version 5 noted a code only after it had gone out, and version 6 had no journal.
+const version = 7
 
 // schema holds the tables of version 4. A member's key comes from their id. As the row's own key it needs no index, which would double the time of an import.
 const schema = `
@@ -56,32 +58,80 @@ func address(path string) (string, error) {
 
 // DB is an open database. It is safe for concurrent use.
 type DB struct {
-	path   string
-	db     *sql.DB
-	count  countFile
-	writes *batch.Queue[Change, error]
+	path string
+	db   *sql.DB
+	// version is the one that the file had when it was opened.
+	version  int
+	journal  *journal.Journal
+	writes   *batch.Queue[Change, error]
+	catchUps *batch.Queue[struct{}, error]
+	// guards has as its keys the guards that are held.
+	guards sync.Map
+	// lastCommit is when the last batch of writes ended.
+	lastCommit time.Time
 	// indexing lets one goroutine at a time add to the index.
 	indexing sync.Mutex
 }
 
-// Open opens the database that Create made for an owner, and counts its commits in the folder counts.
-// If there is no database, the error matches fs.ErrNotExist.
-func Open(path, owner, counts string) (*DB, error) {
-	return open(context.Background(), path, owner, counts, nil)
+// Open opens an owner's database, and brings it up to date with its journal. If neither has anything, the error is ErrEmpty.
+func Open(path, owner string, j *journal.Journal) (*DB, error) {
+	if err := rebuild(path, owner, j); err != nil {
+		return nil, err
+	}
+	d, err := openCache(path, owner)
+	if err != nil {
+		return nil, err
+	}
+	d.journal = j
+	if err := d.checkAndCatchUp(); err != nil {
+		return nil, errors.Join(err, d.Close())
+	}
+	return d, nil
 }
 
-// Accept makes a database open again after ErrBehind, and makes a change to it. It leaves any other as it is.
-func Accept(path, owner, counts string, change Change) error {
-	d, err := open(context.Background(), path, owner, counts, &change)
+func (d *DB) checkAndCatchUp() error {
+	if err := d.migrate(); err != nil {
+		return err
+	}
+	if err := d.CatchUp(); err != nil {
+		return err
+	}
+	at, err := d.Position()
+	if err != nil {
+		return err
+	}
+	if _, err := d.journal.Check(context.Background(), at); err != nil {
+		return err
+	}
+	if at.Segments == 0 {
+		return ErrUnjournalled
+	}
+	return nil
+}
+
+// ErrUnjournalled says that a database is of an earlier release, and has yet to be given to Rebase.
+var ErrUnjournalled = errors.New("the database is not in the journal")
+
+// ErrEmpty says that there is no database.
+var ErrEmpty = errors.New("there is no database")
+
+// CheckOwner fails unless there is a database for an owner. It needs no journal.
+func CheckOwner(path, owner string) error {
+	d, err := openCache(path, owner)
 	if err != nil {
 		return err
 	}
 	return d.Close()
 }
 
+// openCache opens the file as it is.
+func openCache(path, owner string) (*DB, error) { return open(context.Background(), path, owner) }
+
 // open gives its connections the limit on memory that ctx holds, if any.
-func open(ctx context.Context, path, owner, counts string, accept *Change) (*DB, error) {
-	if _, err := os.Stat(path); err != nil {
+func open(ctx context.Context, path, owner string) (*DB, error) {
+	if _, err := os.Stat(path); errors.Is(err, fs.ErrNotExist) {
+		return nil, ErrEmpty
+	} else if err != nil {
 		return nil, err
 	}
 	// SQLite would make these for anyone to read. They then stay, so their names are synced only once.
@@ -104,13 +154,11 @@ func open(ctx context.Context, path, owner, counts string, accept *Change) (*DB,
 	db.SetMaxOpenConns(connections)
 	db.SetMaxIdleConns(connections)
 	d := &DB{path: path, db: db}
-	d.writes = batch.New(batch.Options{Size: 256, Workers: 1, Pace: writePause}, d.commit)
+	d.writes = batch.New(batch.Options{Size: 256, Workers: 1}, d.commit)
+	d.catchUps = batch.New(batch.Options{Size: 1 << 16, Workers: 1}, d.catchUpFor)
 	err = d.explain(db.PingContext(ctx))
 	if err == nil {
 		err = d.admit(owner)
-	}
-	if err == nil {
-		err = d.checkCount(counts, accept)
 	}
 	if err != nil {
 		return nil, errors.Join(err, db.Close())
@@ -124,21 +172,20 @@ func prepare(c *sqlite3.Conn) error {
 	return errors.Join(err, c.Exec(settings), fts5.Register(c), c.CreateFunction("checksum", -1, sqlite3.DIRECTONLY, sqlChecksum))
 }
 
-// admit checks the owner and the version, and migrates an earlier one.
+// admit checks the owner and the version.
 func (d *DB) admit(want string) error {
-	var found int
 	var owner string
-	if err := d.scan("PRAGMA user_version", nil, []any{&found}, nil); err != nil {
+	if err := d.scan("PRAGMA user_version", nil, []any{&d.version}, nil); err != nil {
 		return err
-	} else if found < 3 || found > version {
-		return fmt.Errorf("%s has version %d, and this release reads versions 3 to %d", d.path, found, version)
+	} else if d.version < 3 || d.version > version {
+		return fmt.Errorf("%s has version %d, and this release reads versions 3 to %d", d.path, d.version, version)
 	}
 	if err := d.scan("SELECT owner FROM book", nil, []any{&owner}, nil); err != nil {
 		return err
 	} else if owner != want {
 		return fmt.Errorf("%s belongs to another election or registrar", d.path)
 	}
-	return d.migrate(found)
+	return nil
 }
 
 // Close closes the database.
@@ -221,7 +268,7 @@ func (d *DB) explain(err error) error {
 	case err == nil:
 		return nil
 	case errors.Is(err, errSum) || errors.Is(err, sqlite3.IOERR_DATA) || errors.Is(err, sqlite3.CORRUPT) || errors.Is(err, sqlite3.NOTADB):
-		return fmt.Errorf("%s is damaged, so restore the folder from a backup: %w", d.path, err)
+		return fmt.Errorf("%s is damaged, so delete it, and the next command builds it again from the journal: %w", d.path, err)
 	}
 	return fmt.Errorf("%s: %w", d.path, err)
 }

@@ -3,23 +3,19 @@ package store
 import (
 	"cmp"
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
-	"io"
-	"os"
 	"slices"
 	"time"
 
 	"github.com/ncruces/go-sqlite3"
 
 	"hustings/internal/party/registrar/members"
-	"hustings/internal/util/durable"
 )
 
-// writePause is the least time between the starts of one process's transactions.
+// writePause is the least time between one process's transactions.
 // SQLite has no queue of writers, so a busy one must leave gaps for the others.
-const writePause = 4 * time.Millisecond
+const writePause = 3 * time.Millisecond
 
 // Change is what one transaction does.
 type Change struct {
@@ -55,10 +51,10 @@ func (c Change) IsEmpty() bool {
 // ErrChanged is the error of a change that was made from details which are out of date.
 var ErrChanged = errors.New("someone else has changed the member meanwhile")
 
-// Write makes a change. Several goroutines' changes share one sync.
+// Write makes a change. Several goroutines' changes share one segment of the journal.
 func (d *DB) Write(c Change) error {
 	if c.Added.Count+c.Dropped > 0 {
-		return d.counted(c.apply)
+		return d.journalled(c.apply)
 	}
 	failure, err := d.writes.Do(context.Background(), c)
 	return errors.Join(failure, err)
@@ -71,15 +67,16 @@ func (d *DB) Record(events []Event) error {
 		if err := d.Write(Change{Events: part}); err != nil {
 			return err
 		}
-		time.Sleep(writePause)
 	}
 	return nil
 }
 
 // commit makes some changes that add and drop no slot. One that is out of date fails alone.
 func (d *DB) commit(changes []Change) []error {
+	time.Sleep(writePause - time.Since(d.lastCommit))
+	defer func() { d.lastCommit = time.Now() }()
 	failures := make([]error, len(changes))
-	err := d.counted(func(c *sqlite3.Conn) error {
+	err := d.journalled(func(c *sqlite3.Conn) error {
 		for i, change := range changes {
 			failures[i] = change.apply(c)
 			if failures[i] != nil && !errors.Is(failures[i], ErrChanged) {
@@ -92,53 +89,6 @@ func (d *DB) commit(changes []Change) []error {
 		return slices.Repeat([]error{err}, len(changes))
 	}
 	return failures
-}
-
-// Create makes a database for an owner, with a first change. The file has its name only once it
-// is whole, so it needs no journal meanwhile. The caller keeps other processes from doing the same.
-func Create(path, owner string, first Change) error {
-	return createNamed(path, owner, rand.Text(), first)
-}
-
-// CreateMigrated is Create for what an earlier release kept in other files.
-func CreateMigrated(path, owner string, first Change) error {
-	return createNamed(path, owner, migratedName, first)
-}
-
-func createNamed(path, owner, name string, first Change) error {
-	// A log that outlived an earlier database would be played into this one.
-	for _, name := range Files(path)[1:] {
-		if err := durable.Shred(name); err != nil {
-			return err
-		}
-	}
-	return durable.WriteStream(path, 0o600, func(file io.Writer) (err error) {
-		uri, err := address(file.(*os.File).Name())
-		if err != nil {
-			return err
-		}
-		c, err := sqlite3.Open(uri)
-		if err != nil {
-			return err
-		}
-		defer func() { err = errors.Join(err, c.Close()) }()
-		if err := errors.Join(c.Exec("PRAGMA page_size = 16384; PRAGMA journal_mode = OFF; PRAGMA synchronous = OFF; PRAGMA temp_store = MEMORY"), c.EnableChecksums("main")); err != nil {
-			return err
-		}
-		if err := c.Exec(fmt.Sprintf("PRAGMA cache_size = -65536; BEGIN; %s INSERT INTO book VALUES (%s, 0, 0, 0, 0); %s UPDATE commits SET name = %s",
-			schema, sqlite3.Quote(owner), toVersion5+toVersion6, sqlite3.Quote(name))); err != nil {
-			return err
-		}
-		if err := first.apply(c); err != nil {
-			return err
-		}
-		if name == migratedName {
-			if err := noteUpgrade(c); err != nil {
-				return err
-			}
-		}
-		return c.Exec("COMMIT; PRAGMA journal_mode = WAL")
-	})
 }
 
 // apply has written nothing when it returns ErrChanged, unless the change adds or drops slots.
@@ -236,8 +186,9 @@ func (change Change) drop(c *sqlite3.Conn) error {
 	if later, err := exists(c, fmt.Sprintf("SELECT 1 FROM events WHERE n > %d AND +slot >= %d", change.LastSeen, change.First)); err != nil || later {
 		return cmp.Or(err, ErrChanged)
 	}
+	// The plus sign keeps SQLite from going through an index of all those slots for each range.
 	for _, table := range []string{"members", "events", "superseded", "duties"} {
-		if err := deleteFrom(c, table, change.First); err != nil {
+		if err := deleteWhere(c, table, fmt.Sprint("+slot >= ", change.First)); err != nil {
 			return err
 		}
 	}

@@ -7,7 +7,7 @@ import (
 	"hustings/internal/party/registrar/store"
 )
 
-// A book that is built again may be given a list with other details for a member than the lost one had. Either may be the later.
+// Release 6 built a lost book again from a list, which might have other details for a member than the lost one had. Either may be the later.
 // So the member keeps their code, and is sent nothing, until a person or a further change says which details are right.
 const (
 	// unconfirmed has, as its detail, the marks of the details that were lost, a space, and their prints if those are known.
@@ -17,12 +17,6 @@ const (
 
 const whyUnconfirmed = "the list from which this folder was rebuilt has another name or address for them than the lost folder had: give their right name and addresses to 'hustings roll correct'"
 
-// A stranger is a member who has other details than their codes went to.
-type stranger struct {
-	store.Entry
-	lost lostDetails
-}
-
 // lostDetails is what is known of those. The backup of an earlier release has no prints.
 type lostDetails struct {
 	marks  members.Marks
@@ -30,18 +24,6 @@ type lostDetails struct {
 }
 
 func (b *Book) printsOf(row members.Row) string { return row.Member().Prints(b.id.Election.ID[:]) }
-
-func (b *Book) marksOf(row members.Row) members.Marks { return row.Member().Marks(b.id.Election.ID[:]) }
-
-// postalMarksOf returns the marks that a member would have with no email address. It is empty unless they have both kinds.
-func (b *Book) postalMarksOf(row members.Row) string {
-	m := row.Member()
-	if m.Email == "" || m.Address == "" {
-		return ""
-	}
-	m.Email = ""
-	return m.Marks(b.id.Election.ID[:]).String()
-}
 
 // doubts says which of a member's details are not the lost ones.
 func (b *Book) doubts(lost lostDetails, row members.Row) changes {
@@ -54,27 +36,6 @@ func (b *Book) doubts(lost lostDetails, row members.Row) changes {
 	marks, hasEmail := b.marksOf(row), row.Member().Email != ""
 	hasMoved := lost.marks[1] != marks[1]
 	return changes{lost.marks[0] != marks[0], hasMoved && hasEmail, hasMoved && !hasEmail}
-}
-
-// findStranger compares a member who is new to the book with what this registrar has saved of them.
-func (c *comparison) findStranger(e store.Entry, f filing) (s stranger, found bool) {
-	s = stranger{e, lostDetails{f.marks, f.prints}}
-	saved, wasCorrected := c.saved[members.KeyOf(e.ID())]
-	if history := saved.history(); sumUp(history).isUnconfirmed { // The lost folder was itself in doubt.
-		return stranger{e, lostIn(history)}, true
-	}
-	if wasCorrected {
-		s.lost = lostDetails{c.book.marksOf(saved.Row), c.book.printsOf(saved.Row)}
-	}
-	return s, c.book.doubts(s.lost, e.Row).any()
-}
-
-func (c *comparison) leaveUnconfirmed(s stranger) {
-	event := c.book.event(unconfirmed, s.Slot, int(byCorrection), s.lost.marks.String()+" "+s.lost.prints)
-	event.Was = s.Row
-	c.change.Events = append(c.change.Events, event)
-	c.Doubt++
-	c.note(lineStranger, s.Row, "")
 }
 
 func lostIn(history []store.Event) (lost lostDetails) {

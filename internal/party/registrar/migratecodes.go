@@ -10,7 +10,8 @@ import (
 	"hustings/internal/party/registrar/store"
 )
 
-// A club's book does not know what a lost machine cancelled. A paper counts unless something suggests that it was cancelled, or went to a stranger.
+// A club that went on from a copy with no journal does not know what its lost machine cancelled.
+// A paper counts unless something suggests that it was cancelled, or went to a stranger.
 // A person then decides about that very code, since its member may have a good one too.
 
 // The detail of these events is the return code.
@@ -125,7 +126,7 @@ func (b *Book) checkDoubts(roll paper.Roll, envelopes []paper.Envelope) error {
 		return err
 	}
 	return fmt.Errorf("the club has gone back to a copy, which does not show whether these return codes count:\n%s\n"+
-		"Ask each member whether the envelope is theirs. Give the codes of those that are to 'hustings paper decide keep', and the others to 'hustings paper decide cancel'", strings.Join(lines, "\n"))
+		"Ask each member whether the envelope is theirs. Give this command again with --keep CODE for each that is, and with --cancel CODE for each other", strings.Join(lines, "\n"))
 }
 
 // decideCodes returns the events for the return codes among some words, and the other words.
