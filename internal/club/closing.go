@@ -2,6 +2,8 @@ package club
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"sync"
 	"time"
 
@@ -51,13 +53,27 @@ func (c *club) explainSeal(sealed bool) {
 // signHeldPapers stands in for an 'officer papers' that was killed while it waited for a held result.
 func (c *club) signHeldPapers(ctx context.Context) (stop func()) {
 	ctx, cancel := context.WithCancel(ctx)
-	sign := func(ctx context.Context, papers *paper.Batch) error {
-		return c.withBook(func(book *registrar.Book) error { return book.Attest(ctx, papers) })
-	}
 	warn := func(err error) { c.Say("warning: %s", record.Printable(err.Error())) }
+	sign := func(book *registrar.Book) error {
+		var attester sync.WaitGroup
+		defer attester.Wait()
+		attester.Go(func() { book.AttestHeld(ctx) })
+		paper.PublishHeld(ctx, c.ids[election.Officer], book, warn)
+		return nil
+	}
 	var signers sync.WaitGroup
-	signers.Go(func() { paper.SignHeld(ctx, c.e, c.keyDir(election.Registrar), sign, warn) })
-	signers.Go(func() { paper.PublishHeld(ctx, c.ids[election.Officer], c.keyDir(election.Officer), warn) })
+	signers.Go(func() {
+		for paper.IsHeld(c.e) {
+			err := c.withBook(sign)
+			if err == nil || errors.Is(err, registrar.ErrErased) {
+				return
+			}
+			warn(fmt.Errorf("no held papers can be signed for yet: %w", err))
+			if !wait.Sleep(ctx, 10*time.Second) {
+				return
+			}
+		}
+	})
 	return func() {
 		cancel()
 		signers.Wait()

@@ -81,7 +81,7 @@ func TestAFolderAndASlotFileOfVersion1StillOpen(t *testing.T) {
 	write(filepath.Join(dir, "members"), fmt.Sprintf("%s%x\n", rows, sha256.Sum256([]byte(rows))))
 	const event = "owned 2 0 "
 	write(filepath.Join(dir, "journal"), fmt.Sprintf("hustings-journal 1 %s registrar:1\n\n%08x %s", p.ID, crc32.ChecksumIEEE([]byte(event)), event))
-	first := &office{Book: must(registrar.Open(dir, t.TempDir(), id)), t: t, id: id, dir: dir}
+	first := &office{Book: must(openWithJournal(t, dir, t.TempDir(), id)), t: t, id: id, dir: dir}
 	if got := must(first.Members([]string{"m0", "m1"})); got[1].Describe() != "Member 1, m1@example.org" {
 		t.Errorf("got %+v", got)
 	}

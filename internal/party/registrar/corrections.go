@@ -18,6 +18,9 @@ const (
 	byList
 )
 
+// aboutDetails holds the kinds of event that bear on a member's details, whichever slot they have.
+var aboutDetails = []string{string(readdressed), string(corrected), string(unconfirmed), string(confirmed)}
+
 // CorrectAll gives some members the names and addresses in a file of corrections, and adds and strikes nobody.
 // A code that may have gone to an earlier name or address is replaced by the next Settle.
 func (b *Book) CorrectAll(ctx context.Context, list *members.List, c Confirmer) (*Difference, error) {

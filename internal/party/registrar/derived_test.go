@@ -42,7 +42,6 @@ func TestASharedAddressChangesNoID(t *testing.T) {
 	// A folder that is made again has only the slot file to go by.
 	restored := newOffice(t, p.Registrar(0))
 	options := confirmed(p.first.slotFile())
-	options.OwnSlots = true
 	if d := must(restored.Import(listOf(noIDs+al+ann+bea), options)); d.Slots != 4 || len(d.Decisions()) > 0 {
 		t.Errorf("got %+v", d.Counts)
 	}

@@ -51,10 +51,7 @@ func actionsOf(envelopes []paper.Envelope) (actions []paper.Action) {
 
 func (o *office) recordEnvelope(codes ...string) error {
 	_, _, err := o.RecordEnvelope(o.t.Context(), codes, "")
-	if err != nil {
-		return err
-	}
-	return o.Deposit(o.t.Context())
+	return err
 }
 
 func newPaperPoll(t *testing.T) *poll { return newPaperPollOf(t, 4) }

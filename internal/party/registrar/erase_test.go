@@ -65,6 +65,9 @@ func TestEraseLeavesNoMemberOnceThePollIsOver(t *testing.T) {
 	wantError(t, registrar.Erase(t.Context(), running.dir, running.keys, over.id, final, agree), "another election")
 	wantError(t, registrar.Erase(t.Context(), over.dir, over.keys, over.id, final, func() error { return errors.New("not yet") }), "not yet")
 
+	twin := &office{Book: must(registrar.Open(t.TempDir(), over.keys, over.id)), t: t}
+	defer twin.Close()
+	locator, _ := twin.Locator()
 	// A second name for the file shows what becomes of its bytes.
 	link := filepath.Join(t.TempDir(), "members")
 	check(os.Link(filepath.Join(over.dir, "members.db"), link))
@@ -74,6 +77,14 @@ func TestEraseLeavesNoMemberOnceThePollIsOver(t *testing.T) {
 	for _, path := range append(must(filepath.Glob(filepath.Join(over.dir, "*"))), link) {
 		if filepath.Base(path) != "erased" && strings.Trim(read(path), "\x00") != "" {
 			t.Errorf("%s holds %q", path, read(path))
+		}
+	}
+	// A copy that still runs writes nothing more.
+	_, err := twin.Import(list(numbered(0, 6)), registrar.ImportOptions{})
+	wantError(t, err, "erased")
+	for _, path := range append(must(filepath.Glob(filepath.Join(locator.Place.Folder, "*", "*"))), must(filepath.Glob(filepath.Join(over.keys, "*")))...) {
+		if text := read(path); len(text) > 100 {
+			t.Errorf("%s is left, with %d bytes", path, len(text))
 		}
 	}
 	if _, err := registrar.Open(over.dir, over.keys, over.id); !errors.Is(err, registrar.ErrErased) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 
+	"hustings/internal/party/registrar/members"
 	"hustings/internal/party/registrar/paper"
 	"hustings/internal/party/registrar/store"
 	"hustings/internal/protocol/election"
@@ -57,4 +58,40 @@ func (b *Book) NoteMailBegun(id string) error {
 		return err
 	}
 	return b.record(offered, m.Slot, m.version, m.Member().Email)
+}
+
+// NoteUnconfirmed records what release 6 did if the list that it restored a book from had other details for a member than these.
+func (b *Book) NoteUnconfirmed(lost members.Member) error {
+	m, _, err := b.find(lost.ID)
+	if err != nil {
+		return err
+	}
+	event := b.event(unconfirmed, m.Slot, int(byCorrection), b.marksOf(lost.Row()).String()+" "+b.printsOf(lost.Row()))
+	event.Was = m.Row
+	return b.db.Write(store.Change{Events: []store.Event{event}})
+}
+
+// NoteReissueBegunWithoutAJournal records what release 6 did before it posted a member's next replacement.
+func (b *Book) NoteReissueBegunWithoutAJournal(id string) error {
+	m, _, err := b.find(id)
+	if err != nil {
+		return err
+	}
+	return b.record(reissued, m.Slot, m.version+1, onlyBegun)
+}
+
+// ReissueAndDie replaces a member's code, and does not record the board's answer.
+func (b *Book) ReissueAndDie(ctx context.Context, id string) error {
+	m, _, err := b.find(id)
+	if err != nil {
+		return err
+	}
+	if err := b.record(reissued, m.Slot, m.version+1, inJournal); err != nil {
+		return err
+	}
+	receipt, err := b.id.Board.Submit(ctx, b.id.Sign(b.reissueEntry(m.Entry, m.version+1)))
+	if err != nil {
+		return err
+	}
+	return b.sync(ctx, receipt)
 }

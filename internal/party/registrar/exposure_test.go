@@ -122,7 +122,7 @@ func TestAnOldCopyCancelsNoPaperOnAGuess(t *testing.T) {
 	wantText(t, next, "may not count")
 	p.Open().Close()
 	_, err := o.CheckEnvelopes(t.Context(), p.bureauFile(slips))
-	wantError(t, err, "paper decide")
+	wantError(t, err, "--cancel ID")
 }
 
 func TestAReadmittedMemberIsToldOfTheirPaper(t *testing.T) {
@@ -185,48 +185,6 @@ func TestTwoMissedReplacementsAreDecidedApart(t *testing.T) {
 		t.Fatal("both papers were treated alike")
 	}
 	check(o.DecidePaper(t.Context(), member, false))
-}
-
-// Member 0's correction was saved. Member 1's is only in the slots' marks, and for member 2 the list is the later.
-func TestARebuiltBookUndoesNoCorrection(t *testing.T) {
-	p := newPoll(t, numbered(0, 3))
-	var saved strings.Builder
-	p.first.correct("id,email\nm0,zero@example.org\n")
-	check(p.first.WriteCorrections(&saved))
-	p.first.correct("id,email\nm1,one@example.org\n")
-	p.first.send(everyone)
-
-	o, options := newOffice(t, p.first.id), confirmed(p.first.slotFile())
-	options.OwnSlots = true
-	options.Corrections = []byte(saved.String())
-	if d := must(o.Import(list(strings.Replace(p.rows, "m2@", "two@", 1)), options)); d.Kept != 1 || d.Doubt != 2 || d.Replace != 0 {
-		t.Errorf("got %+v", d.Counts)
-	}
-	_, err := o.Send(t.Context(), o.server(), everyone, letter.Options{})
-	wantError(t, err, "hustings roll confirm")
-	_, err = o.Send(t.Context(), o.server(), only("m1"), letter.Options{})
-	wantError(t, err, "hustings roll correct")
-	wantText(t, must(o.History(t.Context(), "m0")).Do, "this folder was restored")
-	o.vouch()
-	wantTally(t, o.send(everyone), 1, 0)
-	o.correct("id,email\nm1,one@example.org\nm2,two@example.org\n")
-	o.send(everyone)
-	if got := recipients(o.smtp.Messages()); !slices.Equal(got, []string{"one", "two", "zero"}) || o.code("m1") != p.first.code("m1") || o.code("m2").Version != 1 {
-		t.Errorf("mail went to %v, with %v and %v", got, o.code("m1"), o.code("m2"))
-	}
-}
-
-func TestAnOldCopyIsShownTheCorrectionsThatItLacks(t *testing.T) {
-	o := newPoll(t, numbered(0, 2)).first
-	o.correct("id,email\nm0,zero@example.org\n")
-	restore := o.backUp()
-	o.correct("id,email\nm1,one@example.org\n")
-	var saved strings.Builder
-	check(o.WriteCorrections(&saved))
-	restore()
-	wantError(t, o.CheckCorrections([]byte(saved.String())), "first:\n  \"m1\" (Member 1, one@example.org)")
-	o.correct("id,email\nm1,one@example.org\n")
-	check(o.CheckCorrections([]byte(saved.String())))
 }
 
 func TestEachFileOfLettersHasThePresentBallotPaper(t *testing.T) {

@@ -18,6 +18,7 @@ import (
 	"hustings/internal/server/node"
 	"hustings/internal/testkit/votertest"
 	"hustings/internal/transport/hedge"
+	"hustings/internal/util/journal/journaltest"
 	"hustings/voter"
 )
 
@@ -64,9 +65,17 @@ type office struct {
 
 func newOffice(t testing.TB, id *node.Identity) *office {
 	o := &office{t: t, id: id, dir: t.TempDir(), keys: t.TempDir(), smtp: smtptest.Start(t, smtptest.Options{})}
-	o.Book = must(registrar.Open(o.dir, o.keys, id))
+	o.Book = must(openWithJournal(t, o.dir, o.keys, id))
 	t.Cleanup(func() { _ = o.Close() })
 	return o
+}
+
+// openWithJournal gives a registrar a journal of its own, unless its key folder has one.
+func openWithJournal(t testing.TB, dir, keys string, id *node.Identity) (*registrar.Book, error) {
+	if err := registrar.BeginJournal(t.Context(), dir, keys, id, journaltest.Place(t)); err != nil {
+		return nil, err
+	}
+	return registrar.Open(dir, keys, id)
 }
 
 // Import is the book's, in the test's context. It checks that a list is stored as it would be proposed.
@@ -121,7 +130,7 @@ func (o *office) send(s registrar.Selection) registrar.Tally {
 	return must(o.Send(o.t.Context(), o.server(), s, letter.Options{}))
 }
 
-func (o *office) clerks() *registrar.Clerks { return must(o.Clerks(o.keys)) }
+func (o *office) clerks() *registrar.Clerks { return o.Clerks() }
 
 func (o *office) slotFile() []byte {
 	var file bytes.Buffer

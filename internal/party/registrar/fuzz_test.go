@@ -21,7 +21,7 @@ func FuzzBook(f *testing.F) {
 		dir := t.TempDir()
 		write(filepath.Join(dir, "members"), rows)
 		write(filepath.Join(dir, "journal"), events)
-		if book, err := registrar.Open(dir, t.TempDir(), id); err == nil && (book.Close() != nil || book.Len() != 3) {
+		if book, err := openWithJournal(t, dir, t.TempDir(), id); err == nil && (book.Close() != nil || book.Len() != 3) {
 			t.Fatalf("a book of 3 members now has %d", book.Len())
 		}
 	})
@@ -39,7 +39,7 @@ func FuzzSlotFile(f *testing.F) {
 	id := offlineIdentity(electiontest.New(f, electiontest.Config{}), 1)
 	f.Add("m2\nm0\nm1\n")
 	f.Fuzz(func(t *testing.T, slots string) {
-		book := must(registrar.Open(t.TempDir(), t.TempDir(), id))
+		book := must(openWithJournal(t, t.TempDir(), t.TempDir(), id))
 		defer book.Close()
 		file := []byte("hustings-slots 1 " + id.Election.ID.String() + "\n" + slots)
 		if _, err := book.Import(ended(t), list(numbered(0, 3)), registrar.ImportOptions{Slots: registrar.SlotsIn(file)}); (err == nil) != (book.Len() == 3) {
@@ -83,25 +83,10 @@ func FuzzSlotHeading(f *testing.F) {
 	f.Add(uint8(3), " 0 000102030405060708090a0b0c0d0e0f\nm2\nm0\nm1\n")
 	f.Add(uint8(2), "\nm2\nm0\nm1\n")
 	f.Fuzz(func(t *testing.T, version uint8, rest string) {
-		book := must(registrar.Open(t.TempDir(), t.TempDir(), id))
+		book := must(openWithJournal(t, t.TempDir(), t.TempDir(), id))
 		defer book.Close()
 		file := []byte("hustings-slots " + string(rune('0'+version%5)) + " " + id.Election.ID.String() + rest)
 		if _, err := book.Import(ended(t), list(numbered(0, 3)), registrar.ImportOptions{Slots: registrar.SlotsIn(file)}); (err == nil) != (book.Len() == 3) {
-			t.Fatalf("3 members have %d slots, with the error %v", book.Len(), err)
-		}
-	})
-}
-
-// FuzzCorrections builds a book again with any saved corrections.
-func FuzzCorrections(f *testing.F) {
-	id := offlineIdentity(electiontest.New(f, electiontest.Config{}), 0)
-	f.Add(`{"row":"m0\tMember 0\tnew@example.org\t","changes":[{"kind":"readdressed","was":"m0\tMember 0\tm0@example.org\t"}]}`)
-	f.Fuzz(func(t *testing.T, lines string) {
-		book := must(registrar.Open(t.TempDir(), t.TempDir(), id))
-		defer book.Close()
-		options := confirmed([]byte("hustings-slots 1 " + id.Election.ID.String() + "\nm2\nm0\nm1\n"))
-		options.Corrections = []byte("hustings-corrections 1 " + id.Election.ID.String() + " " + id.Self.String() + "\n" + lines)
-		if _, err := book.Import(ended(t), list(numbered(0, 3)), options); (err == nil) != (book.Len() == 3) {
 			t.Fatalf("3 members have %d slots, with the error %v", book.Len(), err)
 		}
 	})

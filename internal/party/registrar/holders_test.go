@@ -27,12 +27,14 @@ var seasonSeeds = flag.Uint64("season-seeds", 4, "the number of seeds that TestO
 
 // Both registrars take random steps, and then do what they are advised to. The test goes by the mails and files that really left, and by the log.
 // Every address that a member no longer has is a stranger's. Each member then claims with the codes that have reached them.
+// With their journals, restored registrars are advised nothing, and nobody may be left for a person to decide on.
 func TestOnlyMembersHoldCodes(t *testing.T) {
 	t.Parallel()
-	for seed := range *seasonSeeds {
-		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+	for i := range 2 * *seasonSeeds {
+		seed, losesJournals := i/2, i%2 == 1
+		t.Run(fmt.Sprint("seed ", seed, ", journals lost ", losesJournals), func(t *testing.T) {
 			t.Parallel()
-			both := newSeasons(t, seed)
+			both := newSeasons(t, seed, losesJournals)
 			for range 50 {
 				both[0].step()
 				both[1].step()
@@ -83,16 +85,17 @@ type season struct {
 	delivered     []delivery
 	mailsSeen     int
 	// onMail is called once, while the server takes the next mail.
-	onMail             atomic.Pointer[func()]
-	putBack            func()
-	slots, corrections bytes.Buffer
+	onMail       atomic.Pointer[func()]
+	putBack      func()
+	slots        bytes.Buffer
+	losesJournal bool
 }
 
-func newSeasons(t *testing.T, seed uint64) []*season {
+func newSeasons(t *testing.T, seed uint64, losesJournals bool) []*season {
 	const size = 8
 	p, both := editedPoll(t, numbered(0, size), electiontest.TakePaper), make([]*season, 2)
 	for i, o := range []*office{p.first, p.second} {
-		both[i] = &season{poll: p, Rand: rand.New(rand.NewPCG(seed, uint64(i))), own: o, both: both}
+		both[i] = &season{poll: p, Rand: rand.New(rand.NewPCG(seed, uint64(i))), own: o, both: both, losesJournal: losesJournals}
 		both[i].begin(size)
 	}
 	return both
@@ -151,8 +154,7 @@ func (s *season) importList(slots []byte) {
 	must(s.own.Import(listOf(csvOf(s.listed...)), confirmed(slots)))
 	check(s.own.Publish(s.t.Context()))
 	s.slots.Reset()
-	check(s.own.WritePublishedSlots(&s.slots))
-	s.saveCorrections()
+	check(s.own.WriteSlots(&s.slots))
 }
 
 func (s *season) changeByList() {
@@ -276,14 +278,12 @@ func (s *season) bounce() {
 	}
 }
 
-func (s *season) saveCorrections() {
-	s.corrections.Reset()
-	check(s.own.WriteCorrections(&s.corrections))
-}
-
 func (s *season) takeBackups() {
-	s.putBack = s.own.backUp()
-	s.saveCorrections()
+	if s.losesJournal {
+		s.putBack = s.own.backUp()
+	} else {
+		s.putBack = s.own.snapshot()
+	}
 }
 
 func (s *season) putCopyBack() {
@@ -291,20 +291,25 @@ func (s *season) putCopyBack() {
 	s.catchUp()
 }
 
-// rebuild loses the whole machine. The saved corrections lack any since they were last written.
+// rebuild loses the whole machine.
 func (s *season) rebuild() {
+	if !s.losesJournal {
+		s.own.restore()
+		return
+	}
 	mailServer := s.own.smtp
 	s.own = newOffice(s.t, s.own.id)
 	s.own.smtp = mailServer
 	s.catchUp()
 }
 
-// catchUp does what a restored registrar is told to.
+// catchUp does what a registrar is told to that has lost its journal.
 func (s *season) catchUp() {
-	options := confirmed(s.slots.Bytes())
-	options.OwnSlots = true
-	options.Corrections = s.corrections.Bytes()
-	must(s.own.Import(listOf(csvOf(s.listed...)), options))
+	if !s.losesJournal {
+		s.takeBackups()
+		return
+	}
+	must(s.own.Import(listOf(csvOf(s.listed...)), confirmed(s.slots.Bytes())))
 	check(s.own.Publish(s.t.Context()))
 	s.own.correct(csvOf(s.truth...))
 	s.own.vouch()
@@ -316,6 +321,9 @@ func (s *season) finish() {
 	s.collectMail()
 	s.printFor(everyone)
 	for _, m := range s.own.listed(registrar.State.Undelivered) {
+		if !s.losesJournal {
+			s.t.Errorf("%s is left out: %s", m.ID, m.Reason)
+		}
 		wantText(s.t.(*testing.T), m.Reason, "--member")
 		s.printFor(registrar.Selection{Members: []string{m.ID}})
 	}
@@ -370,12 +378,11 @@ func (o *office) takes(returnCode string) bool {
 
 // checkPapers has a person cancel each stranger's paper that the desk would take, which they can only if it is undecided.
 func (s *season) checkPapers() {
-	check(s.own.CountEnvelopes(0))
 	for _, d := range s.delivered {
 		// A mailbox alone never has the first registrar's return code, so the second's may stay good there.
 		isHarmless := d.code.Registrar > 0 && strings.Contains(d.to, "@")
 		for d.returnCode != "" && !isHarmless && !s.isMembers(d) && s.own.takes(d.returnCode) {
-			if err := s.own.DecidePaper(s.t.Context(), []string{d.id}, true); err != nil {
+			if err := s.own.DecidePaper(s.t.Context(), []string{d.id}, true); err != nil || !s.losesJournal {
 				s.t.Fatalf("the paper of %s counts from %s: %v", d.id, d.to, err)
 			}
 		}

@@ -306,8 +306,13 @@ func (b *Book) eraseJournal(ctx context.Context) error {
 	if err := journal.Erase(ctx, l); err != nil {
 		return fmt.Errorf("the data folder is erased, but not its journal, so give this command again when that can be reached. If it is gone for good, delete %s: %w", path, err)
 	}
-	if local, err := ParsePlace("local"); err == nil {
-		if err := durable.Shred(sealedLocatorIn(local, b.id)); err != nil {
+	// The journal may have been local before a move.
+	local, _ := ParsePlace("local") // A user with no home has no such folder.
+	for _, place := range []journal.Place{l.Place, local} {
+		if !place.Local || place.Folder == "" {
+			continue
+		}
+		if err := durable.Shred(sealedLocatorIn(place, b.id)); err != nil {
 			return err
 		}
 	}

@@ -126,17 +126,10 @@ func TestARestoreUndoesNoMending(t *testing.T) {
 	for _, c := range []struct {
 		name, left string
 		copy       func(*office) (goBack func())
-		note       func(*office) error
 	}{
-		{"the roll alone", "1 [1] ", (*office).backUp, func(*office) error { return nil }},
-		{"a lost machine", "", func(o *office) func() {
-			restore := o.backUp()
-			return func() {
-				o.keys = o.t.TempDir()
-				restore()
-			}
-		}, func(*office) error { return nil }},
-		{"a snapshot", "", (*office).snapshot, (*office).NoteSnapshot},
+		{"a snapshot", "1 [1] 2 [2] ", (*office).snapshot},
+		{"a lost machine", "1 [1] 2 [2] ", func(o *office) func() { return o.restore }},
+		{"a lost journal", "", (*office).backUp},
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			p, ann, bo := markedPoll(t)
@@ -151,7 +144,6 @@ func TestARestoreUndoesNoMending(t *testing.T) {
 			o.signIn(desk, "Bo").key(2, 2)
 			o.wantKeyed("1 [1] 2 [2] ")
 			goBack()
-			check(c.note(o))
 			o.wantKeyed(c.left)
 		})
 	}
@@ -205,7 +197,7 @@ func TestARepeatedEnvelopeFormRepeatsItsAnswer(t *testing.T) {
 }
 
 // Nobody declares the snapshot, and clerks mend another paper after it.
-func TestASnapshotUndoesNoMendingUnnoticed(t *testing.T) {
+func TestASnapshotLetsNoOutdatedPaperBeAttested(t *testing.T) {
 	p, ann, bo := markedPoll(t)
 	o := p.first
 	for _, c := range []clerk{ann, bo} {
@@ -221,10 +213,6 @@ func TestASnapshotUndoesNoMendingUnnoticed(t *testing.T) {
 	mend(2)
 	must(o.Reconcile(t.Context(), p.votesFor(1, 2)))
 	goBack()
-	wantError(t, o.Attest(t.Context(), p.votesFor(1, 1)), "accept-copy")
-	mend(1)
-	wantError(t, o.Attest(t.Context(), p.votesFor(2, 1)), "accept-copy")
-	check(o.NoteSnapshot())
-	check(o.CountEnvelopes(0))
+	wantError(t, o.Attest(t.Context(), p.votesFor(1, 1)), "as the desk's clerks have keyed them (2)")
 	check(o.Attest(t.Context(), p.votesFor(1, 2)))
 }

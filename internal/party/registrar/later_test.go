@@ -94,7 +94,7 @@ func TestALeaversID(t *testing.T) {
 
 	// A folder that is rebuilt from the slot file and the last list has the same slots, and owes nothing.
 	rebuilt := newOffice(t, p.first.id)
-	must(rebuilt.Import(list("m0,Zoe Hart,zoe@example.org\n"+numbered(1, 2)+"m2,Yan Wu,yan@example.org\n"), registrar.ImportOptions{Slots: p.first.WriteSlots, OwnSlots: true}))
+	must(rebuilt.Import(list("m0,Zoe Hart,zoe@example.org\n"+numbered(1, 2)+"m2,Yan Wu,yan@example.org\n"), registrar.ImportOptions{Slots: p.first.WriteSlots}))
 	if must(rebuilt.Order().Digest()) != must(p.first.Order().Digest()) || must(rebuilt.Status(t.Context())).Owed != 0 {
 		t.Errorf("the rebuilt folder has the slots %v", rebuilt.slots())
 	}

@@ -2,12 +2,10 @@ package registrar_test
 
 import (
 	"fmt"
-	"net/url"
 	"slices"
 	"strings"
 	"testing"
 
-	"hustings/internal/party/registrar"
 	"hustings/internal/party/registrar/paper"
 )
 
@@ -30,54 +28,23 @@ func (p *poll) wantActions(envelopes []paper.Envelope, want ...paper.Action) []p
 	return envelopes
 }
 
-// Envelopes 2 to 4 come after the copy. The member of the second then votes online, and nobody can find the fourth.
+// Envelopes 2 to 4 come after the copy. The member of the second then votes online.
 func TestAnOldCopyLosesNoEnvelope(t *testing.T) {
 	p := newPaperPoll(t)
 	o := p.first
 	slips := [][]string{p.slips("m0"), p.slips("m1"), p.slips("m2"), p.slips("m3")}
 	check(o.recordEnvelope(slips[0]...))
-	restore := o.backUp()
+	restore := o.snapshot()
 	for _, codes := range slips[1:] {
 		check(o.recordEnvelope(codes...))
 	}
 	check(p.claimAs("m1"))
 
 	restore()
-	_, err := o.Envelopes()
-	wantError(t, err, "lacks 3 of the envelopes that were numbered from 2 to 4")
-	wantError(t, o.recordEnvelope(slips[3]...), "lacks 3")
-	wantError(t, o.CountEnvelopes(1), "known to be 4")
 	ann := o.signIn(o.openDesk(), "Ann")
-	again := func(number string, codes []string) string {
-		return ann.visit("/envelopes", url.Values{"number": {number}, "code": codes})
-	}
-	wantText(t, again("3", slips[2]), "Envelope 3 is recorded again", `name="number"`)
-	wantText(t, again("2", slips[2]), "already recorded, as envelope 3")
-	wantText(t, again("5", slips[1]), "not one that the roll lacks")
-	wantText(t, again("2", slips[1]), "Envelope 2 is recorded again", "lacks 1")
-	wantError(t, o.WriteOff([]int{3, 4}), "envelope 3 is not")
-	check(o.WriteOff([]int{4}))
+	wantText(t, ann.visit("/envelopes", ann.envelopeForm(slips[2])), "already recorded, as envelope 3")
 	p.Close()
-	p.wantActions(must(o.Envelopes()), paper.Open, paper.SetAside, paper.Open)
-}
-
-// The key folder is lost with the roll, which is built again from the member list.
-func TestARestoredRegistrarCountsItsEnvelopes(t *testing.T) {
-	p := newPaperPoll(t)
-	codes := p.slips("m0")
-	check(p.first.recordEnvelope(codes...))
-	o := newOffice(t, p.first.id)
-	must(o.Import(list(p.rows), registrar.ImportOptions{Slots: p.first.WritePublishedSlots, OwnSlots: true}))
-	check(o.Publish(t.Context()))
-	_, err := o.Envelopes()
-	wantError(t, err, "hustings paper numbered")
-	check(o.CountEnvelopes(1))
-	wantError(t, o.HasAllEnvelopes(), "lacks 1")
-	_, _, err = o.RecordEnvelopeAgain(1, codes, "")
-	check(err)
-	if next, _, err := o.RecordEnvelope(t.Context(), p.slips("m1"), ""); next != 2 {
-		t.Errorf("the next envelope has the number %d: %v", next, err)
-	}
+	p.wantActions(must(o.Envelopes()), paper.Open, paper.SetAside, paper.Open, paper.Open)
 }
 
 // Members 0 and 1 get new email addresses while one envelope is at the desk and the other in the post. Member 1 then posts a second.

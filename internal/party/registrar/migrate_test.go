@@ -46,14 +46,14 @@ func TestAReleasedBookKeepsItsCodesAndItsHistory(t *testing.T) {
 	}
 	for _, damaged := range []string{strings.Replace(members, "m1@", "m2@", 1), members[:len(members)-65], members + "x\t\t\t\n"} {
 		restore(damaged)
-		_, err := registrar.Open(dir, t.TempDir(), p.first.id)
+		_, err := openWithJournal(t, dir, t.TempDir(), p.first.id)
 		wantError(t, err, "damaged")
 	}
 	restore(members)
-	_, err := registrar.Open(dir, t.TempDir(), p.second.id)
+	_, err := openWithJournal(t, dir, t.TempDir(), p.second.id)
 	wantError(t, err, "another election or registrar")
 
-	o := &office{Book: must(registrar.Open(dir, p.first.keys, p.first.id)), t: t, id: p.first.id, dir: dir, keys: p.first.keys, smtp: p.second.smtp}
+	o := &office{Book: must(openWithJournal(t, dir, p.first.keys, p.first.id)), t: t, id: p.first.id, dir: dir, keys: p.first.keys, smtp: p.second.smtp}
 	if got := o.undelivered(); !slices.Equal(got, []string{"m1 failed 550 no such user", "m3 waiting"}) {
 		t.Errorf("undelivered: %q", got)
 	}

@@ -133,7 +133,6 @@ func TestARebuiltFolderGivesAVoterNoCode(t *testing.T) {
 	amend(p)
 	rebuilt := newOffice(t, p.first.id)
 	options := confirmed(p.first.slotFile())
-	options.OwnSlots = true
 	must(rebuilt.Import(listOf(annInB), options))
 	rebuilt.vouch()
 	wantTally(t, rebuilt.send(everyone), 1, 0)

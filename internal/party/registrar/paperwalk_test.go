@@ -24,7 +24,7 @@ import (
 
 var paperSeeds = flag.Int("paper-seeds", 6, "the number of seeds that TestEveryPaperIsCountedOnce tries")
 
-// TestEveryPaperIsCountedOnce takes clerks' and signers' steps at random, with old files, repeated forms, slips, kills and late envelopes.
+// TestEveryPaperIsCountedOnce takes clerks' and signers' steps at random, with old files, repeated forms, slips, kills, restores and late envelopes.
 // Whenever papers are published, they are one for each member with a good envelope, and the verified result has their votes. If none are, doing as the refusals say publishes them.
 func TestEveryPaperIsCountedOnce(t *testing.T) {
 	t.Parallel()
@@ -72,6 +72,8 @@ type countingRoom struct {
 	// repeats each send an earlier form again.
 	repeats   []func()
 	published bool
+	restarts  [2]int
+	goBack    [2]func()
 }
 
 func anyOf[T any](w *countingRoom, all []T) T { return all[w.random.IntN(len(all))] }
@@ -85,6 +87,7 @@ func newCountingRoom(t *testing.T, seed uint64) *countingRoom {
 	p := newPaperPollOf(t, 7)
 	w := &countingRoom{poll: p, random: rand.New(rand.NewPCG(seed, 0)), offices: []*office{p.first, p.second}, opened: map[string]*realEnvelope{}}
 	w.envelopeFiles = [][]paper.Envelope{nil}
+	w.goBack = [2]func(){p.first.snapshot(), p.second.snapshot()}
 	for i := range 7 {
 		id := fmt.Sprint("m", i)
 		w.inPost = append(w.inPost, &realEnvelope{member: id, codes: p.slips(id), isGood: i > 2})
@@ -104,10 +107,19 @@ func newCountingRoom(t *testing.T, seed uint64) *countingRoom {
 	return w
 }
 
-// restart leaves both registrars with nothing but their folders.
+// restart leaves both registrars with their folders, with a snapshot from the last restart, or with nothing but their journals.
 func (w *countingRoom) restart() {
-	w.first.reopen()
-	w.second.reopen()
+	for i, o := range w.offices {
+		switch w.restarts[i]++; (w.restarts[i] + i) % 3 {
+		case 0:
+			o.restore()
+		case 1:
+			o.reopen()
+		default:
+			w.goBack[i]()
+		}
+		w.goBack[i] = o.snapshot()
+	}
 	desk := w.first.openDesk()
 	w.clerks = []clerk{w.first.signIn(desk, "Ann"), w.first.signIn(desk, "Bo"), w.second.signIn(w.second.openDesk(), "Cy")}
 }

@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"hustings/internal/party/registrar/paper"
-	"hustings/internal/protocol/election"
 )
 
 // votesFor returns papers, numbered from 1, that each rank one candidate for the board.
@@ -141,13 +140,8 @@ func TestAnAttestationIsPostedWhateverReplicasShow(t *testing.T) {
 	check(paper.Attester{Identity: p.first.id, Signed: 3, Note: func(int) error { return nil }}.Attest(ctx, lagging))
 	wantError(t, p.publishPapers(p.votesFor(2)), "registrar:1 has not attested")
 
-	check(lagging.Intend(p.second.keys))
+	check(lagging.Intend(p.second))
 	wantError(t, p.second.Attest(ctx, p.votesFor(2)), "a later command has replaced")
-	for i := range 2 {
-		p.Cluster().StopNode(election.Party{Role: election.Board, Index: i})
-	}
-	_, err := p.first.Reconcile(ctx, p.votesFor(1))
-	wantError(t, err, "too few replicas answer")
 }
 
 // Both have read the log before either posts, so the second finds only afterwards that it is the one to pick.

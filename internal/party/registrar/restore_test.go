@@ -1,23 +1,19 @@
 package registrar_test
 
 import (
-	"crypto/sha256"
 	"errors"
 	"fmt"
-	"net/url"
 	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
 
-	"github.com/ncruces/go-sqlite3"
-
 	"hustings/internal/party/registrar"
 	"hustings/internal/party/registrar/letter"
+	"hustings/internal/util/journal/journaltest"
 )
 
-// backUp copies the book's folder, and returns a function that puts that copy in its place.
+// backUp copies the book's folder, and returns a function that loses the journal, and goes on from that copy on the operator's false word.
 func (o *office) backUp() (restore func()) {
 	backup := o.t.TempDir()
 	check(o.Close())
@@ -25,28 +21,14 @@ func (o *office) backUp() (restore func()) {
 	o.Book = must(registrar.Open(o.dir, o.keys, o.id))
 	return func() {
 		o.dir = backup
-		must(registrar.AcceptCopy(o.dir, o.keys, o.id, func() error { return nil }))
+		check(registrar.ReplaceJournal(o.t.Context(), o.dir, o.keys, o.id, journaltest.Place(o.t)))
 		o.reopen()
 		o.vouch()
 	}
 }
 
 // vouch says that a restored book has every correction, whether or not it has.
-func (o *office) vouch() { must(o.Confirm(func() error { return nil })) }
-
-// A correction is made after the copy, and nothing on the board shows it.
-func TestAnOldCopyIsRefused(t *testing.T) {
-	o, copied := newPoll(t, numbered(0, 1)).first, t.TempDir()
-	check(os.CopyFS(copied, os.DirFS(o.dir)))
-	edit := registrar.Edit{Typed: registrar.Addresses{Postal: "1 Quay St"}}
-	check(o.Correct(t.Context(), o.server(), "m0", edit, letter.Options{}))
-	_, err := registrar.Open(copied, o.keys, o.id)
-	wantError(t, err, "hustings roll accept-copy")
-	if !must(registrar.AcceptCopy(copied, o.keys, o.id, func() error { return nil })) {
-		t.Error("the copy was not taken for an old one")
-	}
-	check(must(registrar.Open(copied, o.keys, o.id)).Close())
-}
+func (o *office) vouch() { check(o.Vouch()) }
 
 func TestAfterARestoreTheDeskReallyReplacesACode(t *testing.T) {
 	p := newPoll(t, numbered(0, 2))
@@ -115,7 +97,7 @@ func TestOnlyTheSlotFileOfABookThatPublishedRestoresARoll(t *testing.T) {
 
 	_, order, _ := strings.Cut(string(p.first.slotFile()), "\n")
 	early, old := fmt.Appendf(nil, "hustings-slots 3 %s 0\n%s", p.ID, order), fmt.Appendf(nil, "hustings-slots 2 %s\n%s", p.ID, order)
-	for _, options := range []registrar.ImportOptions{{Slots: registrar.SlotsIn(early), TrustSlots: true}, {Slots: registrar.SlotsIn(old), TrustSlots: true}, {Slots: registrar.SlotsIn(registrar.AsPublished(old))}} {
+	for _, options := range []registrar.ImportOptions{{Slots: registrar.SlotsIn(early), TrustSlots: true}, {Slots: registrar.SlotsIn(old), TrustSlots: true}} {
 		o := newOffice(t, p.first.id)
 		must(o.Import(list(numbered(0, 20)), options))
 		o.vouch()
@@ -165,24 +147,6 @@ func TestAnOldCopyBringsBackNoClerk(t *testing.T) {
 	restore()
 	if name := must(o.clerks().Clerk(credential)); name != "" {
 		t.Errorf("%s can sign in", name)
-	}
-}
-
-func TestTheClerksOfTheThirdReleaseSignInUnlessTheRegistrarWasRestored(t *testing.T) {
-	for restored, want := range map[bool]string{false: "Bo", true: ""} {
-		o, _ := offline(t)
-		must(o.Import(list(numbered(0, 1)), registrar.ImportOptions{}))
-		db := must(sqlite3.Open((&url.URL{Scheme: "file", OmitHost: true, Path: filepath.ToSlash(filepath.Join(o.dir, "members.db")), RawQuery: "vfs=hustings"}).String()))
-		check(db.Exec(fmt.Sprintf("INSERT INTO clerks VALUES ('Bo', x'%x')", sha256.Sum256([]byte("SECRET")))))
-		check(db.Close())
-		if restored {
-			check(registrar.VoidClerks(o.keys, o.id.Election))
-		}
-		for range 2 {
-			if name := must(o.clerks().Clerk("secret")); name != want {
-				t.Errorf("the clerk is %q, want %q", name, want)
-			}
-		}
 	}
 }
 
@@ -241,7 +205,7 @@ func TestAReplacementThatFailedBeforeTheCopyDoesNotExcuseALaterOne(t *testing.T)
 	o := newPoll(t, "m0,Member 0,stranger@example.org\n").first
 	o.send(everyone)
 	// This is what a replacement leaves that the board never got.
-	check(o.NoteReissueBegun("m0"))
+	check(o.NoteReissueBegunWithoutAJournal("m0"))
 	restore := o.backUp()
 	o.correct(plain + "m0,Member 0,m0@example.org\n")
 	wantTally(t, o.send(everyone), 1, 0)

@@ -212,16 +212,19 @@ func (b *Book) mail(ctx context.Context, server *mailer.Server, r *run, note fun
 		}
 	}
 	tally := Tally{Total: r.members.len(), Held: r.held, Began: time.Now()}
-	count := func(o outcome) {
-		tally.add(o.posting, o.failure)
-		if b.Progress != nil {
-			b.Progress(tally)
-		}
-	}
+	// The tally counts a mail once its outcome is in the journal. The progress does not wait for that.
+	var mu sync.Mutex
+	progress, count := tally, func(o outcome) { tally.add(o.posting, o.failure) }
 	outcomes, recorded := make(chan outcome, maxQueuedOutcomes), make(chan error, 1)
 	go func() { recorded <- b.recordOutcomes(outcomes, count, stop) }()
 	err := mailer.Send(sending, server, mails, func(p posting, failure *mailer.Failure) error {
 		outcomes <- outcome{p, failure}
+		mu.Lock()
+		defer mu.Unlock()
+		progress.add(p, failure)
+		if b.Progress != nil {
+			b.Progress(progress)
+		}
 		return nil
 	})
 	close(outcomes)

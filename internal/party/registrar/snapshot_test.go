@@ -2,18 +2,12 @@ package registrar_test
 
 import (
 	"os"
-	"path/filepath"
-	"strings"
 	"testing"
-	"time"
 
 	"hustings/internal/party/registrar"
 	"hustings/internal/party/registrar/paper"
 	"hustings/internal/protocol/election"
-	"hustings/internal/testkit/bugtest"
 	"hustings/internal/testkit/electiontest"
-	"hustings/internal/transport/boardapi"
-	"hustings/internal/transport/remote"
 )
 
 // snapshot copies the office's key folder with its roll. Nobody tells it when both go back.
@@ -30,10 +24,28 @@ func (o *office) snapshot() (goBack func()) {
 	}
 }
 
-// Envelope 2 is lost, and the desk then numbers two others.
-func TestASnapshotLosesNoEnvelopeUnnoticed(t *testing.T) {
+// restore leaves the office with nothing but its journal's locator.
+func (o *office) restore() {
+	locator, found := o.Locator()
+	o.dir = o.t.TempDir()
+	o.keys = o.t.TempDir()
+	if found {
+		check(locator.Write(registrar.LocatorPath(o.keys, o.id.Election)))
+	}
+	o.reopen()
+}
+
+// twin opens a copy of the office on another machine.
+func (o *office) twin() *office {
+	other := o.another()
+	other.restore()
+	return other
+}
+
+// Envelope 2 comes after the snapshot, and the desk then numbers two others.
+func TestASnapshotLosesNoEnvelope(t *testing.T) {
 	p := newPaperPoll(t)
-	o, ctx := p.first, t.Context()
+	o := p.first
 	slips := [][]string{p.slips("m0"), p.slips("m1"), p.slips("m2"), p.slips("m3")}
 	check(o.recordEnvelope(slips[0]...))
 	goBack := o.snapshot()
@@ -42,64 +54,26 @@ func TestASnapshotLosesNoEnvelopeUnnoticed(t *testing.T) {
 	check(o.recordEnvelope(slips[2]...))
 	check(o.recordEnvelope(slips[3]...))
 	p.Close()
-	_, err := o.MarkEnvelopes(ctx, nil)
-	wantError(t, err, "an envelope 2 that the roll lacks")
-	check(o.recordEnvelope(slips[1]...))
-	check(o.NoteHandCount(ctx))
 	p.wantActions(nil, paper.Open, paper.Open, paper.Open, paper.Open)
 }
 
-// The board is down from before the snapshot until the machine has gone back to it. Only the clerk can remember the envelope.
+// The board is down from before the snapshot until the machine has gone back to it.
 func TestASnapshotLosesNoEnvelopeThatNoReplicaHeardOf(t *testing.T) {
-	const keepApart = "apart from the others"
 	p := newPaperPoll(t)
 	codes := p.slips("m0")
-	goBack, goBackAgain := p.first.snapshot(), p.first.snapshot()
+	goBack := p.first.snapshot()
 	clerk := p.first.signIn(p.first.openDesk(), "Ann")
-	scan := func() string { return clerk.visit("/envelopes", clerk.envelopeForm(codes)) }
-	var starts []func()
 	for i := range p.Replicas {
-		starts = append(starts, p.Stop(election.Board, i))
+		p.Stop(election.Board, i)
 	}
-	wantText(t, scan(), "Write 1 on", keepApart)
-	wantText(t, scan(), "already recorded", keepApart)
+	wantText(t, clerk.visit("/envelopes", clerk.envelopeForm(codes)), "Write 1 on")
 	goBack()
-	p.StartWitnesses()
-	for _, start := range starts {
-		start()
+	if got := must(p.first.Envelopes()); len(got) != 1 {
+		t.Errorf("the desk has the envelopes %v", got)
 	}
-	p.Cluster().Await(1, election.KindOpen)
-	clerk = p.first.signIn(p.first.openDesk(), "Bo")
-	for tries := 1; strings.Contains(scan(), keepApart); tries++ {
-		if tries == 30 {
-			t.Fatal("the desk never lets the envelope join the others")
-		}
-	}
-	goBackAgain()
-	wantError(t, p.first.CheckDeposit(t.Context()), "an envelope 1 that the roll lacks")
 }
 
-// The note of envelope 1 reaches the replicas again after that of envelope 2, as when two clerks work at once.
-func TestASlowNoteHidesNoEnvelope(t *testing.T) {
-	p := newPaperPoll(t)
-	o, ctx := p.first, t.Context()
-	first, second := p.slips("m0"), p.slips("m1")
-	check(o.recordEnvelope(first...))
-	replicas := o.id.Peers(election.Board)
-	var note []byte
-	for i := 0; len(note) == 0; i++ {
-		note = must(remote.Call(ctx, replicas[i].Client, replicas[i].URL+boardapi.DepositPath, nil, boardapi.MaxDepositSize, time.Minute))
-	}
-	goBack := o.snapshot()
-	check(o.recordEnvelope(second...))
-	for _, replica := range replicas {
-		must(remote.Call(ctx, replica.Client, replica.URL+boardapi.DepositReplacing(nil), note, boardapi.MaxDepositSize, time.Minute))
-	}
-	goBack()
-	wantError(t, o.CheckDeposit(ctx), "an envelope 2 that the roll lacks")
-}
-
-func TestASnapshotLosesNoLateEnvelopeUnnoticed(t *testing.T) {
+func TestASnapshotLosesNoLateEnvelope(t *testing.T) {
 	p := newPaperPoll(t)
 	early, late := p.slips("m0"), p.slips("m1")
 	p.Close()
@@ -107,7 +81,7 @@ func TestASnapshotLosesNoLateEnvelopeUnnoticed(t *testing.T) {
 	goBack := p.first.snapshot()
 	check(p.first.recordEnvelope(late...))
 	goBack()
-	wantError(t, p.first.Attest(t.Context(), p.votesFor(1)), "--counted")
+	wantError(t, p.first.Attest(t.Context(), p.votesFor(1)), "1 envelope neither opened nor set aside")
 }
 
 // The member's second envelope is opened, since their first is mistyped. That is mended once the last registrar has forgotten it.
@@ -118,6 +92,7 @@ func TestARestoredRegistrarOpensNoSecondEnvelope(t *testing.T) {
 	restore, restoreAgain := p.second.backUp(), p.second.backUp()
 	last := p.wantActions(p.bureauFile(mistyped(good), good), paper.SetAside, paper.Open)
 	restore()
+	check(p.second.NoteHandCount())
 	mended := p.first.mark(p.bureauFile(good, good))
 	_, err := p.second.MarkEnvelopes(t.Context(), mended)
 	wantError(t, err, "no longer shows which were opened (B1, B2)")
@@ -125,6 +100,7 @@ func TestARestoredRegistrarOpensNoSecondEnvelope(t *testing.T) {
 		t.Errorf("once a person has looked, the actions are %q", got)
 	}
 	restoreAgain()
+	check(p.second.NoteHandCount())
 	p.second.mark(last)
 	p.wantActions(mended, paper.Repeated, paper.Open)
 }
@@ -151,20 +127,13 @@ func TestAnUpgradeSetsNoOpenedEnvelopeAside(t *testing.T) {
 	}
 }
 
-// The replicas lose their notes as the registrar goes back. Nobody counts by hand.
-func TestASnapshotLosesNoEnvelopeThatTheReplicasForgot(t *testing.T) {
-	bugtest.Expect(t, "journal/a-snapshot-forgot-envelopes.md", "marked without the lost envelope")
+// No replica hears of the envelope, and nobody counts by hand.
+func TestASnapshotLosesNoEnvelopeThatNobodyCounts(t *testing.T) {
 	p := editedPoll(t, numbered(0, 1), electiontest.TakePaper)
 	codes := p.slips("m0")
 	goBack := p.first.snapshot()
 	check(p.first.recordEnvelope(codes...))
 	goBack()
 	p.Open().Close()
-	for i := range p.Replicas {
-		_, data := p.Cluster().Folders(election.Party{Role: election.Board, Index: i})
-		check(os.RemoveAll(filepath.Join(data, "deposit-1")))
-	}
-	if _, err := p.first.MarkEnvelopes(t.Context(), nil); err == nil {
-		t.Error("the registrar has marked without the lost envelope")
-	}
+	p.wantActions(nil, paper.Open)
 }

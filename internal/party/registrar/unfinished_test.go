@@ -38,7 +38,7 @@ func TestAPaperOfAnUnfinishedMoveCanBeDecided(t *testing.T) {
 	p.Close()
 	p.second = newOffice(t, p.second.id)
 	must(p.second.Import(listOf(annInB), confirmed(p.first.slotFile())))
-	check(p.second.CountEnvelopes(0))
+	check(p.second.NoteHandCount())
 	filed := p.first.mark(p.bureauFile(posted))
 	_, err := p.second.MarkEnvelopes(ctx, filed)
 	wantError(t, err, `replaced: "m0"`)

@@ -3,7 +3,6 @@ package paper
 import (
 	"context"
 	"fmt"
-	"os"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -26,7 +25,7 @@ func TestOnlyTheLastPapersAreSignedForAKilledCommand(t *testing.T) {
 				t.Error(err)
 			}
 		}
-		dir, signed := t.TempDir(), make(chan string, 9)
+		dir, signed := KeyFolder(&e, t.TempDir()), make(chan string, 9)
 		e.HeldUntil = time.Now().Add(time.Hour).Unix()
 		go SignHeld(t.Context(), &e, dir, func(_ context.Context, b *Batch) error {
 			signed <- fmt.Sprint(b.Piles()[0].Options, b.Missing.Unplaced)
@@ -50,7 +49,8 @@ func TestOnlyTheLastPapersAreSignedForAKilledCommand(t *testing.T) {
 }
 
 func FuzzHeld(f *testing.F) {
-	e, dir := *electiontest.New(f, electiontest.Config{}).Election, f.TempDir()
+	e := *electiontest.New(f, electiontest.Config{}).Election
+	dir := KeyFolder(&e, f.TempDir())
 	e.ReturnAddress = "1 Quay Street"
 	e.HeldUntil = 4_000_000_000
 	b := NewBatch(&e)
@@ -59,13 +59,13 @@ func FuzzHeld(f *testing.F) {
 	if err := intended.Intend(dir); err != nil {
 		f.Fatal(err)
 	}
-	saved, err := os.ReadFile(heldPath(&e, dir))
+	saved, err := dir.Note(HeldNote)
 	if err != nil {
 		f.Fatal(err)
 	}
 	f.Add(saved)
 	f.Fuzz(func(t *testing.T, data []byte) {
-		if err := os.WriteFile(heldPath(&e, dir), data, 0o600); err != nil {
+		if err := dir.SetNotes(map[string][]byte{HeldNote: data}); err != nil {
 			t.Fatal(err)
 		}
 		if r, err := readHeld(&e, dir); err == nil && fmt.Sprint(r.batch.Piles()) != fmt.Sprint(b.Piles()) {

@@ -18,7 +18,7 @@ import (
 
 // Create makes a database for an owner, with a first change. The journal must have no changes yet.
 func Create(path, owner string, j *journal.Journal, first Change) error {
-	err := create(path, owner, func(c *sqlite3.Conn) error {
+	err := createFile(path, owner, func(c *sqlite3.Conn) error {
 		if err := first.apply(c); err != nil {
 			return err
 		}
@@ -38,15 +38,15 @@ func rebuild(path, owner string, j *journal.Journal) error {
 	if hasChanges, err := hasChangesAfter(j, journal.Position{}); err != nil || !hasChanges {
 		return err
 	}
-	err := create(path, owner, func(c *sqlite3.Conn) error { return replay(c, j) })
+	err := createFile(path, owner, func(c *sqlite3.Conn) error { return replay(c, j) })
 	if errors.Is(err, fs.ErrExist) {
 		return nil // Another process came first.
 	}
 	return err
 }
 
-// create makes a database that fill has filled, or fails with fs.ErrExist. The file has its name only once it is whole, so it needs no log meanwhile.
-func create(path, owner string, fill func(*sqlite3.Conn) error) (err error) {
+// createFile makes a database that fill has filled, or fails with fs.ErrExist. The file has its name only once it is whole, so it needs no log meanwhile.
+func createFile(path, owner string, fill func(*sqlite3.Conn) error) (err error) {
 	turn := flock.New(path + ".lock")
 	if err := turn.Lock(); err != nil {
 		return err
@@ -82,7 +82,7 @@ func create(path, owner string, fill func(*sqlite3.Conn) error) (err error) {
 }
 
 // shredLeftovers destroys a log that outlived an earlier database, which would be played into the next.
-// It also destroys what a process has left that was killed in create, which may be nearly as large as a database.
+// It also destroys what a process has left that was killed in createFile, which may be nearly as large as a database.
 func shredLeftovers(path string) error {
 	leftovers := Files(path)[1:]
 	files, err := os.ReadDir(filepath.Dir(path))

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -30,11 +31,14 @@ CREATE TRIGGER index_dropped AFTER DELETE ON members BEGIN
 	INSERT INTO words (words, rowid, row) VALUES ('delete', old.key, old.row);
 END;`
 
-// released returns a database of version 3, 4 or 5, whose members have a name. It has that version's tables, and no later one's.
+// released returns a database of version 3 to 6, whose members have a name. It has that version's tables, and no later one's.
 func released(t *testing.T, version, size int, name string) string {
 	path, first := filepath.Join(t.TempDir(), "members.db"), Change{Owned: 20, Tested: true, Events: []Event{oldEvent}}
 	first.Added = namesakes(size, name)
 	back := ""
+	if version == 6 {
+		back += toVersion6
+	}
 	if version < 5 {
 		back += "ALTER TABLE events DROP was; DROP TABLE commits; DROP TABLE superseded; DROP TABLE duties; DROP TABLE envelopes; DROP TABLE keyings;" + releasedIndex
 	}
@@ -54,6 +58,13 @@ func released(t *testing.T, version, size int, name string) string {
 	return path
 }
 
+func inheritNothing(*DB) (Inheritance, error) { return Inheritance{}, nil }
+
+// migrated gives a released database a journal, and returns its path.
+func migrated(path string) string {
+	return must(path, Rebase(path, "owner", journalBeside(path), inheritNothing))
+}
+
 func wantWhole(t *testing.T, d *DB, size int) {
 	t.Helper()
 	var got Event
@@ -65,14 +76,16 @@ func wantWhole(t *testing.T, d *DB, size int) {
 }
 
 func TestEarlierVersions(t *testing.T) {
-	for _, version := range []int{3, 4, 5} {
-		path := released(t, version, 30, "Ann Lee")
-		for range 2 {
-			d := must(openBeside(path))
+	for _, version := range []int{3, 4, 5, 6} {
+		path := migrated(released(t, version, 30, "Ann Lee"))
+		// The last is built from the journal alone.
+		for _, cache := range []string{path, path, filepath.Join(t.TempDir(), "members.db")} {
+			d := must(Open(cache, "owner", journalBeside(path)))
 			wantWhole(t, d, 30)
 			var notes []Event
 			err := d.EventsOf(NoSlot, func(e Event) { notes = append(notes, e) })
-			if err != nil || len(notes) != 1 || notes[0].Kind != Upgraded || notes[0].Number != 20 {
+			isNoted := len(notes) == 1 && notes[0].Kind == Upgraded && notes[0].Number == 20
+			if err != nil || isNoted == (version == 6) {
 				t.Errorf("the upgrade of version %d is noted as %+v: %v", version, notes, err)
 			}
 			if err := d.Index(func() {}); err != nil || len(must(d.Search("m7", 9))) != 1 || d.Close() != nil {
@@ -87,8 +100,12 @@ func TestTablesLargerThanMemory(t *testing.T) {
 	t.Parallel()
 	const size = 25_000
 	path := released(t, 3, size, strings.Repeat("-", 900))
-	d := must(open(sqlite3.WithMaxMemory(context.Background(), 10<<20), path, "owner", t.TempDir(), nil))
+	d := must(open(sqlite3.WithMaxMemory(context.Background(), 10<<20), path, "owner"))
 	defer d.Close()
+	d.journal = journalBeside(path)
+	if err := errors.Join(d.migrate(), d.transact(func(c *sqlite3.Conn) error { return appendEverything(c, d.journal) })); err != nil {
+		t.Fatal(err)
+	}
 	wantWhole(t, d, size)
 	if err := errors.Join(d.Index(func() {}), d.Write(Change{First: 20, Dropped: size - 20, LastSeen: 1})); err != nil {
 		t.Fatal(err)
@@ -108,39 +125,36 @@ func TestMigrationResumes(t *testing.T) {
 	if err := errors.Join(err, errSums, errLeft, c.Close()); err != nil || !unfinished || left != 50 {
 		t.Fatalf("%d members are left: %v", left, err)
 	}
-	d := must(openBeside(path))
+	d := must(openBeside(migrated(path)))
 	defer d.Close()
 	wantWhole(t, d, size)
 }
 
-// A copy is taken before the migration, and another after it.
-func TestOldCopies(t *testing.T) {
-	path, counts := released(t, 4, 30, "Ann Lee"), t.TempDir()
-	var copies []string
-	for range 2 {
+func TestOnlyTheLatestCopyOfAnEarlierReleaseIsMigrated(t *testing.T) {
+	counted := func(count int64) string {
 		dir := t.TempDir()
-		err := os.CopyFS(dir, os.DirFS(filepath.Dir(path)))
-		d := must(Open(path, "owner", counts))
-		if err := errors.Join(err, d.Write(Change{Tested: true}), d.Close()); err != nil {
-			t.Fatal(err)
-		}
-		copies = append(copies, filepath.Join(dir, "members.db"))
+		return must(dir, os.WriteFile(filepath.Join(dir, migratedName), fmt.Appendf(nil, "hustings-commits 1 %020d %010d\n", count, checksum(count)), 0o600))
 	}
-	wantBehind := func(path, counts string) {
-		t.Helper()
-		if _, err := Open(path, "owner", counts); !errors.Is(err, ErrBehind) {
-			t.Errorf("got %v", err)
-		}
-	}
-	wantBehind(copies[0], counts)
-	wantBehind(copies[1], counts)
-	wantBehind(path, t.TempDir())
-	// A new database has its own count.
-	if err := errors.Join(must(Open(create(t, t.TempDir(), 1), "owner", counts)).Close(), must(Open(path, "owner", counts)).Close()); err != nil {
+	fourth, sixth := released(t, 4, 30, "Ann Lee"), released(t, 6, 30, "Ann Lee")
+	d := must(openCache(sixth, "owner"))
+	if err := errors.Join(d.scan("UPDATE commits SET count = 7, sum = 7", nil, nil, nil), d.Close()); err != nil {
 		t.Fatal(err)
 	}
-	if err := errors.Join(Accept(copies[0], "owner", counts, Change{}), must(Open(copies[0], "owner", counts)).Close()); err != nil {
-		t.Fatal(err)
+	for i, c := range []struct {
+		path, counts string
+		want         error
+	}{
+		{fourth, t.TempDir(), nil},
+		{fourth, counted(1), ErrOldCopy},
+		{sixth, counted(6), nil}, // A crash came before the count.
+		{sixth, counted(7), nil},
+		{sixth, counted(8), ErrOldCopy},
+		{sixth, t.TempDir(), ErrOldCopy},
+		{create(t, t.TempDir(), 1), t.TempDir(), ErrHasJournal},
+	} {
+		before := must(os.ReadFile(c.path))
+		if err := CheckUnjournalled(c.path, "owner", c.counts); !errors.Is(err, c.want) || !bytes.Equal(before, must(os.ReadFile(c.path))) {
+			t.Errorf("case %d: got %v, or the file has changed", i, err)
+		}
 	}
-	wantBehind(path, counts)
 }

@@ -126,7 +126,7 @@ func (d *DB) FormerClerks() (map[string][]byte, error) {
 
 // CreateMigrated makes a database with no journal yet, for what the first two releases kept in other files.
 func CreateMigrated(path, owner string, first Change) error {
-	return create(path, owner, func(c *sqlite3.Conn) error {
+	return createFile(path, owner, func(c *sqlite3.Conn) error {
 		if err := first.apply(c); err != nil {
 			return err
 		}

@@ -48,7 +48,7 @@ func generatedRoll(size int) []members.Row {
 func BenchmarkSearch(b *testing.B) {
 	rows := generatedRoll(6_000_000)
 	path := filepath.Join(b.TempDir(), "members.db")
-	errCreate := Create(path, "owner", Change{Added: InSlots(0, rows...)})
+	errCreate := Create(path, "owner", journalBeside(path), Change{Added: InSlots(0, rows...)})
 	d := must(openBeside(path))
 	defer d.Close()
 	one := rows[len(rows)/2].Member()

@@ -61,7 +61,7 @@ func TestSearchFindsEveryone(t *testing.T) {
 		rows[slot] = anyone(slot)
 	}
 	path := filepath.Join(t.TempDir(), "members.db")
-	errCreate := Create(path, "owner", Change{Added: InSlots(0, rows...)})
+	errCreate := Create(path, "owner", journalBeside(path), Change{Added: InSlots(0, rows...)})
 	stopped, d := must(openBeside(path)), must(openBeside(path))
 	defer d.Close()
 	change := func(n int) error {

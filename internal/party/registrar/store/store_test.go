@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -13,6 +14,7 @@ import (
 
 	"hustings/internal/party/registrar/members"
 	"hustings/internal/testkit/disktest"
+	"hustings/internal/util/journal"
 )
 
 func must[T any](value T, err error) T {
@@ -38,14 +40,24 @@ func namesakes(n int, name string) Additions {
 func create(t testing.TB, dir string, n int) string {
 	first := Change{Added: namesakes(n, "Ann Lee")}
 	path := filepath.Join(dir, "a #1?.db")
-	if err := Create(path, "owner", first); err != nil {
+	if err := Create(path, "owner", journalBeside(path), first); err != nil {
 		t.Fatal(err)
 	}
 	return path
 }
 
-// openBeside counts a database's commits in its own folder.
-func openBeside(path string) (*DB, error) { return Open(path, "owner", filepath.Dir(path)) }
+// journalBeside returns the journal in a database's own folder, which it begins if need be.
+func journalBeside(path string) *journal.Journal {
+	ctx, place := context.Background(), journal.Place{Folder: filepath.Dir(path)}
+	if l, err := journal.ReadLocator(path + ".journal"); err == nil {
+		l.Place = place
+		return must(journal.Open(ctx, l))
+	}
+	j := must(journal.Create(ctx, place, "book"))
+	return must(j, j.Locator().Write(path+".journal"))
+}
+
+func openBeside(path string) (*DB, error) { return Open(path, "owner", journalBeside(path)) }
 
 func TestEachConfirmedChangeSurvivesAPowerCut(t *testing.T) {
 	const clerks = 6
