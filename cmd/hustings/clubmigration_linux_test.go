@@ -53,12 +53,14 @@ func TestAClubOfRelease6GoesOnWithAJournal(t *testing.T) {
 	c.awaitOpening()
 	c.run("", c.voting("voter-2", codes[1], "--mark rules=for"))
 	c.refused("", c.voting("voter-3", codes[2], "--mark rules=for"), "already voted")
+	c.run("club", "hustings roll desk add Pat --keys keys/registrar")
 	c.stop()
 	c.contains(c.run("", "cat club/custody.json state/hustings/clubs/*/anchor.json"), `{"version":2}{"version":2}`)
 
 	c.run("", "rm -r club; mv before club")
 	c.contains(c.refusal(" --backup none --yes"), "old copy")
 	c.restart("Leave this running")
+	c.contains(c.run("club", "hustings roll desk clerks --keys keys/registrar"), "Pat")
 	c.kill()
 	c.run("", "rm -r club state")
 	c.restart("Leave this running")
@@ -97,7 +99,7 @@ func TestAClubThatRelease6PausedWaitsForItsOperator(t *testing.T) {
 
 func TestAClubOfRelease6WithoutItsAnchorNeedsItsOperatorsWord(t *testing.T) {
 	c, codes := unpackClub6(t, "anchored")
-	c.run("", "rm -r state/*")
+	c.run("", "rm -r state/*; cp -a club twin")
 	before := c.contents()
 	c.contains(c.halts(" --yes"), "its anchor is not", "--store-is-gone")
 	if c.contents() != before {
@@ -112,6 +114,7 @@ func TestAClubOfRelease6WithoutItsAnchorNeedsItsOperatorsWord(t *testing.T) {
 	}
 	c.contains(c.run("club", "hustings status"), "3 ballots")
 	c.contains(c.get(c.url()+"/risks/board"), "stated")
+	c.refused("twin", vouching, "now has a journal")
 }
 
 func TestAnOldCopyOfRelease6IsOfferedARerun(t *testing.T) {

@@ -31,7 +31,7 @@ func (c *club) attend(ctx context.Context) {
 	if c.Mail == nil && len(c.e.Reminders) > 0 {
 		c.Say("warning: the election has reminders, and none is sent without --smtp and --from.")
 	}
-	err := c.withBook(func(book *registrar.Book) error {
+	err := c.awaitBook(ctx, func(book *registrar.Book) error {
 		config := attend.Config{Book: book, Mail: c.Mail, Letter: c.Letter, Say: c.Say}
 		config.WriteLetters = func(ctx context.Context) error { return c.writeLetters(ctx, book, registrar.Selection{}) }
 		if c.codePage != nil {
@@ -39,7 +39,7 @@ func (c *club) attend(ctx context.Context) {
 		}
 		return attend.Run(ctx, config)
 	})
-	if err != nil {
+	if err != nil && ctx.Err() == nil {
 		c.Say("warning: no reminder goes out, and no code is sent again, until this is restarted: %v", err)
 	}
 }

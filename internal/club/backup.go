@@ -66,7 +66,7 @@ func (c *club) hasBackup() bool { return c.Backup != "" && exists(c.backupFolder
 
 func exists(path string) bool {
 	_, err := os.Stat(path)
-	return !errors.Is(err, fs.ErrNotExist)
+	return err == nil
 }
 
 // backUp copies the keys, and shows that the copy restores the mixer's.

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
 	"path/filepath"
 
 	"hustings/internal/club/logjournal"
@@ -173,7 +172,7 @@ func (c *club) files() (files []logjournal.File, err error) {
 
 // joinBook gives the folder its registrar's journal. The registrar then catches up by itself, whenever it opens its book.
 func (c *club) joinBook(ctx context.Context) error {
-	l, isOwn, err := c.findLocator(ctx, election.Registrar)
+	l, _, err := c.findLocator(ctx, election.Registrar)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil // It was erased, or else the registrar says what is missing.
 	}
@@ -187,40 +186,21 @@ func (c *club) joinBook(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if !isOwn && !c.isMigrated() {
-		if err := shredFolder(c.path("roll")); err != nil { // This is an old copy, whose book the journal has replaced.
-			return err
-		}
-	}
 	return j.Locator().Write(c.locatorPath(election.Registrar))
 }
 
-func shredFolder(dir string) error {
-	files, err := os.ReadDir(dir)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	}
-	for _, file := range files {
-		if file.Type().IsRegular() {
-			err = errors.Join(err, durable.Shred(filepath.Join(dir, file.Name())))
-		}
-	}
-	return err
-}
-
-// checkBook fails as the registrar would, if its journal is missing or has a gap.
+// checkBook fails as the registrar would, if its journal is missing or lacks what the book has.
 func (c *club) checkBook(ctx context.Context) error {
-	l, _, err := c.findLocator(ctx, election.Registrar)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
+	if err := c.joinBook(ctx); err != nil {
+		return err
 	}
+	id, err := c.offline(election.Registrar)
 	if err != nil {
 		return err
 	}
-	j, err := c.openJournal(ctx, election.Registrar, l)
+	book, err := registrar.Open(c.path("roll"), c.keyDir(election.Registrar), id)
 	if err != nil {
 		return err
 	}
-	_, err = j.Check(ctx, journal.Position{})
-	return err
+	return book.Close()
 }

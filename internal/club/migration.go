@@ -125,7 +125,13 @@ func (c *club) earlierObstacle(ctx context.Context) (string, error) {
 
 // vouchForEarlier migrates a folder whose anchor is gone, on its operator's word.
 func (c *club) vouchForEarlier(ctx context.Context, log *logstore.Store, to journal.Place) error {
-	if _, err := c.locatorInBackup(ctx, election.Board); err == nil {
+	id, err := c.offline(election.Registrar)
+	if err != nil {
+		return err
+	}
+	_, notInBackup := c.locatorInBackup(ctx, election.Board)
+	_, notHere := registrar.Locate(c.keyDir(election.Registrar), id)
+	if notInBackup == nil || notHere == nil && !exists(c.locatorPath(election.Registrar)) {
 		return errUpgraded
 	}
 	f, err := c.judgeUnlessFinal(ctx, log)

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"os"
 	"path/filepath"
 
@@ -67,23 +66,27 @@ func MoveJournals(ctx context.Context, m Move) (err error) {
 
 func (c *club) moveJournals(ctx context.Context, to journal.Place) error {
 	if !c.isMigrated() {
-		return fmt.Errorf("%s has no journal yet: give the club's command with --journal", c.Dir)
+		return fmt.Errorf("%s has no journal yet: give the club's command, with --journal if you like", c.Dir)
 	}
-	for _, role := range journalRoles {
-		l, _, err := c.findLocator(ctx, role)
-		if errors.Is(err, fs.ErrNotExist) && role == election.Registrar {
-			continue // It was erased.
-		}
-		if err != nil {
-			return err
-		}
-		l, err = journal.Move(ctx, l, to)
-		if err != nil {
-			return err
-		}
-		if err := l.Write(c.locatorPath(role)); err != nil {
-			return err
-		}
+	// The book goes first, since that fails while a help desk runs.
+	id, err := c.offline(election.Registrar)
+	if err != nil {
+		return err
+	}
+	err = registrar.MoveJournal(ctx, c.path("roll"), c.keyDir(election.Registrar), id, to)
+	if err != nil && !errors.Is(err, registrar.ErrErased) {
+		return err
+	}
+	l, _, err := c.findLocator(ctx, election.Board)
+	if err != nil {
+		return err
+	}
+	l, err = journal.Move(ctx, l, to)
+	if err != nil {
+		return c.explain(err)
+	}
+	if err := l.Write(c.locatorPath(election.Board)); err != nil {
+		return err
 	}
 	c.sayWhere(to)
 	return nil

@@ -89,7 +89,7 @@ func (c *club) callOff(ctx context.Context) error {
 	return nil
 }
 
-// obstacle says why the election cannot go on, or is empty. It changes nothing but the folder's keys.
+// obstacle says why the election cannot go on, or is empty. It may bring the folder up to date.
 func (c *club) obstacle(ctx context.Context) (why string, err error) {
 	if err := c.loadKeys(); err != nil {
 		return "its keys cannot be read (" + err.Error() + ")", nil //nolint:nilerr // That is the obstacle.

@@ -94,6 +94,9 @@ func (c *club) enrol(ctx context.Context, phase election.Phase) error {
 		if book.Len() > 0 {
 			o.Confirmer = c.confirmer()
 		}
+		if c.paused {
+			o.Papers = registrar.AskAboutPapers
+		}
 		d, err := book.Import(ctx, list, o)
 		if err != nil || phase != election.Setup && !d.Changes() {
 			return err

@@ -17,6 +17,7 @@ import (
 	"hustings/internal/protocol/record"
 	"hustings/internal/transport/boardapi"
 	"hustings/internal/transport/hedge"
+	"hustings/internal/util/journal"
 	"hustings/internal/util/wait"
 )
 
@@ -127,6 +128,16 @@ func (c *club) withBook(use func(*registrar.Book) error) error {
 	}
 	book.Warn = func(err error) { c.Say("warning: %s", record.Printable(err.Error())) }
 	return errors.Join(use(book), book.Close())
+}
+
+// awaitBook is withBook, and tries again for as long as the journal's store fails.
+func (c *club) awaitBook(ctx context.Context, use func(*registrar.Book) error) error {
+	for {
+		err := c.withBook(use)
+		if !errors.Is(err, journal.ErrUnavailable) && !errors.Is(err, journal.ErrMissing) || !wait.Sleep(ctx, time.Second) {
+			return err
+		}
+	}
 }
 
 // redeliver reports why some codes have not gone out, and tries again until the close. The poll and its result

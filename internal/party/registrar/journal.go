@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"os"
 	"path/filepath"
 
 	"github.com/gofrs/flock"
@@ -80,6 +81,9 @@ func Locate(keyDir string, id *node.Identity) (journal.Locator, error) {
 		return l, err
 	}
 	local, errLocal := ParsePlace("local")
+	if errLocal == nil {
+		_, errLocal = os.Stat(local.Folder)
+	}
 	if hasNoHome := errLocal != nil; hasNoHome {
 		return l, err
 	}
