@@ -68,13 +68,13 @@ func TestGuidesJoining(t *testing.T) {
 	v.voteAndFinish(mail)
 }
 
-// restoreOfficerAndRegistrar leaves the officer and the second registrar nothing but what is on their sticks, and the member list.
+// restoreOfficerAndRegistrar leaves the officer and the second registrar nothing but what is on their sticks, and the journal.
 func (v *invited) restoreOfficerAndRegistrar(mail *smtptest.Server) {
 	restore := fmt.Sprintf("find . -mindepth 1 -maxdepth 1 ! -name '*.backup*' ! -name members.csv -exec rm -r {} +; "+
 		"hustings restore --yes --fingerprint $FINGERPRINT %s --passphrase-file %s --backup *.backup", v.boardURL(), v.path("passphrase"))
 	v.refused("north/registrar", restore+" --fingerprint "+strings.Repeat("0", 64), "not that of the election named")
-	v.contains(v.run("north/registrar", restore+" --members members.csv"), "You are registrar:2", "The roll of 4 members is restored", "No clerk can sign in")
-	v.run("north/registrar", "hustings roll confirm --yes; hustings roll export --out codes")
+	v.contains(v.run("north/registrar", restore), "You are registrar:2", "The roll of 4 slots is restored")
+	v.run("north/registrar", "hustings roll export --out codes --again")
 	exported, found := v.run("north/registrar", "cat codes/*.csv"), 0
 	for _, message := range mail.Messages() {
 		found += min(1, strings.Count(exported, message.Code()))

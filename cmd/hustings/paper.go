@@ -53,10 +53,13 @@ func newPaperMarkCommand() *cobra.Command {
 		}
 		ctx, cancel := startWait(cmd)
 		defer cancel()
-		if err := decide(ctx, book); err != nil {
-			return err
-		}
 		marking, err := book.CheckEnvelopes(ctx, filed)
+		if errors.Is(err, registrar.ErrUndecidedPapers) {
+			if err := decide(ctx, book); err != nil {
+				return err
+			}
+			marking, err = book.CheckEnvelopes(ctx, filed)
+		}
 		if err != nil {
 			return err
 		}

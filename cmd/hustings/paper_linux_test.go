@@ -87,7 +87,9 @@ func TestAClubSignsForAKilledCommandsPapers(t *testing.T) {
 	turn := flock.New(c.path("club/roll/lock-paper"))
 	c.check(turn.Lock())
 	c.start("club", "hustings officer papers --keys keys/officer --none --yes >signing 2>&1 & echo $! >pid")
-	c.await("the command", func() bool { return c.run("club", "find keys/registrar -name '[0-9a-f]*.held-papers'") != "" })
+	c.await("the command", func() bool {
+		return c.run("club", "grep -l held-papers roll/members.db* || true") != "" && strings.Contains(c.read("club/signing"), "Leave this running")
+	})
 	c.run("club", "kill -9 $(cat pid)")
 	c.restart("")
 	c.check(turn.Close())

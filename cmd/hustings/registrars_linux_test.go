@@ -8,6 +8,8 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"hustings/internal/util/journal/journaltest"
 )
 
 func inviteTwoRegistrars(t *testing.T) *invited { return inviteRegistrars(t, "east") }
@@ -79,21 +81,58 @@ func (v *invited) publishes(members int) {
 func TestARegistrarWhoWasRestoredCanAddMembers(t *testing.T) {
 	v := inviteTwoRegistrars(t)
 	v.publishes(3)
-	// The runbook's steps: restore the key, and put back the copy of roll/.
-	restore := fmt.Sprintf("hustings restore --yes --fingerprint $FINGERPRINT %s --passphrase-file %s --backup *.backup", v.boardURL(), v.path("passphrase"))
-	v.run("east/registrar", "rm -r join keys manifest.json network.json; "+restore+"; hustings roll accept-copy --yes")
+	restore := v.restoreCommand("*.backup")
+	v.run("east/registrar", "rm -r join keys roll manifest.json network.json; "+restore)
 	v.publishes(4)
 
-	// A roll that is published by hand is also saved beside the backup.
+	// A roll that is published by hand is in the journal too. A script for an earlier release still gives a list.
 	v.write("east/registrar/members.csv", memberList(5))
 	v.run("east/registrar", "hustings roll import members.csv --yes; hustings roll publish; rm -r join keys roll manifest.json network.json")
-	v.run("east/registrar", "sed '$d' members.csv >shorter.csv; sed 's/^Member 1;/Fay New;/' members.csv >reused.csv")
-	v.refused("east/registrar", restore+" --members reused.csv", "--doubt 1")
-	// The last slot never joined the roll, and is struck once it has.
-	v.run("east/registrar", "mkdir ../other; cp *.backup *.slots shorter.csv ../other")
-	v.refused("east/other", restore+" --members shorter.csv", "--strike 1")
-	v.contains(v.run("east/other", restore+" --members shorter.csv --strike 1"), "The roll of 5 members is restored")
-	v.contains(v.run("east/registrar", restore+" --members members.csv"), "The roll of 5 members is restored")
+	v.run("east/registrar", "sed 's/^Member 1;/Fay New;/' members.csv >reused.csv")
+	v.contains(v.run("east/registrar", restore+" --members reused.csv"), "was not imported", "The roll of 5 slots is restored")
+	v.contains(v.run("east/registrar", "hustings roll list"), "Member 1,", "Member 4,")
+}
+
+func (v *invited) restoreCommand(backup string) string {
+	return fmt.Sprintf("hustings restore --yes --fingerprint $FINGERPRINT %s --passphrase-file %s --backup %s", v.boardURL(), v.path("passphrase"), backup)
+}
+
+// onNewMachine keeps a script from finding any local journal.
+const onNewMachine = "export XDG_STATE_HOME=$PWD/state; "
+
+func TestARegistrarsLostMachineComesBackFromItsBucket(t *testing.T) {
+	const first = "east/registrar"
+	v, bucket := inviteTwoRegistrars(t), journaltest.NewBucket(t)
+	v.env = append(v.env, bucket.Env...)
+	v.flags = map[string]string{first: " --journal '" + bucket.URL + "'"}
+	v.publishes(3)
+	v.contains(v.read("north/registrar/said"), "journal is on this machine")
+	if said := v.read(first + "/said"); strings.Contains(said, "on this machine") {
+		t.Errorf("a bucket is called local:\n%s", said)
+	}
+	v.write(first+"/fix.csv", "id,email\n00001,right@members.example\n")
+	v.run(first, "hustings roll export --out merge; hustings roll correct fix.csv --yes --replace 1; hustings roll desk add Ann")
+	v.refused(first, "hustings roll import members.csv --yes --journal local", "hustings journal move")
+
+	restore := onNewMachine + "unset ${!AWS_*}; " + v.restoreCommand(v.path(first+"/registrar.backup"))
+	bucket.Cut(true)
+	v.refused("spare", restore, "s3://")
+	bucket.Cut(false)
+	v.contains(v.run("spare", restore+"; hustings roll desk clerks; hustings roll export --out merge; cat merge/*"), "Ann\n", "Codes written: 1.", "right@members.example")
+}
+
+// The second registrar's local journal goes with its machine, and it has no copy of its folder.
+func TestARegistrarWithNoJournalGoesOnFromASlotFile(t *testing.T) {
+	v := inviteTwoRegistrars(t)
+	v.publishes(3)
+	want := v.run("north/registrar", "hustings roll export --out merge >/dev/null 2>&1; cat merge/*")
+	v.run("east/registrar", "hustings roll slots --out ../../slots")
+	v.refused("spare", onNewMachine+"mkdir -p stick; cp ../north/registrar/registrar.backup* stick; rm -r ../state/hustings/journals/*-registrar-2; "+v.restoreCommand("stick/*.backup"), "--store-is-gone")
+	v.run("spare", onNewMachine+"hustings journal move local --store-is-gone --yes; hustings roll import ../north/registrar/members.csv --slots ../slots --yes")
+	v.refused("spare", onNewMachine+"hustings roll export --out merge", "--vouch")
+	if got := v.run("spare", onNewMachine+"hustings roll export --out merge --vouch >/dev/null 2>&1; cat merge/*"); got != want {
+		t.Errorf("the codes were\n%s\nand are\n%s", want, got)
+	}
 }
 
 func TestTheFirstRegistrarCanBeginAgainAlthoughAnotherJoinsMeanwhile(t *testing.T) {
@@ -103,7 +142,7 @@ func TestTheFirstRegistrarCanBeginAgainAlthoughAnotherJoinsMeanwhile(t *testing.
 	v.run("east/registrar", "rm -r roll")
 	v.again("north/registrar", "keys for all|Waiting, since")
 	v.kill("north/registrar")
-	v.run("north/registrar", "rm -r roll") // as the first registrar is told to ask
+	v.run("north/registrar", "rm -r roll")
 	v.publishes(4)
 }
 
@@ -183,7 +222,7 @@ func TestAWaitingRegistrarDoesNotPublishADrawThatTheFirstHasGivenUp(t *testing.T
 	v.again("north/registrar", "has yet to publish these members")
 	right := strings.Replace(memberList(4), "Member 0;00000;member0@members.example\r\n", "", 1)
 	v.write("east/registrar/members.csv", right)
-	v.run("east/registrar", "hustings roll import members.csv --yes --strike 1; hustings roll publish; test -e registrar.backup.slots")
+	v.run("east/registrar", "hustings roll import members.csv --yes --strike 1; hustings roll publish; test -e registrar.backup.*.journal")
 	time.Sleep(5 * time.Second) // The second registrar looks once a second.
 	if said := v.read("north/registrar/said"); strings.Contains(said, "keys for all") {
 		t.Fatalf("the first registrar has published other slots:\n%s", said)
@@ -200,33 +239,22 @@ func TestAWaitingRegistrarDoesNotPublishADrawThatTheFirstHasGivenUp(t *testing.T
 	}
 }
 
-func TestTheSlotsAreKeptBesideEachBackupThatExists(t *testing.T) {
+func TestTheLocatorIsKeptBesideEachBackupThatExists(t *testing.T) {
 	v := inviteTwoRegistrars(t)
 	v.publishes(3)
 	const first = "east/registrar"
 	secret := " --passphrase-file " + v.path("passphrase")
-	publish := func(members int) string {
-		v.write(first+"/members.csv", memberList(members))
-		return v.run(first, "hustings roll import members.csv --yes; hustings roll publish")
-	}
-	restore := func(backup string, members int) {
-		v.contains(v.run(fmt.Sprint("spare/", backup, members), fmt.Sprintf("hustings restore --yes --fingerprint $FINGERPRINT %s --backup %s --members %s%s", v.boardURL(), v.path(first+"/"+backup), v.path(first+"/members.csv"), secret)),
-			fmt.Sprintf("The roll of %d members is restored", members))
+	restore := func(machine, backup string) {
+		v.contains(v.run(machine, onNewMachine+v.restoreCommand(v.path(first+"/"+backup))), "The roll of 3 slots is restored")
 	}
 	v.run(first, "hustings keys backup second"+secret)
-	restore("second", 3)
+	restore("spare1", "second")
 	v.run(first, "hustings keys backup third"+secret+"; rm registrar.backup*")
-	v.run(first, "cp -r roll earlier")
-	v.contains(publish(4), "registrar.backup is not there")
-	v.run(first, "mv roll later; cp -r earlier roll")
-	v.refused(first, "hustings keys backup fourth"+secret, "accept-copy")
-	v.run(first, "rm fourth; hustings roll accept-copy --yes")
-	v.refused(first, "hustings keys backup fourth"+secret, "has more slots than the folder")
-	v.run(first, "rm -r roll fourth; mv later roll; hustings roll accept-copy --yes")
-	restore("second", 4)
-	restore("third", 4)
-	v.run(first, "test ! -e registrar.backup.slots; mv second moved; rm third")
-	v.contains(publish(5), "the order of the slots was not saved")
+	v.refused(first, "hustings journal move ../share --store-is-gone --yes", "the journal is whole")
+	v.contains(v.run(first, "hustings journal move ../share; rm -r ../../state/hustings/journals/*-registrar-1"), "registrar.backup may lack the journal's place")
+	restore("spare2", "second")
+	restore("spare3", "third")
+	v.run(first, "test -z $(find . -name 'registrar.backup*')")
 }
 
 func TestAnIntakeNodesNewURLReachesTheNextManifest(t *testing.T) {
@@ -263,8 +291,7 @@ func TestNoSlotFileStaysAtTheSetUpServer(t *testing.T) {
 	}
 }
 
-// --trust-slots leaves the folder as the third release left it.
-func TestARegistrarWhoCannotTakeANewDrawIsToldWhatToDo(t *testing.T) {
+func TestARegistrarWhoTrustedADrawThatWasNeverPublishedTakesTheNext(t *testing.T) {
 	v := inviteTwoRegistrars(t)
 	v.again("east/registrar", "has yet to find the same members")
 	v.kill("east/registrar")
@@ -277,10 +304,6 @@ func TestARegistrarWhoCannotTakeANewDrawIsToldWhatToDo(t *testing.T) {
 	v.write("east/registrar/members.csv", right)
 	v.write("north/registrar/members.csv", right)
 	v.again("east/registrar", "has yet to find the same members")
-	v.again("north/registrar")
-	v.await("the advice", func() bool { return strings.Contains(v.read("north/registrar/said"), "move that folder away") })
-	v.kill("north/registrar")
-	v.run("north/registrar", "mv roll earlier")
 	v.again("north/registrar", "keys for all 2 slots")
 }
 
@@ -296,13 +319,13 @@ func TestAnInvitationStillWorksOnceTheOfficerIsRestored(t *testing.T) {
 	v.again("east/registrar", "You are registrar:1")
 }
 
-func TestARegistrarWhoWasSetUpByHandCanBackUpItsSlots(t *testing.T) {
+func TestARegistrarWhoWasSetUpByHandCanBackUpItsLocator(t *testing.T) {
 	g := openByHand(t)
 	passphrase := " --passphrase-file " + g.path("passphrase")
 	g.write("registrar/members.csv", g.read("registrar/members.csv")+"Fay New;99999;fay@example.org\n")
 	g.run("registrar", "hustings keys backup ../new.backup"+passphrase+"; hustings roll import members.csv --yes; hustings roll publish")
-	restore := "hustings restore --yes --fingerprint $FINGERPRINT " + g.boardURL() + " --backup ../new.backup --members ../registrar/members.csv" + passphrase
-	g.contains(g.run("restored", restore), "members is restored, with the same codes")
+	restore := "hustings restore --yes --fingerprint $FINGERPRINT " + g.boardURL() + " --backup ../new.backup" + passphrase
+	g.contains(g.run("restored", onNewMachine+restore+"; hustings roll list"), "slots is restored", "Fay New")
 }
 
 // The first registrar publishes a stranger by hand. The right list adds nobody at the second, who needs that slot all the same.
@@ -428,37 +451,14 @@ func TestNoRegistrarStoresAListThatAThirdRefuses(t *testing.T) {
 	}
 }
 
-// The snapshot lacks the fourth member, and so their correction too.
-func TestAnAcceptedSnapshotMustCatchUp(t *testing.T) {
+// The snapshot lacks the fourth member, and both corrections.
+func TestASnapshotOfARegistrarCatchesUp(t *testing.T) {
 	const first = "east/registrar"
 	v := inviteTwoRegistrars(t)
 	v.publishes(3)
-	v.run(first, "tar cf snapshot.tar keys roll")
+	v.run(first, "tar cf snapshot.tar keys roll join")
 	v.publishes(4)
-	v.write(first+"/fix.csv", "id,email\n00003,right@members.example\n")
-	v.run(first, "hustings roll correct fix.csv --yes; rm -r keys roll; tar xf snapshot.tar; hustings roll accept-copy --yes")
-	v.refused(first, "hustings roll confirm --yes", "import the latest list first")
-}
-
-// Release 5.0.0 left only the slots beside the backup.
-func TestTheFirstCommandAfterAnUpgradeSavesTheCorrections(t *testing.T) {
-	v := inviteTwoRegistrars(t)
-	v.publishes(3)
-	saved := v.run("", "find . -name '*.corrections' -print -delete | sort")
-	v.run("east/registrar", "hustings roll status")
-	v.run("north/registrar", "hustings roll status")
-	if again := v.run("", "find . -name '*.corrections' | sort"); again != saved || saved == "" {
-		t.Errorf("got %q, want %q", again, saved)
-	}
-}
-
-func TestTheBackupShowsASnapshotThatLacksACorrection(t *testing.T) {
-	const first = "east/registrar"
-	v := inviteTwoRegistrars(t)
-	v.publishes(3)
-	v.write(first+"/fix.csv", "id,email\n00001,right@members.example\n")
-	v.run(first, "tar cf snapshot.tar keys roll; hustings roll correct fix.csv --yes; rm -r keys roll; tar xf snapshot.tar")
-	v.refused(first, "hustings roll export --out merge", "gone back to a snapshot")
-	v.run(first, "hustings roll accept-copy --yes; hustings roll correct fix.csv --yes --replace 1; hustings roll confirm --yes")
-	v.contains(v.run(first, "hustings roll export --out merge; cat merge/*.csv"), "right@members.example")
+	v.write(first+"/fix.csv", "id,email\n00001,one@right.example\n00003,three@right.example\n")
+	v.run(first, "hustings roll correct fix.csv --yes; rm -r keys roll join; tar xf snapshot.tar")
+	v.contains(v.run(first, "hustings roll export --out merge; cat merge/*.csv"), "one@right.example", "three@right.example")
 }

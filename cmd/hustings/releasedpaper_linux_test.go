@@ -93,13 +93,73 @@ func TestReleasedEnvelopesAndKeyedPapersAreAllCounted(t *testing.T) {
 
 func TestReleasedPracticeKeyingDoesNotCount(t *testing.T) {
 	p := resumePaperPoll(t, "closed")
-	p.run("poll", "hustings roll accept-copy"+asFirst)
-	p.refused("poll", "hustings paper mark --out first.csv"+asFirst, "paper numbered")
-	p.run("poll", "hustings paper numbered 4"+asFirst)
 	p.refused("poll", "hustings paper mark --out none.csv --counted 4"+asSecond, "know of only 0")
 	p.run("poll", "hustings paper mark --out first.csv"+asFirst)
 	p.run("poll", "hustings paper mark first.csv --out last.csv"+asSecond)
 	p.key("Cat", 1, 2, 2, 3)
 	p.key("Dan", 1, 2, 2, 3)
 	p.contains(p.finishPapers(), "2  Bo", "1  Ada", "1  Cy", "Verified")
+}
+
+// The rest go on with a poll that release 6.0.0 began. testdata/released/make-registrars.sh says what it holds.
+
+func resumeRegistrars(t *testing.T, state string) *oldPoll {
+	t.Parallel()
+	w := newWorld(t, "poll")
+	archive, err := filepath.Abs("testdata/released/registrars6.tar.gz")
+	w.check(err)
+	w.run("", "tar --no-same-owner -xzf '"+archive+"'")
+	p := release{w, 6}.resume(state, "mixer-1", "mixer-2", "mixer-3")
+	p.await("the board", func() bool {
+		_, err := p.try("poll", "hustings roll list"+asSecond)
+		return err == nil
+	})
+	return p
+}
+
+func TestReleasedRegistrarsBecomeJournals(t *testing.T) {
+	p := resumeRegistrars(t, "open")
+	const asOld = " --yes --keys registrar-1/keys --data registrar-1/old-roll"
+	p.run("poll", "cp -r registrar-1 before")
+	p.refused("poll", "hustings roll status"+asOld, "It is an old copy")
+	p.run("poll", "diff -r -x '*-shm' -x 'lock*' before/keys registrar-1/keys")
+	p.contains(p.run("poll", "hustings roll status"+asFirst), "journal is on this machine")
+	const all = "for n in 1 2 3 4 5 6; do hustings roll list --member member$n%s; done; hustings roll desk clerks%[1]s"
+	want := p.run("poll", fmt.Sprintf(all, asFirst))
+	p.contains(want, "Envelope 4 came back", "were cancelled", "5 New Road", "\nAnn\n")
+	// The old copy, a missing folder, and a snapshot from before the upgrade all catch up.
+	for _, flags := range []string{asOld, " --yes --keys registrar-1/keys --data missing", " --yes --keys before/keys --data before/old-roll"} {
+		if got := p.run("poll", fmt.Sprintf(all, flags)); got != want || strings.Contains(got, "Bob") {
+			t.Errorf("with%s there is:\n%s\nand not:\n%s", flags, got, want)
+		}
+	}
+	p.contains(p.run("poll", "hustings roll export --out new"+asOld), "Codes written: 2.")
+	p.contains(p.run("poll", "hustings roll export --out new"+asFirst), "Nothing to write")
+
+	p.refused("poll", "hustings roll export --out again --again"+asSecond, "--vouch")
+	p.contains(p.run("poll", "hustings roll export --out again --again --vouch"+asSecond), `member "member3"`, "Codes written: 5.")
+}
+
+// The first registrar has nothing but its old copy, and goes on by its operator's word.
+func TestAReleasedOldCopyGoesOnAfterAHandCount(t *testing.T) {
+	p := resumeRegistrars(t, "closed")
+	p.run("poll", "rm -r registrar-1/roll; mv registrar-1/old-roll registrar-1/roll")
+	p.refused("poll", "hustings roll status"+asFirst, "--store-is-gone")
+	p.run("poll", "hustings journal move local --store-is-gone"+asFirst)
+	p.refused("poll", "hustings paper mark --out first.csv"+asFirst, `replaced: "member2"`)
+	p.refused("poll", "hustings paper mark --out first.csv --cancel member2"+asFirst, "--counted")
+	p.refused("poll", "hustings paper mark --out first.csv --counted 4"+asFirst, "know of only 3")
+}
+
+func TestReleasedEnvelopesAreCountedFromTheJournal(t *testing.T) {
+	p := resumeRegistrars(t, "closed")
+	p.run("poll", "hustings roll status"+asFirst+"; rm -r registrar-[12]/roll")
+	p.run("poll", "hustings paper mark --out first.csv"+asFirst)
+	p.refused("poll", "hustings paper mark first.csv --out last.csv"+asSecond, `replaced: "member3"`)
+	p.contains(p.run("poll", "hustings paper mark first.csv --out last.csv --cancel member3"+asSecond), "Envelopes to open: 2. To set aside unopened: 2.")
+	p.start("poll", "hustings roll desk --listen "+p.desk()+asFirst+" 2>>log &")
+	p.await("the desk", func() bool { return strings.Contains(p.get("http://"+p.desk()), "Sign in") })
+	p.keyAt(p.desk(), p.read("poll/ann.txt"), 1, 2, 3)
+	p.key("Cat", 1, 2, 3)
+	p.contains(p.finishPapers(), "1  Bo", "1  Cy", "Verified")
 }

@@ -2,6 +2,8 @@ package main
 
 import (
 	"context"
+	"errors"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -29,14 +31,14 @@ func decisionFlags(cmd *cobra.Command) func(context.Context, *registrar.Book) er
 	kept := cmd.Flags().StringArray("keep", nil, usage+"counts; can be repeated")
 	cancelled := cmd.Flags().StringArray("cancel", nil, usage+"may have been in other hands; can be repeated")
 	return func(ctx context.Context, book *registrar.Book) error {
-		if len(*cancelled) > 0 {
-			if err := book.DecidePaper(ctx, *cancelled, true); err != nil {
+		for i, word := range slices.Concat(*cancelled, *kept) {
+			err := book.DecidePaper(ctx, []string{word}, i < len(*cancelled))
+			if errors.Is(err, registrar.ErrNothingToDecide) {
+				book.Warn(err) // An earlier run of the same command may have decided it.
+			} else if err != nil {
 				return err
 			}
 		}
-		if len(*kept) == 0 {
-			return nil
-		}
-		return book.DecidePaper(ctx, *kept, false)
+		return nil
 	}
 }

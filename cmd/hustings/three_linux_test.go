@@ -254,8 +254,7 @@ func (e *trio) loseSite() {
 	for _, machine := range machines {
 		e.ends(machine)
 	}
-	e.contains(e.read("vote.scrutineer/said"), "The roll of 2 members is restored")
-	e.run("vote.scrutineer", "hustings roll confirm --yes")
+	e.contains(e.read("vote.scrutineer/said"), "The roll of 2 slots is restored")
 	e.run("", "test -z $(find front.scrutineer* vote.scrutineer.root/var/lib/hustings/code-page -name party.key); test $(find spare.scrutineer* -name party.key | wc -l) = 1")
 	if e.read("front.scrutineer.root/var/lib/hustings/front/keys/front.key") != key {
 		e.Error("the front has another key")

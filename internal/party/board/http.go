@@ -14,7 +14,6 @@ import (
 	"hustings/internal/server/checklist"
 	"hustings/internal/server/node"
 	"hustings/internal/server/risk"
-	"hustings/internal/transport/boardapi"
 	"hustings/internal/transport/relay"
 	"hustings/internal/transport/remote"
 )
@@ -57,7 +56,6 @@ func (r *replica) addRoutes(options Options) error {
 	}))
 	peer.HandleFunc("POST /submit", r.handle(r.serveSubmit))
 	peer.HandleFunc("POST "+blobs.HoldPath, r.only(r.handle(r.serveHold), election.Board))
-	peer.HandleFunc(boardapi.DepositPath, r.only(r.handle(r.serveDeposit), election.Registrar))
 	peer.HandleFunc("GET /sums", r.only(r.handle(r.counter.ServeSums), election.Mixer, election.Custodian))
 	peer.HandleFunc("GET /log", r.only(throttle.New(throttled, readRate).Limit(r.handle(r.serveRange)), election.Board))
 	return r.addSite(siteSource{reads, r.blobs.Store}, readRate)

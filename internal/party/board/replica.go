@@ -161,8 +161,6 @@ type replica struct {
 	fetched      atomic.Int64                     // ranges that other replicas have supplied
 	submitting   atomic.Int64                     // bytes of the submissions in progress
 
-	depositing sync.Mutex // guards the registrars' notes
-
 	tasks   sync.WaitGroup
 	failure wait.Value[error]
 }

@@ -93,6 +93,7 @@ func TestAnOldCopyAsksWhyACodeWasReplaced(t *testing.T) {
 	check(o.DecidePaper(ctx, []string{"m1"}, false))
 	wantError(t, o.DecidePaper(ctx, []string{"m0"}, false), "nothing to decide")
 	wantError(t, o.DecidePaper(ctx, []string{"m1"}, true), "nothing to decide")
+	check(o.NoteHandCount())
 	p.wantActions(envelopes, paper.SetAside, paper.Open)
 }
 

@@ -3,18 +3,25 @@ package registrar_test
 import (
 	"crypto/sha256"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"hash/crc32"
+	"net/url"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
 
+	"github.com/ncruces/go-sqlite3"
+
 	"hustings/internal/party/registrar"
 	"hustings/internal/party/registrar/letter"
+	"hustings/internal/party/registrar/paper"
+	"hustings/internal/party/registrar/store"
 	"hustings/internal/protocol/election"
 	"hustings/internal/server/node"
+	"hustings/internal/testkit/electiontest"
 )
 
 // releasedFiles returns the members file and the journal as a release wrote them.
@@ -53,7 +60,8 @@ func TestAReleasedBookKeepsItsCodesAndItsHistory(t *testing.T) {
 	_, err := openWithJournal(t, dir, t.TempDir(), p.second.id)
 	wantError(t, err, "another election or registrar")
 
-	o := &office{Book: must(openWithJournal(t, dir, p.first.keys, p.first.id)), t: t, id: p.first.id, dir: dir, keys: p.first.keys, smtp: p.second.smtp}
+	keys := t.TempDir()
+	o := &office{Book: must(openWithJournal(t, dir, keys, p.first.id)), t: t, id: p.first.id, dir: dir, keys: keys, smtp: p.second.smtp}
 	if got := o.undelivered(); !slices.Equal(got, []string{"m1 failed 550 no such user", "m3 waiting"}) {
 		t.Errorf("undelivered: %q", got)
 	}
@@ -73,6 +81,50 @@ func TestAReleasedBookKeepsItsCodesAndItsHistory(t *testing.T) {
 	for _, name := range []string{"members", "journal"} {
 		if _, err := os.Stat(filepath.Join(dir, name)); err == nil {
 			t.Errorf("the file %s is left", name)
+		}
+	}
+}
+
+func TestTheFactsInAReleasedKeyFolderGoToTheJournal(t *testing.T) {
+	id := offlineIdentity(electiontest.New(t, electiontest.Config{}), 0)
+	o := &office{t: t, id: id, dir: t.TempDir(), keys: t.TempDir()}
+	members, _ := releasedFiles(id, 2, "a\tA\t\t\n")
+	write(filepath.Join(o.dir, "members"), members)
+	prefix := filepath.Join(o.keys, id.Election.ID.String())
+	check(errors.Join(os.Mkdir(prefix+".desk", 0o700), os.Mkdir(prefix+".roll", 0o700)))
+	write(prefix+".desk/clerks", fmt.Sprintf("hustings-clerks 1 %s\n%x Bo Lee\n", id.Election.ID, sha256.Sum256([]byte("SECRET"))))
+	write(prefix+".roll/attestations", fmt.Sprintf("hustings-commits 1 %020d %010d\n", 3, crc32.ChecksumIEEE([]byte{7: 3})))
+	write(prefix+".papers", "intended")
+	write(prefix+".held-papers", "held")
+	write(prefix+".salts.json", `{"version": 1, "restores": [{"slots": 1}]}`)
+	o.Book = must(openWithJournal(t, o.dir, o.keys, id))
+	if _, err := os.Stat(prefix + ".held-papers"); err == nil {
+		t.Error("the papers are left in the key folder")
+	}
+	o.restore()
+	got := must(o.clerks().Clerk("secret"))
+	for _, name := range []string{"attestations", paper.IntentionNote, paper.HeldNote, "salts"} {
+		got += fmt.Sprintf(", %.8s", must(o.Note(name)))
+	}
+	if want := `Bo Lee, 3, intended, held, {"versio`; got != want || o.Close() != nil {
+		t.Errorf("got %s", got)
+	}
+}
+
+func TestTheClerksOfTheThirdReleaseSignInUnlessALaterOneHasItsOwn(t *testing.T) {
+	for hasFile, want := range map[bool]string{false: "Bo", true: ""} {
+		id := offlineIdentity(electiontest.New(t, electiontest.Config{}), 0)
+		dir, keys := t.TempDir(), t.TempDir()
+		path, desk := filepath.Join(dir, "members.db"), filepath.Join(keys, id.Election.ID.String()+".desk")
+		check(store.CreateMigrated(path, fmt.Sprint(id.Election.ID, " ", id.Self), store.Change{}))
+		db := must(sqlite3.Open((&url.URL{Scheme: "file", OmitHost: true, Path: filepath.ToSlash(path), RawQuery: "vfs=hustings"}).String()))
+		check(errors.Join(db.Exec(fmt.Sprintf("INSERT INTO clerks VALUES ('Bo', x'%x')", sha256.Sum256([]byte("SECRET")))), db.Close(), os.Mkdir(desk, 0o700)))
+		if hasFile {
+			write(filepath.Join(desk, "clerks"), fmt.Sprintf("hustings-clerks 1 %s\n", id.Election.ID))
+		}
+		book := must(openWithJournal(t, dir, keys, id))
+		if name := must(book.Clerks().Clerk("secret")); name != want || book.Close() != nil {
+			t.Errorf("the clerk is %q, want %q", name, want)
 		}
 	}
 }

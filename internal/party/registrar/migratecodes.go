@@ -125,8 +125,8 @@ func (b *Book) checkDoubts(roll paper.Roll, envelopes []paper.Envelope) error {
 	if err != nil || lines == nil {
 		return err
 	}
-	return fmt.Errorf("the club has gone back to a copy, which does not show whether these return codes count:\n%s\n"+
-		"Ask each member whether the envelope is theirs. Give this command again with --keep CODE for each that is, and with --cancel CODE for each other", strings.Join(lines, "\n"))
+	return fmt.Errorf("%w, and does not show whether these return codes count:\n%s\n"+
+		"Ask each member whether the envelope is theirs. Give this command again with --keep CODE for each that is, and with --cancel CODE for each other", ErrUndecidedPapers, strings.Join(lines, "\n"))
 }
 
 // decideCodes returns the events for the return codes among some words, and the other words.

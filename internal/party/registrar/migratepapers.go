@@ -14,6 +14,12 @@ import (
 
 // A book with gaps may not know why a code was replaced, and so whether the paper of an earlier letter counts. If an envelope depends on that, a person decides.
 
+// ErrUndecidedPapers is the error of checking envelopes that depend on DecidePaper, and ErrNothingToDecide that of repeating a decision.
+var (
+	ErrUndecidedPapers = errors.New("this folder was restored without a journal")
+	ErrNothingToDecide = errors.New("there is nothing to decide")
+)
+
 // undecided returns the replacements between two versions of which a history does not show what they did to the return codes.
 func undecided(history []store.Event, from, to int) (versions []int) {
 	for _, e := range history {
@@ -48,8 +54,8 @@ func (b *Book) askToDecide(slots map[int]bool) error {
 		name(e)
 	}
 	slices.Sort(ids)
-	return fmt.Errorf("these members have an envelope with an earlier return code, and this folder does not show why their code was replaced: %s\n"+
-		"Give this command again with --cancel ID for each whose letter may have been in other hands, and with --keep ID for each other", strings.Join(ids, " "))
+	return fmt.Errorf("%w. These members have an envelope with an earlier return code, and it does not show why their code was replaced: %s\n"+
+		"Give this command again with --cancel ID for each whose letter may have been in other hands, and with --keep ID for each other", ErrUndecidedPapers, strings.Join(ids, " "))
 }
 
 // DecidePaper says whether some members' undecided return codes count. To keep a member's earliest keeps them all.
@@ -76,7 +82,7 @@ func (b *Book) DecidePaper(ctx context.Context, ids []string, cancel bool) error
 			return err
 		}
 		if len(decisions) == 0 {
-			return fmt.Errorf("there is nothing to decide for member %q: their history shows what became of each return code", m.ID())
+			return fmt.Errorf("%w for member %q: their history shows what became of each return code", ErrNothingToDecide, m.ID())
 		}
 		events = append(events, decisions...)
 	}

@@ -2,6 +2,7 @@ package registrar
 
 import (
 	"bytes"
+	"context"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -108,6 +109,26 @@ func (b *Book) Contradicts(file SlotFile) (differs bool, err error) {
 		return nil
 	})
 	return differs, err
+}
+
+// GiveUpSlots lets the next import draw every slot again. It fails once this registrar has published any.
+func (b *Book) GiveUpSlots(ctx context.Context) error {
+	turn, err := b.takeTurn(changingSlots)
+	if err != nil {
+		return err
+	}
+	defer turn.Close()
+	if err := b.sync(ctx); err != nil {
+		return err
+	}
+	if v := b.view(); v.Lengths[v.self] > 0 {
+		return errors.New("this registrar has published the earlier ones")
+	}
+	if err := b.db.Disown(); err != nil {
+		return err
+	}
+	_, err = b.facts()
+	return err
 }
 
 // ListDigest is the same for two slot files that have the same ids, classes and names in the slots which have not left.

@@ -265,17 +265,17 @@ func (r *rolling) awaitComparison(ctx context.Context) error {
 func (r *rolling) receiveSlots(ctx context.Context) (err error) {
 	for imported := false; !imported && err == nil; {
 		err = r.client.ReceiveSlots(ctx, r.id, func(slots registrar.SlotFile, count int) (err error) {
-			// A file that adds nothing was sent twice for an earlier list.
-			if count > r.book.Owned() {
-				imported, err = r.acceptSent(ctx, slots)
-				return err
+			if count <= r.book.Owned() {
+				// A file that adds nothing was sent twice for an earlier list, unless --trust-slots has fixed slots that were never published.
+				if differs, err := r.book.Contradicts(slots); err != nil || !differs {
+					return err
+				}
+				if err := r.book.GiveUpSlots(ctx); err != nil {
+					return fmt.Errorf("the first registrar has drawn the slots again, and %w", err)
+				}
 			}
-			if differs, err := r.book.Contradicts(slots); err != nil || !differs {
-				return err
-			}
-			// The third release fixed a slot as soon as it had taken it from a file.
-			return fmt.Errorf("the first registrar has drawn the slots again, and the folder %s cannot give up the earlier ones: "+
-				"if the board shows that you have published none, move that folder away and join again", rollFolder)
+			imported, err = r.acceptSent(ctx, slots)
+			return err
 		})
 	}
 	return err

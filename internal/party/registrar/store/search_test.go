@@ -16,7 +16,7 @@ import (
 
 // The database has the index of the fourth release at first.
 func TestSearch(t *testing.T) {
-	d := must(openBeside(released(t, 4, 20, "Ann Lee")))
+	d := must(openBeside(migrated(released(t, 4, 20, "Ann Lee"))))
 	defer d.Close()
 	var rows []members.Row
 	for _, m := range []members.Member{

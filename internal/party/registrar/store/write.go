@@ -130,6 +130,11 @@ func (change Change) apply(c *sqlite3.Conn) error {
 	})
 }
 
+// Disown lets every slot be dropped again.
+func (d *DB) Disown() error {
+	return d.journalled(func(c *sqlite3.Conn) error { return c.Exec("UPDATE book SET sum = sum - owned, owned = 0") })
+}
+
 func (change Change) checkNotOvertaken(c *sqlite3.Conn) error {
 	if change.Overtakes == nil {
 		return nil
