@@ -7,7 +7,9 @@ import (
 
 	"hustings/cmd/cli"
 	"hustings/internal/club"
+	"hustings/internal/protocol/election"
 	"hustings/internal/server/node"
+	"hustings/internal/setup/join"
 )
 
 func newJournalCommand() *cobra.Command {
@@ -28,6 +30,7 @@ func newJournalMoveCommand() *cobra.Command {
 	var files node.Files
 	cli.PartyFlags(cmd, &files)
 	flags := cmd.Flags()
+	data := rollFolderFlag(cmd)
 	dir := flags.String("dir", "club", "a club's `folder`")
 	backup := flags.String("backup", "", "a club's backup `folder`, which must learn the new place")
 	// --store-is-gone ends the wait for a lost store, and is off since an old copy would then go on without facts that were confirmed.
@@ -45,7 +48,17 @@ func newJournalMoveCommand() *cobra.Command {
 			say := func(format string, args ...any) { fmt.Fprintf(cmd.ErrOrStderr(), format+"\n", args...) }
 			return club.MoveJournals(cmd.Context(), club.Move{Dir: *dir, Backup: *backup, Place: args[0], StoreIsGone: *gone, Confirm: confirm, Say: say})
 		}
-		return fmt.Errorf("%s is not a club's folder", *dir)
+		files = filesOfRole(files, election.Registrar)
+		id, err := files.Load(election.Registrar)
+		if err != nil {
+			return cli.WithHint(err, "give this in a registrar's folder, or name a club's with --dir")
+		}
+		move := join.Move{Data: *data, Keys: files.KeyDir, ID: id, Place: args[0], StoreIsGone: *gone, Confirm: confirm, Warn: warner(cmd)}
+		if err := join.MoveJournal(cmd.Context(), move); err != nil {
+			return err
+		}
+		fmt.Fprintln(cmd.ErrOrStderr(), "The journal has moved. Start the registrar's services again.")
+		return nil
 	}
 	return cmd
 }
