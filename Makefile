@@ -78,9 +78,10 @@ CONCURRENT := ./internal/party/... ./internal/server/... ./internal/setup/... ./
 race:
 	$(TUNED) CGO_ENABLED=1 go test -race -short -parallel $(call tests_at_once,4) -timeout 60m $$($(TUNED) go list $(CONCURRENT) | grep -Ev '/(simulation|model)$$')
 
-# Plants each of a list of bugs in the rules of replication, and fails unless the simulation catches it.
+# Plants each of a list of bugs in the rules of replication and in the journal, and fails unless a test catches it.
 planted:
 	$(TUNED) go test -count=1 -timeout 60m -run Planted ./internal/server/hotstuff/simulation -planted -seeds 1000
+	$(TUNED) go test -count=1 -timeout 60m -run PlantedBugsForget ./$(COMMANDS) -forgotten.planted
 
 # Searches every state of the model of the board's votes and rejoin. It takes about ten minutes and a few gigabytes.
 model:

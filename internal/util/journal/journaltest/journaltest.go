@@ -65,7 +65,7 @@ func (f *Faults) Cut(cut bool) {
 	f.cut = cut
 }
 
-// Delay makes each Create take longer.
+// Delay makes each request take longer.
 func (f *Faults) Delay(d time.Duration) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
@@ -106,9 +106,7 @@ func (f *Faults) run(op Op, request func()) (answered bool) {
 		<-delivered
 		fault = None
 	}
-	if op.Method == "Create" {
-		time.Sleep(delay)
-	}
+	time.Sleep(delay)
 	if fault == None || fault == LoseReply {
 		request()
 	}
