@@ -314,8 +314,7 @@ type ledger struct {
 	passwords map[string]string
 	isClerk   map[string]bool
 	envelopes []postedEnvelope
-	// keyedPapers is the number on which two clerks have agreed.
-	keyedPapers int
+	keyings   int
 	// extendedUntil is the day to which the poll was extended.
 	extendedUntil time.Time
 }

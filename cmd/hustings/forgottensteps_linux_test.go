@@ -208,15 +208,10 @@ func (h *history) recordEnvelope(who *listedMember) step {
 func (h *history) key(clerk string, paper int) step {
 	return step{name: fmt.Sprint(clerk, " keys paper ", paper), do: func(ctx context.Context, m *machine) error {
 		page, err := h.atDesk(ctx, m, clerk, "/papers", url.Values{"number": {fmt.Sprint(paper)}, "m1.2": {"1"}})
-		agreed := strings.Contains(page, "two clerks agree")
-		if !agreed && !strings.Contains(page, "Another clerk must key it too") {
+		if !strings.Contains(page, "two clerks agree") && !strings.Contains(page, "Another clerk must key it too") {
 			return errors.Join(err, errors.New(page))
 		}
-		return h.note(nil, func() {
-			if agreed {
-				h.keyedPapers = paper
-			}
-		})
+		return h.note(nil, func() { h.keyings++ })
 	}}
 }
 
@@ -231,7 +226,10 @@ func (h *history) addClerk(name string) step {
 func (h *history) removeClerk(name string) step {
 	return step{name: "remove the clerk " + name, do: func(ctx context.Context, m *machine) error {
 		_ = h.note(nil, func() { delete(h.isClerk, name) }) // It returns its argument.
-		_, err := h.asRegistrar(ctx, m, "roll desk remove "+name)
+		out, err := h.asRegistrar(ctx, m, "roll desk remove "+name)
+		if strings.Contains(out, "no clerk has the name") {
+			err = nil // An earlier try was stored.
+		}
 		return h.note(err, func() { h.isClerk[name] = false })
 	}}
 }
@@ -302,10 +300,12 @@ func (h *history) checkBook(m *machine) {
 			h.checkReceipt(who)
 		}
 	}
-	if h.keyedPapers > 0 {
-		out := h.ask(m, "paper keyed --out "+h.TempDir()+"/papers.csv")
-		if !regexp.MustCompile(fmt.Sprintf("Papers written: [%d-2]", h.keyedPapers)).MatchString(out) {
-			h.Errorf(forgotten+"clerks have agreed on %d papers:\n%s", h.keyedPapers, out)
+	if h.keyings > 0 {
+		// It refuses while a paper has only one keying. A keying that was not confirmed may be there too.
+		out, _ := h.asRegistrar(h.Context(), m, "paper keyed --out "+h.TempDir()+"/papers.csv")
+		stages := []string{"such as number 1", "Papers written: 1", "such as number 2", "Papers written: 2"}
+		if !slices.ContainsFunc(stages[h.keyings-1:], func(stage string) bool { return strings.Contains(out, stage) }) {
+			h.Errorf(forgotten+"clerks have made %d keyings:\n%s", h.keyings, out)
 		}
 	}
 	if h.Failed() {
