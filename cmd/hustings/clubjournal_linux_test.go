@@ -41,7 +41,7 @@ func TestAClubOutlastsItsMachine(t *testing.T) {
 	c.vote(1)
 	c.refused("", c.voting("other", c.mail.Messages()[0].Code(), "--mark rules=against"), "used")
 	c.vote(2)
-	c.contains(c.get(c.url()), "<html")
+	c.awaitItsPage()
 	c.run("club", "hustings officer stop --keys keys/officer --yes")
 	c.await("the close", func() bool { return !strings.Contains(c.get(c.url()+"/status"), `"voting"`) })
 	lose("Publish ")

@@ -65,7 +65,7 @@ func TestAClubOfRelease6GoesOnWithAJournal(t *testing.T) {
 	c.run("", "rm -r club state")
 	c.restart("Leave this running")
 	c.awaitOpening()
-	c.contains(c.get(c.url()), "<html")
+	c.awaitItsPage()
 	c.run("", c.voting("voter-4", codes[3], "--mark rules=for"))
 	report := c.finishPaperless()
 	c.contains(report, "3 of 4 votes")

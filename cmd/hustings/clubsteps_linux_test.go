@@ -1,6 +1,7 @@
 package main
 
 import (
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"net"
@@ -139,6 +140,13 @@ func (c *plainClub) wantHalt(err error, said string) {
 func (c *plainClub) says(words string) {
 	c.Helper()
 	c.await(words, func() bool { return strings.Contains(c.read("said"), words) })
+}
+
+// awaitItsPage waits for the voting page that the manifest names.
+func (c *plainClub) awaitItsPage() {
+	c.await("the voting page", func() bool {
+		return strings.Contains(c.read("club/manifest.json"), fmt.Sprintf("%x", sha256.Sum256([]byte(c.get(c.url())))))
+	})
 }
 
 // putBackCopy kills the club, and starts the copy in its place. Nothing may be asked.
