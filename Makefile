@@ -62,7 +62,7 @@ suite-packages:
 
 # This suite ends first, so it also takes the portable arithmetic, and the tests of the two other Go modules.
 suite-commands:
-	$(GO_TEST) -parallel $(call tests_at_once,12) ./$(COMMANDS)
+	$(GO_TEST) -parallel $(call tests_at_once,12) ./$(COMMANDS) -forgotten.planted
 	CGO_ENABLED=0 go test -p $(PACKAGES_AT_ONCE) ./internal/crypto/...
 	go test -C internal/protocol/record/tessera ./...
 	$(TUNED) go test -C judge .
@@ -78,10 +78,9 @@ CONCURRENT := ./internal/party/... ./internal/server/... ./internal/setup/... ./
 race:
 	$(TUNED) CGO_ENABLED=1 go test -race -short -parallel $(call tests_at_once,4) -timeout 60m $$($(TUNED) go list $(CONCURRENT) | grep -Ev '/(simulation|model)$$')
 
-# Plants each of a list of bugs in the rules of replication and in the journal, and fails unless a test catches it.
+# Plants each of a list of bugs in the rules of replication, and fails unless the simulation catches it.
 planted:
 	$(TUNED) go test -count=1 -timeout 60m -run Planted ./internal/server/hotstuff/simulation -planted -seeds 1000
-	$(TUNED) go test -count=1 -timeout 60m -run PlantedBugsForget ./$(COMMANDS) -forgotten.planted
 
 # Searches every state of the model of the board's votes and rejoin. It takes about ten minutes and a few gigabytes.
 model:

@@ -50,11 +50,12 @@ func TestNothingConfirmedIsForgotten(t *testing.T) {
 	}
 }
 
-// It takes some minutes, so 'make planted' runs it.
+// It builds the program once for each bug, so only 'make test' gives its flag.
 func TestPlantedBugsForgetSomething(t *testing.T) {
 	if !*forgottenPlanted {
 		t.Skip("give -forgotten.planted")
 	}
+	t.Parallel()
 	const file = "../../internal/util/journal/journal.go"
 	for name, bug := range map[string]planttest.Bug{
 		"confirming early": {File: file, Right: "err := j.createSame(ctx, j.segmentName(at.Segments), segment.bytes)", Wrong: `var err error
@@ -68,8 +69,9 @@ func TestPlantedBugsForgetSomething(t *testing.T) {
 	} {
 		for _, party := range []string{"club", "registrar"} {
 			t.Run(name+" at a "+party, func(t *testing.T) {
+				t.Parallel()
 				output := bug.Fails(t, "-run", "^TestNothingConfirmedIsForgotten$/^"+party+"$", ".")
-				if verdict := regexp.MustCompile(forgotten + ".*|.*has lost data.*").Find(output); verdict == nil {
+				if verdict := regexp.MustCompile(forgotten + ".*|.*(has lost data|more ballots than credentials).*").Find(output); verdict == nil {
 					t.Errorf("it failed for another reason:\n%s", output)
 				} else {
 					t.Logf("%s", verdict)
