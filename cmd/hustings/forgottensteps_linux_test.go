@@ -91,7 +91,10 @@ func (h *history) claim(who *listedMember) step {
 
 func (h *history) vote(who *listedMember, answer string) step {
 	return step{name: who.id + " votes", atBoard: true, do: func(ctx context.Context, _ *machine) error {
-		_, err := h.asVoter(ctx, who.id, voting+who.code+" --mark rules="+answer)
+		out, err := h.asVoter(ctx, who.id, voting+who.code+" --mark rules="+answer)
+		if strings.Contains(out, "your earlier ballot is saved") {
+			err = nil // An earlier try was ended after it had stored its receipt.
+		}
 		return h.note(err, func() { who.claimed, who.answer = true, answer })
 	}}
 }
