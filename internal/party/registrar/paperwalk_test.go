@@ -110,7 +110,8 @@ func newCountingRoom(t *testing.T, seed uint64) *countingRoom {
 // restart leaves both registrars with their folders, with a snapshot from the last restart, or with nothing but their journals.
 func (w *countingRoom) restart() {
 	for i, o := range w.offices {
-		switch w.restarts[i]++; (w.restarts[i] + i) % 3 {
+		w.restarts[i]++
+		switch (w.restarts[i] + i) % 3 {
 		case 0:
 			o.restore()
 		case 1:

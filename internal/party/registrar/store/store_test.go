@@ -15,6 +15,7 @@ import (
 	"hustings/internal/party/registrar/members"
 	"hustings/internal/testkit/disktest"
 	"hustings/internal/util/journal"
+	"hustings/internal/util/journal/journaltest"
 )
 
 func must[T any](value T, err error) T {
@@ -65,7 +66,8 @@ func TestEachConfirmedChangeSurvivesAPowerCut(t *testing.T) {
 	for _, cutAfter := range []int64{1, 40, 500} {
 		disk := disktest.New(t)
 		path := create(t, disk.Dir, 250)
-		processes := []*DB{must(openBeside(path)), must(openBeside(path))}
+		impatient, _ := journaltest.NewFaulty(journalBeside(path))
+		processes := []*DB{must(Open(path, "owner", impatient)), must(Open(path, "owner", impatient))}
 		var confirmed [clerks]int
 		var total atomic.Int64
 		var working sync.WaitGroup
@@ -80,16 +82,18 @@ func TestEachConfirmedChangeSurvivesAPowerCut(t *testing.T) {
 			})
 		}
 		working.Wait()
-		d := must(openBeside(filepath.Join(disk.Reboot().Dir, filepath.Base(path))))
-		for i := range clerks {
-			events := 0
+		// Both have every change, so either can be lost.
+		rebooted := filepath.Join(disk.Reboot().Dir, filepath.Base(path))
+		left := []*DB{must(openCache(rebooted, "owner")), must(Open(filepath.Join(t.TempDir(), "members.db"), "owner", journalBeside(rebooted)))}
+		for n := range clerks * len(left) {
+			d, i, events := left[n/clerks], n%clerks, 0
 			err := d.EventsOf(i, func(Event) { events++ })
 			found, _, _ := d.Find(fmt.Sprint("m", i))
 			if err != nil || total.Load() < cutAfter || events < confirmed[i] || found.Slot != i || events > 0 && found.Row != row(i, fmt.Sprint(events)) {
 				t.Errorf("clerk %d had %d changes confirmed, and there are %d events and %q: %v", i, confirmed[i], events, found.Row, err)
 			}
 		}
-		for _, d := range append(processes, d) {
+		for _, d := range append(processes, left...) {
 			_ = d.Close() // Two have lost their power.
 		}
 	}
