@@ -129,7 +129,7 @@ func TestEveryLostHistoryEndsAClub(t *testing.T) {
 		c.run("", "rm -r "+wholeDisk+"; tar xf snapshot")
 		c.restart("Leave this running")
 		c.refused("", handIn, "has ended")
-		c.awaitHalt("a member's receipt shows")
+		c.awaitHalt("error: this election cannot go on")
 		c.contains(c.halts(" --yes"), "a member's receipt shows", "rerun")
 	}
 	c.rerun()
@@ -213,6 +213,7 @@ func TestAReceiptEndsAClubThatWentOnByAWrongWord(t *testing.T) {
 	c.vote(0)
 	c.vouchForCopy()
 	c.refused("", c.voting("voter-0", c.mail.Messages()[0].Code(), "--mark rules=for --timeout 5s"), "has ended")
+	c.run("", "! "+c.voting("voter-1", c.mail.Messages()[1].Code(), "--claim-only --timeout 3s"))
 	c.awaitHalt("rerun")
 }
 

@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"os"
 	"slices"
+	"time"
 
 	"hustings/internal/club/logjournal"
 	"hustings/internal/protocol/election"
@@ -16,6 +17,7 @@ import (
 	"hustings/internal/server/node"
 	"hustings/internal/transport/boardapi"
 	"hustings/internal/transport/remote"
+	"hustings/internal/util/wait"
 )
 
 // If the journal goes back with its machine, only members' devices and the backup may know. A device whose ballot is
@@ -84,9 +86,16 @@ func (c *club) unknownLoss(ctx context.Context, receipt *record.Receipt) (*shown
 	return &shownLoss{why: "a member's receipt shows that the club has lost a ballot, as by going back to a snapshot of its machine", entries: receipt.Index}, nil
 }
 
+// farewell is how long the log can still be read, so that the member's page can tell them of the loss.
+const farewell = 10 * time.Second
+
 // awaitLostReceipt stops the nodes once a loss is shown.
 func (c *club) awaitLostReceipt(ctx context.Context) error {
 	if loss, shown := c.lostReceipt.Until(ctx, func(l *shownLoss) bool { return l != nil }); shown {
+		if !c.state().Final {
+			c.Say("warning: %v. Nobody can vote any more.", loss)
+			wait.Sleep(ctx, farewell)
+		}
 		return *loss
 	}
 	return nil

@@ -192,7 +192,7 @@ func (c *club) watchJournal(ctx context.Context) error {
 		if err := errors.Join(c.journal.Look(ctx), c.noteHead()); err != nil && ctx.Err() == nil {
 			return err
 		}
-		if why := c.state().Ended; why != "" { // The request that showed it was given up while the store failed.
+		if why := c.state().Ended; why != "" && c.lostReceipt.Load() == nil { // Its request was given up while the store failed.
 			return c.errEnded(why)
 		}
 	}

@@ -69,9 +69,22 @@ func (w *Writer) Head() Head { return w.head.Load() }
 // Trouble says why the store takes nothing now, or is nil.
 func (w *Writer) Trouble() error { return w.trouble.Load() }
 
-// Store returns nil once the journal covers a checkpoint of a log.
+var errEnded = errors.New("the election has ended")
+
+// Store returns nil once the journal covers a checkpoint of a log. Once the election has ended, it only waits for ctx to end.
 func (w *Writer) Store(ctx context.Context, checkpoint tlog.Tree, log *logstore.Store, chunks chunk.Source) error {
+	err := w.store(ctx, checkpoint, log, chunks)
+	if errors.Is(err, errEnded) {
+		<-ctx.Done()
+	}
+	return err
+}
+
+func (w *Writer) store(ctx context.Context, checkpoint tlog.Tree, log *logstore.Store, chunks chunk.Source) error {
 	return w.inTurn(ctx, func(state State) error {
+		if state.Ended != "" {
+			return errEnded
+		}
 		extends, err := Holds(log, state.Log)
 		if err != nil {
 			return err
