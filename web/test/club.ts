@@ -71,14 +71,14 @@ export async function startClub(
       const given = ["--election", letter.get("e") ?? "", "--code", letter.get("c") ?? "", ...flags];
       return hustings("vote", "--board", url, ...given, "--dir", join(dir, `wallet-${member}`), "--gap", "0", "--yes");
     },
-    async restart(whileStopped?: () => Promise<void>) {
+    async restart(whileStopped?: () => Promise<void>, ready = "Leave this running") {
       await halt();
       try {
         await whileStopped?.();
       } finally {
         said = "";
         running = start();
-        await says("Leave this running");
+        await says(ready);
       }
     },
     /** Loses the journal and the backup, and goes on by the operator's word from the copy that `putBack` leaves in the club's place. */
