@@ -39,3 +39,29 @@ Each fact goes into a series of numbered objects before it is confirmed, and the
 `TestRandomHistoriesLoseNothing` runs three writers and two movers on a fake clock, over stores that drop requests, lose replies and deliver late. All are killed at random, and writers go back to old copies. 1,500 histories lost nothing, and five planted bugs each fail the default 60.
 
 SeaweedFS 4.18 takes about five seconds for each race of three writers, because the losers poll for a lock. Its test therefore has two races, and the folder and the fake bucket have twenty. No hosted bucket was tried.
+
+The fuzzer found at once that JSON silently changes a folder's name that is not UTF-8, so that a locator would have led nowhere. Such a place is now refused.
+
+`TestNothingConfirmedIsForgotten` was written from the command line alone, and its ledger was first tried against the sixth release with no faults. The design asked for `rapid`, but shrinking is of no use when one history takes a minute, so it deals its troubles from shuffled decks, and every seed meets each of them. A race is not left to chance: the bucket holds one copy's write until a twin has confirmed a fact of its own. All three faults that it showed at first were in the test, which took a refusal such as "you have already voted" for a failure when it had killed a command just after its success.
+
+The planted bugs show as follows.
+
+| bug | at a club | at a registrar |
+| --- | --- | --- |
+| confirming early | a journal with a broken chain | a corrected address is gone |
+| overwriting | a journal with a broken chain | a twin's clerk is gone |
+| taking "exists" for success | a credential whose claim is not in the log | two envelopes get one number |
+
+Overwriting is planted above the store, since the check at each start catches a store that overwrites.
+
+## What it costs
+
+The aims, with a store that takes 50 ms a write, were 200 voters and 1,000 mails a second. The measurement delays reads too, so each write with its look for the tombstone takes 100 ms. It ran on three shared cores, in turn with 6a4adab5, and not in a sandbox of its own.
+
+| club | mails a second | median wait at 200 voters a second | p99 | the club's processor time for a voter | stolen in each run |
+| --- | --- | --- | --- | --- | --- |
+| 6a4adab5 | 4,322, 4,028, 4,156 | 87, 87, 88 ms | 113, 114, 116 ms | 2.1, 2.2, 2.2 ms | under 0.2 s |
+| local | 6,250, 5,762, 6,071 | 90, 90, 87 ms | 503, 116, 112 ms | 2.2, 2.3, 2.2 ms | under 0.2 s |
+| 50 ms | 2,081, 2,103, 2,174 | 454, 442, 438 ms | 706, 702, 689 ms | 1.9, 1.8, 1.7 ms | 7.7 s in the first, else under 0.1 s |
+
+Against 6a4adab5, a local journal mails 1.45 times as fast, probably because outcomes are now stored in batches, and adds nothing to the median wait. Its one slow p99 was not traced. The slow store halves the mailing and makes the wait five times as long, but serves every voter, because one segment holds all the entries that have gathered since the last.
