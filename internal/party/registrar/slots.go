@@ -2,6 +2,7 @@ package registrar
 
 import (
 	"bytes"
+	"context"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -17,7 +18,7 @@ import (
 // A SlotFile writes out a slot file, which may be larger than the memory. That has a heading, which ends in the number of slots that
 // its writer has published and the name of their draw, and then a line for each slot: the member's id, their class if the election has classes,
 // their marks, and hasLeft if the writer has struck the slot or means to, with tabs between them. Version 3 lacks the last, and earlier ones the marks too.
-// A member who has both kinds of address has a fifth field, with their postal marks. A registrar's own backup has a sixth, with their prints.
+// A member who has both kinds of address has a fifth field, with their postal marks.
 // It lets nobody vote, but with the board it shows who has claimed.
 type SlotFile func(io.Writer) error
 
@@ -87,15 +88,6 @@ func readHeading(heading string) (published int, draw election.Draw, err error) 
 	return int(n), draw, nil
 }
 
-// AsPublished marks as published all the slots in a file of an earlier version, which could not say so itself.
-func AsPublished(file []byte) []byte {
-	heading, order, _ := bytes.Cut(file, []byte("\n"))
-	if fields := strings.Fields(string(heading)); len(fields) == 3 && fields[1] < "3" {
-		return fmt.Appendf(nil, "%s 3 %s %d\n%s", fields[0], fields[2], bytes.Count(order, []byte("\n")), order)
-	}
-	return file
-}
-
 // MaxSlotsSize is more than the size of any slot file of an election, with the longest ids and classes, even when it is sealed.
 func MaxSlotsSize(m *election.Manifest) int64 { return 512 * int64(m.MaxSlots()+1) }
 
@@ -117,6 +109,26 @@ func (b *Book) Contradicts(file SlotFile) (differs bool, err error) {
 		return nil
 	})
 	return differs, err
+}
+
+// GiveUpSlots lets the next import draw every slot again. It fails once this registrar has published any.
+func (b *Book) GiveUpSlots(ctx context.Context) error {
+	turn, err := b.takeTurn(changingSlots)
+	if err != nil {
+		return err
+	}
+	defer turn.Close()
+	if err := b.sync(ctx); err != nil {
+		return err
+	}
+	if v := b.view(); v.Lengths[v.self] > 0 {
+		return errors.New("this registrar has published the earlier ones")
+	}
+	if err := b.db.Disown(); err != nil {
+		return err
+	}
+	_, err = b.facts()
+	return err
 }
 
 // ListDigest is the same for two slot files that have the same ids, classes and names in the slots which have not left.

@@ -16,7 +16,7 @@ import (
 
 // The database has the index of the fourth release at first.
 func TestSearch(t *testing.T) {
-	d := must(openBeside(released(t, 4, 20, "Ann Lee")))
+	d := must(openBeside(migrated(released(t, 4, 20, "Ann Lee"))))
 	defer d.Close()
 	var rows []members.Row
 	for _, m := range []members.Member{
@@ -61,7 +61,7 @@ func TestSearchFindsEveryone(t *testing.T) {
 		rows[slot] = anyone(slot)
 	}
 	path := filepath.Join(t.TempDir(), "members.db")
-	errCreate := Create(path, "owner", Change{Added: InSlots(0, rows...)})
+	errCreate := Create(path, "owner", journalBeside(path), Change{Added: InSlots(0, rows...)})
 	stopped, d := must(openBeside(path)), must(openBeside(path))
 	defer d.Close()
 	change := func(n int) error {
