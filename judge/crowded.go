@@ -20,12 +20,12 @@ func (c *cluster) starveIntakes() (undo func()) {
 	}
 }
 
-// crowdAtTheIntakes has 2,400 members come in the last 15 s, which is far more than the intake nodes can serve.
+// crowdAtTheIntakes has 3,600 members come in the last 15 s, which is far more than the intake nodes can serve.
 func (c *cluster) crowdAtTheIntakes() (undo func()) {
 	c.beforeDeadline(15)
-	say("case", "the intake nodes are starved, and 160 members come each second until the deadline")
+	say("case", "the intake nodes are starved, and 240 members come each second until the deadline")
 	undo = c.starveIntakes()
-	c.load.stream(160, c.deadline, func() { c.load.lean(false) })
+	c.load.stream(240, c.deadline, func() { c.load.lean(false) })
 	return undo
 }
 
