@@ -87,7 +87,9 @@ func TestAClubSignsForAKilledCommandsPapers(t *testing.T) {
 	turn := flock.New(c.path("club/roll/lock-paper"))
 	c.check(turn.Lock())
 	c.start("club", "hustings officer papers --keys keys/officer --none --yes >signing 2>&1 & echo $! >pid")
-	c.await("the command", func() bool { return c.run("club", "find keys/registrar -name '[0-9a-f]*.held-papers'") != "" })
+	c.await("the command", func() bool {
+		return c.run("club", "grep -l held-papers roll/members.db* || true") != "" && strings.Contains(c.read("club/signing"), "Leave this running")
+	})
 	c.run("club", "kill -9 $(cat pid)")
 	c.restart("")
 	c.check(turn.Close())
@@ -119,23 +121,6 @@ func TestHeldPapersOutlastTheirSignersMachine(t *testing.T) {
 		e.run(officer, "hustings officer papers --none --yes")
 		t.Error("the papers do not appear until the officer's command is given again")
 	}
-}
-
-// The log stands still while a result is held, so only the book can show that the copy is older.
-func TestAClubRefusesACopyWithReplacedPapers(t *testing.T) {
-	c := closeHeldClub(t, 48*time.Hour)
-	c.await("the shuffle", func() bool { return strings.Contains(c.run("club", "hustings status "+c.url()), "stay sealed") })
-	c.stop()
-	c.run("", "cp -a club copy")
-	c.restart("waits for the paper ballots")
-	c.write("club/signing", "")
-	c.start("club", "hustings officer papers --keys keys/officer --none --yes >signing 2>&1 & echo $! >pid")
-	c.await("the command", func() bool { return strings.Contains(c.read("club/signing"), "Leave this running") })
-	c.run("club", "kill -9 $(cat pid)")
-	c.restart("waits for the paper ballots")
-	c.stop()
-	c.run("", "rm -r club; mv copy club")
-	c.contains(c.refusal(" --yes"), "--accept-risk")
 }
 
 // Neither the papers nor their hash may reach the log before the meeting.

@@ -49,6 +49,9 @@ func (c *plainClub) countAsItStands(codes []string) {
 	for _, member := range []int{2, 3} { // The first of them holds a credential.
 		c.refused("", c.voting(fmt.Sprint("voter-", member), codes[member-1], "--mark rules=for"), "takes no votes")
 	}
+	c.stop()
+	c.run("", "rm -r club/data club/roll")
+	c.restart("Leave this running")
 	c.finish()
 	c.run("", "hustings verify club/record --seen voter-1/*/*/receipt")
 	c.contains(c.run("", "hustings results club/record --manifest club/manifest.json"), "Credentials  2 (1 unused)", "0 of 1 votes were for")

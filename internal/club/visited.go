@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"strings"
 
+	"hustings/internal/club/logjournal"
 	"hustings/internal/util/durable"
 )
 
@@ -46,6 +47,14 @@ func voidVisit(dir string) error {
 		return err
 	}
 	return writeVisit(dir, "")
+}
+
+// followVisit asks for a new visit if the club has needed one, and has run elsewhere since. last is the state before this start.
+func (c *club) followVisit(last logjournal.State) error {
+	if last.NeedsVisit && last.Run != c.noted.Run {
+		return writeVisit(c.Dir, "")
+	}
+	return nil
 }
 
 func (c *club) hasVoidVisit() bool {
