@@ -205,7 +205,7 @@ func (v *invited) compareFingerprints() {
 			v.ends(party)
 		}
 	}
-	v.refusesToDrawSlotsAgain("east/registrar")
+	v.keepsItsSlotsWithoutItsFolder("east/registrar")
 	// A mixer that has shown its backup needs it no more.
 	v.check(os.Remove(v.path("east/mixer/mixer.backup")))
 	v.again("east/mixer", "This node is set up")
@@ -218,7 +218,6 @@ func (v *invited) compareFingerprints() {
 func (v *invited) comparesListsBeforePublishing() {
 	beginAgain := func(members int) {
 		v.kill("east/registrar")
-		v.run("east/registrar", "rm -r roll")
 		v.write("east/registrar/members.csv", memberList(members))
 		v.again("east/registrar", "registrar:2 has yet to find the same members")
 	}
@@ -228,19 +227,21 @@ func (v *invited) comparesListsBeforePublishing() {
 		v.Fatal("a registrar took slots for members that its list lacks")
 	}
 	v.contains(v.read("north/registrar/said"), "these differences were found (2)")
+	v.flags = map[string]string{"east/registrar": " --strike 2"}
 	beginAgain(3)
+	v.flags = nil
 	v.again("north/registrar")
 }
 
-func (v *invited) refusesToDrawSlotsAgain(party string) {
+func (v *invited) keepsItsSlotsWithoutItsFolder(party string) {
 	v.kill(party)
-	v.run(party, "mv roll lost")
-	v.again(party)
-	if v.running[party].wait() == nil {
-		v.Fatal("a registrar went on without its roll")
+	const slots = "hustings roll slots --out slots.txt 2>/dev/null; cat slots.txt"
+	want := v.run(party, slots+"; rm -r roll")
+	v.again(party, "keys for all 3 slots")
+	v.ends(party)
+	if got := v.run(party, slots); got != want {
+		v.Fatalf("the slots were\n%s\nand are\n%s", want, got)
 	}
-	v.contains(v.read(party+"/said"), "lacks members of the roll of 3")
-	v.run(party, "rm -r roll; mv lost roll")
 }
 
 // awaitRow waits until the list on the board says something of a party.

@@ -219,7 +219,7 @@ func TestAMailingDoesNotWaitForEachOutcome(t *testing.T) {
 	}
 }
 
-func BenchmarkMailingWithASlowStore(b *testing.B) {
+func BenchmarkSlowStore(b *testing.B) {
 	const members = 10_000
 	o, bucket := bucketOffice(b, members)
 	bucket.Set(nil)
