@@ -33,3 +33,12 @@ If the journal goes back with its machine, every input of the next start equals 
 ## Earlier folders
 
 The checks of release 6 run once, in `migration_anchor.go`, and sort a folder into three: shown to be the latest, possibly old, and proved old. A possible loss needs the operator's word by a command of its own, since a service may have `--yes` standing. Release 6 let a folder go on that was proved old. Now it is offered a rerun.
+
+## What it cost
+
+Seven files of guessing went, with 1,208 lines, and so did six files of their tests. The club's code still grew, from about 2,760 lines to about 4,190. Of the new lines, 560 are the log's journal, and 610 serve only folders of earlier releases. The rest rebuild a folder, find it in the backup, move its journals and hold an election again, none of which release 6 could do.
+
+## What went wrong on the way
+
+- The backup's note was first compared with the folder's log, and a log that could not be read counted as one that lacked the note. One flipped bit would then have ended an election. Only a whole log can now prove a loss.
+- A club that was shown a lost receipt stopped at once. The member's page could then not finish loading, so it never told them. The club now publishes nothing more, and stays readable for ten seconds.
