@@ -219,9 +219,10 @@ test("a member is told of their weight and of an open box, and another device ch
   await cast(page);
   const election = loadElection(utf8(await (await fetch(`${club.url}/manifest`)).text()));
   const { slot } = parseCode(election, at(readLink(link).codes, 0));
+  const code = await checkCodeOf(page);
   async function check(memberClass: number) {
     const checker = await (await device(browser)).open(`${club.url}/#s=${slot}&k=${memberClass}`);
-    await giveCheckCode(checker, await checkCodeOf(page));
+    await giveCheckCode(checker, code);
     return checker;
   }
   const checker = await check(2);

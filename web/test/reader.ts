@@ -12,33 +12,25 @@ export const OWN_STEPS = [en.startOwn, ...STEPS.slice(1)];
 
 const CONTROLS = "a, button, label, summary";
 
+/** A reader keeps moving the pointer in each page that they have seen, so no slow test meets the lock of a shared device. */
+const KEEP_MOVING = `window.moving ??= setInterval(() => dispatchEvent(new Event("pointermove")), 5000)`;
+
 type Point = [x: number, y: number];
 
 export function readerOf(engine: Engine) {
   /** Runs a function in the page. tsx wraps named functions in a helper, which the page lacks. */
   const run = <A extends unknown[], R>(work: (...args: A) => R, ...args: A) =>
-    engine.evaluate(`((__name) => (${String(work)})(...${JSON.stringify(args)}))((value) => value)`) as Promise<
-      Awaited<R>
-    >;
+    engine.evaluate(
+      `(${KEEP_MOVING}, (__name) => (${String(work)})(...${JSON.stringify(args)}))((value) => value)`,
+    ) as Promise<Awaited<R>>;
   /** Runs a function that leaves the page. The page may be gone before its answer comes, as Chromium and Firefox then say. */
   const leave = <A extends unknown[], R>(work: (...args: A) => R, ...args: A) =>
     run(work, ...args).catch((error: unknown) => {
       if (!/Execution context was destroyed|Document was unloaded/.test(String(error))) throw error;
     });
-  let stirred = 0;
-  /** A reader who waits moves the pointer now and then, and so no slow test meets the lock of a shared device. */
-  async function stir() {
-    if (Date.now() - stirred < 5000) return;
-    stirred = Date.now();
-    await run(() => dispatchEvent(new Event("pointermove")));
-  }
   /** Waits for something in the page, which may be loading meanwhile. */
   const waitFor = <A extends unknown[], R>(what: string, work: (...args: A) => R, ...args: A) =>
-    until(what, () =>
-      stir()
-        .then(() => run(work, ...args))
-        .catch(() => undefined),
-    ).catch(async (error: unknown) =>
+    until(what, () => run(work, ...args).catch(() => undefined)).catch(async (error: unknown) =>
       assert.fail(`${String(error)}, in:\n${await run(() => document.body.innerText)}`),
     );
   const texts = (selector: string) =>
