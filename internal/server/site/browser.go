@@ -122,6 +122,7 @@ func decode(response *http.Response) error {
 	if cut != nil {
 		rest = io.MultiReader(rest, failing{cut})
 	}
+	response.Header.Del("Content-Encoding")
 	response.ContentLength = -1
 	response.Body = struct {
 		io.Reader
