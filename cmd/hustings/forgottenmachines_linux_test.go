@@ -210,8 +210,10 @@ func (c *clubSetting) holdsBoard() bool { return true }
 func (c *clubSetting) url() string      { return "http://" + c.public }
 func (c *clubSetting) board() string    { return " --board " + c.url() + " --election " + c.fingerprint }
 
-func (c *clubSetting) registrar(m *machine) (string, string) { return m.dir + "/club", "keys/registrar" }
-func (c *clubSetting) officer(m *machine) (string, string)   { return m.dir + "/club", "keys/officer" }
+func (c *clubSetting) registrar(m *machine) (string, string) {
+	return m.dir + "/club", "keys/registrar"
+}
+func (c *clubSetting) officer(m *machine) (string, string) { return m.dir + "/club", "keys/officer" }
 
 func (c *clubSetting) wipe(m *machine) { c.world.run(m.dir, "rm -rf club state") }
 func (c *clubSetting) boot(m *machine) { c.start(m, "") }
@@ -252,7 +254,9 @@ func setUpFederation(h *history) {
 
 func (f federationSetting) holdsBoard() bool { return false }
 func (f federationSetting) url() string      { return f.boardURL() }
-func (f federationSetting) board() string    { return " --board " + f.url() + " --election " + f.fingerprint }
+func (f federationSetting) board() string {
+	return " --board " + f.url() + " --election " + f.fingerprint
+}
 
 func (f federationSetting) registrar(m *machine) (string, string) { return m.dir, "keys" }
 func (f federationSetting) officer(*machine) (string, string)     { return "officer", "keys" }
