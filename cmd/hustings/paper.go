@@ -25,7 +25,7 @@ func newPaperCommand() *cobra.Command {
 		Use:   "paper",
 		Short: "Put paper ballots on the record, as a registrar",
 		Long: "After the close, each registrar in turn marks the envelopes. Clerks then open those that count, and key their papers.\n" +
-			"Each registrar attests the papers, and the officer publishes them with 'hustings officer papers'. The result follows.",
+			"Each registrar attests the papers, and the last one's command publishes them. The result follows.",
 	}
 	cmd.AddCommand(newPaperMarkCommand(), newPaperKeyedCommand(), newPaperAttestCommand())
 	return cmd

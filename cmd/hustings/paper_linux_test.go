@@ -10,8 +10,6 @@ import (
 	"time"
 
 	"github.com/gofrs/flock"
-
-	"hustings/internal/testkit/bugtest"
 )
 
 // TestABureausPapers has two registrars take a scanning bureau's files, and a chair who joins with their group.
@@ -52,10 +50,36 @@ func TestABureausPapers(t *testing.T) {
 	e.refused(first, "hustings paper attest --yes stuffed.csv board=board.blt", "more papers")
 	e.run(first, "hustings paper attest"+files)
 	e.refused(officer, "hustings officer papers"+files, "registrar:2")
-	e.run(second, "hustings paper attest"+files)
+	e.contains(e.run(second, "hustings paper attest"+files), "The papers are on the record")
 	e.run(officer, "hustings officer papers"+files)
 	e.contains(e.run("voter1", check), "A paper ballot came back in your name")
 	e.contains(e.run(officer, "hustings results --follow "+e.replica()), "Elected: Third Nominee", "The motion is carried", "Verified", "Members left 2 votes to the chair")
+}
+
+// One registrar never attests, as if its key were lost, and the officer does nothing after the stop.
+func TestALostRegistrarLeavesAnIncompleteResult(t *testing.T) {
+	t.Parallel()
+	const officer = "officer.society"
+	e := newTrio(t)
+	closes := time.Now().Add(time.Minute).UTC()
+	e.join("\ncloses = ", fmt.Sprintf("\ncloses = %q\n# ", closes.Format(time.RFC3339)), "# [paper]\n# ", "[paper]\npapers_by = \"15s\"\n")
+	e.open()
+	e.vote("for")
+	e.run(officer, "hustings officer stop --yes")
+	e.await("the warning", func() bool {
+		return strings.Contains(e.run(officer, "hustings status "+e.replica()), "they are given up")
+	})
+	e.contains(e.run(officer, "hustings checklist "+e.replica()+" || true"), "must be on the record by")
+	e.contains(e.run("vote.society", "hustings paper attest --none --yes"), "when the last registrar attests")
+	time.Sleep(time.Until(closes))
+	e.refused(officer, "hustings verify "+e.replica(), "still sealed")
+	said := e.run(officer, "hustings results --follow "+e.replica())
+	e.contains(said, "INCOMPLETE RESULT", "1  For", "Verified")
+	if strings.Contains(said, "Elected") || strings.Contains(said, "carried") {
+		t.Errorf("it declares an outcome:\n%s", said)
+	}
+	e.refused("vote.scrutineer", "hustings paper attest --none --yes", "have been given up")
+	e.refused(officer, "hustings recount "+e.replica()+" board --without 1", "incomplete")
 }
 
 // closeHeldClub stops a club that takes paper. Its result is held for some time from its start.
@@ -98,7 +122,7 @@ func TestAClubSignsForAKilledCommandsPapers(t *testing.T) {
 
 // The officer agrees to the papers, and their machine goes off before the registrars have attested. Every node runs on.
 func TestHeldPapersOutlastTheirSignersMachine(t *testing.T) {
-	bugtest.Expect(t, "journal/held-papers-need-a-running-signer.md", "the papers do not appear")
+	t.Parallel()
 	const officer = "officer.society"
 	registrars := []string{"vote.society", "vote.scrutineer"}
 	e := newTrio(t)

@@ -30,6 +30,8 @@ import (
 
 const standIns = "the club, or your own 'roll serve', 'roll desk' or 'officer setup',"
 
+const papersPublished = "The papers are on the record. The count follows by itself."
+
 const paperFilesHelp = "Each of PAPERS is a CSV file, or CONTEST=FILE for a BLT file, or CONTEST/CLASS=FILE if the contest's votes have different weights.\n" +
 	"If the result is held, this waits for that time, and then tries until it is done. A later command with other papers ends it.\n" +
 	"If it is killed, " + standIns + " signs in its place. Ctrl-C takes the papers back.\n"
@@ -39,14 +41,22 @@ func newPaperAttestCommand() *cobra.Command {
 		Use:   "attest PAPERS...",
 		Short: "Sign for the papers of the marked envelopes",
 		Long: paperFilesHelp + "Each envelope must have been opened or set aside, and each paper that was keyed at the desk must be in the files.\n" +
-			"Until the officer has published them, running this again replaces what you signed for.",
+			"The last registrar to attest also publishes them, or else the officer in an election of version 5 or 6.\n" +
+			"Until they are published, running this again replaces what you signed for.",
 	}
 	dir, s := rollFolderFlag(cmd), newSigning(cmd)
 	return asParty(cmd, election.Registrar, func(p party) error {
-		const question = "Do you attest that these are all the papers of the marked envelopes, as members marked them?"
+		const question = "Once every registrar has attested them, they can be published at once, and then never changed.\n" +
+			"Do you attest that these are all the papers of the marked envelopes, as members marked them?"
 		s.open = func(id *node.Identity) error { return s.openBook(*dir, p.files.KeyDir, id) }
 		err := s.run(question, p)
-		if err == nil {
+		switch {
+		case err != nil:
+		case s.published:
+			fmt.Fprintln(cmd.ErrOrStderr(), "Attested, as by every registrar.", papersPublished)
+		case p.Election.Has(election.KindRegistrarPapers):
+			fmt.Fprintln(cmd.ErrOrStderr(), "Attested. The papers go on the record when the last registrar attests the same files.")
+		default:
 			fmt.Fprintln(cmd.ErrOrStderr(), "Attested. Once every registrar has, the officer runs 'hustings officer papers' on the same files.")
 		}
 		return err
@@ -57,7 +67,7 @@ func newOfficerPapersCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:     "papers PAPERS...",
 		Short:   "Publish the paper ballots that every registrar has attested",
-		Long:    paperFilesHelp + "No online ballot is decrypted before this. In a club, it attests the papers too.",
+		Long:    paperFilesHelp + "From version 7 on, the last registrar to attest does this too. In a club, it attests the papers first.",
 		Example: "  hustings officer papers papers.csv\n  hustings officer papers board=board.blt motions.csv",
 	}
 	s := newSigning(cmd)
@@ -66,13 +76,13 @@ func newOfficerPapersCommand() *cobra.Command {
 		s.open = func(id *node.Identity) error { return s.openAsOfficer(p.files.KeyDir, id) }
 		err := s.run(question, p)
 		if err == nil {
-			fmt.Fprintln(cmd.ErrOrStderr(), "The papers are on the record. The count follows by itself.")
+			fmt.Fprintln(cmd.ErrOrStderr(), papersPublished)
 		}
 		return err
 	})
 }
 
-// A signing is a command that attests papers if it has a book, and publishes them if it has the officer.
+// A signing is a command that attests papers if it has a book, and publishes them once every registrar has.
 type signing struct {
 	cmd     *cobra.Command
 	missing *[]string
@@ -90,6 +100,8 @@ type signing struct {
 	// connecting guards notes, which a vigil reads while a try may load them again.
 	connecting sync.Mutex
 	batch      *paper.Batch
+	// published says that a registrar has found the papers attested by all, and seen to their publishing.
+	published bool
 }
 
 func newSigning(cmd *cobra.Command) *signing {
@@ -289,19 +301,20 @@ func (s *signing) reconcile(ctx context.Context) (*paper.Return, error) {
 }
 
 // sign reconciles the papers again, since anything may have changed while the signer thought, or waited.
-func (s *signing) sign(ctx context.Context) error {
+func (s *signing) sign(ctx context.Context) (err error) {
 	if err := s.connect(); err != nil {
 		return err
 	}
 	ctx, cancel := s.try(ctx)
 	defer cancel()
+	if s.officer == nil {
+		s.published, err = s.book.Sign(ctx, s.batch)
+		return err
+	}
 	if s.book != nil {
 		if err := s.book.Attest(ctx, s.batch); err != nil {
 			return err
 		}
-	}
-	if s.officer == nil {
-		return nil
 	}
 	return paper.Publish(ctx, s.officer, s.batch)
 }

@@ -31,7 +31,7 @@ func (c *club) awaitClose(ctx context.Context) error {
 			return err
 		}
 		if status.Phase >= election.Mixing {
-			c.explainSeal(status.Sealed)
+			c.explainSeal(status.Sealed, status.PapersBy)
 			return nil
 		}
 		now := delay{status.HeldFor, len(status.Postponements), status.Phase == election.Closing && c.e.HasTests()}
@@ -46,10 +46,13 @@ func (c *club) awaitClose(ctx context.Context) error {
 }
 
 // explainSeal says why the result does not follow the close at once.
-func (c *club) explainSeal(sealed bool) {
+func (c *club) explainSeal(sealed bool, papersBy int64) {
 	if sealed && c.e.TakesPaper() {
 		c.Say("The result waits for the paper ballots. In %s, run 'hustings paper mark' with --keys keys/registrar, "+
 			"and then 'hustings officer papers' with --keys keys/officer.", c.Dir)
+	}
+	if papersBy != 0 {
+		c.Say("Do that by %s. After then no paper counts, and the result is incomplete and names no winner.", officer.FormatTime(papersBy, time.Local))
 	}
 	if sealed && c.e.HeldUntil != 0 {
 		c.Say("The result is held until %s. Keep this running until then.", officer.FormatTime(c.e.HeldUntil, time.Local))

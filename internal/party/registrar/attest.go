@@ -70,6 +70,14 @@ func (b *Book) Attest(ctx context.Context, batch *paper.Batch) error {
 	return attester.Attest(ctx, papers)
 }
 
+// Sign attests some papers, and publishes them if every other registrar has attested them too. It reports whether they are published.
+func (b *Book) Sign(ctx context.Context, batch *paper.Batch) (published bool, err error) {
+	if err := b.Attest(ctx, batch); err != nil {
+		return false, err
+	}
+	return paper.PublishIfAttested(ctx, b.id, batch)
+}
+
 // attestationsNote holds, in digits, the highest number that the registrar has given an attestation.
 const attestationsNote = "attestations"
 
@@ -94,9 +102,13 @@ func (b *Book) withdraw(ctx context.Context, mustBeSure bool) error {
 	return attester.Withdraw(ctx)
 }
 
-// AttestHeld attests, at a held result's time, the papers of a command that may have been killed since.
+// AttestHeld signs, at a held result's time, for the papers of a command that may have been killed since.
 func (b *Book) AttestHeld(ctx context.Context) {
-	paper.SignHeld(ctx, b.id.Election, b, b.Attest, b.warn)
+	sign := func(ctx context.Context, batch *paper.Batch) error {
+		_, err := b.Sign(ctx, batch)
+		return err
+	}
+	paper.SignHeld(ctx, b.id.Election, b, sign, b.warn)
 }
 
 // Note makes a book a paper.Notes, with NotedAt and SetNotes.

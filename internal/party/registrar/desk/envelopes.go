@@ -71,7 +71,7 @@ func (d *desk) recordEnvelope(w http.ResponseWriter, r *http.Request, p page) {
 		if _, mistake := paper.ParseCodes(d.election(), r.PostForm["code"]); mistake != nil {
 			kept = r.PostForm
 		}
-	case errors.Is(err, paper.ErrMarked) || errors.Is(err, paper.ErrPublished):
+	case errors.Is(err, paper.ErrMarked) || paper.IsOver(err):
 		p.Problem = fmt.Sprintf("The envelope was not recorded, since %v. If it has no number yet, set it aside with its inner envelope unopened.", err)
 	case err != nil:
 		p.Problem = explain(err)

@@ -148,9 +148,51 @@ func Publish(ctx context.Context, officer *node.Identity, b *Batch) error {
 	if err != nil {
 		return err
 	}
-	err = postAll(ctx, officer, r.entries...)
+	err = r.publish(ctx, officer)
 	if errors.As(err, new(*election.Refusal)) {
 		return fmt.Errorf("%w: every registrar must run 'hustings paper attest' on the same files, and again after any later envelope or change at its desk", err)
+	}
+	return err
+}
+
+// PublishIfAttested is Publish for a registrar, once its own attestation is on the log. It does nothing unless
+// every registrar has attested the papers, so the last of them publishes. Before version 7, only the officer can.
+func PublishIfAttested(ctx context.Context, registrar *node.Identity, b *Batch) (published bool, err error) {
+	if !registrar.Election.Has(election.KindRegistrarPapers) {
+		return false, nil
+	}
+	r := b.unreconciled()
+	t, err := readTrail(ctx, registrar)
+	if err != nil || !t.allAttest(r.hash) {
+		return false, err
+	}
+	for _, entry := range r.entries {
+		entry.By = registrar.Self
+	}
+	err = r.publish(ctx, registrar)
+	return err == nil, err
+}
+
+func (t *trail) allAttest(papers election.Hash) bool {
+	for i := range t.e.Registrars {
+		if t.Attested(i) != papers {
+			return false
+		}
+	}
+	return true
+}
+
+// publish posts each entry that nobody else has. Theirs are the same as these if they began from the same attestations.
+func (r *Return) publish(ctx context.Context, id *node.Identity) error {
+	for _, entry := range r.entries {
+		err := postAll(ctx, id, entry)
+		if err != nil && !errors.As(err, new(*boardapi.TakenError)) {
+			return err
+		}
+	}
+	t, err := awaitTrail(ctx, id, func(t *trail) bool { return t.published })
+	if err == nil && !t.allAttest(r.hash) {
+		return fmt.Errorf("%w, and these are others", ErrPublished)
 	}
 	return err
 }

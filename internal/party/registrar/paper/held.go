@@ -94,7 +94,7 @@ func SignHeld(ctx context.Context, e *election.Election, signer Notes, sign func
 			tried = noted
 			err = signOnce(ctx, e, signer, sign, warn)
 		}
-		if errors.Is(err, ErrPublished) || ctx.Err() != nil {
+		if IsOver(err) || ctx.Err() != nil {
 			return
 		}
 		if err != nil {

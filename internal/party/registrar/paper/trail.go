@@ -1,6 +1,7 @@
 package paper
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -15,7 +16,8 @@ import (
 var (
 	ErrNoPaper   = errors.New("this election takes no paper ballots")
 	ErrPollOpen  = errors.New("the poll has not closed, so members can still vote online")
-	ErrPublished = errors.New("the officer has published the papers")
+	ErrPublished = errors.New("the papers have been published")
+	ErrGivenUp   = errors.New("the papers were not on the record by their deadline, so they have been given up, and the result is incomplete")
 	ErrMarked    = errors.New("an envelope of its member has been marked already")
 )
 
@@ -60,7 +62,11 @@ func readKinds(ctx context.Context, id *node.Identity, kinds ...election.Kind) (
 	if !id.Election.TakesPaper() {
 		return nil, ErrNoPaper
 	}
-	entries, err := id.Board.AllEntries(ctx, append(kinds, election.KindClose, election.KindPapers)...)
+	kinds = append(kinds, election.KindClose, election.KindPapers, election.KindUnseal)
+	if id.Election.Has(election.KindRegistrarPapers) {
+		kinds = append(kinds, election.KindRegistrarPapers)
+	}
+	entries, err := id.Board.AllEntries(ctx, kinds...)
 	if err != nil {
 		return nil, err
 	}
@@ -68,6 +74,9 @@ func readKinds(ctx context.Context, id *node.Identity, kinds ...election.Kind) (
 		return nil, ErrPollOpen
 	}
 	t := &trail{PaperTrail: id.Election.NewPaperTrail(entries[1:]), e: id.Election, listings: map[int]listing{}}
+	if t.IsGivenUp() {
+		return nil, ErrGivenUp
+	}
 	for _, entry := range entries {
 		switch entry := entry.(type) {
 		case *election.Marks:
@@ -88,8 +97,8 @@ func readKinds(ctx context.Context, id *node.Identity, kinds ...election.Kind) (
 func awaitTrail(ctx context.Context, id *node.Identity, shows func(*trail) bool) (*trail, error) {
 	for {
 		t, err := readTrail(ctx, id)
-		if err == nil && shows(t) {
-			return t, nil
+		if err == nil && shows(t) || errors.Is(err, ErrGivenUp) {
+			return t, err
 		}
 		if !wait.Sleep(ctx, 100*time.Millisecond) {
 			return nil, errors.Join(fmt.Errorf("the board does not yet show what it has taken, so give this command again: %w", context.Cause(ctx)), err)
@@ -128,7 +137,7 @@ func postAll[E election.Entry](ctx context.Context, id *node.Identity, entries .
 	for _, entry := range entries {
 		_, err := id.Board.Submit(ctx, id.Sign(entry))
 		if refusal, refused := errors.AsType[*election.Refusal](err); refused && refusal.Reason == election.TooLate {
-			return ErrPublished
+			return whyTooLate(ctx, id)
 		}
 		if err != nil {
 			return err
@@ -136,3 +145,12 @@ func postAll[E election.Entry](ctx context.Context, id *node.Identity, entries .
 	}
 	return nil
 }
+
+// whyTooLate tells papers that are published from papers that are given up.
+func whyTooLate(ctx context.Context, id *node.Identity) error {
+	_, err := awaitTrail(ctx, id, func(t *trail) bool { return t.published })
+	return cmp.Or(err, ErrPublished)
+}
+
+// IsOver reports whether an error says that no paper can count any more.
+func IsOver(err error) bool { return errors.Is(err, ErrPublished) || errors.Is(err, ErrGivenUp) }

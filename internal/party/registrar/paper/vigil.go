@@ -46,7 +46,7 @@ func (v Vigil) Keep(ctx context.Context) error {
 			err = v.Check(ctx)
 			checked = time.Now()
 		}
-		if errors.Is(err, ErrReplaced) || errors.Is(err, ErrPublished) || ctx.Err() != nil {
+		if errors.Is(err, ErrReplaced) || IsOver(err) || ctx.Err() != nil {
 			return cmp.Or(context.Cause(ctx), err)
 		}
 		if err != nil && err.Error() != told {
