@@ -254,6 +254,25 @@ test("a double click, a second Enter or a reload at the desk changes nothing mor
   assert.equal(await keyed(), "Paper 1,Paper 2");
 });
 
+test("a club whose papers miss their deadline shows the online totals, and no winner", async (t) => {
+  const closes = new Date(Math.ceil(Date.now() / 1000) * 1000 + 20_000).toISOString().replace(".000", "");
+  const file = ELECTION.replace(/^closes = .*/m, `closes = "${closes}"`).replace("[paper]", '$&\npapers_by = "10s"');
+  const late = await startClub({ "election.toml": file, "members.csv": members });
+  t.after(() => late.stop());
+  await late.vote("m1", "--mark", "board=3", "--mark", "merger=1");
+  await late.officer("stop");
+  await late.says("After then no paper counts");
+  const board = await visit(`${late.url}/board`);
+  await board.getByText(/Unless the paper ballots are on the record by/).waitFor();
+  await late.says("INCOMPLETE RESULT");
+  await shows(board, "incompleteText");
+  await press(board, "verifyHere");
+  await board.getByText(/Online ballots verified in this browser: 1/).waitFor();
+  assert.match(await text(board), /Board Incomplete result .*Alder 0 Birch 0 Cedar 1 .*For 1 Against 0/);
+  assert.doesNotMatch(await text(board), /Elected|carried/);
+  await inspect(board, "board-incomplete");
+});
+
 test("a held result appears on the board page by itself, though the club restarts", async (t) => {
   const meeting = Math.ceil(Date.now() / 1000) * 1000 + 30_000;
   const time = (ms: number) => new Date(ms).toISOString().replace(".000", "");

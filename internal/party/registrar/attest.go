@@ -75,7 +75,11 @@ func (b *Book) Sign(ctx context.Context, batch *paper.Batch) (published bool, er
 	if err := b.Attest(ctx, batch); err != nil {
 		return false, err
 	}
-	return paper.PublishIfAttested(ctx, b.id, batch)
+	attester, err := b.attester()
+	if err != nil {
+		return false, err
+	}
+	return attester.PublishIfAttested(ctx, batch)
 }
 
 // attestationsNote holds, in digits, the highest number that the registrar has given an attestation.

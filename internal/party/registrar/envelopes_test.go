@@ -102,7 +102,7 @@ func TestEnvelopes(t *testing.T) {
 	}
 	p.wantActions(envelopes[6:], want...)
 	p.signForThreePapers()
-	wantError(t, p.second.recordEnvelope(genuine...), "has published")
+	wantError(t, p.second.recordEnvelope(genuine...), "been published")
 }
 
 // Member 0's envelope is opened from the desk, and member 1's from a bureau. Each then has a second, with the same codes, at the other place.
@@ -192,7 +192,7 @@ func (p *poll) signForThreePapers() {
 		check(paper.Publish(ctx, officer, batchOf(three, 0)))
 	}
 	p.Cluster().Await(1, election.KindUnseal)
-	wantError(p.t, p.second.Attest(ctx, batchOf(two, 1)), "has published")
+	wantError(p.t, p.second.Attest(ctx, batchOf(two, 1)), "been published")
 }
 
 const oneBLTPaper = "4 2\n1 1 0\n0\n\"Candidate 1\"\n\"Candidate 2\"\n\"Candidate 3\"\n\"Candidate 4\"\n\"Board\"\n"

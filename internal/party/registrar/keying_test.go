@@ -117,7 +117,7 @@ func TestTwoClerksMendAnAgreedPaper(t *testing.T) {
 	bo.key(1, 3)
 	p.attest(p.votesFor(3, 2))
 	check(p.publishPapers(p.votesFor(3, 2)))
-	wantText(t, ann.key(1, 1, "sure", "1"), "has published")
+	wantText(t, ann.key(1, 1, "sure", "1"), "been published")
 	p.first.wantKeyed("1 [3] 2 [2] ")
 }
 

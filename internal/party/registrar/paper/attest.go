@@ -157,19 +157,19 @@ func Publish(ctx context.Context, officer *node.Identity, b *Batch) error {
 
 // PublishIfAttested is Publish for a registrar, once its own attestation is on the log. It does nothing unless
 // every registrar has attested the papers, so the last of them publishes. Before version 7, only the officer can.
-func PublishIfAttested(ctx context.Context, registrar *node.Identity, b *Batch) (published bool, err error) {
-	if !registrar.Election.Has(election.KindRegistrarPapers) {
+func (a Attester) PublishIfAttested(ctx context.Context, b *Batch) (published bool, err error) {
+	if !a.Election.Has(election.KindRegistrarPapers) {
 		return false, nil
 	}
 	r := b.unreconciled()
-	t, err := readTrail(ctx, registrar)
+	t, err := awaitTrail(ctx, a.Identity, func(t *trail) bool { return t.published || t.attests[a.Self.Index] >= a.Signed })
 	if err != nil || !t.allAttest(r.hash) {
 		return false, err
 	}
 	for _, entry := range r.entries {
-		entry.By = registrar.Self
+		entry.By = a.Self
 	}
-	err = r.publish(ctx, registrar)
+	err = r.publish(ctx, a.Identity)
 	return err == nil, err
 }
 
