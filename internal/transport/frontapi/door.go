@@ -12,8 +12,10 @@ import (
 const (
 	// StampPath takes an election.Arrival, and answers with its election.Stamp.
 	StampPath = "/stamp"
-	// DoorPath answers with a Door. ClosingQuery gives the closing time that the asker goes by.
-	DoorPath, ClosingQuery = "/door", "closing"
+	// DoorPath answers with a Door.
+	DoorPath = "/door"
+	// ClosingQuery gives it the closing time that the asker goes by.
+	ClosingQuery = "closing"
 
 	maxDoorSize = 1 << 10
 )
