@@ -14,7 +14,7 @@ const (
 	StampPath = "/stamp"
 	// DoorPath answers with a Door.
 	DoorPath = "/door"
-	// ClosingQuery gives it the closing time that the asker goes by.
+	// ClosingQuery gives the closing time that the asker goes by.
 	ClosingQuery = "closing"
 
 	maxDoorSize = 1 << 10
