@@ -8,7 +8,7 @@ GOTESTSUM := gotest.tools/gotestsum@v1.13.0
 PEBBLE := github.com/letsencrypt/pebble/v2/cmd/...@v2.10.3
 WEB_PACKAGES := web/node_modules/.package-lock.json
 
-.PHONY: judge planted model tools haproxy seaweedfs postfix every-path emulated race fuzz second-check pages browser build demo test quick suite-packages suite-commands suite-web lint install release clean
+.PHONY: judge planted model tools haproxy lemonldap seaweedfs postfix every-path emulated race fuzz second-check pages browser build demo test quick suite-packages suite-commands suite-web lint install release clean
 
 build: pages
 	$(TUNED) go build -trimpath -ldflags='$(STAMP)' -o bin/ $(PROGRAMS)
@@ -162,7 +162,7 @@ TOOL_PATH := $(PATH):/usr/sbin:$(CURDIR)/bin/tools/usr/bin:$(CURDIR)/bin/tools/u
 lacks = $(if $(shell PATH='$(TOOL_PATH)'; command -v $1),,$2)
 TOOLS = $(call lacks,nginx,nginx) $(call lacks,caddy,caddy) $(call lacks,promtool,prometheus)
 test quick: export PATH := $(TOOL_PATH)
-tools: haproxy
+tools: haproxy lemonldap
 	@test -z "$(strip $(TOOLS))" || { $$(test "$$(id -u)" = 0 || echo sudo) apt-get update -q && mkdir -p bin/tools && cd bin/tools && \
 		apt-get download -q $(TOOLS) $$(apt-cache -q search --names-only '^promtool$$' | cut -d' ' -f1) && for deb in *.deb; do \
 		dpkg-deb --fsys-tarfile $$deb | tar -x --wildcards --no-wildcards-match-slash './usr/*bin/*' && rm $$deb || exit; done; }
@@ -180,6 +180,13 @@ haproxy:
 seaweedfs:
 	@test -z "$(call lacks,weed,weed)" || micromamba create --yes --quiet --prefix $(CURDIR)/bin/tools/seaweedfs --channel conda-forge seaweedfs || \
 		echo 'SeaweedFS could not be installed with micromamba, so its test will be skipped.' >&2
+
+# One test signs in at a real OpenID provider. It is only unpacked, with the Perl modules that this machine lacks.
+lemonldap:
+	@test -d bin/tools/lemonldap || ! command -v apt-get >/dev/null || { $$(test "$$(id -u)" = 0 || echo sudo) apt-get update -q && \
+		mkdir -p bin/tools/lemonldap.part && cd bin/tools/lemonldap.part && portal=liblemonldap-ng-portal-perl && \
+		apt-get download -q $$portal $$(apt-get install --simulate --no-install-recommends $$portal libplack-perl libstring-random-perl libio-string-perl | awk '$$1 == "Inst" { print $$2 }') && \
+		for deb in *.deb; do dpkg-deb -x $$deb . && rm $$deb || exit; done && mv ../lemonldap.part ../lemonldap; }
 
 # PREFIX is /usr/local unless you give another. Under sudo it installs what `make build` made.
 install: $(if $(SUDO_USER),,build)

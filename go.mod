@@ -14,6 +14,7 @@ require (
 	github.com/coreos/go-oidc/v3 v3.22.0 // checks the tokens of members who sign in at a portal
 	github.com/emersion/go-sasl v0.0.0-20241020182733-b788ff22d5a6 // tests only: logging in to the mail server
 	github.com/emersion/go-smtp v0.26.0 // tests only: the mail server
+	github.com/go-jose/go-jose/v4 v4.1.8 // reads the tokens that a portal signs with the client's secret
 	github.com/gofrs/flock v0.13.2 // one process to a data folder
 	github.com/google/go-containerregistry v0.22.1 // the release only: the container image's format
 	github.com/gtank/ristretto255 v0.2.0 // tests only: the reference for our ristretto255
@@ -57,7 +58,6 @@ require (
 	github.com/beorn7/perks v1.0.1 // indirect
 	github.com/bits-and-blooms/bitset v1.25.0 // indirect
 	github.com/cespare/xxhash/v2 v2.3.0 // indirect
-	github.com/go-jose/go-jose/v4 v4.1.8 // indirect
 	github.com/google/go-cmp v0.7.0 // indirect
 	github.com/inconshreveable/mousetrap v1.1.0 // indirect
 	github.com/kylelemons/godebug v1.1.0 // indirect

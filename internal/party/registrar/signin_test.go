@@ -207,15 +207,21 @@ func startPortalPoll(t testing.TB, rows string, methods ...string) *portalPoll {
 	t.Cleanup(p.portal.Close)
 	settings.SetIssuer(p.portal.URL)
 	p.poll = editedPoll(t, rows, withPortal("http://"+p.page.Listener.Addr().String(), p.portal.URL))
+	p.servePage(must(attend.OpenPortal(t.Context(), p.CodePages[0], "hustings", "secret")))
+	return p
+}
+
+// servePage starts the code page, and the first registrar's attendant.
+func (p *portalPoll) servePage(portal *attend.Portal) {
+	t := p.t
 	page := must(codepage.New(p.Election, p.CodePages[0]))
 	p.page.Config.Handler = page
 	p.page.Start()
 	t.Cleanup(p.page.Close)
-	p.first.attend(attend.Config{Page: codepage.NewLink(p.first.id), Portal: must(attend.OpenPortal(t.Context(), p.CodePages[0], "hustings", "secret"))})
+	p.first.attend(attend.Config{Page: codepage.NewLink(p.first.id), Portal: portal})
 	for page.Health() != nil && p.Cluster().Ctx.Err() == nil {
 		wait.Sleep(t.Context(), 10*time.Millisecond)
 	}
-	return p
 }
 
 func (p *portalPoll) get(path, cookie string) (status int, header http.Header) {

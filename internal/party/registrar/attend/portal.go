@@ -30,9 +30,10 @@ const (
 
 // Portal is a registrar's client of an OpenID Connect provider.
 type Portal struct {
-	config   oauth2.Config
-	verifier *oidc.IDTokenVerifier
-	client   *http.Client
+	config oauth2.Config
+	// byKey checks tokens under the portal's public keys, and bySecret those under the client's secret.
+	byKey, bySecret *oidc.IDTokenVerifier
+	client          *http.Client
 	// styles are the ways of sending the secret, and changes counts how often one has failed.
 	styles  []oauth2.AuthStyle
 	changes atomic.Int64
@@ -67,7 +68,8 @@ func OpenPortal(ctx context.Context, page election.CodePage, clientID, secret st
 	}
 	return &Portal{
 		config:   oauth2.Config{ClientID: clientID, ClientSecret: secret, Endpoint: endpoint, RedirectURL: codepage.ReturnURL(page)},
-		verifier: provider.Verifier(&oidc.Config{ClientID: clientID}),
+		byKey:    provider.Verifier(&oidc.Config{ClientID: clientID}),
+		bySecret: secretKey(secret).verifier(page.Portal, clientID),
 		client:   client,
 		styles:   styles,
 	}, nil
@@ -123,7 +125,11 @@ func (p *Portal) redeem(ctx context.Context, s codepage.SignIn) (string, error) 
 // subjectOf checks an ID token as OpenID Connect Core 3.1.3.7 says, and returns who has given their password since the sign-in began.
 // It reads no claim that a user could edit, such as an email address.
 func (p *Portal) subjectOf(ctx context.Context, raw string, in codepage.SignIn, began time.Time) (string, error) {
-	token, err := p.verifier.Verify(ctx, raw)
+	verifier := p.byKey
+	if _, err := parseMACed(raw); err == nil {
+		verifier = p.bySecret
+	}
+	token, err := verifier.Verify(ctx, raw)
 	if err != nil {
 		return "", err
 	}
