@@ -491,6 +491,7 @@ test("a credential that the issuers signed for another election is refused", asy
 test("the page refuses an election on the insecure suite", async () => {
   const context = await device(browser);
   const manifest = await (await fetch(`${cluster.url("board:1")}/manifest`)).text();
+  await context.route("**/start*", (route) => answer(route, { code: "not-found" }, 404)); // It would bring the true manifest.
   await context.route("**/manifest", (route) => answer(route, manifest.replace(`"production"`, `"test-small"`)));
   await shows(await context.open(cluster.url("issuer:1")), "findInsecure");
   await context.close();
