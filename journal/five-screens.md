@@ -4,7 +4,7 @@
 
 A model that voted as a new member, with one letter and two contests, counted 6 screens, about 550 words, and five secrets or numbers. Several of the words misled: "Reserve your ballot" read as a required step, "Seats to fill" as a limit on ranks, and "Erase and finish" as erasing the vote. A file named "NOT A RECEIPT" came unasked.
 
-`web/test/shortest.test.ts` now counts the visible words of each screen's main part, names and titles included, for four candidates and a motion. It leaves out the masthead and the footer.
+`web/test/shortest.test.ts` now counts the visible words of each screen's main part, names and titles included, for four candidates and a motion. It leaves out the masthead and the footer. By that count release 6 had 6 screens, with 524 words on an own device and 570 on a shared one.
 
 | screen | own device | shared device |
 | --- | --- | --- |
