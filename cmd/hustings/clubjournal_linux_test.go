@@ -1,10 +1,12 @@
 package main
 
 import (
+	"fmt"
 	"io"
 	"net"
 	"net/http"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -275,4 +277,35 @@ func TestMovingAClubKeepsItsKeyedPapers(t *testing.T) {
 	c.run("", "rm -rf club state")
 	c.restart("The result waits")
 	c.contains(c.run("club", keyedCommand), "Papers written: 1")
+}
+
+// The store, or the whole machine, is away from before the closing time until after it.
+func TestAClubDoesNotCloseOnAMemberWhoWaitedForItsJournal(t *testing.T) {
+	t.Parallel()
+	for name, losesMachine := range map[string]bool{"store": false, "machine": true} {
+		t.Run(name, func(t *testing.T) {
+			c, closes := newPlainClub(t, 3, true), time.Now().Add(45*time.Second)
+			times := fmt.Sprintf("closes = %q\ngrace = \"20s\"", closes.UTC().Format(time.DateTime)+" UTC")
+			file := regexp.MustCompile(`(?m)^grace = .*$`).ReplaceAllString(c.read("election.toml"), "")
+			c.write("election.toml", regexp.MustCompile(`(?m)^closes = .*$`).ReplaceAllString(file, times))
+			c.flags = " --journal share"
+			c.restart("Leave this running")
+			c.vote(0)
+			if losesMachine {
+				c.kill()
+				c.run("", "rm -r club")
+			} else {
+				c.run("", "mv share unmounted")
+			}
+			time.Sleep(time.Until(closes.Add(35 * time.Second)))
+			if losesMachine {
+				c.restart("Leave this running")
+			} else {
+				c.run("", "mv unmounted share")
+			}
+			c.vote(1)
+			c.says("Publish ")
+			c.contains(c.run("", "hustings verify club/record"), "2 of 2 votes")
+		})
+	}
 }
