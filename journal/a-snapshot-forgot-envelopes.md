@@ -19,3 +19,5 @@ That left out a script that gives `--yes` and no count. So the desk also leaves 
 **Not chosen.** A count on the log would make the desk need the board. To demand the count of every script would stop each that was written for 5.0.0.
 
 **What a tester then found.** An envelope whose member has since voted online cannot be scanned again, so the true count was refused. The refusal now says to leave those out.
+
+**Since replaced.** The note at the replicas is gone. [The registrar's journal](registrar-journal.md) has every envelope, and the test that was expected to fail passes as `TestASnapshotLosesNoEnvelopeThatNobodyCounts`.

@@ -7,3 +7,5 @@
 **Not fixed.** Someone else would have to keep a signature secret until then, which changes the protocol, and was not tried. The signer gives their command again.
 
 **Test.** `TestHeldPapersOutlastTheirSignersMachine` is expected to fail.
+
+**Since narrowed.** A club's and a registrar's held papers are in [the journal](registrar-journal.md), so a restored machine signs for them. The test is about a federation's officer, who has no journal.

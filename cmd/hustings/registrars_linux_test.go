@@ -121,6 +121,20 @@ func TestARegistrarsLostMachineComesBackFromItsBucket(t *testing.T) {
 	v.contains(v.run("spare", restore+"; hustings roll desk clerks; hustings roll export --out merge; cat merge/*"), "Ann\n", "Codes written: 1.", "right@members.example")
 }
 
+// The share is only unmounted when the operator gives it up, and then comes back under another path.
+func TestAJournalThatWasWronglyGivenUpIsFoundAgain(t *testing.T) {
+	const first = "east/registrar"
+	v := inviteTwoRegistrars(t)
+	v.flags = map[string]string{first: " --journal " + v.path("share")}
+	v.publishes(3)
+	restore := v.restoreCommand(v.path(first + "/registrar.backup"))
+	v.run("", "mv share mounted")
+	v.refused("spare", restore, "as --journal")
+	v.contains(v.run("spare", "hustings journal move local --store-is-gone --yes; "+restore), "roll is empty", ".journal.earlier")
+	v.run(first, "earlier=$(echo *.earlier); mv $earlier ${earlier%.earlier}")
+	v.contains(v.run("again", restore+" --journal "+v.path("mounted")), "The roll of 3 slots is restored")
+}
+
 // The second registrar's local journal goes with its machine, and it has no copy of its folder.
 func TestARegistrarWithNoJournalGoesOnFromASlotFile(t *testing.T) {
 	v := inviteTwoRegistrars(t)

@@ -115,8 +115,8 @@ func withRemedy(err error) error {
 	case errors.Is(err, journal.ErrErased):
 		return fmt.Errorf("%w, so run 'hustings roll erase' for this folder too: %w", ErrErased, err)
 	case errors.Is(err, journal.ErrMissing) || errors.Is(err, journal.ErrLost):
-		return fmt.Errorf("%w\nNothing can be done without the journal. If it cannot be brought back, put back the latest copy of the data folder, "+
-			"and run 'hustings journal move PLACE --store-is-gone'", err)
+		return fmt.Errorf("%w\nNothing can be done without the journal, so attach its disk. If that has another path here, give the path to 'hustings restore' as --journal. "+
+			"Only if the journal is gone for good, put back the latest copy of the data folder, and run 'hustings journal move PLACE --store-is-gone'", err)
 	}
 	return err
 }
@@ -200,6 +200,12 @@ func (b *Book) beginLocalJournal() error {
 
 // BeganJournal reports whether this Book had to begin a local journal, since the registrar had none.
 func (b *Book) BeganJournal() bool { return b.beganJournal }
+
+// HasData reports whether a data folder holds a book, however old.
+func HasData(dir string) bool {
+	b := newBook(dir, "", nil)
+	return b.hasFile(databaseFile) || b.hasFile(membersFile)
+}
 
 // Locator returns that of the book's journal, if it has one.
 func (b *Book) Locator() (l journal.Locator, found bool) {

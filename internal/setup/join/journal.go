@@ -24,6 +24,19 @@ func locatorBeside(backup string, id *node.Identity) string {
 	return backup + "." + id.Election.Fingerprint() + ".journal"
 }
 
+// earlierSuffix follows the name of the locator from before the journal last changed its place. It leads back to a store that was wrongly given up.
+const earlierSuffix = ".earlier"
+
+func writeLocatorBeside(backup string, l journal.Locator, id *node.Identity) error {
+	path := locatorBeside(backup, id)
+	if earlier, unread := registrar.ReadSealedLocator(path, id); unread == nil && earlier.Place.String() != l.Place.String() {
+		if err := durable.WriteFile(path+earlierSuffix, registrar.SealLocator(earlier, id), 0o600); err != nil {
+			return err
+		}
+	}
+	return durable.WriteFile(path, registrar.SealLocator(l, id), 0o600)
+}
+
 func (p *Progress) noteBackup(path string) error {
 	path, err := filepath.Abs(path)
 	if err != nil {
@@ -111,7 +124,7 @@ func saveBesideBackups(l journal.Locator, id *node.Identity, needsOne bool, warn
 	for _, backup := range paths {
 		_, err := os.Stat(backup)
 		if err == nil {
-			err = durable.WriteFile(locatorBeside(backup, id), registrar.SealLocator(l, id), 0o600)
+			err = writeLocatorBeside(backup, l, id)
 		}
 		if err != nil {
 			warn(fmt.Errorf("the backup %s may lack the journal's place and key, which a restore needs: if you keep it, attach it and run 'hustings roll publish': %w", backup, err))
@@ -128,10 +141,10 @@ func EraseLocators(id *node.Identity, warn func(error)) {
 	for _, backup := range paths {
 		_, err := os.Stat(backup)
 		if err == nil {
-			err = durable.Shred(locatorBeside(backup, id))
+			err = errors.Join(durable.Shred(locatorBeside(backup, id)), durable.Shred(locatorBeside(backup, id)+earlierSuffix))
 		}
 		if err != nil {
-			warn(fmt.Errorf("destroy %s yourself, since it holds the journal's key: %w", locatorBeside(backup, id), err))
+			warn(fmt.Errorf("destroy %s* yourself, since that holds the journal's key: %w", locatorBeside(backup, id), err))
 		}
 	}
 }
@@ -168,7 +181,7 @@ func AddBackup(key *partykey.Key, path string) error {
 	if err != nil {
 		return err
 	}
-	return durable.WriteFile(locatorBeside(path, id), registrar.SealLocator(l, id), 0o600)
+	return writeLocatorBeside(path, l, id)
 }
 
 // restoreRoll builds a registrar's book again from its journal, and checks it against the board.
@@ -190,7 +203,8 @@ func (j *joining) restoreRoll(ctx context.Context, id *node.Identity) (err error
 		j.say("The member list is not needed for a restore, and was not imported.")
 	}
 	if book.Len() == 0 {
-		j.say("The journal has no members yet. Run 'hustings join' here with the member list.")
+		j.say("The journal has no members yet. Run 'hustings join' here with the member list. "+
+			"If it has replaced one that you gave up for lost and have now found, rename %s%s to %[1]s, and restore into an empty folder.", locatorBeside(j.Backup, id), earlierSuffix)
 		return nil
 	}
 	if err := book.Check(ctx); err != nil {
@@ -204,11 +218,14 @@ func (j *joining) restoreRoll(ctx context.Context, id *node.Identity) (err error
 	return nil
 }
 
-// restoreLocator gives the key folder the locator that is beside the backup, unless this machine has one, which is no older.
+// restoreLocator gives the key folder the locator that is beside the backup, unless it has one.
 func (j *joining) restoreLocator(id *node.Identity) error {
-	l, err := registrar.Locate(setup.Files.KeyDir, id)
+	l, err := journal.ReadLocator(registrar.LocatorPath(setup.Files.KeyDir, id.Election))
 	if errors.Is(err, fs.ErrNotExist) {
 		l, err = registrar.ReadSealedLocator(locatorBeside(j.Backup, id), id)
+	}
+	if errors.Is(err, fs.ErrNotExist) {
+		l, err = registrar.Locate(setup.Files.KeyDir, id) // A local journal has one beside it.
 	}
 	if errors.Is(err, fs.ErrNotExist) {
 		return fmt.Errorf("your key is restored, but not the roll, since there is no %s. Look for that file beside another backup. "+
@@ -261,6 +278,10 @@ func (m Move) replace(ctx context.Context, to journal.Place) error {
 	}
 	question := fmt.Sprintf("Whatever %s lacks will be lost for good, and no other copy of it may ever run again. "+
 		"Clerks will need new passwords, and must key any papers again. Is this its latest copy?", m.Data)
+	if !registrar.HasData(m.Data) {
+		m.Warn(fmt.Errorf("%s is empty, so the new journal will have no members and no history", m.Data))
+		question = "Is the old journal gone for good, with every copy of that folder?"
+	}
 	if err := m.Confirm(question); err != nil {
 		return err
 	}
