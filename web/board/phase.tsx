@@ -71,7 +71,8 @@ export function PhasePanel({
   seen.lastCall = status.last_call_at ?? seen.lastCall;
   seen.closed = status.closed_at ?? seen.closed;
   seen.held ||= !!status.held_for;
-  const held = seen.held || ranOver(deadline, grace_seconds, seen);
+  const held = seen.held || ranOver(deadline, seen.lastCall);
+  const extended = poll?.extensions.some(({ cause }) => cause === "officer");
   return (
     <div class="card">
       <Progress label="phaseLabel" steps={STEPS} current={step} />
@@ -93,7 +94,7 @@ export function PhasePanel({
         <p>{t(isClub(election.manifest) ? "resultHeldClub" : "resultHeld", { time: time(held_until) })}</p>
       )}
       {status.sealed && return_address && <p>{t("papersAwaited")}</p>}
-      {deadline > closes && <p>{t("extendedText", { time: time(closes) })}</p>}
+      {extended && <p>{t("extendedText", { time: time(closes) })}</p>}
       {stopped && <p>{t("stoppedText", { time: time(closes) })}</p>}
       {(over || step === "phaseClosing") && !status.held_for && held && <p>{t("heldPastText")}</p>}
       {status.ended && <p>{t("endedText")}</p>}

@@ -6,11 +6,10 @@ import { LAST_CALL_MS } from "../client/timings.ts";
 import { ranOver, readStatus, type Status } from "./status.ts";
 
 test("the board's usual wait before the last call is not called an outage", () => {
-  const [deadline, grace] = [1000, 300];
+  const deadline = 1000;
   const usual = deadline + LAST_CALL_MS / 1000 + 2;
-  assert.ok(!ranOver(deadline, grace, { lastCall: usual, closed: usual + grace }));
-  assert.ok(ranOver(deadline, grace, { lastCall: usual + 20, closed: 0 }));
-  assert.ok(ranOver(deadline, grace, { lastCall: usual, closed: usual + grace + 20 }));
+  assert.ok(!ranOver(deadline, usual));
+  assert.ok(ranOver(deadline, usual + 20));
 });
 
 test("a replica that was cut off during the count is heard only after the others", async () => {

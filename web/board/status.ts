@@ -69,10 +69,12 @@ export const isStopped = ({ deadline, phase }: Status, poll?: Poll) =>
 /** A poll with no outage keeps to its times within this many seconds. */
 const PUNCTUAL = 10;
 
-/** Tells whether the last call or the close came later than it does with no outage. A time that is not known is 0. */
-export function ranOver(deadline: number, grace: number, { lastCall, closed }: { lastCall: number; closed: number }) {
-  const lateCall = deadline > 0 && lastCall > deadline + LAST_CALL_MS / 1000 + PUNCTUAL;
-  return lateCall || (lastCall > 0 && closed > lastCall + grace + PUNCTUAL);
+/**
+ * Tells whether the last call came later than it does with no outage. Its time is 0 if it is not known. The close's
+ * time shows nothing, since any member who is still voting puts that off.
+ */
+export function ranOver(deadline: number, lastCall: number) {
+  return deadline > 0 && lastCall > deadline + LAST_CALL_MS / 1000 + PUNCTUAL;
 }
 
 /** A replica that is cut off from the others reports an outage that may be only its own, or an old phase, so its word comes last. */

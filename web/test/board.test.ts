@@ -66,15 +66,18 @@ test("a poll that an outage holds open is explained until the officer ends it, a
   for (const party of ["intake:1", "intake:2", "intake:3"]) await cluster.kill(party);
   await learns("cannotVote");
   await learns("serviceDown");
-  await cluster.next(async () => {
-    await learns("heldOpenText");
-    await cluster.restart("intake:1");
-    await learns("heldGraceText");
-    await cluster.kill("intake:1");
-    await learns("heldOpenText");
-    await cluster.officer("end");
-    await learns("endedText");
-  });
+  // An issuer that has restarted cannot say that everyone whom it stamped has voted, so the close needs test votes.
+  await cluster.kill("issuer:1");
+  await cluster.restart("issuer:1");
+  await cluster.officer("stop");
+  await learns("heldOpenText");
+  await cluster.restart("intake:1");
+  await learns("lastCallText");
+  await cluster.kill("intake:1");
+  await learns("heldOpenText");
+  await cluster.officer("end");
+  await learns("endedText");
+  await cluster.next();
   await learns("resultSigned");
   const { closed_at } = (await (await fetch(`${cluster.url("board:2")}/status`)).json()) as { closed_at: number };
   await each(async ({ fact, shows, run }) => {
