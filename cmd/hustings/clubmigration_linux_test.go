@@ -47,7 +47,7 @@ func (c *plainClub) contents() string {
 
 func TestAClubOfRelease6GoesOnWithAJournal(t *testing.T) {
 	c, codes := unpackClub6(t, "anchored")
-	c.run("", "cp -a club before")
+	c.run("", "cp -a club before; cp -a club unmigrated")
 	c.flags = " --journal share"
 	c.restart("Leave this running")
 	c.awaitOpening()
@@ -73,6 +73,7 @@ func TestAClubOfRelease6GoesOnWithAJournal(t *testing.T) {
 		t.Errorf("the club tells of a loss, or has sent a code again:\n%s", report)
 	}
 	c.run("club", "hustings roll erase --keys keys/registrar --yes")
+	c.run("unmigrated", "hustings roll erase --keys keys/registrar --record ../club/record --yes; test ! -e roll/members.db")
 	c.restart("Publish ")
 	c.refused("club", "hustings roll list --keys keys/registrar", "erased")
 }

@@ -28,6 +28,8 @@ func (c *club) end(ctx context.Context, why string) error {
 			return err
 		}
 	}
+	c.noting.Lock()
+	defer c.noting.Unlock()
 	c.noted.Ended = why // The folder remembers too, in case the journal is then lost.
 	c.noted.Version = logjournal.Version
 	return errors.Join(c.errEnded(why), writeJSON(c.path(headFile), c.noted))
@@ -85,7 +87,8 @@ func (c *club) callOff(ctx context.Context) error {
 		return err
 	}
 	c.Say("Tell the members that their earlier codes are void, and that everyone must vote again. Never count the earlier ballots.\n"+
-		"What is left of that election is in %s. Once nobody needs it as evidence, delete it, its journal and %s.\n", aside, c.backupFolder())
+		"What is left of that election is in %s. Once nobody needs it as evidence, delete it, %s, and its journals, whose names begin with %.12s.\n",
+		aside, c.backupFolder(), c.e.ID)
 	return nil
 }
 
