@@ -71,7 +71,8 @@ export function PhasePanel({
   seen.lastCall = status.last_call_at ?? seen.lastCall;
   seen.closed = status.closed_at ?? seen.closed;
   seen.held ||= !!status.held_for;
-  const held = seen.held || ranOver(deadline, grace_seconds, seen);
+  const held = seen.held || ranOver(deadline, seen.lastCall);
+  const extended = poll?.extensions.some(({ cause }) => cause === "officer");
   return (
     <div class="card">
       <Progress label="phaseLabel" steps={STEPS} current={step} />
@@ -94,7 +95,7 @@ export function PhasePanel({
       )}
       {status.sealed && return_address && <p>{t("papersAwaited")}</p>}
       {status.papers_by && <p>{t("papersBy", { time: time(status.papers_by) })}</p>}
-      {deadline > closes && <p>{t("extendedText", { time: time(closes) })}</p>}
+      {extended && <p>{t("extendedText", { time: time(closes) })}</p>}
       {stopped && <p>{t("stoppedText", { time: time(closes) })}</p>}
       {(over || step === "phaseClosing") && !status.held_for && held && <p>{t("heldPastText")}</p>}
       {status.ended && <p>{t("endedText")}</p>}
