@@ -26,6 +26,8 @@ Each fact goes into a series of numbered objects before it is confirmed, and the
 
 **A writer takes its segment back only after an erasure.** After a move, another copy may already have built on that segment, and deleting it would leave a gap.
 
+**Each write also fetches the segment before it.** The design checked for a gap only at a start. A share that went back to a snapshot under a running club then had the next number free, so the club confirmed ballots into a journal that could not be read, and a twin could write beside it. The fetch runs beside the create, so it adds a request and no wait. The costs below were measured before it was added, but for one later run.
+
 **Generations.** A journal that goes from a machine to a disk and back would meet its own tombstone. Numbering each stay avoids that without ever deleting a tombstone.
 
 **A club has two locators.** One key for both of its journals was the first idea, but erasing the roll would then have destroyed the log's journal as well.
@@ -36,13 +38,13 @@ Each fact goes into a series of numbered objects before it is confirmed, and the
 
 ## How it is tested
 
-`TestRandomHistoriesLoseNothing` runs three writers and two movers on a fake clock, over stores that drop requests, lose replies and deliver late. All are killed at random, and writers go back to old copies. 1,500 histories lost nothing, and five planted bugs each fail the default 60.
+`TestRandomHistoriesLoseNothing` runs three writers and two movers on a fake clock, over stores that drop requests, lose replies and deliver late. All are killed at random, and writers go back to old copies. 1,500 histories lost nothing, and five planted bugs each fail the default 100. At first the writers never paused for as long as a move takes, and one of those bugs was caught only by luck.
 
 SeaweedFS 4.18 takes about five seconds for each race of three writers, because the losers poll for a lock. Its test therefore has two races, and the folder and the fake bucket have twenty. No hosted bucket was tried.
 
 The fuzzer found at once that JSON silently changes a folder's name that is not UTF-8, so that a locator would have led nowhere. Such a place is now refused.
 
-`TestNothingConfirmedIsForgotten` was written from the command line alone, and its ledger was first tried against the sixth release with no faults. The design asked for `rapid`, but shrinking is of no use when one history takes a minute, so it deals its troubles from shuffled decks, and every seed meets each of them. A race is not left to chance: the bucket holds one copy's write until a twin has confirmed a fact of its own. All three faults that it showed at first were in the test, which took a refusal such as "you have already voted" for a failure when it had killed a command just after its success.
+`TestNothingConfirmedIsForgotten` was written from the command line alone, and its ledger was first tried against the sixth release with no faults. The design asked for `rapid`, but shrinking is of no use when one history takes a minute, so it deals its troubles from shuffled decks, and every seed meets each of them. A race is not left to chance: the bucket holds one copy's write until a twin has confirmed a fact of its own. All three faults that it showed at first were in the test, which took a right refusal for a failure. One was "you have already voted", after the test had killed a command just after its success.
 
 The planted bugs show as follows.
 

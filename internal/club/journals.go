@@ -131,6 +131,9 @@ func (c *club) sayWhere(place journal.Place) {
 		return
 	}
 	c.Say("The journal is in %s. Nobody can vote while that fails. With it and the backup, any machine can go on with the election.", place)
+	if err := place.CheckApartFrom(c.Dir); err != nil {
+		c.Say("warning: %v", err)
+	}
 }
 
 // writeBase begins a journal with all that the folder holds. log is nil if the folder has none yet.

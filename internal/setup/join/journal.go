@@ -81,6 +81,9 @@ func announce(dir, keyDir string, id *node.Identity, isNew bool, warn func(error
 		warn(fmt.Errorf("this registrar's journal is on this machine, in %s. If the machine is lost, so is all that your last copy of %s lacks, "+
 			"and if it goes back to a snapshot, nothing shows that. To be safe from both, run 'hustings journal move' with a folder on other storage, or a bucket", l.Place, dir))
 	}
+	if err := l.Place.CheckApartFrom(keyDir); isNew && err != nil {
+		warn(err)
+	}
 	saveBesideBackups(l, id, isNew && !l.Place.Local, warn)
 	return nil
 }

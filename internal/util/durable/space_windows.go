@@ -1,6 +1,11 @@
 package durable
 
-import "golang.org/x/sys/windows"
+import (
+	"path/filepath"
+	"strings"
+
+	"golang.org/x/sys/windows"
+)
 
 // Space returns how many bytes this user may still write to a folder's disk, and the disk's size.
 func Space(dir string) (free, size float64, err error) {
@@ -11,4 +16,11 @@ func Space(dir string) (free, size float64, err error) {
 	var available, total uint64
 	err = windows.GetDiskFreeSpaceEx(name, &available, &total, nil)
 	return float64(available), float64(total), err
+}
+
+// SameDisk reports whether two folders are known to lie on one drive or share.
+func SameDisk(a, b string) bool {
+	a, errA := filepath.Abs(a)
+	b, errB := filepath.Abs(b)
+	return errA == nil && errB == nil && strings.EqualFold(filepath.VolumeName(a), filepath.VolumeName(b))
 }

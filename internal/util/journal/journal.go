@@ -17,6 +17,7 @@ package journal
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -89,8 +90,12 @@ func (j *Journal) Append(ctx context.Context, at Position, data []byte, bulk Bul
 	if segment == nil || segment.at != at || !bytes.Equal(segment.content, content) {
 		segment = &sealedSegment{at, content, seal(j.locator.key, j.segmentLabel(at), content)}
 	}
+	// A store that has gone back has this number free too. Asking meanwhile for the segment before costs no time.
+	follows := make(chan error, 1)
+	go func() { follows <- j.checkHolds(ctx, at) }()
 	err := j.createSame(ctx, j.segmentName(at.Segments), segment.bytes)
-	if err == nil || errors.Is(err, ErrFenced) {
+	err = cmp.Or(err, <-follows)
+	if err == nil || errors.Is(err, ErrFenced) || errors.Is(err, ErrLost) {
 		// A move or an erasure deletes segments, which frees their numbers. Its tombstone is there before that.
 		if ended := j.checkNotEnded(ctx); ended != nil {
 			err = ended
@@ -193,14 +198,22 @@ func (j *Journal) Check(ctx context.Context, at Position) (segments uint64, err 
 	if err == nil && at.Segments > segments {
 		err = j.fail(ErrLost, "it has %d segments, and it once had %d", segments, at.Segments)
 	}
-	if err == nil && at.Segments > 0 {
-		var last []byte
-		last, err = j.need(ctx, j.segmentName(at.Segments-1))
-		if err == nil && sha256.Sum256(last) != at.Hash {
-			err = j.fail(ErrLost, "segment %d is not the one that it once was", at.Segments-1)
-		}
+	if err == nil {
+		err = j.checkHolds(ctx, at)
 	}
 	return segments, j.unlessEnded(ctx, err)
+}
+
+// checkHolds returns ErrLost unless the store has the segment that ends at a position.
+func (j *Journal) checkHolds(ctx context.Context, at Position) error {
+	if at.Segments == 0 {
+		return nil
+	}
+	last, err := j.need(ctx, j.segmentName(at.Segments-1))
+	if err == nil && sha256.Sum256(last) != at.Hash {
+		return j.fail(ErrLost, "segment %d is not the one that it once was", at.Segments-1)
+	}
+	return err
 }
 
 // count returns the number of segments, or ErrLost if they have a gap.

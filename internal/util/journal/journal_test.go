@@ -10,6 +10,7 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -143,6 +144,19 @@ func TestALossIsProved(t *testing.T) {
 	}
 }
 
+// A share that goes back to a snapshot has the writer's next number free.
+func TestARunningWriterNoticesAStoreThatHasGoneBack(t *testing.T) {
+	for _, twinWrites := range [][]string{nil, {"other"}} {
+		j := journaltest.New(t)
+		snapshot := appendAll(t, j, journal.Position{}, "a")
+		at := appendAll(t, j, snapshot, "b")
+		wantError(t, os.Remove(files(j, "*segment*")[1]), nil)
+		appendAll(t, j, snapshot, twinWrites...)
+		_, err := j.Append(t.Context(), at, []byte("c"), journal.Bulk{})
+		wantError(t, err, journal.ErrLost)
+	}
+}
+
 func TestObjectsCannotBeSwappedOrLeftOut(t *testing.T) {
 	j := journaltest.New(t)
 	at := must(j.Append(t.Context(), journal.Position{}, nil, must(writeBulk(t, j, "bulk"))))
@@ -222,6 +236,18 @@ func TestAMoveFindsAJournalWhoseDiskHasAnotherPath(t *testing.T) {
 	_, err := journal.Move(t.Context(), j.Locator(), journaltest.Place(t))
 	wantError(t, err, journal.ErrMissing)
 	wantFacts(t, must(journal.Open(t.Context(), must(journal.Move(t.Context(), j.Locator(), to)))), "a")
+}
+
+func TestAFolderOnThePartysOwnDiskGetsAWarning(t *testing.T) {
+	place, own := journaltest.Place(t), t.TempDir()
+	if err := place.CheckApartFrom(own); err == nil || !strings.Contains(err.Error(), "same disk") {
+		t.Errorf("got %v", err)
+	}
+	if runtime.GOOS == "linux" {
+		wantError(t, place.CheckApartFrom("/proc"), nil)
+	}
+	place.Local = true
+	wantError(t, place.CheckApartFrom(own), nil)
 }
 
 func TestAReplacedJournalEndsTheOldOne(t *testing.T) {

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"unicode/utf8"
 
+	"hustings/internal/util/durable"
 	"hustings/internal/util/journal/bucket"
 )
 
@@ -64,6 +65,15 @@ func (p Place) String() string {
 		return p.Folder
 	}
 	return p.Bucket.String()
+}
+
+// CheckApartFrom returns a warning if a folder that was named for a journal is on the disk of dir, as a mount point is while nothing is mounted there.
+func (p Place) CheckApartFrom(dir string) error {
+	if p.Folder == "" || p.Local || !durable.SameDisk(p.Folder, dir) {
+		return nil
+	}
+	return fmt.Errorf("the journal in %s is on the same disk as %s, and would be lost with it. If other storage should be mounted there, "+
+		"first move the journal elsewhere with 'hustings journal move'", p.Folder, dir)
 }
 
 func (p Place) store(name string) Store {

@@ -10,6 +10,7 @@ import (
 	"io/fs"
 	"maps"
 	"math/rand/v2"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -21,7 +22,7 @@ import (
 	"hustings/internal/util/journal/bucket"
 )
 
-var seeds = flag.Uint64("seeds", 60, "the number of random histories")
+var seeds = flag.Uint64("seeds", 100, "the number of random histories")
 
 // A memory is a store on a fake clock. Its requests take random times, and some are dropped, lose their reply, or arrive after they have failed.
 type memory struct {
@@ -139,15 +140,21 @@ func (c *cache) run(ctx context.Context, r *rand.Rand) error {
 		return err
 	}
 	for err = ErrFenced; err == nil || errors.Is(err, ErrFenced); {
-		if err != nil || r.IntN(4) == 0 {
+		if err != nil || r.IntN(2) == 0 {
+			pause(r)
 			if err := c.catchUp(ctx, j); err != nil {
 				return err
 			}
 		}
-		time.Sleep(time.Duration(r.IntN(300)) * time.Millisecond)
+		pause(r)
 		err = c.confirm(ctx, j, fmt.Sprint(r.Uint64()), r.IntN(20) == 0)
 	}
 	return err
+}
+
+// pause is now and then long enough for a whole move.
+func pause(r *rand.Rand) {
+	time.Sleep(time.Duration(r.IntN([]int{100, 100, 100, 3000}[r.IntN(4)])) * time.Millisecond)
 }
 
 func (c *cache) confirm(ctx context.Context, j *Journal, fact string, inBulk bool) (err error) {
@@ -174,15 +181,15 @@ func TestRandomHistoriesLoseNothing(t *testing.T) {
 	defer func() { storeAt = Place.store }()
 	for seed := range *seeds {
 		synctest.Test(t, func(t *testing.T) { randomHistory(t, seed) })
-		if t.Failed() {
-			t.Fatalf("the seed was %d", seed)
-		}
 	}
 }
 
 func randomHistory(t *testing.T, seed uint64) {
 	var late, actors sync.WaitGroup
 	defer func() {
+		if t.Failed() {
+			t.Logf("the seed was %d", seed)
+		}
 		time.Sleep(time.Minute) // The requests of the killed end.
 		late.Wait()
 	}()
@@ -198,20 +205,20 @@ func randomHistory(t *testing.T, seed uint64) {
 		t.Fatal(err)
 	}
 	// live runs one life of an actor, and kills it after a random time.
-	live := func(r *rand.Rand, life func(context.Context) error) {
-		ctx, kill := context.WithTimeout(t.Context(), time.Duration(r.ExpFloat64()*float64(2*time.Second)))
+	live := func(r *rand.Rand, mean time.Duration, life func(context.Context) error) {
+		ctx, kill := context.WithTimeout(t.Context(), time.Duration(r.ExpFloat64()*float64(mean)))
 		defer kill()
 		err := life(ctx)
 		if err != nil && ctx.Err() == nil && !errors.Is(err, ErrMoved) && !errors.Is(err, ErrMissing) {
 			t.Error(err)
 		}
 	}
-	end, copies := time.Now().Add(20*time.Second), make([][]cache, 3)
+	end, copies := time.Now().Add(30*time.Second), make([][]cache, 3)
 	for i := range copies {
 		actors.Go(func() {
 			r, c := rand.New(rand.NewPCG(seed, uint64(i))), cache{locator: first.Locator()}
 			for copies[i] = []cache{c}; time.Now().Before(end); {
-				live(r, func(ctx context.Context) error { return c.run(ctx, r) })
+				live(r, 6*time.Second, func(ctx context.Context) error { return c.run(ctx, r) })
 				copies[i] = append(copies[i], c)
 				if r.IntN(4) == 0 {
 					c = copies[i][r.IntN(len(copies[i]))]
@@ -223,7 +230,7 @@ func randomHistory(t *testing.T, seed uint64) {
 		actors.Go(func() {
 			for r := rand.New(rand.NewPCG(seed, uint64(10+i))); time.Now().Before(end); {
 				time.Sleep(time.Duration(r.ExpFloat64() * float64(3*time.Second)))
-				live(r, func(ctx context.Context) error {
+				live(r, 2*time.Second, func(ctx context.Context) error {
 					_, err := Move(ctx, first.Locator(), places[r.IntN(len(places))])
 					return err
 				})
@@ -259,6 +266,8 @@ func TestRandomHistoriesCatchPlantedBugs(t *testing.T) {
 		"a move copies only once": {File: "move.go", Right: "failed := j.copyTo(ctx, target)", Wrong: "failed := error(nil)"},
 		"a move leaves bulk data": {File: "move.go", Right: "forEach(ctx, parts, copyOne)", Wrong: "forEach(ctx, parts[:0], copyOne)"},
 	} {
-		t.Run(name, func(t *testing.T) { bug.Fails(t, "-run", "^TestRandomHistoriesLoseNothing$", ".") })
+		t.Run(name, func(t *testing.T) {
+			t.Logf("%s", regexp.MustCompile("the seed was.*").Find(bug.Fails(t, "-run", "^TestRandomHistoriesLoseNothing$", ".")))
+		})
 	}
 }
