@@ -31,6 +31,8 @@ func TestJournalCost(t *testing.T) {
 		t.Skip("give -cost.program")
 	}
 	c, bucket := newPlainClub(t, *costMembers, true), journaltest.NewBucket(t)
+	// Release 6 must read the file too, and only a poll with a grace period has stamps.
+	c.write("election.toml", strings.NewReplacer("version = 7", "version = 6", `grace = "0s"`, `grace = "5m"`).Replace(c.read("election.toml")))
 	var mu sync.Mutex
 	var mailed []time.Time
 	c.mail = smtptest.Start(t, smtptest.Options{Screen: func(smtptest.Message) error {
