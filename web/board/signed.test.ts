@@ -68,11 +68,11 @@ test("a result says who was tied, what settled it, why a seat went below the quo
   const approval = counted("approval", 3, 1, [12, [1]], [12, [2]], [3, [3]]);
   assert.match(
     explainContest(text, approval, []).join(" "),
-    /Seats to fill: 1\. A and B were tied, .* A lot, .* chose [AB]\./,
+    /Number of winners: 1\. A and B were tied, .* A lot, .* chose [AB]\./,
   );
 
   const stv = counted("scottish-stv", 4, 1, [6, [1]], [4, [2]], [3, [3]], [1, [4, 3]]);
-  assert.match(explainContest(text, stv, []).join(" "), /Seats to fill: 1\. .*Valid votes: 14\. The quota is 8/);
+  assert.match(explainContest(text, stv, []).join(" "), /Number of winners: 1\. .*Valid votes: 14\. The quota is 8/);
   assert.match(
     explainStage(text, stv, 2).join(" "),
     /C, who has the fewest votes \(4\), is excluded.* B and C were tied\. Their totals at stage 1 settled it\.$/,

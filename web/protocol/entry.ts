@@ -136,9 +136,10 @@ function claim(f: Fields) {
     root: f.root(),
     proof: f.take(64),
   };
-  const bare = f.done || !f.election.rules.datedClaims;
+  const hasMore = () => f.election.rules.datedClaims && !f.done;
+  const bare = !hasMore();
   const deadline = bare ? 0 : f.uint(6);
-  const stamp = bare || f.done ? undefined : readStamp(f.election, f.take(STAMP_SIZE));
+  const stamp = hasMore() ? readStamp(f.election, f.take(STAMP_SIZE)) : undefined;
   demand(bare || deadline > 0 || stamp, "L1", "a claim has the deadline 0");
   return { ...start, deadline, stamp };
 }
