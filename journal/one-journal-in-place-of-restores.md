@@ -26,7 +26,7 @@ Each fact goes into a series of numbered objects before it is confirmed, and the
 
 **A writer takes its segment back only after an erasure.** After a move, another copy may already have built on that segment, and deleting it would leave a gap.
 
-**Each write also fetches the segment before it.** The design checked for a gap only at a start. A share that went back to a snapshot under a running club then had the next number free, so the club confirmed ballots into a journal that could not be read, and a twin could write beside it. The fetch runs beside the create, so it adds a request and no wait. The costs below were measured before it was added, but for one later run.
+**Each write also fetches the segment before it.** The design checked for a gap only at a start. A share that went back to a snapshot under a running club then had the next number free, so the club confirmed ballots into a journal that could not be read, and a twin could write beside it. The fetch runs beside the create, so it adds a request and no wait.
 
 **Generations.** A journal that goes from a machine to a disk and back would meet its own tombstone. Numbering each stay avoids that without ever deleting a tombstone.
 
@@ -62,8 +62,10 @@ The aims, with a store that takes 50 ms a write, were 200 voters and 1,000 mails
 
 | club | mails a second | median wait at 200 voters a second | p99 | the club's processor time for a voter | stolen in each run |
 | --- | --- | --- | --- | --- | --- |
-| 6a4adab5 | 4,322, 4,028, 4,156 | 87, 87, 88 ms | 113, 114, 116 ms | 2.1, 2.2, 2.2 ms | under 0.2 s |
-| local | 6,250, 5,762, 6,071 | 90, 90, 87 ms | 503, 116, 112 ms | 2.2, 2.3, 2.2 ms | under 0.2 s |
-| 50 ms | 2,081, 2,103, 2,174 | 454, 442, 438 ms | 706, 702, 689 ms | 1.9, 1.8, 1.7 ms | 7.7 s in the first, else under 0.1 s |
+| 6a4adab5 | 4,980, 4,569, 4,390 | 84, 87, 87 ms | 109, 268, 113 ms | 1.8, 2.0, 2.1 ms | under 0.1 s |
+| local | 6,289, 6,994, 6,597 | 86, 89, 87 ms | 111, 114, 111 ms | 2.1, 2.2, 2.1 ms | under 0.1 s |
+| 50 ms | 2,156, 2,149, 2,137 | 429, 436, 433 ms | 650, 720, 683 ms | 1.7, 1.7, 1.7 ms | under 0.1 s |
 
-Against 6a4adab5, a local journal mails 1.45 times as fast, probably because outcomes are now stored in batches, and adds nothing to the median wait. Its one slow p99 was not traced. The slow store halves the mailing and makes the wait five times as long, but serves every voter, because one segment holds all the entries that have gathered since the last.
+Against 6a4adab5, a local journal mails 1.44 times as fast, probably because outcomes are now stored in batches, and adds nothing to the median wait. The slow store halves the mailing and makes the wait five times as long, but serves every voter, because one segment holds all the entries that have gathered since the last.
+
+An earlier set of three, before stamps and before each write fetched the segment before it, gave 2,081 to 2,174 mails a second and medians of 438 to 454 ms with the slow store, so that fetch costs no time. One of its local runs had a p99 of 503 ms, which was not traced. The S3 client and the journal's other code made the program about 8 MB larger, of 70.
