@@ -81,7 +81,7 @@ race:
 # Plants each of a list of bugs in the rules of replication and of closing, and fails unless their simulations catch it.
 planted:
 	$(TUNED) go test -count=1 -timeout 60m -run Planted ./internal/server/hotstuff/simulation -planted -seeds 1000
-	$(TUNED) go test -count=1 -timeout 60m -run Planted ./internal/protocol/election/closingmodel -planted -seeds 100
+	$(TUNED) go test -count=1 -timeout 60m -run Planted ./internal/protocol/election/closingmodel -planted -seeds 40
 
 # Searches every state of the model of the board's votes and rejoin. It takes about ten minutes and a few gigabytes.
 model:

@@ -47,9 +47,9 @@ A bucket that refills as the majority's time advances has no such state.
 `internal/protocol/election/closingmodel` is the review's model, with the real `Timetable` in place of its own rule. It adds the delay of gathering signatures, stops, short polls, and in version 6 one timetable for each replica, which a restart erases.
 It still has no consensus, withdrawals or clubs, and its doors and devices are models too.
 
-With `-seeds 500`, 15,000 runs of 15 kinds and two versions, with 17.7 million members, broke no invariant. The suite runs 20 seeds of each.
+With `-seeds 500`, 16,000 runs of 16 kinds and two versions, with 17.9 million members, broke no invariant. The suite runs 20 seeds of each.
 
 `make planted` puts 18 mistakes into the real code, one at a time. One got through at first: a last call that does not wait for Open to be tested at the cutoff. With 12 s of allowance, a failure before the closing time is already a break by then,
-so that wait protects only a member whose first two links were dead. The model now also demands that sign-in worked at the cutoff.
+so that wait protects only a member whose first two links were dead. The model now also demands that sign-in worked at the cutoff, and has a kind of run in which it fails just then.
 
 Three of the review's mistakes belong to parts that were not built, and two to the doors and the log's check of stamps, which have tests of their own.

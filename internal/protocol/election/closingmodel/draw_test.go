@@ -11,7 +11,7 @@ import (
 // kinds names the sorts of run. One of the sort "everything" has each of the five before it with a chance of a half.
 var kinds = []string{
 	"tidy", "short", "healthy", "minority", "crowd", "outage", "sign-in", "flood", "everything",
-	"intake", "lossy", "two-liars", "looked", "stopped", "trickle",
+	"intake", "lossy", "two-liars", "looked", "stopped", "trickle", "last-moment",
 }
 
 // newWorld draws a run. At most two replicas lie, have wrong clocks or fail alone, and at most two doors do.
@@ -125,6 +125,9 @@ func (w *world) drawMembers() {
 	case "lossy": // Connections are lost for a long time after the last call.
 		w.flood, w.drops = span{closes + 20, closes + 1500}, w.between(0.2, 0.95)
 		w.add(600, closes-30, closes)
+	case "last-moment": // Sign-in fails so near the cutoff that the reports show no break by then.
+		from := closes + w.between(8, 12)
+		w.fail(span{from, from + w.between(10, 100)}, portal, 0)
 	case "two-liars":
 		d := w.IntN(5)
 		w.doors[d], w.doors[(d+1)%5] = stalls, stalls
