@@ -10,10 +10,10 @@ A model that voted as a new member, with one letter and two contests, counted 6 
 | --- | --- | --- |
 | start | 69 | 69 |
 | ballot | 74 | 74 |
-| review | 60 | 63 |
+| review | 63 | 66 |
 | casting | 30 | 30 |
 | receipt | 60 | 60 |
-| all | 293 | 296 |
+| all | 296 | 299 |
 
 ## Which screen went
 
