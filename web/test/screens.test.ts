@@ -190,7 +190,7 @@ test("the close and the result", async () => {
   const voter = await context.open(cluster.member().link);
   await mark(voter, { ...USUAL, board: ["West Island Pilots", "Saltmarsh Pilots"] });
   await cast(voter);
-  const late = await context.open(cluster.member().link);
+  const late = await (await device(browser)).open(cluster.member().link); // The clock that is set below would lock it.
   await mark(late);
   await shows(late, "cast");
   // A page that takes itself for hidden asks nothing by itself, and so does not hear of the close.
