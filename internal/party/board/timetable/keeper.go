@@ -47,10 +47,12 @@ type Keeper struct {
 	failure wait.Value[error]
 
 	mu sync.Mutex
-	// own is the timetable of a poll of version 6. It and postponements are made of the notices before followed.
+	// own is the timetable of a poll of version 6. It, postponements and reported are made of the notices before followed.
 	own           *election.Timetable
 	postponements []election.Postpone
-	followed      int64
+	// reported is the latest time in this replica's logged reports, in milliseconds.
+	reported int64
+	followed int64
 }
 
 // Due returns the entry that is due by the clock, or nil. The replica must have caught up, or it would think that it saw the opening.
@@ -91,6 +93,13 @@ func (k *Keeper) Postponements() []election.Postpone {
 	return k.postponements
 }
 
+func (k *Keeper) lastReported() time.Time {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	k.follow()
+	return time.UnixMilli(k.reported)
+}
+
 // withOwn calls use only in a poll that needs tests, and has no reports in its log.
 func (k *Keeper) withOwn(use func(*election.Timetable, election.Summary)) {
 	if !k.Election.HasTests() || k.Election.HasStamps() {
@@ -109,8 +118,13 @@ func (k *Keeper) follow() {
 	}
 	for _, notice := range k.State.Notices(k.followed) {
 		k.own.Follow(notice)
-		if postpone, ok := notice.Entry.(*election.Postpone); ok {
-			k.postponements = append(k.postponements, *postpone)
+		switch x := notice.Entry.(type) {
+		case *election.Postpone:
+			k.postponements = append(k.postponements, *x)
+		case *election.Report:
+			if x.Replica == k.Self {
+				k.reported = max(k.reported, x.At)
+			}
 		}
 		k.followed = notice.Index + 1
 	}
@@ -134,6 +148,7 @@ func (k *Keeper) Run(ctx context.Context) error {
 	defer close(tests)
 	running.Go(func() { k.report(ctx, tests) })
 	var last time.Time
+	var dates dating
 	for wait.ForBeat(ctx, lookEvery) && k.State.Summary().Phase < election.Mixing {
 		schedule := k.Schedule()
 		now, known := k.clock()
@@ -141,7 +156,11 @@ func (k *Keeper) Run(ctx context.Context) error {
 			continue
 		}
 		last = now
-		t := test{began: now, admitting: schedule.Phase == election.Voting, outcome: make(chan services.Test, 1)}
+		began, inOrder := dates.next(now, k.lastReported(), schedule)
+		if !inOrder {
+			continue
+		}
+		t := test{began: began, admitting: schedule.Phase == election.Voting, outcome: make(chan services.Test, 1)}
 		ticket := testvote.NewTicket(k.Election, k.Self, k.Key, k.State.Summary().Size)
 		running.Go(func() { t.outcome <- k.TestVote(ctx, ticket, schedule) })
 		tests <- t

@@ -302,6 +302,40 @@ func TestTheOfficersEndNeedsNoTestToPass(t *testing.T) {
 	})
 }
 
+// The machine's clock was a day ahead, and is put right in the grace period. A member has claimed and left.
+func TestAClockThatIsPutBackDoesNotKeepThePollFromClosing(t *testing.T) {
+	t.Parallel()
+	for _, restarts := range []bool{false, true} {
+		for _, version := range []int{6, 7} {
+			holdPoll(t, version, grace, func(c *club) {
+				c.post(c.NewVoters(1)[0].Claim)
+				c.post(&election.Stop{})
+				c.runUntil(-9 * time.Minute)
+				c.slept.Store(int64(-24 * time.Hour))
+				putBack := c.now()
+				if restarts {
+					c.restart()
+				}
+				if !c.runUntil(putBack+grace+time.Minute) || c.closed < putBack+grace-time.Minute {
+					c.t.Errorf("the poll is in the phase %v, %v after the clock was put back", c.State.Summary().Phase, c.now()-putBack)
+				}
+			})
+		}
+	}
+}
+
+// Reports that are older than the log's time would use up the replica's quota, which only a later time refills.
+func TestAClockThatIsPutBackBeforeTheClosingTimeSpendsNoReports(t *testing.T) {
+	t.Parallel()
+	holdPoll(t, 7, 2*time.Hour, func(c *club) {
+		c.runUntil(-9 * time.Minute)
+		c.slept.Store(int64(-40 * time.Minute))
+		if !c.runUntil(6 * time.Hour) {
+			c.t.Error("the poll is still open")
+		}
+	})
+}
+
 // A member has claimed and not cast, and the intake nodes are gone.
 func TestALongOutageDoesNotFillTheLog(t *testing.T) {
 	t.Parallel()
