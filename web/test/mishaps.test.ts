@@ -412,7 +412,7 @@ test("a change that was read in one language does not hide the next in another",
     await reader.press(...STEPS.slice(0, 2));
     await reader.speak("es");
   });
-  await cluster.change("correct", "ferry", "--text", "Que se compre un barco.", "--language", "es");
+  await cluster.change("correct", "audit", "--text", "Elija a dos auditores.", "--language", "es");
   await each(async (reader) => {
     await reader.setHidden(false);
     await reader.press(es.changedRead);
@@ -462,7 +462,7 @@ test("a page that stops a Cast while it is hidden, and then locks, says that the
     await reader.find(en.cast);
     await reader.setHidden(true);
   });
-  await cluster.change("correct", "ferry", "--text", "That the Federation sell its ferry.");
+  await cluster.change("correct", "audit", "--text", "The auditors may sell its ferry.");
   await cluster.spread(8);
   await each(async (reader) => {
     const { press, says, shows, run } = reader;
