@@ -659,7 +659,7 @@ test("the verified count holds exactly those votes, and the board page shows it"
   const shown = await page.locator(".totals").first().locator("li:not(.sum) .figure strong").allInnerTexts();
   assert.deepEqual(shown.map(Number).sort(), exact.sort(), "no total is rounded");
 
-  const recordFiles = /\/(tile\/|chunk\/|manifest\.json)/;
+  const recordFiles = /\/(tile\/|chunk\/|manifest)/;
   async function checkHere(verdict: Key, handler: (route: Route, url: string) => Promise<void>) {
     await page.reload();
     await shows(page, "verifyHere");
@@ -678,10 +678,8 @@ test("the verified count holds exactly those votes, and the board page shows it"
   await checkHere("verifyUnfinished", (route, url) =>
     url.includes("/chunk/") ? answer(route, "changed") : route.continue(),
   );
-  const another = new TextDecoder().decode(recordVectors("checker").good.get("manifest.json"));
-  await checkHere("verifyBad", (route, url) =>
-    url.includes("/manifest.json") ? answer(route, another) : route.continue(),
-  );
+  const another = new TextDecoder().decode(recordVectors("checker").good.get("manifest"));
+  await checkHere("verifyBad", (route, url) => (url.includes("/manifest") ? answer(route, another) : route.continue()));
   await shows(page, "verifyBadText");
   await inspect(page, "board-failed");
   await context.close();
