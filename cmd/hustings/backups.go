@@ -42,7 +42,7 @@ func newKeysBackupCommand(dir *string) *cobra.Command {
 				return nil
 			}
 			if err := join.AddBackup(key, args[0]); err != nil {
-				return cli.WithHint(err, "the key is backed up, but not the place and key of this registrar's journal")
+				return cli.WithHint(err, "the key is backed up, but the backup may lack this registrar's slots, or its journal's place and key")
 			}
 			return nil
 		},

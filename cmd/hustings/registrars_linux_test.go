@@ -135,13 +135,49 @@ func TestAJournalThatWasWronglyGivenUpIsFoundAgain(t *testing.T) {
 	v.contains(v.run("again", restore+" --journal "+v.path("mounted")), "The roll of 3 slots is restored")
 }
 
+// The share is given up while it is unmounted, so the new journal lies under the mount point.
+func TestAJournalThatWasReplacedInItsOwnPlaceIsFoundAgain(t *testing.T) {
+	const first = "east/registrar"
+	v := inviteTwoRegistrars(t)
+	v.flags = map[string]string{first: " --journal " + v.path("share")}
+	v.publishes(3)
+	restore := v.restoreCommand(v.path(first + "/registrar.backup"))
+	v.run("", "mv share unmounted")
+	v.refused("spare", restore+" --members ../east/registrar/members.csv", "attach its disk")
+	v.run("spare", "hustings journal move ../share --store-is-gone --yes; rm -r ../share; mv ../unmounted ../share")
+	v.run(first, "earlier=$(echo *.earlier); mv $earlier ${earlier%.earlier}")
+	v.contains(v.run("again", restore), "The roll of 3 slots is restored")
+}
+
+func TestALostMachineWithALocalJournalComesBackFromTheList(t *testing.T) {
+	const first, codes = "east/registrar", " >/dev/null 2>&1; cat merge/*"
+	v := inviteTwoRegistrars(t)
+	v.publishes(3)
+	v.publishes(5)
+	want := v.run(first, "hustings roll export --out merge"+codes)
+	v.run("", "rm -r state/hustings/journals/*-registrar-1*")
+	restore := onNewMachine + v.restoreCommand(v.path(first+"/registrar.backup"))
+	v.refused("spare", restore, "--members")
+	v.write("spare/early.csv", memberList(3)+"Fay New;99999;fay@example.org\r\n")
+	v.refused("spare", restore+" --members early.csv", "last imported")
+	v.write("spare/members.csv", strings.Replace(memberList(5), "member2@", "stranger@", 1))
+	v.contains(v.run("spare", restore+" --members members.csv"), `doubt    "00002"`, "The roll of 5 slots is rebuilt")
+	v.refused("spare", "hustings roll export --out merge", "--vouch")
+	if got := v.run("spare", "hustings roll export --out early --vouch >/dev/null 2>&1 || true; cat early/*"); strings.Contains(got, "stranger@") || !strings.Contains(got, "member3@") {
+		t.Errorf("while one address is in doubt, the export is\n%s", got)
+	}
+	v.write("spare/fix.csv", "id,email\n00002,member2@members.example\n")
+	got := v.run("spare", "hustings roll correct fix.csv --yes; hustings roll export --out merge --member 00002"+codes+" early/*")
+	v.contains(got, strings.Split(strings.TrimSpace(want), "\n")...)
+}
+
 // The second registrar's local journal goes with its machine, and it has no copy of its folder.
 func TestARegistrarWithNoJournalGoesOnFromASlotFile(t *testing.T) {
 	v := inviteTwoRegistrars(t)
 	v.publishes(3)
 	want := v.run("north/registrar", "hustings roll export --out merge >/dev/null 2>&1; cat merge/*")
 	v.run("east/registrar", "hustings roll slots --out ../../slots")
-	v.refused("spare", onNewMachine+"mkdir -p stick; cp ../north/registrar/registrar.backup* stick; rm -r ../state/hustings/journals/*-registrar-2; "+v.restoreCommand("stick/*.backup"), "--store-is-gone")
+	v.refused("spare", onNewMachine+"mkdir -p stick; cp ../north/registrar/registrar.backup{,.*.journal} stick; rm -r ../state/hustings/journals/*-registrar-2; "+v.restoreCommand("stick/*.backup"), "--store-is-gone")
 	v.run("spare", onNewMachine+"hustings journal move local --store-is-gone --yes; hustings roll import ../north/registrar/members.csv --slots ../slots --yes")
 	v.refused("spare", onNewMachine+"hustings roll export --out merge", "--vouch")
 	if got := v.run("spare", onNewMachine+"hustings roll export --out merge --vouch >/dev/null 2>&1; cat merge/*"); got != want {

@@ -34,6 +34,7 @@ func newRestoreCommand() *cobra.Command {
 			"addresses, and every other node follows within seconds. The old machine stops when it hears of the new one,\n" +
 			"even at the same addresses. An intake node keeps its URL.\n" +
 			"A registrar's roll comes from its journal, and --journal says where that is if its path has changed.\n" +
+			"If a local journal went with the machine, --members rebuilds the roll from the list, with the same codes.\n" +
 			"If it stops, give the same command again.\n" +
 			"With --service, a registrar adds the flags of 'hustings roll serve'. A machine that has only --code-page needs no backup.",
 		Example: `  hustings restore https://board.south.example --backup /media/stick/north.backup --fingerprint FINGERPRINT \

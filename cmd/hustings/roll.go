@@ -131,7 +131,7 @@ func newRollPublishCommand() *cobra.Command {
 			return err
 		}
 		fmt.Fprintf(cmd.ErrOrStderr(), "The board has this registrar's keys for all %d slots.\n", book.Len())
-		join.BackUpLocator(book)
+		join.BackUp(book)
 		adviseOnBook(cmd, book)
 		return nil
 	})

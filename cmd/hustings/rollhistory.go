@@ -103,7 +103,7 @@ func newRollEraseCommand() *cobra.Command {
 		if err == nil {
 			fmt.Fprintf(cmd.ErrOrStderr(), "The map from slots to members is erased from %s and from the journal.\n"+
 				"Also destroy the folder's copies, slot files, letters, mail-merge files and sent mail, and ask the other registrars to erase theirs.\n", *dir)
-			join.EraseLocators(p.Identity, warner(cmd))
+			join.EraseBesideBackups(p.Identity, warner(cmd))
 			if log == nil {
 				reportErased(cmd, p.Identity)
 			}

@@ -124,6 +124,7 @@ const (
 	lineVoided
 	lineUndecided
 	lineUndone
+	lineStranger
 	lineDiffers
 	lineExchanged
 	lineOnlyOurs
@@ -134,32 +135,35 @@ const (
 	lineDropped
 	lineStruck
 	lineVoterChanged
+	lineVoterStranger
 	lineVoterLeft
 	lineVoterUnknown
 )
 
 // lineFormats are given the id, the details as they were, and as they become.
 var lineFormats = [...]string{
-	lineKept:         "keep     %q: the list has (%s), which was corrected to (%s)",
-	lineAsked:        "keep     %q (%s), whom a registrar has asked to strike%s",
-	lineUnconfirmed:  "confirm  %q keeps (%s), though the list has (%s)",
-	lineChanged:      "change   %q from (%s) to (%s)",
-	lineReplaced:     "replace  %q: a new code, since (%s) becomes (%s)",
-	lineVoided:       "void     %q (%s) has posted an envelope, which will not count; their next letter says so%s",
-	lineUndecided:    "decide   %q (%s) may have had a paper there: 'hustings paper mark' will ask whether it counts%s",
-	lineUndone:       "undo     %q, who was corrected to (%s), becomes (%s)",
-	lineDiffers:      "differs  %q (%s) from the first registrar's member%s",
-	lineExchanged:    "namesake %q (%s) gets an address that another of that name had%s",
-	lineOnlyOurs:     "differs  %q (%s) is on your list, and not on the first registrar's%s",
-	lineOnlyTheirs:   "differs  %q (%s) is on the first registrar's list, and not on yours%s",
-	lineResumed:      "readmit  %q (%s), whom you have asked to strike%s",
-	lineReadmitted:   "readmit  %q, who was struck as (%s), as (%s)",
-	lineMoved:        "move     %q: strike (%s), and add (%s)",
-	lineDropped:      "strike   %q (%s), who was not yet published%s",
-	lineStruck:       "strike   %q (%s)%s",
-	lineVoterChanged: "claimed  %q has used their code as (%s), and is listed as (%s)",
-	lineVoterLeft:    "claimed  %q (%s) has used their code, and cannot be struck%s",
-	lineVoterUnknown: "claimed  %q with a code that this folder never sent, so the voter may be someone other than (%s)%s",
+	lineKept:          "keep     %q: the list has (%s), which was corrected to (%s)",
+	lineAsked:         "keep     %q (%s), whom a registrar has asked to strike%s",
+	lineUnconfirmed:   "confirm  %q keeps (%s), though the list has (%s)",
+	lineChanged:       "change   %q from (%s) to (%s)",
+	lineReplaced:      "replace  %q: a new code, since (%s) becomes (%s)",
+	lineVoided:        "void     %q (%s) has posted an envelope, which will not count; their next letter says so%s",
+	lineUndecided:     "decide   %q (%s) may have had a paper there: 'hustings paper mark' will ask whether it counts%s",
+	lineUndone:        "undo     %q, who was corrected to (%s), becomes (%s)",
+	lineStranger:      "doubt    %q (%s) had another name or address, and is sent nothing until 'hustings roll correct' gives the right ones%s",
+	lineDiffers:       "differs  %q (%s) from the first registrar's member%s",
+	lineExchanged:     "namesake %q (%s) gets an address that another of that name had%s",
+	lineOnlyOurs:      "differs  %q (%s) is on your list, and not on the first registrar's%s",
+	lineOnlyTheirs:    "differs  %q (%s) is on the first registrar's list, and not on yours%s",
+	lineResumed:       "readmit  %q (%s), whom you have asked to strike%s",
+	lineReadmitted:    "readmit  %q, who was struck as (%s), as (%s)",
+	lineMoved:         "move     %q: strike (%s), and add (%s)",
+	lineDropped:       "strike   %q (%s), who was not yet published%s",
+	lineStruck:        "strike   %q (%s)%s",
+	lineVoterChanged:  "claimed  %q has used their code as (%s), and is listed as (%s)",
+	lineVoterStranger: "claimed  %q (%s) has used their code, and had another name or address%s",
+	lineVoterLeft:     "claimed  %q (%s) has used their code, and cannot be struck%s",
+	lineVoterUnknown:  "claimed  %q with a code that this folder never sent, so the voter may be someone other than (%s)%s",
 }
 
 func (d *Difference) note(kind lineKind, was, now members.Row) {

@@ -2,6 +2,7 @@ package registrar
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -83,6 +84,7 @@ var errOtherList = fmt.Errorf("the registrars' lists must agree, and the slot fi
 type arrivals struct {
 	// listedLeavers holds the slots among the leavers whose id the list has.
 	listedLeavers map[int]bool
+	strangers     []stranger
 	// voters holds those who have claimed in an earlier slot that is just as new, and asked those whom this registrar has asked to strike.
 	voters, asked []store.Entry
 }
@@ -108,7 +110,7 @@ func (c *comparison) follow(ctx context.Context) error {
 		if err := c.followID(listed, filings, a); err != nil {
 			return err
 		}
-		return c.checkSize()
+		return errors.Join(c.checkSize(), checkDiffering(len(a.strangers)))
 	})
 	if err != nil {
 		return err
@@ -140,7 +142,7 @@ func (c *comparison) followID(listed members.Listed, filings []filing, a *arriva
 		switch {
 		case f.slot < c.change.First:
 		case isListed && isPresent && c.needsSlot[listed.Index]:
-			e := c.takeSlot(listed, f, filings)
+			e := c.takeSlot(listed, f, filings, a)
 			// A folder that is lost may not have told the member what became of their earlier slot.
 			if i > 0 && c.book.db == nil && isPublished && c.book.id.Election.TakesPaper() {
 				c.change.Events = append(c.change.Events, c.book.lateNotice(e.Slot, e.Slot < c.view.Size))
@@ -169,14 +171,18 @@ func (c *comparison) followID(listed members.Listed, filings []filing, a *arriva
 }
 
 // takeSlot seats a listed member where one of their filings says.
-func (c *comparison) takeSlot(listed members.Listed, f filing, filings []filing) store.Entry {
+func (c *comparison) takeSlot(listed members.Listed, f filing, filings []filing, a *arrivals) store.Entry {
 	c.keepVotersClass(listed, f)
 	c.seat(listed.Index, f.slot)
 	e := store.Entry{Slot: f.slot, Row: c.rowOf(listed)}
 	if own := c.book.slotClass(e.Row); own != f.class {
 		c.differ(otherClass, f.id, f.class, own)
 	}
-	c.checkName(nameCheck{row: e.Row, index: listed.Index, isNew: true}, f, filings)
+	if !c.file.isOwn {
+		c.checkName(nameCheck{row: e.Row, index: listed.Index, isNew: true}, f, filings)
+	} else if lost := (lostDetails{f.marks, f.prints}); c.book.doubts(lost, e.Row).any() {
+		a.strangers = append(a.strangers, stranger{e, lost})
+	}
 	return e
 }
 
@@ -230,7 +236,7 @@ func (c *comparison) makeRoom(e store.Entry, isPresent bool) error {
 	return err
 }
 
-// takeOver strikes or readmits in the published slots that are new to the book.
+// takeOver strikes, doubts or readmits in the published slots that are new to the book.
 func (c *comparison) takeOver(a *arrivals) error {
 	// These come first, since a member is shown once, and a leaver's slot has no name.
 	for _, e := range a.voters {
@@ -248,6 +254,14 @@ func (c *comparison) takeOver(a *arrivals) error {
 		c.change.Events = append(c.change.Events, c.book.event(resumed, e.Slot, 0, ""))
 		c.Readmit++
 		c.note(lineResumed, e.Row, "")
+	}
+	for _, s := range a.strangers {
+		switch {
+		case c.view.claimed(s.Slot):
+			c.decide(lineVoterStranger, s.Entry, "", "class "+c.book.slotClass(s.Row))
+		case !c.view.isStruck(s.Slot):
+			c.leaveUnconfirmed(s)
+		}
 	}
 	return nil
 }

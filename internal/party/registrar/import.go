@@ -34,6 +34,8 @@ var ErrNeedsComparison = errors.New("the list strikes, readmits or renames membe
 type ImportOptions struct {
 	// Slots, if not nil, gives the members' slots. Every registrar but the first needs it to add members.
 	Slots SlotFile
+	// OwnSlots says that this registrar wrote the slot file, so that its marks show where the codes have gone.
+	OwnSlots bool
 	// MustCompare refuses a list that changes who is on a published roll, unless there is a slot file to compare it with.
 	MustCompare bool
 	// Agree, if not nil, is called once such a list is confirmed, and before it is stored. Its error stops that.
@@ -108,6 +110,7 @@ func (b *Book) Import(ctx context.Context, list *members.List, o ImportOptions) 
 			return nil, err
 		}
 		defer file.drop()
+		file.isOwn = o.OwnSlots
 		if o.TrustSlots {
 			file.published = file.len()
 		}

@@ -7,7 +7,7 @@ import (
 	"hustings/internal/party/registrar/store"
 )
 
-// Release 6 built a lost book again from a list, which might have other details for a member than the lost one had. Either may be the later.
+// A book that is lost with its journal is built again from a list, which may have other details for a member than the lost one had. Either may be the later.
 // So the member keeps their code, and is sent nothing, until a person or a further change says which details are right.
 const (
 	// unconfirmed has, as its detail, the marks of the details that were lost, a space, and their prints if those are known.
@@ -16,6 +16,19 @@ const (
 )
 
 const whyUnconfirmed = "the list from which this folder was rebuilt has another name or address for them than the lost folder had: give their right name and addresses to 'hustings roll correct'"
+
+// A stranger is a member who has other details than their codes went to.
+type stranger struct {
+	store.Entry
+	lost lostDetails
+}
+
+func (c *comparison) leaveUnconfirmed(s stranger) {
+	event := c.book.event(unconfirmed, s.Slot, int(byCorrection), s.lost.marks.String()+" "+s.lost.prints)
+	event.Was = s.Row
+	c.change.Events = append(c.change.Events, event)
+	c.note(lineStranger, s.Row, "")
+}
 
 // lostDetails is what is known of those. The backup of an earlier release has no prints.
 type lostDetails struct {

@@ -21,6 +21,7 @@ type slotIndex struct {
 	// published is the number of slots that can no longer be drawn again.
 	published int
 	draw      election.Draw
+	isOwn     bool
 	// showsLeavers is false for the file of an earlier release.
 	showsLeavers bool
 	// persons holds the name and address in each slot's marks, in order.
@@ -34,6 +35,8 @@ type filing struct {
 	marks       members.Marks
 	hasLeft     bool
 	postalMarks string
+	// prints is empty outside a backup.
+	prints string
 }
 
 func parseFiling(slot int, line string) (f filing, err error) {
@@ -41,9 +44,9 @@ func parseFiling(slot int, line string) (f filing, err error) {
 	class, rest, _ := strings.Cut(rest, "\t")
 	marked, rest, _ := strings.Cut(rest, "\t")
 	note, rest, _ := strings.Cut(rest, "\t")
-	postal, _, _ := strings.Cut(rest, "\t")
+	postal, prints, _ := strings.Cut(rest, "\t")
 	marks, err := members.ParseMarks(marked)
-	return filing{slot, id, class, marks, strings.TrimSpace(note) == hasLeft, strings.TrimSpace(postal)}, err
+	return filing{slot, id, class, marks, strings.TrimSpace(note) == hasLeft, strings.TrimSpace(postal), strings.TrimSpace(prints)}, err
 }
 
 // eachFiling gives use each of a slot file's slots, with its line, and returns the heading.

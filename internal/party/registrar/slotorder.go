@@ -25,6 +25,7 @@ type Order struct {
 	// pending is nil, or else a change that is not stored yet. rewritten holds its new details, by slot.
 	pending   *store.Change
 	rewritten map[int]members.Row
+	isBackup  bool
 }
 
 // Order returns the slots as they stand.
@@ -32,6 +33,9 @@ func (b *Book) Order() Order { return Order{book: b} }
 
 // WriteSlots is the book's SlotFile, for the other registrars.
 func (b *Book) WriteSlots(w io.Writer) error { return b.Order().Write(w) }
+
+// WritePublishedSlots is WriteSlots for this registrar's backup. It lacks the slots that may yet be drawn again.
+func (b *Book) WritePublishedSlots(w io.Writer) error { return Order{book: b, isBackup: true}.Write(w) }
 
 func (o Order) facts() (store.Facts, error) {
 	facts, err := o.book.facts()
@@ -49,6 +53,9 @@ func (o Order) Write(w io.Writer) error {
 		return err
 	}
 	b, slots, published := o.book, facts.Size, facts.Owned
+	if o.isBackup {
+		slots = min(slots, published)
+	}
 	draw, err := o.draw(slots)
 	if err != nil {
 		return err
@@ -69,6 +76,9 @@ func (o Order) Write(w io.Writer) error {
 			line += hasLeft
 		}
 		line += "\t" + b.postalMarksOf(e.Row)
+		if o.isBackup {
+			line += "\t" + b.printsOf(e.Row)
+		}
 		return strings.TrimRight(line, "\t") + "\n"
 	})
 	if err != nil {

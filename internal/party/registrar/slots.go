@@ -18,7 +18,7 @@ import (
 // A SlotFile writes out a slot file, which may be larger than the memory. That has a heading, which ends in the number of slots that
 // its writer has published and the name of their draw, and then a line for each slot: the member's id, their class if the election has classes,
 // their marks, and hasLeft if the writer has struck the slot or means to, with tabs between them. Version 3 lacks the last, and earlier ones the marks too.
-// A member who has both kinds of address has a fifth field, with their postal marks.
+// A member who has both kinds of address has a fifth field, with their postal marks. A registrar's own backup has a sixth, with their prints.
 // It lets nobody vote, but with the board it shows who has claimed.
 type SlotFile func(io.Writer) error
 

@@ -24,12 +24,12 @@ func locatorBeside(backup string, id *node.Identity) string {
 	return backup + "." + id.Election.Fingerprint() + ".journal"
 }
 
-// earlierSuffix follows the name of the locator from before the journal last changed its place. It leads back to a store that was wrongly given up.
+// earlierSuffix follows the name of the locator from before the journal was last moved or replaced. It leads back to a store that was wrongly given up.
 const earlierSuffix = ".earlier"
 
 func writeLocatorBeside(backup string, l journal.Locator, id *node.Identity) error {
 	path := locatorBeside(backup, id)
-	if earlier, unread := registrar.ReadSealedLocator(path, id); unread == nil && earlier.Place.String() != l.Place.String() {
+	if earlier, unread := registrar.ReadSealedLocator(path, id); unread == nil && earlier != l {
 		if err := durable.WriteFile(path+earlierSuffix, registrar.SealLocator(earlier, id), 0o600); err != nil {
 			return err
 		}
@@ -84,7 +84,7 @@ func announce(dir, keyDir string, id *node.Identity, isNew bool, warn func(error
 	if err := l.Place.CheckApartFrom(keyDir); isNew && err != nil {
 		warn(err)
 	}
-	saveBesideBackups(l, id, isNew && !l.Place.Local, warn)
+	saveBesideBackups(id, isNew && !l.Place.Local, warn, func(backup string) error { return writeLocatorBeside(backup, l, id) })
 	return nil
 }
 
@@ -98,10 +98,12 @@ func TellOfNewJournal(book *registrar.Book) {
 	}
 }
 
-// BackUpLocator puts that of a book's journal beside each backup that the working folder knows of, and warns of any that is not attached.
-func BackUpLocator(book *registrar.Book) {
+// BackUp puts a book's locator and published slots beside each backup that the working folder knows of, and warns of any that is not attached.
+func BackUp(book *registrar.Book) {
 	if l, found := book.Locator(); found {
-		saveBesideBackups(l, book.Identity(), false, book.Warn)
+		saveBesideBackups(book.Identity(), false, book.Warn, func(backup string) error {
+			return errors.Join(writeLocatorBeside(backup, l, book.Identity()), writeSlotsBeside(backup, book))
+		})
 	}
 }
 
@@ -115,7 +117,7 @@ func backups(id *node.Identity) ([]string, error) {
 	return steps.Backups, err
 }
 
-func saveBesideBackups(l journal.Locator, id *node.Identity, needsOne bool, warn func(error)) {
+func saveBesideBackups(id *node.Identity, needsOne bool, warn func(error), save func(backup string) error) {
 	paths, err := backups(id)
 	if err != nil {
 		warn(fmt.Errorf("the journal's place and key were not saved beside the backup: %w", err))
@@ -127,16 +129,16 @@ func saveBesideBackups(l journal.Locator, id *node.Identity, needsOne bool, warn
 	for _, backup := range paths {
 		_, err := os.Stat(backup)
 		if err == nil {
-			err = writeLocatorBeside(backup, l, id)
+			err = save(backup)
 		}
 		if err != nil {
-			warn(fmt.Errorf("the backup %s may lack the journal's place and key, which a restore needs: if you keep it, attach it and run 'hustings roll publish': %w", backup, err))
+			warn(fmt.Errorf("the backup %s may lack the journal's place and key or the latest slots, which a restore needs: if you keep it, attach it and run 'hustings roll publish': %w", backup, err))
 		}
 	}
 }
 
-// EraseLocators destroys those beside a registrar's backups.
-func EraseLocators(id *node.Identity, warn func(error)) {
+// EraseBesideBackups destroys the locators and slots that are beside a registrar's backups.
+func EraseBesideBackups(id *node.Identity, warn func(error)) {
 	paths, err := backups(id)
 	if err != nil {
 		warn(err)
@@ -144,15 +146,15 @@ func EraseLocators(id *node.Identity, warn func(error)) {
 	for _, backup := range paths {
 		_, err := os.Stat(backup)
 		if err == nil {
-			err = errors.Join(durable.Shred(locatorBeside(backup, id)), durable.Shred(locatorBeside(backup, id)+earlierSuffix))
+			err = errors.Join(durable.Shred(locatorBeside(backup, id)), durable.Shred(locatorBeside(backup, id)+earlierSuffix), durable.Shred(slotsBeside(backup, id)))
 		}
 		if err != nil {
-			warn(fmt.Errorf("destroy %s* yourself, since that holds the journal's key: %w", locatorBeside(backup, id), err))
+			warn(fmt.Errorf("destroy %s* and %s yourself, since they hold the journal's key and the members' slots: %w", locatorBeside(backup, id), slotsBeside(backup, id), err))
 		}
 	}
 }
 
-// AddBackup keeps the locator beside a further backup of a key too, if that is a registrar's who has joined in the working folder,
+// AddBackup keeps the locator and the slots beside a further backup of a key too, if that is a registrar's who has joined in the working folder,
 // or who was set up by hand and has a roll there.
 func AddBackup(key *partykey.Key, path string) error {
 	_, errRoll := os.Stat(rollFolder)
@@ -184,7 +186,14 @@ func AddBackup(key *partykey.Key, path string) error {
 	if err != nil {
 		return err
 	}
-	return writeLocatorBeside(path, l, id)
+	if err := writeLocatorBeside(path, l, id); err != nil {
+		return err
+	}
+	book, err := registrar.Open(rollFolder, setup.Files.KeyDir, id)
+	if err != nil {
+		return err
+	}
+	return errors.Join(writeSlotsBeside(path, book), book.Close())
 }
 
 // restoreRoll builds a registrar's book again from its journal, and checks it against the board.
@@ -192,34 +201,52 @@ func (j *joining) restoreRoll(ctx context.Context, id *node.Identity) (err error
 	if err := j.progress.noteBackup(j.Backup); err != nil {
 		return err
 	}
-	if err := j.restoreLocator(id); err != nil {
-		return err
-	}
-	book, err := registrar.Open(rollFolder, setup.Files.KeyDir, id)
+	book, err := j.openRestored(ctx, id)
 	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, book.Close()) }()
 	book.Warn = j.Warn
-	BackUpLocator(book)
+	if o := j.slotsForRebuilding(id); book.Len() == 0 && j.Import != nil && o.Slots != nil {
+		return j.rebuildRoll(ctx, book, o)
+	}
+	if err := announce(rollFolder, setup.Files.KeyDir, id, false, j.Warn); err != nil {
+		return err
+	}
 	if j.Import != nil {
 		j.say("The member list is not needed for a restore, and was not imported.")
 	}
 	if book.Len() == 0 {
-		j.say("The journal has no members yet. Run 'hustings join' here with the member list. "+
+		j.say("The journal has no members yet. If a roll was published, give this command again with --members and the list that you last imported, and otherwise run 'hustings join' here. "+
 			"If it has replaced one that you gave up for lost and have now found, rename %s%s to %[1]s, and restore into an empty folder.", locatorBeside(j.Backup, id), earlierSuffix)
 		return nil
 	}
 	if err := book.Check(ctx); err != nil {
 		return err
 	}
-	j.progress.Slots = book.Owned()
-	if err := j.progress.Save(); err != nil {
-		return err
-	}
 	j.say("The roll of %d slots is restored from its journal, with all that this registrar and its clerks had done.", book.Len())
-	return nil
+	return j.noteSlots(book)
 }
+
+func (j *joining) noteSlots(book *registrar.Book) error {
+	j.progress.Slots = book.Owned()
+	return j.progress.Save()
+}
+
+func (j *joining) openRestored(ctx context.Context, id *node.Identity) (book *registrar.Book, err error) {
+	if err = j.restoreLocator(id); err == nil {
+		book, err = registrar.Open(rollFolder, setup.Files.KeyDir, id)
+	}
+	if err == nil {
+		return book, nil
+	}
+	if err := j.replaceLocalJournal(ctx, id, err); err != nil {
+		return nil, err
+	}
+	return registrar.Open(rollFolder, setup.Files.KeyDir, id)
+}
+
+var errNoLocator = errors.New("your key is restored, but not the roll")
 
 // restoreLocator gives the key folder the locator that is beside the backup, unless it has one.
 func (j *joining) restoreLocator(id *node.Identity) error {
@@ -231,9 +258,9 @@ func (j *joining) restoreLocator(id *node.Identity) error {
 		l, err = registrar.Locate(setup.Files.KeyDir, id) // A local journal has one beside it.
 	}
 	if errors.Is(err, fs.ErrNotExist) {
-		return fmt.Errorf("your key is restored, but not the roll, since there is no %s. Look for that file beside another backup. "+
+		return fmt.Errorf("%w, since there is no %s. Look for that file beside another backup. "+
 			"If this registrar had no journal, as before release 7, put back the latest copy of the folder %s and run 'hustings journal move PLACE --store-is-gone'. "+
-			"With no copy, give the member list to 'hustings roll import', with --slots and a slot file from another registrar", locatorBeside(j.Backup, id), rollFolder)
+			"With no copy, give this command again with --members, and with --slots and a slot file from another registrar", errNoLocator, locatorBeside(j.Backup, id), rollFolder)
 	}
 	if err == nil && j.Journal != "" {
 		l.Place, err = registrar.ParsePlace(j.Journal)

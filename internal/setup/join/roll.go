@@ -359,10 +359,6 @@ func (r *rolling) publishAgreed(ctx context.Context) error {
 	if err := r.book.PublishAgreed(ctx); err != nil {
 		return err
 	}
-	return r.notePublished(r.book)
-}
-
-func (j *joining) notePublished(book *registrar.Book) error {
-	j.progress.Slots = book.Len()
-	return j.progress.Save()
+	BackUp(r.book)
+	return r.noteSlots(r.book)
 }
