@@ -227,6 +227,14 @@ func TestALateListThatIsDeclinedAddsNobody(t *testing.T) {
 	}
 }
 
+func TestACheckUsesTheAnswersOfEarlierImports(t *testing.T) {
+	c := startPlainClub(t, 3, false, "Leave this running")
+	c.write("club/later.csv", "id,name,email,Austritt\n00001,Al Ng,a@x.example,\n00002,Bo Ng,b@x.example,\n00003,Cy Ng,c@x.example,\n4,Di Ng,d@x.example,1.2.2020\n")
+	c.refused("club", "hustings roll check later.csv --keys keys/registrar", "Austritt")
+	c.run("club", "hustings roll import later.csv --keys keys/registrar --leave-out Austritt --replace 3 --yes")
+	c.contains(c.run("club", "hustings roll check later.csv --keys keys/registrar"), "Members: 3 ", "Questions: 0.")
+}
+
 func TestTheSlotsAreWrittenToNoHiddenFile(t *testing.T) {
 	c := startPlainClub(t, 3, false, "Leave this running")
 	watch, err := syscall.InotifyInit1(syscall.IN_NONBLOCK | syscall.IN_CLOEXEC)

@@ -15,6 +15,7 @@ import (
 	"hustings/cmd/cli"
 	"hustings/internal/party/registrar"
 	"hustings/internal/party/registrar/members"
+	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
 	"hustings/internal/server/node"
 )
@@ -66,11 +67,16 @@ func newRollCheckCommand() *cobra.Command {
 	listFlags(cmd, &reading)
 	skipFlag(cmd, &reading)
 	var files node.Files
-	cmd.Flags().StringVar(&files.Manifest, "manifest", "manifest.json", "check the classes against this manifest `file`, if it exists")
-	cli.InsecureFlag(cmd, &files.AllowInsecure)
+	cli.PartyFlags(cmd, &files)
+	cmd.Flag("manifest").Usage = "check the classes against this manifest `file`, if it exists"
+	data := rollFolderFlag(cmd)
 	// --json gives stable fields, and is off since people read plain text. Turn it on for a script.
 	asJSON := cmd.Flags().Bool("json", false, "print the members, problems and questions as JSON")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		var err error
+		if reading.Answers, err = storedAnswers(*data, filesOfRole(files, election.Registrar)); err != nil {
+			fmt.Fprintln(cmd.ErrOrStderr(), "warning: the answers of earlier imports are not used:", record.Printable(err.Error()))
+		}
 		list, err := members.ReadFile(args[0], reading)
 		if err != nil {
 			return err
@@ -106,6 +112,26 @@ func newRollCheckCommand() *cobra.Command {
 		return fmt.Errorf("%s has problems, the first on %s", args[0], list.Problems[0])
 	}
 	return cmd
+}
+
+// storedAnswers returns those that an import in this folder would use. It leaves alone a folder of an earlier release, which has none.
+func storedAnswers(dir string, files node.Files) ([]members.Answer, error) {
+	if !registrar.HasData(dir) {
+		return nil, nil
+	}
+	id, err := files.Load(election.Registrar)
+	if err != nil {
+		return nil, err
+	}
+	if _, err := registrar.Locate(files.KeyDir, id); errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	book, err := registrar.Open(dir, files.KeyDir, id)
+	if err != nil {
+		return nil, err
+	}
+	answers, err := book.Answers()
+	return answers, errors.Join(err, book.Close())
 }
 
 // writeListJSON streams the object, which may hold millions of members.

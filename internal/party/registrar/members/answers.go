@@ -17,6 +17,8 @@ type Answer struct {
 	Eligible []string `json:"eligible,omitempty"`
 	// ByWords says that only words such as "Lapsed" are marks, since the column has other text too.
 	ByWords bool `json:"by_words,omitempty"`
+	// MayBeAbsent says that a person has accepted a list without the column. The rest still holds if it comes back.
+	MayBeAbsent bool `json:"may_be_absent,omitempty"`
 }
 
 // Answers returns those with which the list was read, and the earlier ones for columns that it lacks.
@@ -82,8 +84,14 @@ func (h *header) withAnswers(flags Options) *Options {
 			return i == column
 		})
 	}
+	o.Answers = nil
 	for _, a := range flags.Answers {
 		i := h.find(a.Heading)
+		if i < 0 {
+			o.Columns = slices.DeleteFunc(o.Columns, func(c Column) bool { return ignores(c, a) })
+			a.MayBeAbsent = a.MayBeAbsent || slices.ContainsFunc(flags.Columns, func(c Column) bool { return ignores(c, a) })
+		}
+		o.Answers = append(o.Answers, a)
 		if i < 0 || slices.ContainsFunc(flags.Columns, func(c Column) bool { return h.find(c.Heading) == i || c.Field == a.Field && a.Field != "" }) {
 			continue
 		}
@@ -105,6 +113,10 @@ func (h *header) withAnswers(flags Options) *Options {
 		}
 	}
 	return &o
+}
+
+func ignores(c Column, a Answer) bool {
+	return c.Field == "" && keyOfHeading(c.Heading) == keyOfHeading(a.Heading)
 }
 
 // assignAnswers gives each column what --leave-out and --eligible say of it. If no heading is that of a status,
@@ -157,15 +169,18 @@ func isAmong(values []string, written string) bool {
 	return slices.Contains(values, written) || slices.ContainsFunc(values, func(value string) bool { return plain(value) == plain(written) })
 }
 
-// judgeAnswers warns of the answers that this list gives no use.
-func (l *List) judgeAnswers() {
-	h := l.header
-	for _, a := range h.absentAnswers() {
-		if a.LeaveOut || a.Eligible != nil {
-			l.Warnings.Add(h.above+1, "%.40q said who may vote in an earlier list, and this one has no such column", a.Heading)
+// askAboutAbsentColumns is for those that said who may vote in an earlier list. Without one, whomever it left out would be added.
+func (l *List) askAboutAbsentColumns() {
+	for _, a := range l.header.absentAnswers() {
+		if a.leavesAnyOut() && !a.MayBeAbsent && (a.Field != Status || !l.Has(Status)) {
+			finding := fmt.Sprintf("%.60q said who may vote in an earlier list, and this one has no such column, so it may include members who have left.", a.Heading)
+			message := fmt.Sprintf("%s Export the list with that column, or give --ignore %q if it needs none.", finding, a.Heading)
+			l.Questions = append(l.Questions, Question{Column: a.Heading, Finding: finding, Message: message})
 		}
 	}
 }
+
+func (a Answer) leavesAnyOut() bool { return a.LeaveOut || a.Eligible != nil }
 
 // answer asks the list's questions, up to the first answer that may end others. It returns the options for reading it again.
 func (l *List) answer(o Options) (Options, error) {
@@ -176,12 +191,16 @@ func (l *List) answer(o Options) (Options, error) {
 			return o, err
 		}
 		a.Heading = q.Column
+		if l.header.find(a.Heading) < 0 {
+			o.Columns = append(o.Columns, Column{Heading: a.Heading})
+			continue
+		}
 		o.Answers = slices.DeleteFunc(o.Answers, func(earlier Answer) bool { return earlier.Heading == a.Heading })
 		if a.Field != "" {
 			o.Answers = l.withPartsOf(a.Field, o.Answers)
 		}
 		o.Answers = append(o.Answers, a)
-		if a.Field != "" || a.LeaveOut || a.Eligible != nil {
+		if a.Field != "" || a.leavesAnyOut() {
 			break
 		}
 	}

@@ -1,6 +1,7 @@
 package members
 
 import (
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -73,10 +74,13 @@ func (n number) year(today day) int {
 	return 1900 + n.value
 }
 
-// splitDate returns a text's numbers and words up to any time of day. It stops at a fourth number.
+// timeOfDay matches from the hour to the end, but for a date that follows, as in "Thu Mar 1 10:00:00 UTC 2018".
+var timeOfDay = regexp.MustCompile(`\pN*:.*?( [\d./-]*(19|20)\d\d[\d./-]*)?$`)
+
+// splitDate returns a text's numbers and words, without any time of day. It stops at a fourth number.
 func splitDate(text string) (numbers []number, words []string) {
-	if colon := strings.IndexByte(text, ':'); colon > 0 {
-		text = strings.TrimRightFunc(text[:colon], unicode.IsDigit)
+	if strings.IndexByte(text, ':') > 0 {
+		text = timeOfDay.ReplaceAllString(text, "$1")
 	}
 	numbers = make([]number, 0, 4)
 	inNumber := false
@@ -112,12 +116,15 @@ func (today day) readDate(text string) (d date, isBare, isNull bool) {
 	numbers, words := splitDate(text)
 	same := func(s side) date { return date{s, s} }
 	switch {
+	case len(numbers) == 1 && strings.TrimRight(text, dashes) != text: // 1990- is a span with no end.
 	case len(numbers) == 1 && len(words) == 0:
 		return today.readBareDate(numbers[0]), true, false
 	case len(numbers) == 1:
 		if month := monthOf(words); month != anyPart && len(words) == 1 { // May 2024
 			d = same(today.sideOf(numbers[0].year(today), month, anyPart))
 		}
+	case len(numbers) == 2 && numbers[0].digits == 4 && len(words) == 0 && strings.ContainsAny(text, "/"+dashes) && isSpan(numbers[0].value, numbers[1].value):
+		d = same(today.sideOf(numbers[1].value, anyPart, anyPart))
 	case len(numbers) == 2:
 		d = same(today.readTwoNumbers(numbers[0], numbers[1], words))
 	case len(numbers) == 3 && len([]rune(strings.Join(words, ""))) <= 4: // as in 2024年5月3日, or Fri 3/5/24
@@ -133,6 +140,9 @@ func (today day) readDate(text string) (d date, isBare, isNull bool) {
 	}
 	return d, false, false
 }
+
+// isSpan reports whether two numbers may be the first and last year of a season or a membership, as in 2018/2019.
+func isSpan(first, last int) bool { return 1900 <= first && first <= last && last < 2100 }
 
 func isNullDate(year, month, dayOfMonth int) bool {
 	return month <= 31 && dayOfMonth <= 31 && (slices.Contains([]int{0, 1, 1753, 1899, 1900}, year) || year == 1970 && month == 1 && dayOfMonth == 1)
@@ -163,6 +173,8 @@ func (today day) readBareDate(n number) (d date) {
 		if d[0] == 0 {
 			return date{today.sideOf(v%10000, v/10000%100, v/1e6), today.sideOf(v%10000, v/1e6, v/10000%100)}
 		}
+	case n.digits == 12 || n.digits == 14: // 20240301101112
+		t, _ = time.Parse("20060102150405"[:n.digits], strconv.Itoa(v)) // Any other number gives no time.
 	case n.digits == 5 && 30000 <= v && v <= 60000: // a spreadsheet's count of days
 		t, _ = excelize.ExcelDateToTime(float64(v), false) // It fails only for a negative number.
 	case n.digits == 10 && v/1e9 == 1:

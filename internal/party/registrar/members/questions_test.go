@@ -90,9 +90,29 @@ func TestLeaveOutNeverGuessesWhichValueIsTheMark(t *testing.T) {
 	}
 }
 
+// Each of these has the digits of a phone number, or a form that no spreadsheet writes.
+func TestUnusualDatesAreAskedAbout(t *testing.T) {
+	for _, c := range []struct{ leaver, others string }{
+		{"01/03/2567", ""}, {"1402/03/01", ""}, {"113/03/01", ""}, {"20240301101112", ""}, {"2019-2024", ""},
+		{"2018/2019", "2089/2090"}, {"2018-2019", "2089-2090"}, {"2001-2019", "19%02d-"},
+		{"Thu Mar 1 10:00:00 2018", "Mon Jun 3 10:00:%02d 2090"}, {"10:00 1/3/2018", "10:%02d 3/6/2090"},
+	} {
+		for _, leavers := range []int{1, 30} {
+			cells := slices.Repeat([]string{c.leaver}, leavers)
+			for i := range 40 {
+				cells = append(cells, strings.ReplaceAll(c.others, "%02d", fmt.Sprint(10+i)))
+			}
+			if l := readWith(t, withColumn("Qx", cells...), Options{}); len(l.Questions) != 1 {
+				t.Errorf("%d with %q among %q give %v", leavers, c.leaver, c.others, l.Questions)
+			}
+		}
+	}
+}
+
 func TestLikelyWeightsAreAskedAbout(t *testing.T) {
 	for heading, cells := range map[string][]string{
 		"shares": {"1", "2", "3"}, "patronage": {"120.50", "3400", "75", "980", "12", "4410"}, "Anteile": {"5", "1", "20", "300", "7", "41"},
+		"Quote": {"2,5 %", "11 %", "7,25%", "30 %", "4 %", "9 %"},
 	} {
 		if l := readWith(t, withColumn(heading, cells...), Options{}); len(l.Questions) != 1 || !strings.Contains(l.Questions[0].Message, "votes="+heading) {
 			t.Errorf("%s: got %v", heading, l.Questions)
@@ -158,8 +178,20 @@ func TestAnswersHoldForLaterLists(t *testing.T) {
 	if l := readWith(t, later, Options{Answers: first.Answers(), Columns: []Column{{Heading: "Bis"}, {Heading: "Tod"}}}); l.Len() != 3 || l.Refusal(false) != nil {
 		t.Errorf("a flag does not replace an answer: got %v and %v", ids(l), l.Refusal(false))
 	}
-	if l := readWith(t, "id,name\n1,Al\n", Options{Answers: first.Answers()}); l.Refusal(false) != nil || len(l.Warnings) != 1 || len(l.Answers()) != 2 {
-		t.Errorf("a list without those columns: got %v, %v and %v", l.Refusal(false), l.Warnings, l.Answers())
+	// Member 2, who has left, is back, and nothing shows it.
+	const bare = "id,name\n1,Al\n2,Bo\n"
+	if l := readWith(t, bare, Options{Answers: first.Answers(), Lenient: true}); fmt.Sprint(asked(l)) != "[Bis]" || l.Refusal(true) == nil {
+		t.Errorf("a list without those columns: got %v", l.Questions)
+	}
+	for _, o := range []Options{{Columns: []Column{{Heading: "bis"}}}, {Ask: func(Question) (Answer, error) { return Answer{}, nil }}} {
+		o.Answers = first.Answers()
+		l := readFileWith(t, bare, o)
+		if l.Refusal(false) != nil || readWith(t, bare, Options{Answers: l.Answers(), Columns: o.Columns}).Refusal(false) != nil {
+			t.Errorf("an answer about a missing column does not hold: got %v", l.Refusal(false))
+		}
+		if again := readWith(t, later, Options{Answers: l.Answers()}); fmt.Sprint(ids(again), asked(again)) != "[3 4] [Tod]" {
+			t.Errorf("once the column is back: got %v", again.Questions)
+		}
 	}
 }
 

@@ -183,7 +183,7 @@ func (l *List) readCSV(r io.Reader, stored map[int][]storedCell, o *Options) (*L
 		l.judgeEnd()
 	}
 	l.raiseQuestions()
-	l.judgeAnswers()
+	l.askAboutAbsentColumns()
 	slices.SortStableFunc(l.Warnings, func(a, b Problem) int { return cmp.Compare(a.Line, b.Line) })
 	l.judgeStrayEmails()
 	l.judgeStatuses()

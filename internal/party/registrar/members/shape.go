@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -24,6 +25,9 @@ type shape struct {
 
 // nothings are what programs and people write in place of an empty cell.
 var nothings = strings.Fields("n/a none null nan 00000000")
+
+// otherCalendar matches what has a phone number's digits, but may be a date of another calendar, such as 01/03/2567.
+var otherCalendar = regexp.MustCompile(`^(\d\d?[-./] ?\d\d?[-./] ?\d{3,4}|\d{3,4}[-./] ?\d\d?[-./] ?\d\d?)(\D?$| \d+:)`)
 
 func shapeOf(text string, today day) shape {
 	s := shape{text: text}
@@ -46,9 +50,9 @@ func shapeOf(text string, today day) shape {
 	}
 	isDate := s.date.side() != 0
 	s.isBareDate = s.isBareDate && isDate
-	s.isNumber = digits > 0 && letters+others == 0 && !strings.Contains(text[1:], "-") && (!isDate || s.isBareDate)
+	s.isNumber = digits > 0 && letters+others == strings.Count(text, "%") && !strings.Contains(text[1:], "-") && (!isDate || s.isBareDate)
 	// A long phone number may have a word beside it, as in "020 7946 0000 (work)".
-	isPhone := digits >= 7 && letters == 0 || digits >= 10 && letters <= 8
+	isPhone := (digits >= 7 && letters == 0 || digits >= 10 && letters <= 8) && !otherCalendar.MatchString(text)
 	s.isContact = isPhone && (!isDate || s.isBareDate) || IsEmail(text)
 	s.isName = digits+others == 0 && strings.Count(text, " ") < 4 && !isYesOrNo(text)
 	if letters+others > 0 && (letters > 0 || digits == 0) {
