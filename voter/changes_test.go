@@ -114,7 +114,7 @@ func TestARetryAfterAChangeGetsTheSameSignature(t *testing.T) {
 	b := newSession(t, votertest.Start(t, election.TestSmall).Open())
 	claim, stale := b.claim(b.NextMember()), b.claim(b.NextMember())
 	credential := must(b.Obtain(b.ctx, claim, 0))
-	b.Reword()
+	b.Retitle()
 	if must(b.Obtain(b.ctx, claim, 1)) != credential {
 		t.Error("the old number got another credential")
 	}
@@ -129,7 +129,7 @@ func TestAnEarlyClaimerHearsOfALaterChange(t *testing.T) {
 	b := newSession(t, votertest.Start(t, election.TestSmall).Open())
 	wallet := reviewed(t, b, b.NextMember())
 	must(wallet.Claim(b.ctx))
-	b.Reword()
+	b.Retitle()
 	if _, err := wallet.Vote(b.ctx, must(b.Encrypt(someMarks)), 0); !errors.Is(err, voter.ErrChanged) {
 		t.Errorf("got %v", err)
 	}
@@ -139,8 +139,8 @@ func TestAVoteThatWasSuspendedInItsPauseLooksForChanges(t *testing.T) {
 	t.Parallel()
 	b := newSession(t, votertest.Start(t, election.TestSmall).Open())
 	wallet := reviewed(t, b, b.NextMember())
-	wallet.SuspendInPause(b.Reword)
+	wallet.SuspendInPause(b.Retitle)
 	if _, err := wallet.Vote(b.ctx, must(b.Encrypt(someMarks)), voter.DefaultGap); !errors.Is(err, voter.ErrChanged) {
-		t.Errorf("the wallet cast a ballot whose motion was reworded: %v", err)
+		t.Errorf("the wallet cast a ballot whose wording had changed: %v", err)
 	}
 }

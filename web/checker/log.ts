@@ -127,8 +127,9 @@ function changing({ election, timetable, wording }: Log): Wording {
 function correct(log: Log, entry: Entry<"correct">): void {
   const { rules, manifest } = log.election;
   const wording = changing(log);
-  const fixed = rules.fixedMotions && log.poll.hasBallots && manifest.contests[entry.contest]?.rule === "motion";
-  demand(!fixed, "O14", "the motion has had votes under its present words");
+  const { claims, ballots } = log.poll.totals;
+  const fixed = rules.fixedMotions && claims + ballots > 0 && manifest.contests[entry.contest]?.rule === "motion";
+  demand(!fixed, "O14", "members have used their codes under the motion's present words");
   wording.correct(entry, needsConsent(log));
 }
 

@@ -82,7 +82,7 @@ export interface Rules {
   readonly loggedTests: boolean;
   /** Withdrawals and corrections end at the closing time or the stop. */
   readonly changesEndWithPoll: boolean;
-  /** The log refuses to reword a motion once it holds a ballot. */
+  /** The log refuses to reword a motion once it holds a claim or a ballot. */
   readonly fixedMotions: boolean;
   /** Any registrar may publish attested papers, and in the end the replicas give up missing papers, or end the poll. */
   readonly timeLimits: boolean;

@@ -12,7 +12,7 @@ await cluster.next();
 const NEWS = "[role=alertdialog]";
 const INTAKES = ["intake:1", "intake:2", "intake:3"];
 
-test("a Cast with a credential that stalls in an outage is not sent later for a reworded motion", async () => {
+test("a Cast with a credential that stalls in an outage is not sent later for a reworded contest", async () => {
   const links = new Map<Reader, string>();
   await each(async (reader) => {
     const { link } = cluster.member();
@@ -29,7 +29,7 @@ test("a Cast with a credential that stalls in an outage is not sent later for a 
     await shows("castingSlow");
     await reopen("about:blank");
   });
-  await cluster.change("correct", "ferry", "--text", "That the Federation sell its ferry.");
+  await cluster.change("correct", "audit", "--text", "The auditors may sell its ferry.");
   await cluster.spread(2);
   for (const party of INTAKES) await cluster.restart(party);
   await each(async (reader) => {
@@ -64,7 +64,7 @@ test("an answer about changes that waited out a sleep is asked for again", async
     await press(en.cast);
     await until("the question", () => run(() => !!document.body.dataset.asked));
   });
-  await cluster.change("correct", "ferry", "--text", "That the Federation sink its ferry.");
+  await cluster.change("correct", "audit", "--text", "The auditors may sink its ferry.");
   await cluster.spread(3);
   await each(async ({ run, says }) => {
     await run(() => dispatchEvent(new Event("wake")));

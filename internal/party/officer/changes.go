@@ -126,7 +126,7 @@ func Correction(ctx context.Context, id *node.Identity, at election.Place, langu
 	if err != nil {
 		return Change{}, err
 	}
-	if refusal := e.CheckRewording(x, status.Ballots); refusal != nil { // Before version 7, the log would take it.
+	if refusal := e.CheckRewording(x, status.Claims, status.Ballots); refusal != nil { // Before version 7, the log would take it.
 		return Change{}, refusal
 	}
 	c := Change{Entry: x, Effect: fmt.Sprintf("%s is corrected from %q to %q.", e.DescribePlace(at), was, text), Hash: e.ChangeHash(x, earlier)}

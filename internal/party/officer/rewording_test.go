@@ -5,13 +5,12 @@ import (
 	"testing"
 
 	"hustings/internal/party/officer"
-	"hustings/internal/protocol/count"
 	"hustings/internal/protocol/election"
 	"hustings/internal/testkit/votertest"
 )
 
 // The log of version 6 would take the correction, so the officer's and the registrars' commands must not offer it.
-func TestAMotionCannotBeRewordedOnceABallotIsSaved(t *testing.T) {
+func TestAMotionCannotBeRewordedOnceAMemberHasClaimed(t *testing.T) {
 	t.Parallel()
 	p := votertest.Start(t, election.TestSmall, func(m *election.Manifest) { m.Version = 6 }).Open()
 	c := p.Cluster()
@@ -20,17 +19,15 @@ func TestAMotionCannotBeRewordedOnceABallotIsSaved(t *testing.T) {
 		return err
 	}
 	if err := correct(2); err != nil {
-		t.Fatalf("before any ballot: %v", err)
+		t.Fatalf("before any claim: %v", err)
 	}
 	client, codes := p.Client(), p.NextMember()
 	wallet, err := client.Wallet(t.TempDir(), codes)
 	c.Check(err)
-	encryption, err := client.EncryptFor(codes[0].Slot, count.Marks{{1}, {1}, {count.For}})
-	c.Check(err)
-	_, err = wallet.Vote(t.Context(), encryption, 0)
+	_, err = wallet.Claim(t.Context())
 	c.Check(err)
 	if err := correct(2); err == nil || !strings.Contains(err.Error(), "cannot be reworded") {
-		t.Errorf("after a ballot: %v", err)
+		t.Errorf("after a claim: %v", err)
 	}
 	if err := correct(0); err != nil {
 		t.Errorf("another contest's text: %v", err)

@@ -150,18 +150,18 @@ func (x *Correct) key() uniqueKey { return keyFor(KindCorrect, 0, 0, x.Number) }
 func (x *Correct) check(s *State) *Refusal {
 	var reworded *Refusal
 	if s.e.Rules().FixedMotions {
-		reworded = s.e.CheckRewording(x, s.summary.Ballots)
+		reworded = s.e.CheckRewording(x, s.summary.Claims, s.summary.Ballots)
 	}
 	return cmp.Or(s.checkTakesChanges(), reworded, s.e.CheckCorrection(x, s.changes.corrections), s.checkConsent(x))
 }
 
-// CheckRewording refuses a correction of a motion's title or text, in any language, once the log holds ballots.
-// Those cannot be cast again, so they would count for words that their members never saw.
-func (e *Election) CheckRewording(x *Correct, ballots int) *Refusal {
-	if ballots == 0 || x.Contest == WholeElection || e.Contests[x.Contest].Rule != count.Motion {
+// CheckRewording refuses a correction of a motion's title or text, in any language, once the log holds a claim or a ballot.
+// A ballot may be on its way from its claim on, and cannot be cast again, so it would count for words that its member never saw.
+func (e *Election) CheckRewording(x *Correct, claims, ballots int) *Refusal {
+	if claims+ballots == 0 || x.Contest == WholeElection || e.Contests[x.Contest].Rule != count.Motion {
 		return nil
 	}
-	return refuse(TooLate, "the motion %s cannot be reworded, since ballots have been saved under its present words: "+
+	return refuse(TooLate, "the motion %s cannot be reworded, since members have used their codes under its present words: "+
 		"to put other words to the members, hold a new vote", e.Contests[x.Contest].ID)
 }
 

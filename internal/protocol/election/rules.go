@@ -94,7 +94,7 @@ type Rules struct {
 	LoggedTests bool
 	// ChangesEndWithPoll: withdrawals and corrections end at the closing time or the stop.
 	ChangesEndWithPoll bool
-	// FixedMotions: the log refuses to reword a motion once it holds a ballot.
+	// FixedMotions: the log refuses to reword a motion once it holds a claim or a ballot.
 	FixedMotions bool
 	// TimeLimits: any registrar may publish attested papers, and in the end the replicas give up missing papers, or end the poll themselves.
 	TimeLimits bool

@@ -73,7 +73,9 @@ func (s *closingStory) tellBadReports() {
 func (s *closingStory) tellRewording() {
 	motion := election.Place{Contest: 2, Long: true}
 	s.Post(s.Agreed(&election.Correct{Number: 1, Place: motion, Text: "That we merge."})...)
-	s.Post(s.claim(0, s.Closes), s.ballot(0)) // A stamp is allowed before the last call.
+	s.Post(s.claim(0, s.Closes)) // A stamp is allowed before the last call.
+	s.refuse("O14 a motion's text with the first ballot on its way", election.TooLate, &election.Correct{Number: 2, Place: motion, Text: "That we do not merge."})
+	s.Post(s.ballot(0))
 	s.refuse("O14 a motion's text after a ballot", election.TooLate, &election.Correct{Number: 2, Place: motion, Text: "That we do not merge."})
 	s.refuse("O14 a motion's title after a ballot", election.TooLate, &election.Correct{Number: 2, Place: election.Place{Contest: 2}, Text: "No merger"})
 	s.Post(s.Agreed(&election.Correct{Number: 2, Place: election.Place{Candidate: 1}, Text: "Ann"})...)
