@@ -61,3 +61,30 @@ func TestTheReportShowsAllThatLetMembersVoteLate(t *testing.T) {
 		t.Errorf("%v:\n%s", err, &text)
 	}
 }
+
+// A rehearsal's officer, or one in a hurry, ends a poll straight after its stop.
+func TestAnEndWarnsOnlyIfItCanHaveCutSomeoneOff(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct{ stopped, empty, unused, warns bool }{
+		"nobody is left":                  {stopped: true, empty: true},
+		"a stamp may be unused":           {stopped: true, warns: true},
+		"a credential is unused":          {stopped: true, empty: true, unused: true, warns: true},
+		"an extension may have been owed": {empty: true, warns: true},
+	} {
+		p := openPoll(t, electiontest.Config{Version: 7, Suite: election.TestSmall, Replicas: 3, Mixers: 2, Edit: func(m *election.Manifest) { m.ClosesByHand = true }}, 3)
+		if c.unused {
+			p.Post(p.NewVoters(1)[0].Claim)
+		}
+		if c.stopped {
+			p.Post(&election.Stop{})
+		}
+		p.Post(&election.End{Deadline: p.State.Summary().Deadline})
+		p.LastCall()
+		p.Report(election.Report{Empty: c.empty}, 1000*p.Closes, 1000*(p.Closes+p.GraceSeconds+20))
+		p.Close()
+		changes := verify(t, honest(p)).Changes
+		if text := changes[len(changes)-1].Text; strings.Contains(text, "may not have been able to vote") != c.warns || strings.Contains(text, "were out") {
+			t.Errorf("%s: %s", name, text)
+		}
+	}
+}

@@ -66,7 +66,7 @@ func (r *Report) noteChanges(state *election.State) {
 		was[c.Number] = c.Was
 	}
 	for _, n := range notices {
-		if contest, text := r.describeChange(n.Entry, was); text != "" {
+		if contest, text := r.describeChange(state, n.Entry, was); text != "" {
 			r.Changes = append(r.Changes, Change{n.Index, n.Entry.Kind().String(), n.Claims, n.Ballots, contest, text})
 		}
 	}
@@ -80,15 +80,26 @@ func (r *Report) noteChanges(state *election.State) {
 	}
 }
 
+// describeEnd says what the officer's end can have cost.
+func describeEnd(state *election.State) string {
+	switch {
+	case !state.Election().HasStamps():
+		return "Allowed to close while issuers or intake nodes were out, so some members may not have been able to vote."
+	case state.StoppedWithNobodyLeft():
+		return "Allowed to close without waiting. Every member who had begun had finished by the close."
+	}
+	return "Allowed to close without waiting for any outage to end, or for every member who had begun, so some members may not have been able to vote."
+}
+
 // describeChange returns no text for an entry that is not one of the officer's changes.
-func (r *Report) describeChange(entry election.Entry, was map[int]string) (contest, text string) {
+func (r *Report) describeChange(state *election.State, entry election.Entry, was map[int]string) (contest, text string) {
 	switch x := entry.(type) {
 	case *election.Extend:
 		text = "Extended to " + r.FormatTime(x.Deadline) + "."
 	case *election.Stop:
 		text = "Ended by hand."
 	case *election.End:
-		text = "Allowed to close while issuers or intake nodes were out, so some members may not have been able to vote."
+		text = describeEnd(state)
 	case *election.Amend:
 		text = fmt.Sprintf("The roll was amended, with every registrar's agreement: %d added and %d struck.", x.Added, x.Struck)
 	case *election.Withdraw:

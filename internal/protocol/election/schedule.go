@@ -56,6 +56,13 @@ func (s *State) Due() Step {
 
 func (s *State) due() Step { return s.timetable.Due(s.summary.Claims, s.summary.Ballots) }
 
+// StoppedWithNobodyLeft reports whether the officer has stopped the poll, and the log shows that every member who had begun has finished.
+func (s *State) StoppedWithNobodyLeft() bool {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return s.timetable.stopped && s.timetable.nobodyLeft() && s.summary.Ballots >= s.summary.Claims
+}
+
 // checkDue refuses a last call or a close for another deadline, or one that the logged reports do not call for.
 func (s *State) checkDue(kind Kind, deadline int64) *Refusal {
 	if refusal := s.checkDeadline(deadline); refusal != nil || !s.e.HasStamps() {
