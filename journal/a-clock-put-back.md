@@ -14,4 +14,6 @@ A machine that has started an hour ahead, and is then put right, is enough. A fe
 | Log nothing until the clock has caught up | Chosen while the poll is voting, since a report must then be compared with the closing time. |
 | Go on from the last report's time, by the clock that nobody can set | Chosen after a stop or the last call, when only lengths of time matter. A restart counts as a break. |
 
+A clock that jumps past the closing time still extends the poll to that wrong time, since a lone replica cannot tell it from a machine that was off. The club's guide says so, and the officer's stop now closes such a poll.
+
 No replica signs a close before its own clock has reached the deadline, so neither choice closes a poll early. `TestAClockThatIsPutBackDoesNotKeepThePollFromClosing` and `TestAClockThatIsPutBackBeforeTheClosingTimeSpendsNoReports` both failed before the change.

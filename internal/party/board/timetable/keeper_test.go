@@ -324,6 +324,24 @@ func TestAClockThatIsPutBackDoesNotKeepThePollFromClosing(t *testing.T) {
 	}
 }
 
+// The log takes a clock that is a year ahead for a machine that was off. The officer's stop must still close the poll.
+func TestAStopClosesAPollThatAWrongClockHasExtended(t *testing.T) {
+	t.Parallel()
+	holdPoll(t, 7, grace, func(c *club) {
+		const year = 365 * 24 * time.Hour
+		c.post(c.NewVoters(1)[0].Claim)
+		c.slept.Store(int64(year))
+		c.runUntil(c.now() + time.Minute)
+		c.slept.Store(0)
+		if c.runUntil(time.Minute) || len(c.keeper.Postponements()) != 1 {
+			c.t.Fatalf("the poll stands at %+v", c.keeper.Schedule())
+		}
+		c.post(&election.Stop{})
+		c.runUntil(time.Hour)
+		c.expect("the close", c.closed, time.Minute+c.allowance()+grace)
+	})
+}
+
 // Reports that are older than the log's time would use up the replica's quota, which only a later time refills.
 func TestAClockThatIsPutBackBeforeTheClosingTimeSpendsNoReports(t *testing.T) {
 	t.Parallel()
