@@ -88,3 +88,15 @@ func TestAnEndWarnsOnlyIfItCanHaveCutSomeoneOff(t *testing.T) {
 		}
 	}
 }
+
+func TestAnEndThatAnExtensionUndidGivesNoWarning(t *testing.T) {
+	t.Parallel()
+	p := openPoll(t, electiontest.Config{Version: 7, Suite: election.TestSmall, Replicas: 3, Mixers: 2}, 3)
+	p.Post(&election.End{Deadline: p.Closes})
+	p.LastCall()
+	p.Post(&election.Extend{Deadline: p.Closes + 60})
+	p.Close()
+	if text := verify(t, honest(p)).Changes[0].Text; strings.Contains(text, "may not have been able to vote") {
+		t.Error(text)
+	}
+}

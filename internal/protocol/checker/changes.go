@@ -2,6 +2,7 @@ package checker
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"hustings/internal/protocol/election"
@@ -81,10 +82,16 @@ func (r *Report) noteChanges(state *election.State) {
 }
 
 // describeEnd says what the officer's end can have cost.
-func describeEnd(state *election.State) string {
+func describeEnd(state *election.State, end *election.End) string {
+	undoes := func(n election.Notice) bool {
+		x, extends := n.Entry.(*election.Extend)
+		return extends && end.Deadline != 0 && x.Deadline > end.Deadline
+	}
 	switch {
 	case !state.Election().HasStamps():
 		return "Allowed to close while issuers or intake nodes were out, so some members may not have been able to vote."
+	case slices.ContainsFunc(state.Notices(0), undoes):
+		return "Allowed to close without waiting, which a later extension undid."
 	case state.StoppedWithNobodyLeft():
 		return "Allowed to close without waiting. Every member who had begun had finished by the close."
 	}
@@ -99,7 +106,7 @@ func (r *Report) describeChange(state *election.State, entry election.Entry, was
 	case *election.Stop:
 		text = "Ended by hand."
 	case *election.End:
-		text = describeEnd(state)
+		text = describeEnd(state, x)
 	case *election.Amend:
 		text = fmt.Sprintf("The roll was amended, with every registrar's agreement: %d added and %d struck.", x.Added, x.Struck)
 	case *election.Withdraw:
