@@ -42,3 +42,14 @@ Seven files of guessing went, with 1,208 lines, and so did six files of their te
 
 - The backup's note was first compared with the folder's log, and a log that could not be read counted as one that lacked the note. One flipped bit would then have ended an election. Only a whole log can now prove a loss.
 - A club that was shown a lost receipt stopped at once. The member's page could then not finish loading, so it never told them. The club now publishes nothing more, and stays readable for ten seconds.
+
+## What a trial from outside found
+
+Someone who had not written the club ran it under kills, old copies, lost folders, moves and a SeaweedFS that hung or dropped its replies. They kept their own list of marks and confirmed facts, and every result matched it. The faults were all at the edges.
+
+- **A lost folder with its backup unplugged began a second election,** and mailed every member another code. The journals cannot say whose they are without the backup's keys, so a club now leaves an unencrypted mark beside them. The mark goes by the file's very bytes. Going by its title and times would catch an edited file too, but would refuse everyone who deletes a trial and edits the candidates. Demanding that the backup's folder exists would miss an empty mount point. A new machine that is given neither the backup nor `--journal` still has nothing to go by.
+- **So did a lost folder of release 6, even with its backup attached,** since the search passed over a backup that names no journal.
+- **A copy that release 6 had accepted, and not yet paused, trusted its book.** A corrected address then left a code working that the lost machine may have posted. A busy port was enough to stop release 6 at that point.
+- **A folder that was copied to another machine kept its visit to `/reach`,** so its poll could close while no member could connect. The machine now notes the club's last start outside the folder. Asking for a visit at every start would have held open the poll of each unattended club that rebooted.
+- **A rerun that had missed its backup left the old election able to start.** Each later start now tells the backup.
+- **`club rerun` said that nothing was lost** although the backup proved a loss, until the usual command had been given once.

@@ -216,7 +216,7 @@ func TestClubWithoutAHome(t *testing.T) {
 		c.contains(c.read("said"), c.path("club.journal"))
 		c.restart("Leave this running")
 		c.stop()
-		c.run("", "rm -r club stick")
+		c.run("", "rm -r club club.journal stick")
 	}
 	c.contains(c.refusal(" --journal club/here"), "inside club")
 	c.contains(c.refusal(" --journal file"), "--journal", "not a directory")
@@ -234,6 +234,23 @@ func TestAnEditedFileStartsNoSecondElectionUnasked(t *testing.T) {
 	if mails := len(c.mail.Messages()); mails != 3 {
 		t.Errorf("%d codes were mailed", mails)
 	}
+}
+
+func TestALostFolderWaitsForItsBackup(t *testing.T) {
+	c := startPlainClub(t, 3, true, "Leave this running")
+	c.vote(0)
+	c.kill()
+	c.run("", "rm -r club; mv stick locked-away")
+	c.contains(c.refusal(" --yes"), "attach its backup", "club rerun")
+	c.run("", "mv locked-away stick")
+	c.restart("Leave this running")
+	c.contains(c.run("club", "hustings status"), "1 ballot")
+	c.kill()
+	c.run("", "rm -r club stick")
+	c.rerun()
+	c.stop()
+	c.run("", "rm -r club stick")
+	c.restart("Leave this running") // That election had its result.
 }
 
 func TestAFinishedClubNeedsNoJournal(t *testing.T) {

@@ -73,6 +73,10 @@ func TestTheBackupShowsASnapshot(t *testing.T) {
 	c.rerun()
 }
 
+func TestARerunGoesByTheBackup(t *testing.T) {
+	goBackToASnapshot(t, "club state").rerun()
+}
+
 // Only the registrar has worked since the snapshot, so the log is the same.
 func TestTheBackupShowsASnapshotWithAnOlderBook(t *testing.T) {
 	c := startPlainClub(t, 3, true, "Leave this running")
@@ -146,6 +150,20 @@ func TestALostDiskMeansARerun(t *testing.T) {
 	c.stop()
 	c.run("", "rm -r state; mv old-state state")
 	c.contains(c.halts(" --dir old-club"), "has been called off")
+}
+
+// Neither the journal nor the backup was attached when the election was called off.
+func TestABackupLearnsOfARerunThatItMissed(t *testing.T) {
+	c := startSharedClub(t)
+	c.keepCopy()
+	c.stop()
+	c.run("", "mv share unmounted; mv stick locked-away")
+	c.rerun()
+	c.stop()
+	c.run("", "cp -a unmounted/* share; rm -r stick; mv locked-away stick")
+	c.restart("Publish ")
+	c.stop()
+	c.contains(c.halts(" --dir copy"), "has been called off")
 }
 
 func TestAReceiptAfterTheResultIsDeclaredOnce(t *testing.T) {

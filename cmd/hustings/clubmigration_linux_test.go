@@ -134,3 +134,23 @@ func TestAnOldCopyOfRelease6IsOfferedARerun(t *testing.T) {
 	c.await("the codes", func() bool { return len(c.mail.Messages()) == 4 })
 	c.vote(0)
 }
+
+// Release 6 took --accept-risk, and stopped before its pause. The lost machine may have given a member's code to an address that the copy lacks.
+func TestACopyThatRelease6HadYetToPauseDoubtsItsCodes(t *testing.T) {
+	c, _ := unpackClub6(t, "anchored")
+	c.write("club/restore.json", `{"version": 1, "new_keys": true, "settlement": true}`)
+	c.restart("The club is paused")
+	c.write("club/corrected.csv", "id,address\n4,4 Mill Lane\n")
+	c.refused("club", "hustings roll correct corrected.csv --yes --keys keys/registrar", "--replace 1")
+}
+
+func TestALostFolderOfRelease6StartsNoSecondElection(t *testing.T) {
+	c, _ := unpackClub6(t, "anchored")
+	c.run("", "mv club elsewhere")
+	c.contains(c.refusal(" --yes"), "none of its data", "club rerun")
+	c.run("", "rm -r club; mv elsewhere club")
+	c.restart("Leave this running")
+	if mails := len(c.mail.Messages()); mails != 0 {
+		t.Errorf("%d codes were mailed", mails)
+	}
+}

@@ -82,3 +82,19 @@ func TestACommandFindsARestartedClubAtOnce(t *testing.T) {
 	c.check(err)
 	c.check(conn.Close())
 }
+
+// The folder is the latest, so only the machine shows that the club has moved.
+func TestAVisitIsNotCopiedWithItsFolder(t *testing.T) {
+	c := startSharedClub(t)
+	c.visit()
+	c.flags += c.elsewhere()
+	c.restart("Leave this running")
+	c.onMachine("new")
+	c.restart("Vote at")
+	c.contains(c.read("said"), "again on a phone")
+	c.contains(c.get("http://"+net.JoinHostPort(c.hosts["club"], "18081")+"/reach"), "Members can reach")
+	c.restart("Leave this running")
+	if strings.Contains(c.read("said"), "on a phone") {
+		t.Errorf("a restart asks for another visit:\n%s", c.read("said"))
+	}
+}

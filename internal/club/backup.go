@@ -1,6 +1,7 @@
 package club
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -145,22 +146,31 @@ func (c *club) findInBackup() (found, edited *election.Election, err error) {
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil, nil
 	}
+	var earlier *election.Election
 	for _, entry := range folders {
 		folder := filepath.Join(c.Backup, entry.Name())
 		e, unread := node.Files{Manifest: filepath.Join(folder, manifestFile)}.Election()
-		if unread != nil || !c.isAtPublic(e) || !exists(sealedPath(folder, election.Board)) || exists(filepath.Join(folder, calledOffFile)) {
+		if unread != nil || !c.isAtPublic(e) || exists(filepath.Join(folder, calledOffFile)) {
 			continue // The backup's storage may hold anything else.
 		}
-		switch isSame := officer.CheckUnedited(c.ElectionFile, e) == nil; {
+		isSame, isDeclared := officer.CheckUnedited(c.ElectionFile, e) == nil, exists(filepath.Join(folder, declaredFile))
+		if !exists(sealedPath(folder, election.Board)) {
+			// An earlier release's election cannot be rebuilt, but a second one must not take its place unnoticed.
+			if isSame && !isDeclared && e.Rules().TakesVotes {
+				earlier = e
+			}
+			continue
+		}
+		switch {
 		case isSame && found != nil:
 			return nil, nil, fmt.Errorf("%s holds two elections of %s, %s and %s: move away the folder of the one that is over", c.Backup, c.ElectionFile, found.Fingerprint(), entry.Name())
 		case isSame:
 			found = e
-		case !exists(filepath.Join(folder, declaredFile)):
+		case !isDeclared:
 			edited = e
 		}
 	}
-	return found, edited, err
+	return cmp.Or(found, earlier), edited, err
 }
 
 // loadKey takes from the backup a key that the folder has lost.

@@ -93,6 +93,8 @@ type Config struct {
 	Letter letter.Options
 	// AsItStands goes on with an open poll that this release takes no votes for.
 	AsItStands bool
+	// isRerun lets a new election take the place of one that cannot be found.
+	isRerun bool
 
 	// Say tells the officer of progress, a line at a time.
 	Say func(format string, args ...any)
@@ -173,7 +175,7 @@ func newClub(config Config) *club {
 // Run holds the election, and then serves its result until ctx ends.
 func Run(ctx context.Context, config Config) error {
 	c := newClub(config)
-	if err := c.load(); err != nil {
+	if err := c.load(ctx); err != nil {
 		return err
 	}
 	lock, err := durable.Lock(c.Dir)
@@ -282,7 +284,7 @@ func (c *club) offline(role election.Role) (*node.Identity, error) {
 func (c *club) ledger() risk.Ledger { return risk.In(c.keyDir(election.Board), c.e) }
 
 // load reads the folder's election, or the backup's if the folder is lost. It makes one if there is neither.
-func (c *club) load() (err error) {
+func (c *club) load(ctx context.Context) (err error) {
 	var edited *election.Election
 	c.e, edited, err = c.findElection()
 	if err == nil && c.e == nil && edited != nil {
@@ -293,7 +295,7 @@ func (c *club) load() (err error) {
 		return err
 	}
 	if c.e == nil {
-		return c.create(c.path(manifestFile))
+		return c.create(ctx, c.path(manifestFile))
 	}
 	if !c.isAtPublic(c.e) {
 		return fmt.Errorf("the election in %s takes ballots only at %s: give that as --public, and point its name at this machine. "+
@@ -346,7 +348,7 @@ func (c *club) isAtPublic(e *election.Election) bool {
 }
 
 // create checks all input before it writes, and writes the manifest last.
-func (c *club) create(manifest string) error {
+func (c *club) create(ctx context.Context, manifest string) error {
 	draft, err := officer.ReadDraft(c.ElectionFile)
 	if err != nil {
 		return err
@@ -357,7 +359,11 @@ func (c *club) create(manifest string) error {
 	}
 	c.describe(list)
 	c.Reading.Answers = list.Answers() // The first import stores them.
-	if _, err := c.place(); err != nil {
+	place, err := c.place()
+	if err != nil {
+		return err
+	}
+	if err := c.checkNoneUnfinished(ctx, place); err != nil {
 		return err
 	}
 	var cards []officer.Card

@@ -12,6 +12,7 @@ import (
 
 	"hustings/internal/club/logjournal"
 	"hustings/internal/party/officer"
+	"hustings/internal/party/registrar"
 	"hustings/internal/protocol/election"
 	"hustings/internal/server/node"
 	"hustings/internal/util/durable"
@@ -50,8 +51,19 @@ func readDuties(dir string) (logjournal.Duties, error) {
 	return file.Duties, nil
 }
 
-// noteLostKeys is for a club that release 6 stopped before it had replaced its keys.
-func (c *club) noteLostKeys(ctx context.Context) error {
+// beginPause is for a club that release 6 stopped after it had declared a loss, and before it had replaced its keys. It can be repeated.
+func (c *club) beginPause(ctx context.Context, phase election.Phase) error {
+	if phase >= election.Approved && phase < election.Final {
+		err := c.awaitBook(ctx, func(book *registrar.Book) error {
+			if err := book.ForgetKeyings(); err != nil || phase > election.Closing {
+				return err
+			}
+			return book.NoteCopy()
+		})
+		if err != nil {
+			return err
+		}
+	}
 	restores, err := c.front.Board.AllEntries(ctx, election.KindRestore)
 	if err != nil {
 		return err

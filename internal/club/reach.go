@@ -98,6 +98,13 @@ func (c *club) serveVisit(w http.ResponseWriter, r *http.Request) {
 }
 
 func (c *club) noteVisit(ctx context.Context) error {
+	machine, err := c.machineVisit()
+	if err != nil {
+		return err
+	}
+	if err := writeVisit(machine, c.run); err != nil {
+		return err
+	}
 	if err := c.amend(ctx, func(s *logjournal.State) { s.NeedsVisit = true }); err != nil {
 		return err
 	}

@@ -9,8 +9,11 @@ import (
 	"path/filepath"
 	"strings"
 
+	"golang.org/x/mod/sumdb/tlog"
+
 	"hustings/internal/club/logjournal"
 	"hustings/internal/protocol/election"
+	"hustings/internal/server/node"
 	"hustings/internal/util/durable"
 	"hustings/internal/util/journal"
 )
@@ -54,6 +57,7 @@ func Rerun(ctx context.Context, config Config) (err error) {
 			return err
 		}
 	}
+	config.isRerun = true
 	return Run(ctx, config)
 }
 
@@ -76,10 +80,7 @@ func (c *club) callOff(ctx context.Context) error {
 	if err := c.Confirm(fmt.Sprintf("The election %s is not to go on, since %s.\nCall it off, and give every member a new code?", c.e.Fingerprint(), why)); err != nil {
 		return err
 	}
-	_, err = askBackup(ctx, c, func(folder string) (any, error) {
-		return nil, durable.WriteFile(filepath.Join(folder, calledOffFile), []byte(calledOffText), 0o600)
-	})
-	if err != nil {
+	if _, err := askBackup(ctx, c, noteCalledOff); err != nil {
 		return fmt.Errorf("the backup in %s: %w", c.Backup, err)
 	}
 	aside := c.path(calledOffPrefix + c.e.Fingerprint())
@@ -90,6 +91,27 @@ func (c *club) callOff(ctx context.Context) error {
 		"What is left of that election is in %s. Once nobody needs it as evidence, delete it, %s, and its journals, whose names begin with %.12s.\n",
 		aside, c.backupFolder(), c.e.ID)
 	return nil
+}
+
+func noteCalledOff(folder string) (any, error) {
+	return nil, durable.WriteFile(filepath.Join(folder, calledOffFile), []byte(calledOffText), 0o600)
+}
+
+// noteEarlierReruns tells the backup of the elections that this folder has called off, since it may not have been attached then.
+func (c *club) noteEarlierReruns(ctx context.Context) error {
+	entries, err := os.ReadDir(c.Dir)
+	for _, entry := range entries {
+		e, unread := node.Files{Manifest: c.path(entry.Name(), manifestFile)}.Election()
+		if unread != nil || entry.Name() != calledOffPrefix+e.Fingerprint() || e.ID == c.e.ID {
+			continue
+		}
+		earlier := newClub(c.Config)
+		earlier.e = e
+		if _, err := askBackup(ctx, earlier, noteCalledOff); err != nil {
+			c.warnOfBackup(ctx, err)
+		}
+	}
+	return err
 }
 
 // obstacle says why the election cannot go on, or is empty. It may bring the folder up to date.
@@ -111,12 +133,15 @@ func (c *club) obstacle(ctx context.Context) (why string, err error) {
 		return "", err
 	case head.Final:
 		return "it is over", nil
-	case c.noteInBackup(ctx).isCalledOff:
-		return "it has been called off", nil
-	case head.Ended == "":
-		return c.bookObstacle(ctx)
+	case head.Ended != "":
+		return head.Ended, nil
 	}
-	return head.Ended, nil
+	// Only a start compares a shorter note with the log. It notes the outcome in the journal.
+	mayHold := func(tree tlog.Tree) (bool, error) { return tree.N < head.Log.N || tree == head.Log, nil }
+	if why, err := c.noteInBackup(ctx).disproof(mayHold, false); why != "" || err != nil {
+		return why, err
+	}
+	return c.bookObstacle(ctx)
 }
 
 func (c *club) bookObstacle(ctx context.Context) (string, error) {

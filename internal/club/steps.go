@@ -160,6 +160,9 @@ func (c *club) sendCodes(ctx context.Context, lastTry bool) error {
 	if err := c.awaitReach(ctx); err != nil {
 		return err
 	}
+	if err := c.markUnfinished(ctx); err != nil {
+		return err
+	}
 	return c.withBook(func(book *registrar.Book) error { return c.sendFrom(ctx, book, lastTry) })
 }
 
@@ -223,6 +226,7 @@ func (c *club) declare(ctx context.Context) error {
 	if err := errors.Join(results.WriteIndex(folder, report), c.Declare(report)); err != nil {
 		return err
 	}
+	c.markFinished(ctx)
 	c.keepResultBackedUp(ctx, func() {
 		c.Say("Publish %s, then delete %s, the backup and the journal. Members can see the result at %s/board until you press Ctrl-C.", folder, c.path("keys"), c.Public)
 	})

@@ -109,7 +109,7 @@ func (c *club) tryTakeOver(ctx context.Context) error {
 	if err := errors.Join(j.Locator().Write(c.locatorPath(election.Board)), c.ledger().Recall(head.Risks), c.noteHead()); err != nil {
 		return err
 	}
-	if err := c.markMigrated(); err != nil {
+	if err := errors.Join(c.markMigrated(), c.noteEarlierReruns(ctx)); err != nil {
 		return err
 	}
 	return c.compareWithBackup(ctx)

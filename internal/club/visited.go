@@ -49,12 +49,34 @@ func voidVisit(dir string) error {
 	return writeVisit(dir, "")
 }
 
-// followVisit asks for a new visit if the club has needed one, and has run elsewhere since. last is the state before this start.
+// followVisit asks for a new visit if the club has needed one, and its last start was of another folder or on another machine.
+// last is the state before this start.
 func (c *club) followVisit(last logjournal.State) error {
-	if last.NeedsVisit && last.Run != c.noted.Run {
+	if !last.NeedsVisit {
+		return nil
+	}
+	machine, err := c.machineVisit()
+	if err != nil {
+		return err
+	}
+	ranHere, err := readVisit(machine)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if last.Run != c.noted.Run || last.Run != ranHere {
 		return writeVisit(c.Dir, "")
 	}
-	return nil
+	return writeVisit(machine, c.run)
+}
+
+// machineVisit returns a folder that is not copied with the club's. Its visitedFile names the last start on this machine, in place of a URL.
+func (c *club) machineVisit() (string, error) {
+	dir, err := filepath.Abs(c.Dir)
+	if err != nil {
+		return "", err
+	}
+	machine := filepath.Join(localPlace(dir), c.e.ID.String()+"-visit")
+	return machine, durable.MkdirAll(machine, 0o700)
 }
 
 func (c *club) hasVoidVisit() bool {

@@ -79,8 +79,8 @@ func (c *club) settle(ctx context.Context, owed logjournal.Duties) error {
 	if err != nil {
 		return err
 	}
-	if owed.NewKeys && owed.Settlement && owed.LostKeys == 0 {
-		if err := c.noteLostKeys(ctx); err != nil {
+	if owed.NewKeys && owed.Settlement {
+		if err := c.beginPause(ctx, poll.Phase); err != nil {
 			return err
 		}
 	}

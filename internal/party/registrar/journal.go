@@ -115,7 +115,7 @@ func withRemedy(err error) error {
 	case errors.Is(err, journal.ErrErased):
 		return fmt.Errorf("%w, so run 'hustings roll erase' for this folder too: %w", ErrErased, err)
 	case errors.Is(err, journal.ErrMissing) || errors.Is(err, journal.ErrLost):
-		return fmt.Errorf("%w\nNothing can be done without the journal, so attach its disk. If that has another path here, give the path to 'hustings restore' as --journal. "+
+		return fmt.Errorf("%w\nNothing can be done without the journal, so attach its disk. If that has another path here, give the path to 'hustings restore' or 'hustings club' as --journal. "+
 			"Only if the journal is gone for good, put back the latest copy of the data folder, and run 'hustings journal move PLACE --store-is-gone'", err)
 	}
 	return err

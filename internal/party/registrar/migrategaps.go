@@ -74,6 +74,32 @@ func wasReplacedAfter(history []store.Event, event int64) bool {
 	return slices.ContainsFunc(history, func(e store.Event) bool { return State(e.Kind) == reissueTaken && e.N > event })
 }
 
+// NoteCopy records that a club of release 6 has gone on from a copy, so that the book may lack some history of every slot that it has.
+// The club's pause stands in for Vouch.
+func (b *Book) NoteCopy() error {
+	facts, err := b.facts()
+	if err != nil {
+		return err
+	}
+	g, err := b.gaps()
+	if err != nil {
+		return err
+	}
+	events := []store.Event{b.event(forgot, noSlot, max(g.forgotten, facts.Size), "")}
+	if !g.needsVouching {
+		events = append(events, b.event(confirmed, noSlot, 0, ""))
+	}
+	return b.db.Write(store.Change{Events: events})
+}
+
+// ForgetKeyings is for such a club too, whose lost machine may have corrected them.
+func (b *Book) ForgetKeyings() error {
+	if b.db == nil {
+		return errEmpty
+	}
+	return b.db.DropKeyings()
+}
+
 // ErrNotVouched is the error of a mailing from a book that may have lost a correction.
 var ErrNotVouched = errors.New("this folder was restored without a journal, and may have an address that was since found to be wrong: " +
 	"import the latest list, make again any correction that it lacks, and then send the codes with --vouch")
