@@ -1,6 +1,7 @@
 package main
 
 import (
+	"net"
 	"net/http"
 	"path/filepath"
 	"strings"
@@ -164,6 +165,56 @@ func TestABackupLearnsOfARerunThatItMissed(t *testing.T) {
 	c.restart("Publish ")
 	c.stop()
 	c.contains(c.halts(" --dir copy"), "has been called off")
+}
+
+// The share was taken for lost, and has come back. The copy knows only that share.
+func TestAnOldCopyFollowsTheJournalThatReplacedItsOwn(t *testing.T) {
+	c := startSharedClub(t)
+	c.keepCopy()
+	c.stop()
+	c.run("", "mv share unmounted; "+vouching+" --backup stick")
+	c.flags = ""
+	c.restart("Leave this running")
+	c.vote(0)
+	c.stop()
+	c.run("", "mv unmounted share")
+	c.refused("", strings.Replace(c.command(), "club", "club rerun", 1)+" --dir copy </dev/null", "has lost nothing")
+	c.putBackCopy("Leave this running")
+	c.wantVotes(1)
+}
+
+// The damage lies before the head that each folder has noted, so only a rebuild meets it.
+func TestAJournalWithAnOldDamagedSegmentCanBeGivenUp(t *testing.T) {
+	c := startPlainClub(t, 3, true, "Leave this running")
+	c.keepCopy()
+	c.vote(0)
+	c.stop()
+	c.run("", "truncate -s -1 state/hustings/journals/*-log/0-segment-000000000002")
+	c.contains(c.halts(" --dir copy"), "has lost data")
+	c.refused("copy", vouching, "is an old copy")
+	c.refused("", strings.Replace(c.command(), "club", "club rerun", 1)+" --dir copy </dev/null", "Call it off")
+	c.run("club", vouching+" --backup ../stick")
+	c.run("", "rm -r club")
+	c.restart("Leave this running")
+	c.wantVotes(1)
+}
+
+// The old machine was taken for dead with its local journal, and its visit still stands. The public URL leads to its successor.
+func TestAClubThatHasLostItsURLDoesNotClose(t *testing.T) {
+	c := startPlainClub(t, 3, true, "Leave this running")
+	c.visit()
+	c.stop()
+	c.write("cut-off", "")
+	c.run("", "cp -a club copy; mv state cut; XDG_STATE_HOME=$PWD/new "+vouching+" --dir copy; mv cut state")
+	c.start("", c.command()+" --backup none"+c.elsewhere()+" >cut-off 2>&1 &")
+	c.await("the start", func() bool { return strings.Contains(c.read("cut-off"), "Leave this running") })
+	c.onMachine("new")
+	c.flags = " --dir copy"
+	c.restart("Leave this running")
+	c.await("an outage at the first", func() bool {
+		isShut := c.get("http://"+net.JoinHostPort(c.hosts["club"], "18081")+"/can-vote") == ""
+		return isShut && strings.Contains(c.read("cut-off"), "running from another copy")
+	})
 }
 
 func TestAReceiptAfterTheResultIsDeclaredOnce(t *testing.T) {

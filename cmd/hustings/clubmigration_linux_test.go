@@ -96,6 +96,12 @@ func TestAClubThatRelease6PausedWaitsForItsOperator(t *testing.T) {
 	c.run("", c.voting("voter-2", codes[1], "--mark rules=for"))
 	c.restart("Leave this running")
 	c.contains(c.finishPaperless(), "2 of 3 votes", "may be missing")
+	c.run("", "hustings results club/record --manifest club/manifest.json --out audited")
+	c.run("", "hustings results "+c.url()+" --manifest club/manifest.json --export published")
+	c.run("", "cp -r published bare && rm bare/index.html && hustings verify bare >verified")
+	for _, page := range []string{"club/results/report.html", "club/record/index.html", "audited/report.html", "published/index.html", "verified"} {
+		c.contains(c.read(page), "may be missing")
+	}
 }
 
 func TestAClubOfRelease6WithoutItsAnchorNeedsItsOperatorsWord(t *testing.T) {

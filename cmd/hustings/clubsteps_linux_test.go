@@ -151,7 +151,9 @@ func (c *plainClub) awaitItsPage() {
 
 // putBackCopy kills the club, and starts the copy in its place. Nothing may be asked.
 func (c *plainClub) putBackCopy(words string) {
-	c.kill()
+	if c.running != nil {
+		c.kill()
+	}
 	c.run("", "rm -r club; cp -a copy club")
 	c.unconfirmed = true
 	c.restart(words)

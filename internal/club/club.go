@@ -151,7 +151,8 @@ type club struct {
 	noting     sync.Mutex
 	backupTurn *semaphore.Weighted
 	// paused says that only the replica runs, as vouch.go explains.
-	paused bool
+	// wasPaused says that it has been since this start, so that the member list may repeat changes which another copy made.
+	paused, wasPaused bool
 	// run names this start at random, and twin says if the public URL leads to another.
 	run         string
 	twin        wait.Value[error]
@@ -223,6 +224,7 @@ func (c *club) keepServing(ctx context.Context, log *slog.Logger) error {
 func (c *club) serve(ctx context.Context, log *slog.Logger) error {
 	owed := c.state().Duties
 	c.paused = owed.NewKeys || owed.Settlement
+	c.wasPaused = c.wasPaused || c.paused
 	steps := c.takeSteps
 	if c.paused {
 		steps = func(ctx context.Context) error { return c.settle(ctx, owed) }

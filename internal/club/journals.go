@@ -67,13 +67,18 @@ func (c *club) findLocator(ctx context.Context, role election.Role) (l journal.L
 	return l, false, err
 }
 
-// openJournal also looks where the backup says, since the journal may have been begun anew there.
+// openJournal also looks where the backup says, since the journal may have been moved or begun anew there.
+// A store that was given up for lost has no tombstone, so only the backup shows that it must not be used when it comes back.
 func (c *club) openJournal(ctx context.Context, role election.Role, l journal.Locator) (*journal.Journal, error) {
+	other, unread := c.locatorInBackup(ctx, role)
+	if unread == nil && other.Replaces(l) {
+		return c.openAt(ctx, other)
+	}
 	j, err := c.openAt(ctx, l)
 	if !errors.Is(err, journal.ErrMissing) {
 		return j, err
 	}
-	if other, unread := c.locatorInBackup(ctx, role); unread == nil {
+	if unread == nil {
 		if j, missing := c.openAt(ctx, other); !errors.Is(missing, journal.ErrMissing) {
 			return j, missing
 		}

@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 
+	"hustings/internal/club/logjournal"
 	"hustings/internal/party/board/logstore"
 	"hustings/internal/party/registrar"
 	"hustings/internal/protocol/election"
@@ -143,11 +144,15 @@ func (c *club) checkVouchable(ctx context.Context, log *logstore.Store) error {
 	}
 	asked := newClub(Config{Dir: c.Dir, Backup: c.Backup, Say: c.Say})
 	asked.e, asked.keys, asked.noted = c.e, c.keys, c.noted
-	if _, head, err := asked.openLog(ctx); err == nil && head.Ended != "" {
+	if j, head, err := asked.openLog(ctx); err == nil && head.Ended != "" {
 		return c.errEnded(head.Ended)
 	} else if err == nil {
 		holds, err := logHolds(log, head.Log)
-		if !holds || err != nil || asked.checkBook(ctx) == nil {
+		isDamaged := errors.Is(logjournal.CheckWhole(ctx, j), journal.ErrLost)
+		if !holds && isDamaged {
+			return errors.Join(c.errDoubt(proved("its damaged journal goes further")), err)
+		}
+		if !holds || err != nil || !isDamaged && asked.checkBook(ctx) == nil {
 			return errors.Join(errors.New("the journal is not gone: start the club, or move the journal without --store-is-gone"), err)
 		}
 	}

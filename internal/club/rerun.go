@@ -123,7 +123,10 @@ func (c *club) obstacle(ctx context.Context) (why string, err error) {
 	if err != nil {
 		return "", err
 	}
-	_, head, err := c.openLog(ctx)
+	j, head, err := c.openLog(ctx)
+	if err == nil {
+		err = c.checkCanCatchUp(ctx, j, head)
+	}
 	switch {
 	case errors.Is(err, errNoJournal):
 		return c.earlierObstacle(ctx)
@@ -142,6 +145,14 @@ func (c *club) obstacle(ctx context.Context) (why string, err error) {
 		return why, err
 	}
 	return c.bookObstacle(ctx)
+}
+
+// checkCanCatchUp passes a damaged journal if the folder needs nothing from it.
+func (c *club) checkCanCatchUp(ctx context.Context, j *journal.Journal, head logjournal.Head) error {
+	if isCurrent, err := c.folderHolds(head.Log); isCurrent || err != nil {
+		return err
+	}
+	return logjournal.CheckWhole(ctx, j)
 }
 
 func (c *club) bookObstacle(ctx context.Context) (string, error) {

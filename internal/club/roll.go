@@ -94,7 +94,7 @@ func (c *club) enrol(ctx context.Context, phase election.Phase) error {
 		if book.Len() > 0 {
 			o.Confirmer = c.confirmer()
 		}
-		if c.paused {
+		if c.wasPaused {
 			o.Papers = registrar.AskAboutPapers
 		}
 		d, err := book.Import(ctx, list, o)

@@ -32,6 +32,17 @@ func readOn(ctx context.Context, j *journal.Journal, head Head) (Head, error) {
 	return head, err
 }
 
+// CheckWhole reads every byte that a rebuild would, and fails with journal.ErrLost if any is damaged.
+func CheckWhole(ctx context.Context, j *journal.Journal) error {
+	_, err := j.Read(ctx, journal.Position{}, func(s journal.Segment) error {
+		return j.ReadBulk(ctx, s.Bulk, func(r io.Reader) error {
+			_, err := io.Copy(io.Discard, r)
+			return err
+		})
+	})
+	return err
+}
+
 // Sink takes what a journal holds.
 type Sink struct {
 	// Log must be empty.

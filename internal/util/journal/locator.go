@@ -38,6 +38,9 @@ var validName = regexp.MustCompile(`^[a-z0-9-]{1,100}$`)
 // String keeps the key out of logs.
 func (l Locator) String() string { return l.Name + " in " + l.Place.String() }
 
+// Replaces reports whether l is of a journal that was begun after the other's had been given up for lost.
+func (l Locator) Replaces(other Locator) bool { return l.key == other.key && l.epoch > other.epoch }
+
 func (l Locator) encode() []byte {
 	data, err := json.MarshalIndent(locatorFile{version, l.Place, l.Name, l.key[:], l.generation, l.epoch}, "", "  ")
 	if err != nil {
