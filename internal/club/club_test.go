@@ -46,7 +46,7 @@ func TestAClubGoesOnWithNoKeyThatAnotherStartHasReplaced(t *testing.T) {
 			starts[i] = &club{keys: map[election.Role]*partykey.Key{}, Config: Config{
 				Dir: "club", ElectionFile: "election.toml", MembersFile: "members.csv", Page: election.Hash{1}, Public: "http://localhost:1", Say: t.Logf,
 			}}
-			running.Go(func() { errs[i] = starts[i].load() })
+			running.Go(func() { errs[i] = starts[i].load(t.Context()) })
 		}
 		running.Wait()
 		if !slices.Contains(errs[:], nil) {
@@ -73,7 +73,7 @@ func TestAClubsSetUpStopsAfterItsClosingTime(t *testing.T) {
 	}
 	// The first start is on 1 January 2000, and ends once it has made the election.
 	synctest.Test(t, func(t *testing.T) {
-		if err := (&club{Config: config, keys: map[election.Role]*partykey.Key{}}).load(); err != nil {
+		if err := (&club{Config: config, keys: map[election.Role]*partykey.Key{}}).load(t.Context()); err != nil {
 			t.Fatal(err)
 		}
 	})
