@@ -35,6 +35,7 @@ The first plan counted from the manifest's closing time. That is wrong in three 
 - An outage that lasts until `end_by` would leave no time at all, since envelopes are marked only after the close. So a replica also counts from the close that it saw.
   Mixers check only what the log shows, which is never later.
 - A club whose machine was off for three weeks would give up its papers in the first second after its start, as the officer sat down to enter them. So a replica must have run for a day.
+- That day first counted from the start of the process. A laptop that slept over the deadline, or a board that came back from a long outage, then still gave up the papers at once, and so did a clock that jumped ahead. So an absence of over an hour now begins the day again.
   A board whose majority restarts every night therefore never acts on either limit, which the guides state.
 
 A stop does not bring the papers' deadline forward, since postal voters were told the announced time, and mixers cannot date a stop. It does bring the replicas' end forward,

@@ -274,7 +274,7 @@ func (r *replica) openRest(options Options) error {
 		BoardWorks: func() bool { return r.health.Works() || r.health.Vouched() }, TestVote: r.services.TestVote, Submit: r.pending.Submit,
 	}
 	r.health.TestFailure = r.keeper.Failure
-	limits := timetable.Limits{State: r.state, Chart: r.chart, Started: r.now()}
+	limits := timetable.Limits{State: r.state, Chart: r.chart, Uptime: timetable.NewUptime(r.now())}
 	r.endorser = &endorsing.Endorser{
 		Election: r.e, Self: r.self, Key: r.key, Now: r.now, State: r.state, Mesh: r.mesh, Pending: r.pending, Counter: r.counter,
 		Keeper: r.keeper, Limits: limits, Health: r.health, Wake: wakeEndorser,

@@ -2,6 +2,7 @@ package timetable
 
 import (
 	"cmp"
+	"sync"
 	"time"
 
 	"hustings/internal/protocol/election"
@@ -10,14 +11,42 @@ import (
 // longestNotice is the most time, in seconds, for which a replica must have run before it acts on a time limit.
 const longestNotice = 24 * 60 * 60
 
+// longestAbsence is the most that can pass between two looks at the clock in a replica that works.
+const longestAbsence = time.Hour
+
+// An Uptime says since when a replica has worked without a long absence, as when its machine slept or the board was down.
+type Uptime struct {
+	mu          sync.Mutex
+	since, seen time.Time
+}
+
+// NewUptime returns the uptime of a replica that starts now.
+func NewUptime(now time.Time) *Uptime { return &Uptime{since: now.Round(0), seen: now.Round(0)} }
+
+// note takes a time at which the replica works. Only the wall clock counts the time for which a machine slept.
+func (u *Uptime) note(now time.Time) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if now = now.Round(0); now.Sub(u.seen) > longestAbsence {
+		u.since = now
+	}
+	u.seen = now
+}
+
+func (u *Uptime) began() int64 {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	return u.since.Unix()
+}
+
 // Limits says when one replica stops waiting for a party whose key may be lost. Each time is in seconds, or 0 for never.
 //
-// Neither step can be undone, so neither follows straight after a start. A club whose machine was off for
+// Neither step can be undone, so neither follows straight after a start. A club whose machine was off or asleep for
 // three weeks after the close thus still has a day for its papers.
 type Limits struct {
-	State   *election.State
-	Chart   *Chart
-	Started time.Time
+	State  *election.State
+	Chart  *Chart
+	Uptime *Uptime
 }
 
 // PapersBy is when it gives up the paper ballots. They cannot be marked before the close, so a late close moves that.
@@ -42,11 +71,13 @@ func (l Limits) EndBy() int64 {
 }
 
 func (l Limits) afterNotice(due, limit int64) int64 {
-	return max(due, l.Started.Unix()+min(limit, longestNotice))
+	return max(due, l.Uptime.began()+min(limit, longestNotice))
 }
 
 // Due returns the replicas' end, or the unsealing with or without the papers, if the log allows it and its time has come.
+// The replica calls it often while it works.
 func (l Limits) Due(now time.Time) election.Entry {
+	l.Uptime.note(now)
 	e := l.State.Election()
 	isDue := func(entry election.Entry) bool { return e.Has(entry.Kind()) && l.State.Peek(entry).Refusal == nil }
 	hasCome := func(second int64) bool { return second != 0 && now.Unix() >= second }

@@ -22,18 +22,30 @@ type lossyPoll struct {
 	*rand.Rand
 	t      *testing.T
 	limits Limits
-	now    int64
+	// now is the time, awake is when the replica last started or woke, and looked is when it last looked at its clock.
+	now, awake, looked int64
 }
 
-// await lets time pass, with a spell in which the replica is off, until something is due. It returns that, and
-// fails unless it falls due at the first hour that is a limit after from, and a notice after the replica's start.
+func (v *lossyPoll) start() {
+	v.limits.Uptime = NewUptime(time.Unix(v.now, 0))
+	v.awake, v.looked = v.now, v.now
+}
+
+// await lets time pass, with a spell in which the replica is off or asleep, until something is due. It returns that, and
+// fails unless it falls due at the first hour that is a limit after from, and a notice after the replica's start or waking.
 func (v *lossyPoll) await(from, limit int64) election.Entry {
 	if v.IntN(3) == 0 {
 		v.now += v.Int64N(30*24) * hour
-		v.limits.Started = time.Unix(v.now, 0)
+		if v.IntN(2) == 0 {
+			v.start()
+		}
 	}
-	want := max(from+limit, v.limits.Started.Unix()+min(limit, day), v.now)
+	if v.now > v.looked+hour {
+		v.awake = v.now
+	}
+	want := max(from+limit, v.awake+min(limit, day), v.now)
 	for ; v.now <= want; v.now += hour {
+		v.looked = v.now
 		if due := v.limits.Due(time.Unix(v.now, 0)); due != nil {
 			if v.now < want {
 				v.t.Fatalf("a %s entry is due %d hours early", due.Kind(), (want-v.now)/hour)
@@ -109,7 +121,8 @@ func TestNoLostKeyLeavesBallotsUncounted(t *testing.T) {
 			}})
 			p.Open()
 			p.Vote(count.Marks{{1}, {1}, {count.For}})
-			v := &lossyPoll{Poll: p, Rand: random, t: t, limits: Limits{State: p.State, Chart: new(Chart), Started: time.Unix(p.Opens-day, 0)}}
+			v := &lossyPoll{Poll: p, Rand: random, t: t, limits: Limits{State: p.State, Chart: new(Chart)}, now: p.Opens}
+			v.start()
 			closing := v.close(endLimit)
 			checkResumedLimit(t, p, max(closing, p.HeldUntil)+papersLimit)
 
@@ -160,6 +173,7 @@ func TestPlantedBugsInTheLimits(t *testing.T) {
 		"the online ballots elect":        {File: rules + "../count/poll.go", Right: "if p.Incomplete {", Wrong: "if false {"},
 		"a late close uses up the time":   {File: "overdue.go", Right: "max(l.State.PapersBy(), l.Chart.closedAt()+limit)", Wrong: "l.State.PapersBy()"},
 		"a replica acts as it starts":     {File: "overdue.go", Right: "+min(limit, longestNotice)", Wrong: ""},
+		"a replica acts as it wakes":      {File: "overdue.go", Right: "now.Sub(u.seen) > longestAbsence", Wrong: "false"},
 		"a stopped poll waits for longer": {File: "overdue.go", Right: "cmp.Or(lastCall, schedule.Closing)", Wrong: "cmp.Or(schedule.Closing, lastCall)"},
 	} {
 		t.Run(name, func(t *testing.T) {
