@@ -17,6 +17,16 @@ Language models wrote the code and the journal. Every "tester", "review" and "se
 | How a member checks their vote | [The check after the cast](check-after-the-cast.md) |
 | What the design cannot do | [Its limits](limits-of-the-design.md), [promises that were narrowed](narrowed-promises.md) |
 
+## Decisions of the seventh release
+
+| area | files |
+| --- | --- |
+| a club's and a registrar's data | [one journal](one-journal-in-place-of-restores.md), [the club](a-club-is-a-cache.md), [the registrar](registrar-journal.md) |
+| the close | [the rule](closing-rule.md), [test votes](test-votes-close-the-poll.md), [stamps](stamps-at-the-door.md), [lost keys](lost-keys.md), [a motion's words](a-motion-reworded-in-the-poll.md) |
+| lists and mirrors | [questions about columns](questions-about-columns.md), [faults of a transport](transport-is-not-the-record.md) |
+| the voting page | [the check code](one-place-for-the-check-code.md), [five screens](five-screens.md) |
+| older polls | [taking no votes for them](retiring-older-versions.md) |
+
 ## Decisions of the fifth release
 
 | area | files |

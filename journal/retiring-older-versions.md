@@ -26,3 +26,7 @@ The cost is that a mixer which starts more than ten seconds before every replica
 A replica no longer serves the voting page at its root. It still keeps the pinned page, because a front of a later release has another one built in, and a poll of the version before must go on with its own. The front copies it by its hash, as bytes that no browser runs. That also takes the replicas off the list of parties who can be a page's host.
 
 Release 6 listed the replicas among the watched hosts in `hosts.json`. Left there, each would have been reported for serving another page, so they are dropped when that file is read.
+
+## The migrations are not yet in one package
+
+They are in files named for the job: `migration*.go` in the club, and `migrate*.go` in the registrar and its store, about 1,700 lines in all. Nearly all of it is methods of the club, the book and the database, which use their private fields and locks. One package would have to export those, and half of the registrar's part also runs when a lost journal is replaced on the operator's word. The move is better made when the registrar is split by job.

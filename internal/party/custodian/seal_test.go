@@ -108,7 +108,7 @@ func TestAHeldResultComesByItself(t *testing.T) {
 		m.Closes = m.Opens + 1
 		m.HeldUntil = m.Opens + 7
 	}}})
-	c.StopPoll()
+	c.Await(1, election.KindClose)
 	c.Await(1, election.KindUnseal)
 	if early := time.Until(time.Unix(c.HeldUntil, 0)); early > 0 {
 		t.Errorf("the ballots were unsealed %v early", early)
