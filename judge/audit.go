@@ -107,7 +107,7 @@ func (t *trial) audit() {
 			switch problem.Code {
 			case "too-late", "out-of-order":
 				must("D9 a claim is refused as late only after the cutoff or the stop", e.T > cmp.Or(t.stop, t.table.announced+allowance-1), e)
-				if stamp := stampIn(e.Entry); problem.Code == "too-late" && len(stamp) > 0 && dateOf(stamp) < t.table.announced+allowance {
+				if stamp := stampIn(e.Entry); problem.Code == "too-late" && len(stamp) > 0 && dateOf(stamp) < t.table.leastClosing+allowance {
 					must("D10 a claim with a timely stamp is late only after the close", t.first[kindClose] > 0 && e.T > t.seenAt[kindClose]-3, e)
 				}
 			case "changed":

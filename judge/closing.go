@@ -60,8 +60,10 @@ type timetable struct {
 	open, works fact
 	// announced is the manifest's closing time, closing the last one, and officers the last that no postponement gave.
 	announced, closing, officers float64
-	postponements                []float64
-	stopped, ended               bool
+	// leastClosing is the closing time in force at the first last call, so a stamp of that date was timely at every one.
+	leastClosing   float64
+	postponements  []float64
+	stopped, ended bool
 	// cutoffs gives, for each claim, the cutoff in force when it was logged. It is 0 after a stop.
 	cutoffs map[string]float64
 }
@@ -80,6 +82,8 @@ func readTimetable(log [][]byte, closes float64) *timetable {
 		case kindPostpone:
 			t.closing = u48(e[1:])
 			t.postponements = append(t.postponements, t.closing)
+		case kindLastCall:
+			t.leastClosing = cmp.Or(t.leastClosing, t.closing)
 		case kindStop:
 			t.stopped = true
 		case kindEnd:
@@ -90,6 +94,7 @@ func readTimetable(log [][]byte, closes float64) *timetable {
 			}
 		}
 	}
+	t.leastClosing = cmp.Or(t.leastClosing, t.closing)
 	return t
 }
 
@@ -98,10 +103,16 @@ func stampIn(claim []byte) []byte { return claim[min(stampAt, len(claim)):] }
 
 func dateOf(stamp []byte) float64 { return u48(stamp[65:]) }
 
+// A fault may keep some nodes from working for a time.
+type fault struct {
+	span
+	nodes []string
+}
+
 // An account is what the history says of the end of the poll.
 type account struct {
 	// faults holds the times in which the judge harmed something, or the machine was short of cores or disk.
-	faults []span
+	faults []fault
 	// asked gives when each stamp or claim that came to something was first asked for or sent.
 	asked map[string]float64
 	// stamped holds the slots that an honest front has stamped.
@@ -111,19 +122,22 @@ type account struct {
 }
 
 func (t *trial) readAccount() *account {
-	a, since := &account{asked: map[string]float64{}, stamped: map[int]bool{}}, map[string]float64{}
+	a, unmended := &account{asked: map[string]float64{}, stamped: map[int]bool{}}, map[string][]int{}
 	for e := range events(t.dir) {
 		switch e.K {
-		case "fault", "liar":
-			since[e.K+e.Who] = cmp.Or(since[e.K+e.Who], e.T)
+		case "fault":
+			unmended[e.Who] = append(unmended[e.Who], len(a.faults))
+			a.faults = append(a.faults, fault{span{e.T, math.Inf(1)}, names(e.Note)})
 		case "mended":
-			if from := since["fault"+e.Who]; from > 0 {
-				a.faults = append(a.faults, span{from, e.T})
+			for _, i := range unmended[e.Who] {
+				a.faults[i].to = e.T
 			}
-			delete(since, "fault"+e.Who)
+			delete(unmended, e.Who)
+		case "liar":
+			a.faults = append(a.faults, fault{span{e.T, math.Inf(1)}, []string{e.Who}})
 		case "busy":
 			if e.N > starved || e.T-e.T0 > slowSync {
-				a.faults = append(a.faults, span{e.T0 - 2, e.T})
+				a.faults = append(a.faults, fault{span{e.T0 - 2, e.T}, all})
 			}
 		case "unbroken":
 			a.unbroken = &e
@@ -138,25 +152,45 @@ func (t *trial) readAccount() *account {
 			t.check("D38 a stamp is never dated before the closing time", len(e.Body) == stampSize && dateOf(e.Body) >= t.table.announced)
 		}
 	}
-	for _, from := range since {
-		a.faults = append(a.faults, span{from, math.Inf(1)})
-	}
 	return a
 }
 
-// harmed reports whether a fault, or its aftermath, lay in some time.
-func (a *account) harmed(in span) bool {
-	return slices.ContainsFunc(a.faults, span{in.from - aftermathTime, in.to}.meets)
+// during returns the faults that lay in some time, or whose aftermath did.
+func (a *account) during(in span) (faults []fault) {
+	for _, f := range a.faults {
+		if f.meets(span{in.from - aftermathTime, in.to}) {
+			faults = append(faults, f)
+		}
+	}
+	return faults
 }
 
-// explains reports whether a fault began a break, and no healthy stretch of longer than a recovery lay within it.
+// outage reports whether, at some moment of a time, faults had hit more nodes of one role than voting can spare.
+// Two replicas, two issuers, two intake nodes and two mixers together are no outage, however long they stay away.
+func (a *account) outage(in span) bool {
+	const spare = 2
+	near := account{faults: a.during(in)}
+	return slices.ContainsFunc(near.faults, func(latest fault) bool {
+		at, hit := max(latest.from, in.from), map[string]bool{}
+		for _, f := range near.during(span{at, at}) {
+			for _, node := range f.nodes {
+				hit[node] = true
+			}
+		}
+		return slices.ContainsFunc([][]string{boards, issuers, intakes, mixers}, func(role []string) bool {
+			return len(slices.DeleteFunc(slices.Clone(role), func(node string) bool { return !hit[node] })) > spare
+		})
+	})
+}
+
+// explains reports whether an outage began a break, and no stretch without one of longer than a recovery lay within it.
 func (a *account) explains(gap span) bool {
 	for at := gap.from + longestGap; at < gap.to-longestRecovery; at++ {
-		if !a.harmed(span{at, at + longestRecovery - aftermathTime}) {
+		if !a.outage(span{at, at + longestRecovery - aftermathTime}) {
 			return false
 		}
 	}
-	return a.harmed(span{gap.from, gap.from + longestGap})
+	return a.outage(span{gap.from, gap.from + longestGap})
 }
 
 func (t *trial) checkClosing() {
@@ -181,7 +215,7 @@ func (t *trial) checkBreaks(a *account, maxDelay float64) {
 	for name, f := range map[string]fact{"Open": table.open, "Works": table.works} {
 		for _, gap := range f.breaks {
 			fmt.Printf("the log shows a break in %s of %.1f s, from %.1f s on\n", name, gap.to-gap.from, gap.from-t.began)
-			t.check("D11 each break in the log matches a fault", a.explains(gap))
+			t.check("D11 each break in the log matches an outage", a.explains(gap))
 			if name == "Works" {
 				idle += gap.to - gap.from
 			}
@@ -189,7 +223,7 @@ func (t *trial) checkBreaks(a *account, maxDelay float64) {
 	}
 	if len(table.postponements) > 0 {
 		fmt.Printf("%d postponements, to %.0f s after the officer's closing time\n", len(table.postponements), table.closing-table.officers)
-		t.check("D11 a postponement follows a fault", a.harmed(span{table.announced - 2*quietTime, table.closing}) || t.opened > table.announced-20)
+		t.check("D11 a postponement follows an outage", a.outage(span{table.announced - 2*quietTime, table.postponements[0]}) || t.opened > table.announced-20)
 		t.check("D11 postponements total at most max_delay of working time", table.closing <= max(table.officers, t.opened)+maxDelay+idle+closeSlack)
 	}
 	if a.unbroken != nil {
@@ -236,10 +270,10 @@ func (t *trial) checkTimes(a *account, grace float64) {
 		t.check("D9 no close within 70 s of a claim, a ballot or a break, unless nobody is left", table.ended || closed >= max(active-longestGap, mended)+quietTime)
 	}
 	// What the judge's own faults may have held up is left to each scenario's limit.
-	if !table.stopped && !a.harmed(span{table.closing, lastCall}) {
+	if !table.stopped && a.during(span{table.closing, lastCall}) == nil {
 		t.check("D11 the last call comes within 3 s of the cutoff", lastCall <= due+3)
 	}
-	if !a.harmed(span{min(due, table.closing), closed}) {
+	if !a.outage(span{min(due, table.closing), closed}) {
 		t.check("D11 the close comes when the grace period and the quiet are over", closed <= max(lastCall+allowance+grace, t.lastReceipt+quietTime, lastCall+quietTime)+closeSlack)
 	}
 }
@@ -253,8 +287,8 @@ func (t *trial) checkServed(a *account) {
 	early, earliest := map[string]int{}, math.Inf(1)
 	for _, v := range t.voters {
 		inTime := t.beganInTime(v.T0)
-		if byHand { // A stop makes up for no outage.
-			inTime = v.T0 < t.stop-2 && !a.harmed(span{v.T0, t.stop})
+		if byHand { // A stop makes up for no outage, so one that kept a member out until then is an excuse.
+			inTime = v.T0 < t.stop-2 && (v.T < t.stop || !a.outage(span{v.T0, t.stop}))
 		}
 		stamped := v.Who != "browser" && a.stamped[v.N]
 		if !inTime && !stamped {

@@ -11,7 +11,7 @@ import (
 func (c *cluster) starveIntakes() (undo func()) {
 	loop := exec.Command("taskset", "-c", c.coresOf("intake"), "sh", "-c", "while :; do :; done")
 	loop.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
-	noteFault("the intakes' core")
+	noteFault("the intakes' core", intakes...)
 	must(0, loop.Start())
 	return func() {
 		must(0, loop.Process.Kill())

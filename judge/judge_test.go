@@ -71,11 +71,42 @@ func TestABreakIsAGapInTheThirdLatestReport(t *testing.T) {
 	}
 }
 
-func TestOnlyAFaultExplainsABreak(t *testing.T) {
-	a := account{faults: []span{{100, 120}, {300, 301}}}
-	for gap, want := range map[span]bool{{99, 132}: true, {130, 140}: true, {80, 125}: false, {140, 150}: false, {99, 200}: false, {99, 310}: false} {
+func TestOnlyAnOutageExplainsABreak(t *testing.T) {
+	never := math.Inf(1)
+	a := account{faults: []fault{
+		{span{0, never}, nil}, // delay on links
+		{span{10, never}, names("b1 b2 s1 s2 t1 t2 m1 m2")},
+		{span{50, 60}, names("b1")},
+		{span{100, 120}, names("b3")},
+		{span{300, 301}, names("t3")},
+	}}
+	for gap, want := range map[span]bool{
+		{99, 132}: true, {130, 140}: true, {298, 310}: true,
+		{9, 20}: false, {50, 60}: false, {80, 125}: false, {140, 150}: false, {99, 200}: false, {99, 310}: false,
+	} {
 		if got := a.explains(gap); got != want {
 			t.Errorf("%v: %v", gap, got)
+		}
+	}
+}
+
+func TestAStopExcusesOnlyAMemberWhomAnOutageKeptOutUntilThen(t *testing.T) {
+	for name, c := range map[string]struct {
+		ended   float64
+		down    string
+		excused bool
+	}{
+		"kept out until the stop": {105, "s1 s2 s3", true},
+		"failed long before it":   {30, "s1 s2 s3", false},
+		"beside lesser faults":    {105, "s1 s2", false},
+	} {
+		trial := trial{
+			manifest: []byte(`"closes_by_hand": true`), table: new(timetable), stop: 100, passed: map[string]int{}, failed: map[string]int{},
+			voters: []event{{Who: "browser", T0: 10, T: c.ended, Note: "page no-answer"}},
+		}
+		trial.checkServed(&account{faults: []fault{{span{20, 101}, names(c.down)}}})
+		if excused := len(trial.failed) == 0; excused != c.excused {
+			t.Errorf("%s: excused is %v", name, excused)
 		}
 	}
 }

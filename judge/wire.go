@@ -82,7 +82,7 @@ func carry(from, to *os.File, leaving bool) {
 
 // delay sets the round trip between two sets of nodes, in seconds.
 func (c *cluster) delay(roundTrip float64, some, others []string) {
-	noteFault("distance")
+	noteFault("distance") // It slows the close, and keeps no node from working.
 	end := func(name string) byte { return net.ParseIP(c.nodes[name].ip)[15] }
 	for _, a := range some {
 		for _, b := range others {
