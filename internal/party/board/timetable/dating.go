@@ -25,7 +25,8 @@ func (d *dating) next(now, logged time.Time, schedule election.Schedule) (_ time
 	if logged.After(d.last) && !now.After(logged) { // An earlier run logged it, and the restart must show as a break.
 		d.last, d.taken = logged.Add(testvote.FailureMemory), time.Now()
 	}
-	if now = now.Round(0); !now.After(d.last) {
+	now = now.Round(0)
+	if !now.After(d.last) {
 		if schedule.Phase == election.Voting && !schedule.Stopped {
 			return time.Time{}, false
 		}

@@ -27,7 +27,8 @@ func NewUptime(now time.Time) *Uptime { return &Uptime{since: now.Round(0), seen
 func (u *Uptime) note(now time.Time) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	if now = now.Round(0); now.Sub(u.seen) > longestAbsence {
+	now = now.Round(0)
+	if now.Sub(u.seen) > longestAbsence {
 		u.since = now
 	}
 	u.seen = now
