@@ -75,12 +75,45 @@ func TestAnOldCopyReplacesACodeAtAnAddressThatItNeverHad(t *testing.T) {
 }
 
 func TestOnlyTheDetailInDoubtConfirmsAMember(t *testing.T) {
-	o := newPoll(t, "m0,Member 0,stranger@example.org\n").first
-	check(o.NoteUnconfirmed(members.Member{ID: "m0", Name: "Member 0", Email: "m0@example.org"}))
+	o := newPoll(t, numbered(0, 1)).first.rebuilt("m0,Member 0,stranger@example.org\n")
+	o.vouch()
 	o.correct("id,address\nm0,1 Quay Street\n")
 	wantTally(t, o.send(everyone), 0, 0)
 	o.correct("id,email,address\nm0,m0@example.org,1 Quay Street\n")
 	wantTally(t, o.send(everyone), 1, 0)
+}
+
+func TestARebuiltBookDoubtsEveryChangeOfAnAddress(t *testing.T) {
+	const rows = "id,name,email,address\nm0,Member 0,sam.ames@example.org,\nm1,Member 1,,Flat 2 14 Quay Street\nm2,Member 2,m2@example.org,3 Quay Street\nm3,Member 3,,4 Quay Street\n"
+	p := newPoll(t, numbered(0, 4))
+	must(p.first.Import(listOf(rows), confirmed(nil)))
+	o := p.first.rebuiltFrom(listOf(strings.NewReplacer("m.a", "m_a", "2 14", "14 2", "3 Quay", "3 New").Replace(rows)))
+	if got := must(o.Status(t.Context())).InDoubt; got != 3 {
+		t.Errorf("%d members are in doubt", got)
+	}
+}
+
+func TestASecondRestoreRemembersWhereTheCodeWent(t *testing.T) {
+	p := newPoll(t, "m0,Member 0,stranger@example.org\n")
+	o := p.first.rebuilt(numbered(0, 1)).rebuilt(numbered(0, 1))
+	if got := must(o.Status(t.Context())).InDoubt; got != 1 {
+		t.Error("the second restore has forgotten the doubt")
+	}
+	if got := o.correct("id,email\nm0,m0@example.org\n"); got.Replace != 1 {
+		t.Errorf("the stranger keeps the code: %+v", got)
+	}
+}
+
+func TestAReplacementThatFailedBeforeTheCopyRevivesNoPaper(t *testing.T) {
+	p := newPostalPoll(t)
+	o, stolen := p.first, p.slips("m0")
+	check(o.NoteReissueBegun("m0"))
+	restore := o.backUp()
+	must(o.CancelPaper(t.Context(), []string{"m0"}))
+	restore()
+	p.Open().Close()
+	_, err := o.CheckEnvelopes(t.Context(), p.bureauFile(stolen))
+	wantError(t, err, "--cancel ID")
 }
 
 func TestADoubtAboutAPaperOutlastsTheFirstMail(t *testing.T) {
@@ -118,10 +151,13 @@ func TestAnOldBounceVoidsNoLetterAfterARestore(t *testing.T) {
 	}
 }
 
-// rebuilt returns the office that is made from this one's slot file and a list, with a new journal.
-func (o *office) rebuilt(rows string) *office {
-	next := newOffice(o.t, o.id)
-	must(next.Import(list(rows), confirmed(o.slotFile())))
+// rebuilt returns the office that 'restore' makes from this one's saved slots and a list, with a new journal.
+func (o *office) rebuilt(rows string) *office { return o.rebuiltFrom(list(rows)) }
+
+func (o *office) rebuiltFrom(l *members.List) *office {
+	next, options := newOffice(o.t, o.id), confirmed(nil)
+	options.Slots, options.OwnSlots = o.WritePublishedSlots, true
+	must(next.Import(l, options))
 	return next
 }
 

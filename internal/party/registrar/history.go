@@ -127,7 +127,7 @@ func toShow(events []store.Event) (kept []store.Event) {
 				break
 			}
 		}
-		if kind != reissueTaken && kind != reminderBegun {
+		if kind != reissueTaken && kind != reissueUnanswered && kind != reminderBegun {
 			kept = append(kept, e)
 		}
 	}

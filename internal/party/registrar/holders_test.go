@@ -154,7 +154,7 @@ func (s *season) importList(slots []byte) {
 	must(s.own.Import(listOf(csvOf(s.listed...)), confirmed(slots)))
 	check(s.own.Publish(s.t.Context()))
 	s.slots.Reset()
-	check(s.own.WriteSlots(&s.slots))
+	check(s.own.WritePublishedSlots(&s.slots))
 }
 
 func (s *season) changeByList() {
@@ -309,7 +309,9 @@ func (s *season) catchUp() {
 		s.takeBackups()
 		return
 	}
-	must(s.own.Import(listOf(csvOf(s.listed...)), confirmed(s.slots.Bytes())))
+	options := confirmed(s.slots.Bytes())
+	options.OwnSlots = true
+	must(s.own.Import(listOf(csvOf(s.listed...)), options))
 	check(s.own.Publish(s.t.Context()))
 	s.own.correct(csvOf(s.truth...))
 	s.own.vouch()

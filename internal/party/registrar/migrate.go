@@ -129,6 +129,11 @@ func (b *Book) inheritOnTrust(db *store.DB) (in store.Inheritance, err error) {
 	for _, name := range []string{clerksNote, paper.IntentionNote, paper.HeldNote} {
 		in.Notes[name] = nil
 	}
+	unanswered, err := b.unansweredReissues(db)
+	if err != nil {
+		return in, err
+	}
+	in.Events = append(in.Events, unanswered...)
 	in.DropKeyings = true
 	// A club gives any later slot new codes, and its pause is the time for repeating corrections.
 	isClub, forgotten := b.isInClub(), math.MaxInt32
@@ -140,6 +145,22 @@ func (b *Book) inheritOnTrust(db *store.DB) (in store.Inheritance, err error) {
 		in.Events = append(in.Events, b.event(confirmed, noSlot, 0, ""))
 	}
 	return in, nil
+}
+
+// unansweredReissues returns an event for each slot whose last reissue has no receipt, and was trusted only because of the journal.
+func (b *Book) unansweredReissues(db *store.DB) (events []store.Event, err error) {
+	versions := map[int]int{}
+	_, err = db.EventsOfKinds(0, []string{string(reissued), string(reissueTaken)}, func(e store.Event) {
+		if State(e.Kind) == reissued && e.Detail == inJournal {
+			versions[e.Slot] = e.Number
+		} else if e.Number >= versions[e.Slot] {
+			delete(versions, e.Slot)
+		}
+	})
+	for slot, version := range versions {
+		events = append(events, b.event(reissueUnanswered, slot, version, ""))
+	}
+	return events, err
 }
 
 // isInClub reports whether the registrar's key folder is one of a club's.

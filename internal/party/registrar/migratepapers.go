@@ -29,7 +29,7 @@ func undecided(history []store.Event, from, to int) (versions []int) {
 	}
 	for version := from + 1; version <= to; version++ {
 		isOwn := func(e store.Event) bool {
-			return State(e.Kind) == reissued && e.Number == version && e.Detail == inJournal
+			return State(e.Kind) == reissued && e.Number == version && e.Detail == inJournal && !hasEvent(history, reissueUnanswered, version)
 		}
 		isExplained := hasEvent(history, reissueTaken, version) || slices.ContainsFunc(history, isOwn) || hasEvent(history, paperSpared, version)
 		if hasEvent(history, paperUndecided, version) || !isExplained {

@@ -62,6 +62,18 @@ func lostIn(history []store.Event) (lost lostDetails) {
 	return lost
 }
 
+// lostOfUnconfirmed returns, by slot, the lost details of each member who is still in doubt.
+func (b *Book) lostOfUnconfirmed() (map[int]lostDetails, error) {
+	lost := map[int]lostDetails{}
+	_, err := b.db.EventsOfKinds(0, []string{string(unconfirmed), string(confirmed)}, func(e store.Event) {
+		delete(lost, e.Slot)
+		if State(e.Kind) == unconfirmed {
+			lost[e.Slot] = lostIn([]store.Event{e})
+		}
+	})
+	return lost, err
+}
+
 // settlesDoubt reports whether an edit gives each detail that differs from the lost one.
 func (e *edit) settlesDoubt(given changes, now members.Row, history []store.Event) bool {
 	doubts := e.book.doubts(lostIn(history), now)

@@ -202,16 +202,22 @@ func TestASlotFileOfAnEarlierReleaseIsNotTakenForThePublishedOne(t *testing.T) {
 }
 
 func TestAReplacementThatFailedBeforeTheCopyDoesNotExcuseALaterOne(t *testing.T) {
-	o := newPoll(t, "m0,Member 0,stranger@example.org\n").first
-	o.send(everyone)
-	// This is what a replacement leaves that the board never got.
-	check(o.NoteReissueBegunWithoutAJournal("m0"))
-	restore := o.backUp()
-	o.correct(plain + "m0,Member 0,m0@example.org\n")
-	wantTally(t, o.send(everyone), 1, 0)
-	restore()
-	if tally := o.send(everyone); tally.Sent != 0 || tally.Held != 1 {
-		t.Errorf("the stranger was mailed the replacement: %+v", tally)
+	// Each leaves what a replacement does that the board never got.
+	for release, begin := range map[string]func(*registrar.Book, string) error{
+		"release 6": (*registrar.Book).NoteReissueBegunWithoutAJournal, "this release": (*registrar.Book).NoteReissueBegun,
+	} {
+		t.Run(release, func(t *testing.T) {
+			o := newPoll(t, "m0,Member 0,stranger@example.org\n").first
+			o.send(everyone)
+			check(begin(o.Book, "m0"))
+			restore := o.backUp()
+			o.correct(plain + "m0,Member 0,m0@example.org\n")
+			wantTally(t, o.send(everyone), 1, 0)
+			restore()
+			if tally := o.send(everyone); tally.Sent != 0 || tally.Held != 1 {
+				t.Errorf("the stranger was mailed the replacement: %+v", tally)
+			}
+		})
 	}
 }
 

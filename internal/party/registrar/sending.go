@@ -97,6 +97,10 @@ func (s *sending) apply(e store.Event) {
 		s.isQuoted = number == s.version
 	case reissued:
 		s.asked = max(s.asked, number)
+	case reissueUnanswered:
+		if number > s.version { // If that code has gone out, the board had it before the copy.
+			s.known = min(s.known, number-1)
+		}
 	case reminded, reminderRefused:
 		s.round = max(s.round, number)
 		s.remindedAt = uint32(e.Time)

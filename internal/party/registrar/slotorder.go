@@ -53,8 +53,13 @@ func (o Order) Write(w io.Writer) error {
 		return err
 	}
 	b, slots, published := o.book, facts.Size, facts.Owned
+	var lost map[int]lostDetails
 	if o.isBackup {
 		slots = min(slots, published)
+		// A backup says where each code has gone, which may not be where the book now has its member.
+		if lost, err = b.lostOfUnconfirmed(); err != nil {
+			return err
+		}
 	}
 	draw, err := o.draw(slots)
 	if err != nil {
@@ -71,14 +76,18 @@ func (o Order) Write(w io.Writer) error {
 	}
 	fmt.Fprintln(out)
 	err = o.writeBySlot(out, slots, func(e store.Entry) string {
-		line := e.ID() + "\t" + b.slotClass(e.Row) + "\t" + b.marksOf(e.Row).String() + "\t"
+		details, isLost := lost[e.Slot]
+		if !isLost {
+			details.marks = b.marksOf(e.Row)
+		}
+		if !isLost && o.isBackup {
+			details.prints = b.printsOf(e.Row)
+		}
+		line := e.ID() + "\t" + b.slotClass(e.Row) + "\t" + details.marks.String() + "\t"
 		if leavers[e.Slot] {
 			line += hasLeft
 		}
-		line += "\t" + b.postalMarksOf(e.Row)
-		if o.isBackup {
-			line += "\t" + b.printsOf(e.Row)
-		}
+		line += "\t" + b.postalMarksOf(e.Row) + "\t" + details.prints
 		return strings.TrimRight(line, "\t") + "\n"
 	})
 	if err != nil {

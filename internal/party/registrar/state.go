@@ -98,6 +98,8 @@ const (
 	struckOut State = "struck-out"
 	// reissueTaken says that this very book got the receipt for a reissue. No history shows it.
 	reissueTaken State = "reissue-taken"
+	// reissueUnanswered says that the journal was lost while the book had no receipt for a reissue. A later copy may have made another with that number.
+	reissueUnanswered State = "reissue-unanswered"
 )
 
 // The details of a reissued event. The earliest releases gave none, and recorded it once they had the receipt.

@@ -11,7 +11,11 @@ import (
 )
 
 // toVersion7 makes the tables of version 6 into those of version 7, also in a new database. It rewrites no row.
+// A command of release 5 or 6 that is still running counts each write in the table commits, so the trigger keeps it from confirming what no journal has.
 const toVersion7 = `
+CREATE TRIGGER fence BEFORE UPDATE ON commits BEGIN
+	SELECT RAISE(ABORT, 'a later release has taken this folder over, so stop this command, and start it again with that release');
+END;
 CREATE TABLE notes (name TEXT NOT NULL UNIQUE, time INTEGER NOT NULL, data BLOB NOT NULL, sum INTEGER NOT NULL);
 CREATE TABLE journal (position TEXT NOT NULL, replays INTEGER NOT NULL);
 INSERT INTO journal VALUES ('', 0);

@@ -31,6 +31,19 @@ CREATE TRIGGER index_dropped AFTER DELETE ON members BEGIN
 	INSERT INTO words (words, rowid, row) VALUES ('delete', old.key, old.row);
 END;`
 
+// Releases 5 and 6 count every write in this way. One of theirs that went on after the migration would be in no journal.
+func TestAnEarlierReleaseThatStillRunsCanWriteNothing(t *testing.T) {
+	path := released(t, 6, 30, "Ann Lee")
+	running, d := must(openCache(path, "owner")), must(openCache(path, "owner"))
+	const count = "UPDATE commits SET count = count + 1, sum = sum + 1"
+	if err := errors.Join(running.scan(count, nil, nil, nil), d.migrate(), d.Close()); err != nil {
+		t.Fatal(err)
+	}
+	if err := errors.Join(running.scan(count, nil, nil, nil), running.Close()); !strings.Contains(fmt.Sprint(err), "later release") {
+		t.Errorf("got %v", err)
+	}
+}
+
 // released returns a database of version 3 to 6, whose members have a name. It has that version's tables, and no later one's.
 func released(t *testing.T, version, size int, name string) string {
 	path, first := filepath.Join(t.TempDir(), "members.db"), Change{Owned: 20, Tested: true, Events: []Event{oldEvent}}
