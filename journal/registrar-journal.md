@@ -22,7 +22,7 @@ Clerks, the count of attestations, the papers that a signer intends and an old c
 
 **A write can be up to date and still rest on old reading.** A command checks the envelopes under a lock of its folder. Another machine records one more, and a desk beside the command catches up with it. The command's write then finds its number free, and it attests without that envelope. So whoever takes a lock of the folder also notes how often the database has caught up, and its writes fail once that has changed. Other writes carry their own conditions, which already served between processes.
 
-**A kill could still lead to a question.** Release 6 trusted a replacement only once it had noted the board's receipt, since an old copy might have missed a second request. A kill between the two left the member in doubt, journal or not. A request that is in the journal now counts as known. The price is one case after a lost journal: a request that failed before the copy excuses a later one for the same version.
+**A kill could still lead to a question.** Release 6 trusted a replacement only once it had noted the board's receipt, since an old copy might have missed a second request. A kill between the two left the member in doubt, journal or not. A request that is in the journal now counts as known. The price is one case after a lost journal: a request that failed before the copy excused a later one for the same version, until [that was mended](trying-the-registrar-from-outside.md).
 
 **Deleting `roll/` was a way to begin again.** It now brings the same roll back. A wrong first list is mended by importing the right one. The one registrar who could not do that, having taken an unpublished draw with `--trust-slots`, now gives it up by itself while the board shows that it has published nothing.
 
@@ -50,7 +50,7 @@ In all, about 2,730 lines of the program were deleted and 2,770 added, and 690 l
 
 ## The default costs something
 
-Release 6 could rebuild a lost machine's slots from a file beside the backup and the member list. With a local journal, that now takes a copy of `roll/` or another registrar's slot file, and a lone registrar with neither cannot go on. Set-up says so. The local journal lies outside the working folder, since one inside would be copied and put back with it, and that loses facts with no sign.
+Release 6 could rebuild a lost machine's slots from a file beside the backup and the member list. With a local journal, that now takes a copy of `roll/` or another registrar's slot file, and a lone registrar with neither cannot go on. That was [put right afterwards](trying-the-registrar-from-outside.md). The local journal lies outside the working folder, since one inside would be copied and put back with it, and that loses facts with no sign.
 
 ## Tests
 

@@ -249,5 +249,7 @@ func TestNoNoticeDeniesAPaperOfTheNewSlot(t *testing.T) {
 	check(o.NoteUpgrade())
 	o.reopen()
 	wantText(t, fmt.Sprint(o.exported(everyone)), "may not count")
-	wantText(t, fmt.Sprint(o.rebuilt(p.rows).exported(only("m0"))), "may not count")
+	rebuilt := newOffice(t, o.id)
+	must(rebuilt.Import(list(p.rows), confirmed(o.slotFile())))
+	wantText(t, fmt.Sprint(rebuilt.exported(only("m0"))), "may not count")
 }

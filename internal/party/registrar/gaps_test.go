@@ -2,6 +2,7 @@ package registrar_test
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
@@ -90,6 +91,21 @@ func TestARebuiltBookDoubtsEveryChangeOfAnAddress(t *testing.T) {
 	o := p.first.rebuiltFrom(listOf(strings.NewReplacer("m.a", "m_a", "2 14", "14 2", "3 Quay", "3 New").Replace(rows)))
 	if got := must(o.Status(t.Context())).InDoubt; got != 3 {
 		t.Errorf("%d members are in doubt", got)
+	}
+}
+
+// Member 1's correction is only in the slots' marks, and for member 2 the list is the later.
+func TestARebuiltBookUndoesNoCorrection(t *testing.T) {
+	p := newPoll(t, numbered(0, 3))
+	p.first.correct("id,email\nm1,one@example.org\n")
+	p.first.send(everyone)
+	o := p.first.rebuilt(strings.Replace(p.rows, "m2@", "two@", 1))
+	o.vouch()
+	wantTally(t, o.send(everyone), 1, 0)
+	o.correct("id,email\nm1,one@example.org\nm2,two@example.org\n")
+	o.send(everyone)
+	if got := recipients(o.smtp.Messages()); !slices.Equal(got, []string{"m0", "one", "two"}) || o.code("m1") != p.first.code("m1") || o.code("m2").Version != 1 {
+		t.Errorf("mail went to %v, with %v and %v", got, o.code("m1"), o.code("m2"))
 	}
 }
 

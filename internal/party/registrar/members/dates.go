@@ -125,6 +125,8 @@ func (today day) readDate(text string) (d date, isBare, isNull bool) {
 		}
 	case len(numbers) == 2 && numbers[0].digits == 4 && len(words) == 0 && strings.ContainsAny(text, "/"+dashes) && isSpan(numbers[0].value, numbers[1].value):
 		d = same(today.sideOf(numbers[1].value, anyPart, anyPart))
+	case len(numbers) == 2 && len(text) == len("03/18") && text[2] == '/':
+		d = same(today.sideOf(numbers[1].year(today), numbers[0].value, anyPart))
 	case len(numbers) == 2:
 		d = same(today.readTwoNumbers(numbers[0], numbers[1], words))
 	case len(numbers) == 3 && len([]rune(strings.Join(words, ""))) <= 4: // as in 2024年5月3日, or Fri 3/5/24

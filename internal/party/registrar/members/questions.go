@@ -111,11 +111,14 @@ func (s *survey) doubtOfDates() doubt {
 	return noDoubt
 }
 
-// mayBeName reports whether an unread column may complete the names. It may if they look like halves, or if it has single words beside them.
+// mayBeName reports whether an unread column may complete the names. It may if there are none, if they look like halves, or if it has single words beside them.
 func (l *List) mayBeName(i int) bool {
 	h, s := l.header, &l.surveys[i]
-	if 2*s.names < s.rows || !h.has(Name, FirstName, LastName) {
+	if 2*s.names < s.rows {
 		return false
+	}
+	if !h.has(Name, FirstName, LastName) {
+		return len(s.values) > 1
 	}
 	if !h.has(Name) && h.has(FirstName) != h.has(LastName) {
 		return true

@@ -94,7 +94,7 @@ func TestLeaveOutNeverGuessesWhichValueIsTheMark(t *testing.T) {
 func TestUnusualDatesAreAskedAbout(t *testing.T) {
 	for _, c := range []struct{ leaver, others string }{
 		{"01/03/2567", ""}, {"1402/03/01", ""}, {"113/03/01", ""}, {"20240301101112", ""}, {"2019-2024", ""},
-		{"2018/2019", "2089/2090"}, {"2018-2019", "2089-2090"}, {"2001-2019", "19%02d-"},
+		{"2018/2019", "2089/2090"}, {"2018-2019", "2089-2090"}, {"2001-2019", "19%02d-"}, {"03/18", "01/%02d"},
 		{"Thu Mar 1 10:00:00 2018", "Mon Jun 3 10:00:%02d 2090"}, {"10:00 1/3/2018", "10:%02d 3/6/2090"},
 	} {
 		for _, leavers := range []int{1, 30} {
@@ -112,7 +112,7 @@ func TestUnusualDatesAreAskedAbout(t *testing.T) {
 func TestLikelyWeightsAreAskedAbout(t *testing.T) {
 	for heading, cells := range map[string][]string{
 		"shares": {"1", "2", "3"}, "patronage": {"120.50", "3400", "75", "980", "12", "4410"}, "Anteile": {"5", "1", "20", "300", "7", "41"},
-		"Quote": {"2,5 %", "11 %", "7,25%", "30 %", "4 %", "9 %"},
+		"Andel": {"2,50", "1,25", "7,25", "3,10", "4,00", "9,75"}, "Quote": {"2,5 %", "11 %", "7,25%", "30 %", "4 %", "9 %"},
 	} {
 		if l := readWith(t, withColumn(heading, cells...), Options{}); len(l.Questions) != 1 || !strings.Contains(l.Questions[0].Message, "votes="+heading) {
 			t.Errorf("%s: got %v", heading, l.Questions)
@@ -137,6 +137,19 @@ func TestNoNameLosesHalfUnseen(t *testing.T) {
 		}
 	}
 	if got := readWith(t, "id,Vorname,Name\n1,Jan,Jansen\n", Options{}).inOrder()[0].Member().Name; got != "Jan Jansen" {
+		t.Errorf("got %q", got)
+	}
+}
+
+func TestNamesUnderUnknownHeadingsAreNotLost(t *testing.T) {
+	text := "id,Cognome,Nome,email\n"
+	for i, name := range strings.Fields("Rossi,Ada Neri,Ugo Gallo,Eva Conti,Ivo Bruno,Pia Greco,Leo Riva,Lia") {
+		text += fmt.Sprintf("%d,%s,m%[1]d@x.org\n", i+1, name)
+	}
+	l := readFileWith(t, text, Options{Ask: func(q Question) (Answer, error) {
+		return Answer{Field: map[string]Field{"Nome": FirstName, "Cognome": LastName}[q.Column]}, nil
+	}})
+	if got := l.inOrder()[0].Member().Name; got != "Ada Rossi" {
 		t.Errorf("got %q", got)
 	}
 }

@@ -135,7 +135,7 @@ type survey struct {
 // series tells amounts from the numbers that only label a member.
 type series struct {
 	first, last, length int
-	// isUneven says that they differ in length, and isUnordered that they do not count upwards.
+	// isUneven says that they differ in length or have fractions, and isUnordered that they do not count upwards.
 	isUneven, isUnordered bool
 }
 
@@ -172,7 +172,7 @@ func (s *series) add(text string, isFirst bool) {
 	if isFirst {
 		*s = series{first: value, last: value - 1, length: len(text)}
 	}
-	s.isUneven = s.isUneven || len(text) != s.length
+	s.isUneven = s.isUneven || len(text) != s.length || strings.ContainsAny(text, ".,%")
 	s.isUnordered = s.isUnordered || err != nil || value <= s.last
 	s.last = value
 }
