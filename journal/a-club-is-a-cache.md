@@ -56,3 +56,4 @@ Someone who had not written the club ran it under kills, old copies, lost folder
 - **An old copy could call off a healthy election.** A share was given up for lost, and came back without a tombstone. The copy opened it, found the backup's note ahead, declared a loss and advised a rerun, which then stopped the real club for good. A start now follows the backup if that names a later epoch.
 - **A damaged early segment was a dead end.** A start reads only from its noted head, so `--store-is-gone` said that the journal was not gone, and `rerun` that nothing was lost, while no rebuild could succeed. Both now read the whole journal. A start still does not, since that would make each restart as slow as a rebuild.
 - **A club that went on by a wrong word cancelled a paper unasked,** where release 6 had asked. The tests of papers from a lost history had been deleted with the pause, although their code still runs after such a word. One of them showed this as soon as they were back.
+- **Two SeaweedFS servers on one machine mixed up their objects,** though each had its own network. It also listens on sockets in `/tmp` that are named after its ports. The club refused to start on such a store, and the test now picks its ports at random.

@@ -160,3 +160,18 @@ func TestALostFolderOfRelease6StartsNoSecondElection(t *testing.T) {
 		t.Errorf("%d codes were mailed", mails)
 	}
 }
+
+// The mark is as release 6's 'club move' leaves it, and the new machine has no anchor.
+func TestAFolderThatRelease6MovedNeedsOneWord(t *testing.T) {
+	c, codes := unpackClub6(t, "anchored")
+	c.run("", `rm -r state/*; sed -i 's/"held"/"packed"/' club/custody.json; cp -a club twin`)
+	c.contains(c.halts(" </dev/null"), "'hustings club move' wrote it", "Is it the latest?")
+	c.flags = " --yes"
+	c.restart("Leave this running")
+	c.awaitOpening()
+	c.run("", c.voting("voter-2", codes[1], "--mark rules=for"))
+	c.contains(c.get(c.url()+"/risks/board"), "stated")
+	c.flags = " --dir twin"
+	c.restart("Leave this running")
+	c.contains(c.run("twin", "hustings status"), "3 ballots")
+}

@@ -25,13 +25,15 @@ func TestSeaweedFSHoldsAJournal(t *testing.T) {
 	if err != nil {
 		t.Skip("SeaweedFS is not installed, which 'make test' does where it has micromamba")
 	}
-	// Its many ports keep their usual numbers, on a loopback address of the test's own.
+	// A loopback address of the test's own is not enough, since the server also listens on sockets in /tmp that are named after its ports.
+	port := 10_000 + 4*rand.IntN(2000)
 	host, dir := fmt.Sprintf("127.199.%d.%d", rand.IntN(256), 1+rand.IntN(250)), t.TempDir()
-	address := bucket.Address{Name: "journals", Prefix: "a/b", Endpoint: "http://" + host + ":8333", Region: "us-east-1", KeyID: "id", Secret: "secret"}
+	address := bucket.Address{Name: "journals", Prefix: "a/b", Endpoint: fmt.Sprintf("http://%s:%d", host, port), Region: "us-east-1", KeyID: "id", Secret: "secret"}
 	const users = `{"identities": [{"name": "test", "credentials": [{"accessKey": "id", "secretKey": "secret"}], "actions": ["Admin"]}]}`
 	wantError(t, os.WriteFile(filepath.Join(dir, "users.json"), []byte(users), 0o600), nil)
 	server := exec.CommandContext(t.Context(), weed, "-logtostderr", "server", "-ip="+host, "-master.telemetry=false", "-master.peers=none", "-dir=.",
 		"-master.volumeSizeLimitMB=64", "-volume.max=20", "-volume.minFreeSpace=0", "-filer.localSocket=filer.sock",
+		fmt.Sprint("-s3.port=", port), fmt.Sprint("-master.port=", port+1), fmt.Sprint("-volume.port=", port+2), fmt.Sprint("-filer.port=", port+3),
 		"-s3", "-s3.config=users.json", "-s3.localSocket=s3.sock", "-s3.port.iceberg=0")
 	log := must(os.Create(filepath.Join(dir, "log")))
 	defer log.Close()
