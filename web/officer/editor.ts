@@ -31,6 +31,8 @@ export class Editor {
   /** Whether a field holds something that is not in `text` yet. */
   typing = false;
   refused: readonly Refused[] = [];
+  /** The text of a Save that has failed, and that the file may hold all the same, until the next Save. */
+  private attempted?: string;
   private earlier: Draft[] = [];
   private waiting = 0;
   /** The path of each list in which a table has been removed or moved, in order. */
@@ -74,7 +76,8 @@ export class Editor {
   }
 
   get unsaved(): boolean {
-    return this.typing || this.busy || this.refused.length > 0 || this.text !== this.stored.text;
+    const isStored = this.attempted === undefined && this.text === this.stored.text;
+    return this.typing || this.busy || this.refused.length > 0 || !isStored;
   }
 
   get canUndo(): boolean {
@@ -152,11 +155,22 @@ export class Editor {
     this.note({ failure: "", saveFailure: "" });
     return this.inTurn(async () => {
       try {
+        await this.settle();
+        this.attempted = this.text;
         this.stored = await ask("save", { text: this.text, version: this.stored.version });
+        this.attempted = undefined;
       } catch (error) {
         this.saveFailure = explain(error);
       }
     });
+  }
+
+  /** Finds out whether a failed Save reached the file, since only its answer may have been lost. */
+  private async settle(): Promise<void> {
+    if (this.attempted === undefined) return;
+    const stored = await ask("open", null);
+    if (stored.text === this.attempted) this.stored = stored;
+    this.attempted = undefined;
   }
 
   /** Paths name tables by their places, so it refuses edits in a list that was reordered after what the officer had `seen`. */

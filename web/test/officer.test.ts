@@ -125,6 +125,30 @@ test("the message of a failed save goes with the next that succeeds", async (t) 
   assert.equal(await page.getByText("Nothing was saved").count(), 0);
 });
 
+test("a save whose answer is lost neither makes other text look saved nor stops the next", async (t) => {
+  const page = await open(t);
+  const title = page.getByLabel("Title of the election");
+  await title.fill("First");
+  await page.route("**/save", (route) => route.fetch().then(() => route.abort()), { times: 1 });
+  await click(page, "Save");
+  await page.getByText("The command has stopped").waitFor();
+  await click(page, "Undo edit");
+  await until("the old title", async () => (await title.inputValue()) === "Annual election");
+  assert.equal(await page.getByText("Saved.", { exact: true }).count(), 0);
+  await title.fill("Second");
+  await save(page);
+  assert.match(stored(), /^title = "Second"/m);
+});
+
+test("a file that has gone is not called saved after Save", async (t) => {
+  const page = await open(t);
+  await page.getByLabel("Title of the election").waitFor();
+  rmSync(file);
+  await Promise.all([page.waitForResponse("**/save"), click(page, "Save")]);
+  await page.waitForResponse("**/open");
+  assert.match(await page.getByLabel("Saving").innerText(), /Not saved yet.*no such file/s);
+});
+
 test("the form reserves seats, and turns paper ballots on and off", async (t) => {
   const page = await open(t);
   const mistakes = () => page.locator("main .notice li").count();
