@@ -18,7 +18,7 @@ The losses had one cause. The code lived in the visit's memory, and three earlie
 | Always ask for the PIN | A receipt in view would then leak nothing. But most members will not have noted it. |
 | One sealed value in the tab | Chosen. |
 
-A closed tab and a page that was left look alike to storage, and [a household's closed tab must give nothing](closed-page-kept-the-check-code.md). The events `pageswap` and `pagehide` with `persisted` come only for a navigation, so only they earn the note its 15 minutes. Otherwise the next load must begin within 10 s.
+A closed tab and a page that was left look alike to storage, and [a household's closed tab must give nothing](closed-page-kept-the-check-code.md). The events `pageswap` and `pagehide` with `persisted` come only for a navigation, so only they earn the note its 15 minutes, and since [the second reading](#the-second-reading) only on a shared device. Otherwise the next load must begin within 10 s.
 
 ## One secret for both jobs was rejected
 
@@ -47,3 +47,14 @@ The next person has the history, the open tabs and the Back button. With typed c
 
 The page warns after 60 s without input, and locks 30 s later. WCAG 2.2.1 asks for 20 s to answer, by a simple action, at least ten times. A shorter time would interrupt someone who is reading one statement, and a lock costs a member who came by link their marks.
 A hidden page still locks after 10 s. The one exception is a member who came by link and has asked to see their code: the page has just told them to open their check link, so it allows 60 s. That is less than a page in view gets.
+
+## The second reading
+
+A model that wrote none of this read it against release 6, and tried it in Chromium. It found the design sound but for two leaks, both through the note that a browser saves with a closed tab.
+
+1. **The household's leak was back.** A member on their own device went from the receipt to another page, and then closed the tab. For 15 minutes, whoever reopened it and pressed Back got the check code, since the same tab keeps the voting codes. A reopened tab and Back look alike to the page. So on an own device the note lasts 10 s again, as in release 6, and a later Back is served by the page that the browser has kept in memory, which ends with the tab. If the browser has not kept it, the code is lost.
+2. **Closing the receipt stored the code under the PIN.** That is the usual way to leave, and release 6 stored nothing that opens a saved ballot. The 10 s did not help, since only the page obeys them. A browser that has `pageswap` now stores nothing as it closes. In any other, or after a member has gone on to another page, someone with the links and other tools can still try every PIN. That is the price of a code that outlasts a reload, and the security page states it.
+
+No listed promise is weaker. The lock after 10 s away was promised for typed codes, and holds for them even with the code on the screen. The 60 s for a member who came by link is longer than in release 6, and the guide had not said so. Everything stored is still encrypted, though in the one case above only under four digits. The warning about few voters is still on every review, but as a folded question it is the least that can be called a warning.
+
+One secret for both jobs would not be safe, and the second reason is enough. Whatever recovers must exist before the cast and outlive the browser, on paper or in a file. Whatever checks must prove the vote. Together they make every backup file a lasting proof of its member's vote. A PIN or a nonce on top is a second secret again.

@@ -9,7 +9,7 @@ import { xchacha20poly1305 } from "@noble/ciphers/chacha.js";
 import { managedNonce } from "@noble/ciphers/utils.js";
 import { sha256 } from "@noble/hashes/sha2.js";
 import { fromHex, fromUtf8, hex, utf8 } from "../protocol/bytes.ts";
-import { acrossPages, AWAY_MS, CHECK_CODE_MS, isLockedSince, wrongPins } from "./memory.ts";
+import { acrossPages, AWAY_MS, CHECK_CODE_MS, isLockedSince, ownDevice, wrongPins } from "./memory.ts";
 
 const PIN_TRIES = 3;
 
@@ -97,24 +97,30 @@ export function tryPin(pin: string): string | undefined {
 
 /**
  * Passes the check code on to the tab's next page. A browser also saves what a closed tab stored, for whoever reopens it.
- * So unless the browser says that the tab is going on to another page, only a load that begins at once gets the code.
+ *  - A tab that is known to be closing stores nothing.
+ *  - An own device has the voting codes at hand, so the seal does not stop its household. Only a load that begins at once
+ *    gets the code. A member who comes Back later has it from the page that the browser has kept.
  */
 export function carryCheckCode(): void {
-  const [leftAt, how, carried] = acrossPages.read();
+  const [until, carried] = acrossPages.read();
   const loadBegan = Date.now() - performance.now();
-  if (carried && (how === "navigated" || loadBegan - Number(leftAt) < AWAY_MS)) kept = JSON.parse(carried) as Kept;
-  let navigating = false;
+  if (carried && loadBegan < Number(until)) kept = JSON.parse(carried) as Kept;
+  let announced = false;
   function arrive() {
-    navigating = false;
+    announced = false;
     acrossPages.write([]);
   }
   function leave({ persisted }: PageTransitionEvent) {
     startClock();
-    const how = navigating || persisted ? "navigated" : "left";
-    acrossPages.write(current() ? [String(Date.now()), how, JSON.stringify(kept)] : []);
+    const now = current();
+    const navigating = announced || persisted;
+    // Only a browser that announces every navigation tells a closing tab from a reload.
+    if (!now || (!navigating && "onpageswap" in window)) return;
+    const lifetime = navigating && !ownDevice.read().includes(now.tag) ? CHECK_CODE_MS : AWAY_MS;
+    acrossPages.write([String(Date.now() + lifetime), JSON.stringify(now)]);
   }
   arrive();
   addEventListener("pageshow", arrive);
-  addEventListener("pageswap", () => (navigating = true));
+  addEventListener("pageswap", () => (announced = true));
   addEventListener("pagehide", leave);
 }

@@ -26,6 +26,10 @@ function keepMoving(): void {
 /** Starts Chromium, which can reach nothing but this machine. */
 export const launch = (...flags: string[]): Promise<Browser> => chromium.launch(launchOptions(...flags));
 
+/** Starts one that keeps a page which is left, for Back, as members' browsers do. Playwright otherwise turns that off. */
+export const launchKeepingPages = () =>
+  chromium.launch({ ...launchOptions(), ignoreDefaultArgs: ["--disable-back-forward-cache"] });
+
 export function launchOptions(...flags: string[]) {
   const offline = ["--disable-background-networking", "--no-proxy-server"];
   const noNames = "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1";
@@ -60,8 +64,11 @@ export async function device(
 export const press = (page: Page, key: Key) => page.getByRole("button", { name: en[key], exact: true }).click();
 export const unfold = (page: Page, key: Key) => page.locator(`summary:text-is("${en[key]}")`).click();
 export const heading = (page: Page, name: string) => page.getByRole("heading", { level: 1, name }).waitFor();
-export const shows = (page: Page, key: Key) =>
-  page.getByText(en[key].replace(/\{.*/, "")).filter({ visible: true }).first().waitFor();
+/** Capitals count, or "Keep this page open for your receipt" would pass for "Your receipt". */
+export function shows(page: Page, key: Key): Promise<void> {
+  const words = RegExp(en[key].replace(/ ?\{.*/, "").replace(/[.?()]/g, "\\$&"));
+  return page.getByText(words).filter({ visible: true }).first().waitFor();
+}
 /** Returns the value under a label, without any note below it. It may be folded away. */
 export const fact = (page: Page, key: Key) =>
   page

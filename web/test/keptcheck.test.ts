@@ -10,6 +10,7 @@ import {
   fact,
   giveCheckCode,
   heading,
+  launchKeepingPages,
   lookAway,
   mark,
   markFromFirst,
@@ -21,6 +22,7 @@ import {
   USUAL,
 } from "./browser.ts";
 import type { Member } from "./cluster.ts";
+import { until } from "./engines.ts";
 import { inspect } from "./inspect.ts";
 import { startVenue } from "./venue.ts";
 
@@ -142,7 +144,7 @@ test("a blank ballot's check code outlasts a reload during the cast", async (t) 
   assert.match(await checkCodeOf(page), /^\w{4}-/);
 });
 
-test("the PIN opens the check code of a locked page, also after a reload, and the link alone does not", async (t) => {
+test("the PIN opens the check code of a locked page, also after a reload, and the voting codes alone do not", async (t) => {
   const { member, page, pin } = await reviewByLink(t);
   await page.reload();
   await cast(page);
@@ -152,11 +154,15 @@ test("the PIN opens the check code of a locked page, also after a reload, and th
   const code = await codeForPin(page, inArabicDigits);
   await page.reload();
   assert.equal(await codeForPin(page, pin), code);
-  await page.goto(member.link);
-  await shows(page, "yourReceipt");
-  await press(page, "checkCodeShow");
-  await shows(page, "pinAsk");
-  for (const secret of [code, `PIN ${pin}`]) assert.ok(!(await allOf(page)).includes(secret));
+  for (const giveCodes of [() => typeCodes(page, member), () => page.reload().then(() => page.goto(member.link))]) {
+    await giveCodes();
+    await shows(page, "yourReceipt");
+    await press(page, "checkCodeShow");
+    await shows(page, "pinAsk");
+    for (const secret of [code, `PIN ${pin}`]) assert.ok(!(await allOf(page)).includes(secret));
+    await lookAway(page);
+    await shows(page, "leftVotedText");
+  }
 });
 
 test("the PIN serves a member who closed the tab during the cast", async (t) => {
@@ -237,7 +243,7 @@ test("typed codes bring the check code back after an absence, and not after a lo
   await shows(page, "checkedTitle");
 });
 
-test("on a member's own device, the check code outlasts a slow answer, and a look at another page", async (t) => {
+test("on a member's own device, the check code outlasts a slow answer, and a look at the results page", async (t) => {
   const { page, code } = await castOnOwnDevice(t, cluster.member(), true);
   await page.reload();
   await shows(page, "whoseTitle");
@@ -245,37 +251,74 @@ test("on a member's own device, the check code outlasts a slow answer, and a loo
   await press(page, "whoseMine");
   assert.equal(await checkCodeOf(page), code);
 
+  const [results] = await Promise.all([
+    page.context().waitForEvent("page"),
+    page.getByRole("link", { name: en.seeResult }).click(),
+  ]);
+  await heading(results, en.publicBoard);
+  await lookAway(page);
   await page.reload();
-  await press(page, "whoseMine");
-  await shows(page, "yourReceipt");
-  await page.goto(`${cluster.url("board:1")}/board`);
-  await page.addInitScript(() => {
-    const now = Date.now.bind(Date);
-    Date.now = () => now() + 120_000;
-  });
-  await page.goBack();
   await press(page, "whoseMine");
   assert.equal(await checkCodeOf(page), code);
 });
 
-test("a household's page that was closed gives no check code to whoever opens it again", async (t) => {
-  const { page } = await castOnOwnDevice(t, cluster.member());
-  // A browser saves this with a closed tab.
-  const saved = await page.evaluate(() => {
-    dispatchEvent(new PageTransitionEvent("pagehide"));
-    return Object.entries<string>(sessionStorage);
+test("on a member's own device, the check code outlasts another page and Back", async (t) => {
+  const keeping = await launchKeepingPages();
+  t.after(() => keeping.close());
+  const page = await (await device(keeping)).open(cluster.page);
+  await typeCodes(page, cluster.member());
+  await press(page, "startOwn");
+  await markFromFirst(page);
+  await cast(page);
+  const code = await checkCodeOf(page);
+  await page.goto(`${cluster.url("board:1")}/board`);
+  await page.waitForTimeout(12_000);
+  await page.evaluate(() => history.back());
+  // Playwright loses track of a page that comes back in this way.
+  const session = await page.context().newCDPSession(page);
+  const expression = `[...document.querySelectorAll("button")]
+    .find(({ innerText }) => ${JSON.stringify([en.whoseMine, en.checkCodeShow])}.includes(innerText))?.click();
+    document.querySelector(".check-code code")?.textContent`;
+  const shown = async () => (await session.send("Runtime.evaluate", { expression })).result.value as unknown;
+  assert.equal(await until("the check code", shown), code);
+});
+
+/** Returns what a browser would save with a tab, if it were closed or the browser ended now. */
+const sessionOf = (page: Page) => page.evaluate(() => Object.entries<string>(sessionStorage));
+
+const beginToClose = (page: Page) => page.evaluate(() => dispatchEvent(new PageTransitionEvent("pagehide")));
+
+for (const [when, leave] of [
+  ["as the browser ended", lookAway],
+  ["on the receipt", beginToClose],
+  ["on a later page", (page: Page) => page.goto(new URL("/healthz", cluster.page).href)],
+] as const) {
+  test(`a household's tab that was closed ${when} gives no check code to whoever opens it again`, async (t) => {
+    const { page } = await castOnOwnDevice(t, cluster.member());
+    const url = page.url();
+    await leave(page);
+    const again = await page.context().newPage();
+    await again.addInitScript(
+      (saved) => {
+        if (window === top) for (const note of saved) sessionStorage.setItem(...note);
+        const now = Date.now.bind(Date);
+        Date.now = () => now() + 12_000;
+      },
+      await sessionOf(page),
+    );
+    await page.close();
+    await again.goto(url);
+    await press(again, "whoseMine");
+    await shows(again, "yourReceipt");
+    assert.equal(await offers(again), 0);
   });
-  const again = await page.context().newPage();
-  await again.addInitScript((saved) => {
-    if (window === top) for (const note of saved) sessionStorage.setItem(...note);
-    const now = Date.now.bind(Date);
-    Date.now = () => now() + 12_000;
-  }, saved);
-  const url = page.url();
-  await page.close();
-  await again.goto(url);
-  await press(again, "whoseMine");
-  await shows(again, "checkCodeGoneTitle");
+}
+
+test("a tab that is closed on its receipt leaves nothing on which to try every PIN", async (t) => {
+  const { page } = await reviewByLink(t);
+  await cast(page);
+  await beginToClose(page);
+  assert.doesNotMatch(JSON.stringify(await sessionOf(page)), /sealed/);
 });
 
 test("a tab whose marks do not count still says so after a reload", async (t) => {

@@ -55,7 +55,7 @@ async function visit(t: TestContext) {
   return { requests, received: connections.map(({ bytesRead }) => bytesRead) };
 }
 
-test("a visit is five requests on two connections, and at most 115 KB", async (t) => {
+test("a visit is six requests on two connections, and at most 115 KB", async (t) => {
   const { requests, received } = await visit(t);
   assert.deepEqual(requests, [
     "issuer /",

@@ -57,6 +57,9 @@ const setHidden = (page: Page, hidden: boolean) =>
     document.dispatchEvent(new Event("visibilitychange"));
   }, hidden);
 
+const keepForBack = (page: Page, step: "pagehide" | "pageshow") =>
+  page.evaluate((step) => void dispatchEvent(new PageTransitionEvent(step, { persisted: true })), step);
+
 /** Waits until a page has something to say. A cast may go on for long, and counts as that. */
 const look = (page: Page): Promise<Screen> =>
   until("a screen", async () => {
@@ -190,6 +193,12 @@ export class Walker {
   }
 
   private async visitAnotherPage(seconds: number): Promise<void> {
+    // An own device counts on the browser to keep the page for Back, and Playwright cannot follow a page through that.
+    if (this.kind.own && seconds > 0) {
+      await keepForBack(this.page, "pagehide");
+      await this.pass(seconds);
+      return keepForBack(this.page, "pageshow");
+    }
     await this.page.goto(new URL("/healthz", this.address).href);
     await this.pass(seconds);
     await this.page.goBack();
