@@ -412,6 +412,8 @@ export const de: Messages = {
   recoveryBad: "Das ist nicht der richtige Notfallcode. Vergleichen Sie ihn mit Ihrer Notiz.",
   closedTitle: "Die Abstimmung ist beendet",
   closedText: "Es können keine Stimmzettel mehr abgegeben werden, und dieser Browser hat keinen für Sie abgegeben.",
+  closedElsewhere:
+    "Wenn Sie Ihren Stimmzettel vor dem Ende in einem anderen Browser oder über einen anderen Link geöffnet haben, können Sie ihn dort vielleicht noch abgeben. Versuchen Sie es sofort.",
   lostTitle: "Ihr hier abgegebener Stimmzettel ging verloren und wird nicht gezählt",
   lostText:
     "Der Server der Wahl hat Stimmzettel verloren, deshalb muss die Wahl wiederholt werden. Informieren Sie die Wahlleitung, und warten Sie auf einen neuen Wahlcode.",

@@ -394,6 +394,8 @@ export const en = {
   recoveryBad: "This is not the right recovery code. Compare it with what you wrote down.",
   closedTitle: "Voting has closed",
   closedText: "No more ballots can be cast, and this browser did not cast one for you.",
+  closedElsewhere:
+    "If you opened your ballot before the close in another browser, or at another link, you may still be able to cast it there. Try that at once.",
   lostTitle: "The ballot that you cast here was lost, and will not be counted",
   lostText:
     "The election’s server has lost ballots, so the election must be held again. Tell the election officer, and wait for a new voting code.",

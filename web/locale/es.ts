@@ -397,6 +397,8 @@ export const es: Messages = {
   recoveryBad: "No es el código de recuperación correcto. Compárelo con el que anotó.",
   closedTitle: "La votación se ha cerrado",
   closedText: "Ya no se pueden depositar papeletas, y este navegador no depositó ninguna suya.",
+  closedElsewhere:
+    "Si abrió su papeleta antes del cierre en otro navegador, o con otro enlace, quizá aún pueda depositarla allí. Inténtelo enseguida.",
   lostTitle: "La papeleta que depositó aquí se perdió y no se contará",
   lostText:
     "El servidor de la elección ha perdido papeletas, así que hay que repetir la elección. Avise a la junta electoral y espere un nuevo código de votación.",

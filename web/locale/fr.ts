@@ -408,6 +408,8 @@ export const fr: Messages = {
   recoveryBad: "Ce n’est pas le bon code de secours. Comparez-le avec vos notes.",
   closedTitle: "Le vote est clos",
   closedText: "Plus aucun bulletin ne peut être déposé, et ce navigateur n’en a déposé aucun pour vous.",
+  closedElsewhere:
+    "Si vous avez ouvert votre bulletin avant la clôture dans un autre navigateur, ou par un autre lien, vous pouvez peut-être encore l’y déposer. Essayez tout de suite.",
   lostTitle: "Le bulletin que vous avez déposé ici a été perdu, et ne sera pas compté",
   lostText:
     "Le serveur de l’élection a perdu des bulletins, et l’élection doit donc être refaite. Prévenez le responsable de l’élection, et attendez un nouveau code de vote.",

@@ -402,6 +402,8 @@ export const pt: Messages = {
   recoveryBad: "Este não é o código de recuperação certo. Compare-o com o que você anotou.",
   closedTitle: "A votação se encerrou",
   closedText: "Não é mais possível depositar cédulas, e este navegador não depositou nenhuma sua.",
+  closedElsewhere:
+    "Se você abriu a sua cédula antes do encerramento em outro navegador, ou por outro link, talvez ainda possa depositá-la por lá. Tente agora mesmo.",
   lostTitle: "A cédula que você depositou aqui foi perdida e não será contada",
   lostText:
     "O servidor da eleição perdeu cédulas, por isso a eleição terá de ser repetida. Avise a comissão eleitoral e aguarde um novo código de votação.",

@@ -74,6 +74,7 @@ test("a member is warned of the close, finishes in the grace period, and learns 
     for (const address of [cluster.member().link, cluster.page])
       await heading(await elsewhere.open(address), en.closedTitle);
     await shows(unstamped, "closedText"); // Nobody has touched this page.
+    await shows(unstamped, "closedElsewhere");
 
     // Only a majority of the groups can take Cast away.
     const doors = cluster.urls("issuer").map((url) => `${url}/door*`);
@@ -84,6 +85,7 @@ test("a member is warned of the close, finishes in the grace period, and learns 
     await tardy.route(at(doors, 2), (route) => answer(route, { grace_ms: 0 }));
     await comeBack(tardy);
     await shows(tardy, "closedText");
+    assert.equal(await tardy.getByText(en.closedElsewhere).count(), 0);
     assert.equal((await cluster.status()).phase, "closing");
   });
 

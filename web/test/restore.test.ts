@@ -75,9 +75,10 @@ test("a page shows a club that it has gone back unawares, also if its first try 
   });
   await page.route("**/lost-receipt", (route) => route.abort());
   await comeBack(page);
-  await shows(page, "lostTitle");
+  await shows(page, "lostText");
+  assert.doesNotMatch(await page.locator("main").innerText(), RegExp(`${en.startTitle}|${en.continue}`));
   await page.unroute("**/lost-receipt");
-  await Promise.all([comeBack(page), unaware.ends()]);
+  await unaware.ends();
 });
 
 test("after a restore, each member's page ends with exactly one counted ballot", async () => {

@@ -41,7 +41,7 @@ export function Deadline({ vote, poll, folded }: { vote: Vote; poll: Poll; folde
     <Notice tone="warn" title={words}>
       <p role="alert">{t(!inTime ? "closesSoon" : seconds < 1 ? "closingText" : "inTime", afterwards)}</p>
       {inTime && seconds < 1 && left >= 1 && <p>{t("graceLeft", { time: duration(left) })}</p>}
-      <Extensions poll={poll} latest={folded} />
+      {!poll.stopped && <Extensions poll={poll} latest={folded} />}
     </Notice>
   );
 }

@@ -5,6 +5,7 @@ import { isReplaced, type Poll } from "../client/poll.ts";
 import { BadIssuers, Used } from "../client/claiming.ts";
 import { Refusal } from "../client/nodes.ts";
 import { StorageError } from "../client/wallet.ts";
+import { hasStamps } from "../protocol/stamp.ts";
 import { Field, Form } from "../ui/forms.tsx";
 import { Action, Busy, Disclosure, Notice } from "../ui/parts.tsx";
 import { usePageLink } from "../ui/site.tsx";
@@ -25,11 +26,15 @@ function BoardLink({ vote, label = "seeResult" }: { vote: Vote; label?: Key }) {
 }
 
 /** A member who has claimed may have finished on another device, whether or not a ballot from here came `late`. */
-export function Closed({ vote, late }: { vote: Vote; late?: boolean }) {
-  const { claimed } = vote.voter;
+export function Closed({ vote, poll, late }: { vote: Vote; poll?: Poll; late?: boolean }) {
+  const { t } = useText();
+  const { claimed, stamp, election } = vote.voter;
+  // A stamp stays in the browser that got it.
+  const mayHaveStamp = poll?.phase === "closing" && hasStamps(election) && !claimed && !stamp;
   const text = !late ? "closedText" : claimed ? "lateClaimedText" : "lateText";
   return (
     <Message tone="warn" icon="clock" title="closedTitle" text={text}>
+      {mayHaveStamp && <Notice tone="info">{t("closedElsewhere")}</Notice>}
       {claimed && (
         <div class="card extras">
           <FinishedElsewhere vote={vote} />

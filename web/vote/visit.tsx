@@ -23,7 +23,7 @@ import { usePreload } from "./preload.ts";
 import { RecoveryCode, useRecoveryFile } from "./recovery.tsx";
 import { Review } from "./review.tsx";
 import { SavedScreen } from "./saved.tsx";
-import { Replaced } from "./screen.tsx";
+import { Message, Replaced } from "./screen.tsx";
 import { isLate, useVote, type Standing } from "./standing.ts";
 import { Start } from "./start.tsx";
 import { Closed, Stopped } from "./stopped.tsx";
@@ -102,7 +102,9 @@ export function Visit({
   const begun = voter.claimed || standing.is === "casting";
   useNoteOfUse(board.election, codes, saved ? "voted" : begun ? "claimed" : undefined);
 
-  const over = isOver(voter, poll) || !!vote.grace.over || live.replaced;
+  // A club that has a result keeps it, and declares the loss.
+  const endedByLoss = voter.holdsLostReceipt && poll?.phase !== "closed";
+  const over = isOver(voter, poll) || !!vote.grace.over || live.replaced || endedByLoss;
   const marking = standing.is === "marking" && !!poll && !over;
   const marksGone = marking && voter.marksGone;
   useLayoutEffect(() => {
@@ -123,12 +125,14 @@ export function Visit({
     // This tab may not have heard of another's Cast yet.
     const unconfirmed = voter.unconfirmed || castOutcome(voter.tag).read()[0] === "unconfirmed";
     const voted = saved && !standing.doubt;
-    onLeave(unconfirmed ? "unconfirmed" : holding ? "claimed" : uncast ? "uncast" : voted ? "voted" : "locked");
+    if (endedByLoss) onLeave("locked");
+    else onLeave(unconfirmed ? "unconfirmed" : holding ? "claimed" : uncast ? "uncast" : voted ? "voted" : "locked");
   }
 
   const check = () => onCheck({ slot: voter.slot, class: voter.class.index });
 
   function screen() {
+    if (endedByLoss) return <Message tone="bad" title="lostTitle" text="lostText" />;
     if (standing.is === "saved") {
       const forget = () => {
         forgetCopy(); // A browser allows this only in the tap itself.
@@ -156,7 +160,7 @@ export function Visit({
     if (standing.is === "casting") {
       return <Casting vote={vote} {...standing} closed={poll?.phase === "closed"} locked={locked} onLeave={leave} />;
     }
-    if (isLate(standing)) return <Closed vote={vote} late />;
+    if (isLate(standing)) return <Closed vote={vote} poll={poll} late />;
     if (standing.is === "stopped") {
       return <Stopped vote={vote} poll={poll} error={standing.error} onCheck={check} />;
     }
@@ -168,7 +172,7 @@ export function Visit({
         </div>
       );
     }
-    if (over) return <Closed vote={vote} />;
+    if (over) return <Closed vote={vote} poll={poll} />;
     const shared = { vote, poll, go };
     if (poll.phase === "early") return <Start {...shared} device={device} />;
     if (place.is === "review") return <Review {...shared} own={device.own} />;
@@ -191,10 +195,8 @@ export function Visit({
           </button>
         )}
       </div>
-      {voter.lost && !saved && standing.is !== "casting" && (
-        <Notice tone="bad" title={t("lostTitle")}>
-          {marking && t("lostText")}
-        </Notice>
+      {voter.lost && !endedByLoss && !saved && standing.is !== "casting" && (
+        <Notice tone="bad" title={t("lostTitle")} />
       )}
       {marking && <News vote={vote} poll={poll} />}
       {standing.is === "saved" && poll && <LateNews voter={voter} poll={poll} told={standing.saved.told} />}

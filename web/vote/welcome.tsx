@@ -50,6 +50,7 @@ const GREETINGS = {
   used: ["usedTitle", "welcomeUsedText"],
   away: ["leftTitle", "welcomeAway"],
   closing: ["closedTitle", "welcomeClosing"],
+  finishing: ["closingTitle", "welcomeClosing"],
   closed: ["closedTitle", "welcomeClosed"],
 } as const;
 
@@ -100,7 +101,9 @@ export function Welcome({ board, poll, greeting, linked, given, onEdit, onCodes,
   const signIns = useMemo(() => portals.filter(lacks), [linked]);
   const step = signIns.length > 0 ? "signIn" : "signedIn";
   const arrival = portals.length > 0 && greeting !== "away" ? step : greeting;
-  const occasion = used ? "used" : closed ? "closed" : poll?.phase === "closing" ? "closing" : arrival;
+  // A member whose visit has locked may well have been in time.
+  const closing = poll?.phase === "closing" && (greeting === "away" ? "finishing" : "closing");
+  const occasion = used ? "used" : closed ? "closed" : closing || arrival;
   const fold = signIns.length > 0 ? "typeInstead" : closed && greeting === "new" && "welcomeLookUp";
   const [title, lead] =
     occasion === "new" ? (["welcomeTitle", several ? "welcomeMany" : "welcomeOne"] as const) : GREETINGS[occasion];
