@@ -13,6 +13,7 @@ import (
 // The issuer signs the stamps of all its fronts, from what it holds in memory:
 //  1. It stamps from the opening until the cutoff, by the replicas' clocks, and nobody once it has seen a stop or the last call.
 //  2. Until the last call is logged, the log would take any claim. So from the cutoff on, the issuer passes on only those with a stamp.
+//     It goes on so after the last call. The log's refusal takes as long as a member's claim, so latecomers would fill the places of those who were in time.
 //
 // For example, if the poll closes at 17:00:00, a member who comes at 16:20 gets a stamp that says 17:00:00, and one who comes at 17:00:05
 // gets one that says 17:00:05. One who comes at 17:00:12 gets none, and tries again until the last call or a postponement.
@@ -112,7 +113,7 @@ func (b *backend) refuseLatecomer(claim *election.Claim) error {
 	if !b.is.Election.HasStamps() {
 		return nil
 	}
-	if d := b.doorState(); d.Phase == election.Voting && d.holdsBack(claim) && b.is.follower.state.Slot(claim.Slot).Claim == 0 {
+	if d := b.doorState(); d.Phase.Polling() && d.holdsBack(claim) && b.is.follower.state.Slot(claim.Slot).Claim == 0 {
 		return errLate
 	}
 	return nil

@@ -70,7 +70,10 @@ func (w *doorWorld) claim(slot int, stamp *election.Stamp) {
 		return
 	}
 	claim := w.Stamped(w.voters[slot], stamp)
-	passes := w.door.refuseLatecomer(claim) == nil && w.State.Peek(claim).Refusal == nil
+	passes := w.door.refuseLatecomer(claim) == nil
+	if refusal := w.State.Peek(claim).Refusal; passes && refusal != nil {
+		w.t.Fatalf("the door troubles the board with a claim that it must refuse: %v", refusal)
+	}
 	if passes != (w.inTime() || stamp != nil && stamp.Time < w.State.Schedule().Closing+12) {
 		w.t.Fatalf("a claim with the stamp %+v passes: %v", stamp, passes)
 	}
