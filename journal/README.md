@@ -21,10 +21,10 @@ Language models wrote the code and the journal. Every "tester", "review" and "se
 
 | area | files |
 | --- | --- |
-| a club's and a registrar's data | [one journal](one-journal-in-place-of-restores.md), [the club](a-club-is-a-cache.md), [the registrar](registrar-journal.md) |
-| the close | [the rule](closing-rule.md), [test votes](test-votes-close-the-poll.md), [stamps](stamps-at-the-door.md), [lost keys](lost-keys.md), [a motion's words](a-motion-reworded-in-the-poll.md) |
+| a club's and a registrar's data | [one journal](one-journal-in-place-of-restores.md), [the club](a-club-is-a-cache.md), [the registrar](registrar-journal.md), [a trial from outside](trying-the-registrar-from-outside.md) |
+| the close | [the rule](closing-rule.md), [test votes](test-votes-close-the-poll.md), [stamps](stamps-at-the-door.md), [lost keys](lost-keys.md), [a motion's words](a-motion-reworded-in-the-poll.md), [a clock put back](a-clock-put-back.md), [what it costs](what-the-new-close-costs.md) |
 | lists and mirrors | [questions about columns](questions-about-columns.md), [faults of a transport](transport-is-not-the-record.md) |
-| the voting page | [the check code](one-place-for-the-check-code.md), [five screens](five-screens.md) |
+| the voting page | [the check code](one-place-for-the-check-code.md), [five screens](five-screens.md), [pages that contradicted the close](pages-that-contradicted-the-close.md) |
 | older polls | [taking no votes for them](retiring-older-versions.md) |
 
 ## Decisions of the fifth release
