@@ -104,7 +104,7 @@ func (l *link) noteUrgent(d *direction, bytes int) {
 	} else if -left >= retryAfter {
 		d.credit = now.Add(retryCredit)
 	}
-	d.until = now.Add(urgentGap)
+	d.until = now.Add(l.timeFor(bytes) + urgentGap) // A piece that is still on its way is no silence.
 	d.opposite = min(d.opposite+int(relayShare*float64(bytes)), l.size/4)
 }
 

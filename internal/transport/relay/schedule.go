@@ -138,6 +138,8 @@ func (s *Swarm) assign(now time.Time) (started bool) {
 type standing struct {
 	// open is who has room for a piece, quick who is neither slow nor stalled, and unknown whose feed cannot be read.
 	open, quick, unknown peerSet
+	// busy is who takes only urgent requests.
+	busy peerSet
 }
 
 func (s *Swarm) standing(now time.Time, stalled peerSet) (peers standing) {
@@ -154,6 +156,9 @@ func (s *Swarm) standing(now time.Time, stalled peerSet) (peers standing) {
 		if !p.following {
 			peers.unknown |= p.bit
 		}
+		if now.Before(p.busyUntil) {
+			peers.busy |= p.bit
+		}
 	}
 	return peers
 }
@@ -162,7 +167,7 @@ func (s *Swarm) standing(now time.Time, stalled peerSet) (peers standing) {
 func (s *Swarm) candidates(now time.Time, stalled peerSet) (found []candidate) {
 	peers := s.standing(now, stalled)
 	for _, p := range s.peers {
-		if peers.open&p.bit == 0 {
+		if peers.open&p.bit == 0 || peers.busy&p.bit != 0 && s.urgent == 0 {
 			continue
 		}
 		judge := func(w *want) fit { return w.fits(p.bit, peers, now) }
@@ -184,6 +189,9 @@ func (w *want) fits(asked peerSet, peers standing, now time.Time) fit {
 		w.failed = 0
 	}
 	tried := w.failed
+	if w.priority() != First {
+		tried |= peers.busy
+	}
 	for _, f := range w.flights {
 		tried |= f.peer.bit
 	}

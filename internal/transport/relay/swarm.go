@@ -74,6 +74,8 @@ type peer struct {
 	sendsWhole bool
 	// Until slowUntil, the peer is asked only for what no quicker peer has.
 	restUntil, slowUntil time.Time
+	// Until busyUntil, it is asked only for urgent chunks. It has refused all others since busySince, unless that is zero.
+	busySince, busyUntil time.Time
 	// Each trouble is nil unless the last such request failed.
 	chunkTrouble, feedTrouble *Trouble
 }

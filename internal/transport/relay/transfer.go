@@ -21,6 +21,23 @@ const (
 	liarRest   = 5 * time.Second
 )
 
+// A peer that stays busy is left alone for one part in busyShare of the time that it has been so, and at most for longestBusyRest.
+const busyShare, longestBusyRest = 4, 2 * time.Second
+
+// backOff follows a busy answer. Refusals use the very link that the peer is keeping for urgent data:
+// ten nodes that each ask every 50 ms take a third of 2 Mbit/s.
+func (p *peer) backOff(now time.Time, least time.Duration) {
+	if p.busySince.IsZero() || now.Sub(p.busyUntil) > longestBusyRest {
+		p.busySince = now
+	}
+	// All who have waited ask at once when the link is free. One that has yet to measure the peer
+	// begins with a small piece, which the peer sends to only one of them: see [Server.repeats].
+	if now.Sub(p.busySince) > longestBusyRest && p.size == firstWindow {
+		p.size = firstWindow / 2
+	}
+	p.busyUntil = now.Add(max(least, min(now.Sub(p.busySince)/busyShare, longestBusyRest)))
+}
+
 // start asks a peer for the next piece of a chunk, and returns the piece's size. A quick
 // peer sends the whole chunk as one piece. The caller holds s.mu.
 func (s *Swarm) start(p *peer, w *want, load int) int {
@@ -197,6 +214,9 @@ func (s *Swarm) finish(f *flight, w *want, have partial, err error) {
 	if err != nil || have.whole() {
 		s.note(p, &p.chunkTrouble, err)
 	}
+	if f.priority != First && !errors.Is(err, errBusy) {
+		p.busySince = time.Time{}
+	}
 	switch {
 	case err == nil:
 		return
@@ -205,8 +225,11 @@ func (s *Swarm) finish(f *flight, w *want, have partial, err error) {
 			p.restUntil = now.Add(pausedRest)
 		}
 		return
-	case errors.Is(err, errBusy):
+	case errors.Is(err, errBusy) && f.priority == First:
 		p.restUntil = now.Add(max(busyRest, s.timeFor(50*readCost)))
+		return
+	case errors.Is(err, errBusy):
+		p.backOff(now, max(busyRest, s.timeFor(50*readCost)))
 		return
 	case errors.Is(err, errRepeated):
 		p.restUntil = now.Add(errorRest)
