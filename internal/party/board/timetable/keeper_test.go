@@ -33,7 +33,7 @@ type club struct {
 	*electiontest.Poll
 	t *testing.T
 	// world gives the outcome of a test that begins at some time, and may take a while to.
-	world func(at time.Duration) services.Test
+	world atomic.Pointer[func(at time.Duration) services.Test]
 	// slept is how far the clock has gone on while the process stood still.
 	slept atomic.Int64
 
@@ -48,7 +48,8 @@ type club struct {
 func holdPoll(t *testing.T, version int, grace time.Duration, test func(*club)) {
 	t.Run(fmt.Sprint("version ", version), func(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
-			c := &club{t: t, world: func(time.Duration) services.Test { return services.Test{} }}
+			c := &club{t: t}
+			c.setWorld(func(time.Duration) services.Test { return services.Test{} })
 			c.Poll = electiontest.New(t, electiontest.Config{Version: version, Replicas: 1, Members: 40, Edit: func(m *election.Manifest) {
 				m.Closes = time.Now().Add(10 * time.Minute).Unix()
 				m.Opens = m.Closes - 3600
@@ -66,6 +67,8 @@ func holdPoll(t *testing.T, version int, grace time.Duration, test func(*club)) 
 	})
 }
 
+func (c *club) setWorld(world func(at time.Duration) services.Test) { c.world.Store(&world) }
+
 func (c *club) clock() time.Time { return time.Now().Add(time.Duration(c.slept.Load())) }
 
 func (c *club) now() time.Duration { return c.clock().Sub(time.Unix(c.Closes, 0)) }
@@ -80,7 +83,9 @@ func (c *club) start() {
 	c.keeper = &Keeper{
 		Election: c.Election, Key: c.Key(election.Board, 0).Signing(), Log: slog.New(slog.DiscardHandler), State: c.State,
 		Now: c.clock, Agreed: func() (time.Time, bool) { return c.clock(), true }, BoardWorks: func() bool { return true },
-		TestVote: func(context.Context, testvote.Ticket, election.Schedule) services.Test { return c.world(c.now()) },
+		TestVote: func(context.Context, testvote.Ticket, election.Schedule) services.Test {
+			return (*c.world.Load())(c.now())
+		},
 		Submit: func(raw []byte) {
 			c.mu.Lock()
 			defer c.mu.Unlock()
@@ -150,7 +155,7 @@ func TestAPollWithNobodyLeftClosesWithin15Seconds(t *testing.T) {
 	for _, ahead := range []time.Duration{0, 700 * time.Millisecond, time.Second, 1900 * time.Millisecond} {
 		holdPoll(t, 7, grace, func(c *club) {
 			c.slept.Store(int64(ahead))
-			c.world = func(at time.Duration) services.Test { return services.Test{Empty: at >= 12*time.Second} }
+			c.setWorld(func(at time.Duration) services.Test { return services.Test{Empty: at >= 12*time.Second} })
 			if !c.runUntil(13*time.Second) || c.lastCall < 12*time.Second {
 				c.t.Errorf("the last call came at %v, and the close at %v", c.lastCall, c.closed)
 			}
@@ -160,10 +165,10 @@ func TestAPollWithNobodyLeftClosesWithin15Seconds(t *testing.T) {
 
 func TestAPollWithNoGracePeriodStopsAtOnce(t *testing.T) {
 	bothVersions(t, 0, func(c *club) {
-		c.world = func(time.Duration) services.Test {
+		c.setWorld(func(time.Duration) services.Test {
 			c.t.Error("a test vote is tried")
 			return services.Test{}
-		}
+		})
 		c.post(c.NewVoters(1)[0].Claim)
 		c.runUntil(-time.Minute)
 		c.post(&election.Stop{})
@@ -176,7 +181,7 @@ func TestAPollWithNoGracePeriodStopsAtOnce(t *testing.T) {
 func TestAPollBeforeVersion6ClosesAtItsClosingTime(t *testing.T) {
 	t.Parallel()
 	holdPoll(t, 5, grace, func(c *club) {
-		c.world = func(time.Duration) services.Test { return services.Test{Path: errDown} }
+		c.setWorld(func(time.Duration) services.Test { return services.Test{Path: errDown} })
 		if !c.runUntil(time.Second) || c.lastCall < 0 {
 			c.t.Errorf("the last call came at %v, and the close at %v", c.lastCall, c.closed)
 		}
@@ -187,13 +192,13 @@ func TestAPollBeforeVersion6ClosesAtItsClosingTime(t *testing.T) {
 func TestALateFailureOfSignInPutsOffTheLastCall(t *testing.T) {
 	bothVersions(t, grace, func(c *club) {
 		hangs := c.allowance() - 4*time.Second
-		c.world = func(at time.Duration) services.Test {
+		c.setWorld(func(at time.Duration) services.Test {
 			if at < hangs || at >= hangs+time.Minute {
 				return services.Test{}
 			}
 			time.Sleep(testvote.Timeout)
 			return services.Test{Entrance: errDown}
-		}
+		})
 		c.runUntil(time.Hour)
 		c.expect("the last call", c.lastCall, hangs+time.Minute+testvote.FailureMemory-testvote.Interval+grace+c.allowance())
 		if logged := len(c.keeper.Postponements()); c.HasStamps() != (logged > 0) {
@@ -205,12 +210,12 @@ func TestALateFailureOfSignInPutsOffTheLastCall(t *testing.T) {
 // A member may need several tries in a row, so one failed test in four is a break.
 func TestABarredEntrancePutsOffTheCloseByALimitedTime(t *testing.T) {
 	bothVersions(t, grace, func(c *club) {
-		c.world = func(at time.Duration) (test services.Test) {
+		c.setWorld(func(at time.Duration) (test services.Test) {
 			if at/testvote.Interval%4 == 0 {
 				test.Entrance = errDown
 			}
 			return test
-		}
+		})
 		c.runUntil(2 * time.Hour)
 		c.expect("the last call", c.lastCall, maxDelay+c.allowance())
 	})
@@ -241,13 +246,13 @@ func TestNewcomersAloneDoNotHoldThePollOpen(t *testing.T) {
 		return services.Test{Waits: true}
 	}
 	holdPoll(t, 7, grace, func(c *club) {
-		c.world = world
+		c.setWorld(world)
 		c.runUntil(2 * time.Hour)
 		c.expect("the last call", c.lastCall, c.allowance())
 		c.expect("the close", c.closed, time.Minute+testvote.FailureMemory-testvote.Interval+grace)
 	})
 	holdPoll(t, 6, grace, func(c *club) { // Without stamps, nobody can tell who in the line was in time.
-		c.world = world
+		c.setWorld(world)
 		c.runUntil(2 * time.Hour)
 		if c.lastCall < maxDelay || c.lastCall > maxDelay+2*time.Minute {
 			c.t.Errorf("the last call came at %v", c.lastCall)
@@ -290,7 +295,7 @@ func TestAReplicaOfVersion6TakesItsOwnStartForABreak(t *testing.T) {
 
 func TestTheOfficersEndNeedsNoTestToPass(t *testing.T) {
 	bothVersions(t, grace, func(c *club) {
-		c.world = func(time.Duration) services.Test { return services.Test{Entrance: errDown, Path: errDown} }
+		c.setWorld(func(time.Duration) services.Test { return services.Test{Entrance: errDown, Path: errDown} })
 		c.post(c.NewVoters(1)[0].Claim)
 		c.runUntil(3 * time.Hour)
 		if c.lastCall != 0 {
@@ -358,7 +363,7 @@ func TestAClockThatIsPutBackBeforeTheClosingTimeSpendsNoReports(t *testing.T) {
 func TestALongOutageDoesNotFillTheLog(t *testing.T) {
 	t.Parallel()
 	holdPoll(t, 7, grace, func(c *club) {
-		c.world = func(at time.Duration) services.Test { return services.Test{Path: errDown, Empty: at >= c.allowance()} }
+		c.setWorld(func(at time.Duration) services.Test { return services.Test{Path: errDown, Empty: at >= c.allowance()} })
 		c.post(c.NewVoters(1)[0].Claim)
 		c.runUntil(5 * time.Minute)
 		before := c.State.Summary().Size
@@ -372,12 +377,12 @@ func TestALongOutageDoesNotFillTheLog(t *testing.T) {
 func TestAFloodDoesNotHoldThePollOpen(t *testing.T) {
 	bugtest.Expect(t, "journal/flood-holds-the-poll-open.md", "hours after the closing time")
 	holdPoll(t, 7, grace, func(c *club) {
-		c.world = func(at time.Duration) services.Test {
+		c.setWorld(func(at time.Duration) services.Test {
 			if at%(4*time.Minute) < testvote.Interval {
 				return services.Test{Entrance: errDown, Path: errDown}
 			}
 			return services.Test{}
-		}
+		})
 		if !c.runUntil(3 * time.Hour) {
 			c.t.Error("the poll is still open three hours after the closing time")
 		}
