@@ -62,7 +62,7 @@ These ran on 20 real processes, with each member on a new connection, and every 
 | --- | --- |
 | 30 members a second across the closing time, with a restart of each role | All 936 who came before the cutoff got receipts, and none of the 233 after it did. Both checkers verified the result. |
 | The same, on a machine so overloaded that the members' own process stood still for seconds | All 641 with stamps got receipts. But 38 who began in time got no stamp, and the poll was not extended. The time to load the election was not recorded, so the cause is not proved. |
-| Issuers starved of processor time, under 50 to 150 members a second, three times | Loading the election took up to 21 s, the test votes failed, and the poll was extended. Nobody who was in time lost their vote. |
+| Issuers starved of processor time, under 50 to 150 members a second, three times | Loading the election took 19 s or more for some, the test votes failed, and the poll was extended. Nobody who was in time lost their vote. |
 | Issuers on one busy core, under 150 members a second | Loading took up to 9.5 s, and the tests passed. All 1,521 with stamps got receipts. |
 
 A device asks for its stamp only once it has loaded the election, and a test vote does not load that. So a load that takes over 12 s while the tests still pass would cost a vote. No trial with unstarved devices showed that.
