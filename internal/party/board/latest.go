@@ -9,6 +9,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"hustings/internal/party/board/health"
 	"hustings/internal/party/board/reading"
 	"hustings/internal/protocol/election"
@@ -22,6 +24,10 @@ import (
 // bring the words of two that are cut off. With no allowance, a board that is merely slow would give no word in time.
 const maxWordAge = 30 * time.Second
 
+// mostAsks is how many requests for its word may be under way to one replica. Each holds a connection, and one that times out
+// costs a new handshake. Without a bound, a crowd that asks a slow board how the poll stands would fill its cores with those.
+const mostAsks = 8
+
 var errMayLag = remote.Problemf(remote.Busy, "this replica cannot tell whether its log is up to date")
 
 // words gives this replica's word on how the poll stands, and gathers the others'. Package boardapi says what those are for.
@@ -29,12 +35,22 @@ type words struct {
 	*replica
 	reads   *reading.Server
 	signers *hedge.Pool
+	// asking has the places of the requests to each replica.
+	asking  []*semaphore.Weighted
 	devices *boardapi.Challenger
 }
 
-func (r *replica) addWords(reads *reading.Server) {
+func (r *replica) newWords(reads *reading.Server) *words {
 	w := &words{replica: r, reads: reads, signers: hedge.NewPool(len(r.e.Replicas), 100*time.Millisecond, 500*time.Millisecond)}
+	for range r.e.Replicas {
+		w.asking = append(w.asking, semaphore.NewWeighted(mostAsks))
+	}
 	w.devices = boardapi.NewChallenger(w.gather)
+	return w
+}
+
+func (r *replica) addWords(reads *reading.Server) {
+	w := r.newWords(reads)
 	r.node.Public.HandleFunc("GET "+boardapi.LatestPath, r.handle(w.serveDevice))
 	r.node.Private.HandleFunc("POST "+boardapi.LatestPath, r.only(r.handle(node.Answering(boardapi.MaxChallengeSize, w.gather)), election.Issuer))
 	r.node.Private.HandleFunc("POST "+boardapi.WordPath, r.only(r.handle(node.Answering(boardapi.MaxChallengeSize, w.own)), election.Board))
@@ -75,6 +91,10 @@ func (w *words) ask(ctx context.Context, replica int, challenge []byte) (word bo
 	if replica == w.self {
 		return w.own(ctx, challenge)
 	}
+	if err := w.asking[replica].Acquire(ctx, 1); err != nil {
+		return word, err
+	}
+	defer w.asking[replica].Release(1)
 	peer := w.node.Peer(health.Replica(replica))
 	// A call that loses the race runs on, since ending it may cost its connection.
 	data, err := remote.Call(context.WithoutCancel(ctx), peer.Client, peer.URL+boardapi.WordPath, challenge, boardapi.MaxLatestSize, hedge.OutcomeTime)
