@@ -8,6 +8,7 @@
 | "Voting has closed", to a member whose page locked in the grace period | The locked page took the newcomer's heading. | "Voting is closing". |
 | "No more ballots can be cast", to a member who was in time in another browser | A stamp stays in its browser. | In the grace period the page sends them back there. |
 | "Voting was extended to" a later day, inside the warning of a stop | The warning listed every extension. | It lists none after a stop. |
+| "A fault kept members from voting", on the results page, while ballots still arrived after the grace period | The page took every reason for a late close for a fault. | It does not say so of a backlog. |
 | "Saved.", after a save whose answer was lost and then Undo, or after Save on a file that had gone | The editor took a failed save for one that had changed nothing. The next save then blamed another editor. | Nothing is called saved after a failed save, and the next one first reads the file. |
 
 The tests' `shows` ignored capitals, so the casting screen's "your receipt" passed for the receipt. It now minds them.

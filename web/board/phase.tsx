@@ -21,6 +21,9 @@ function cardName({ cards }: Election, party: string): string {
   return named[0]?.name ?? party;
 }
 
+/** A backlog is only members who were in time, and are still casting. */
+const isHeldByFault = ({ held_for }: Status) => held_for === "outage" || held_for === "grace";
+
 /** Says whether members can vote at this moment, and why a poll is still open after its closing time. */
 function Service({ election, status, stopped }: { election: Election; status: Status; stopped: boolean }) {
   const { phase, can_vote, outage = [], held_for, ended } = status;
@@ -42,7 +45,9 @@ function Service({ election, status, stopped }: { election: Election; status: St
           {mayReassure && t("cannotVoteText", { names: list(missing.map(([, name]) => t(name))) })}
         </Notice>
       )}
-      {held_for && !ended && <Notice tone="warn">{t(held_for === "outage" ? "heldOpenText" : "heldGraceText")}</Notice>}
+      {isHeldByFault(status) && !ended && (
+        <Notice tone="warn">{t(held_for === "outage" ? "heldOpenText" : "heldGraceText")}</Notice>
+      )}
     </>
   );
 }
@@ -70,7 +75,7 @@ export function PhasePanel({
   const seen = useRef({ lastCall: 0, closed: 0, held: false }).current;
   seen.lastCall = status.last_call_at ?? seen.lastCall;
   seen.closed = status.closed_at ?? seen.closed;
-  seen.held ||= !!status.held_for;
+  seen.held ||= isHeldByFault(status);
   const held = seen.held || ranOver(deadline, seen.lastCall);
   const extended = poll?.extensions.some(({ cause }) => cause === "officer");
   return (

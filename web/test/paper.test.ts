@@ -319,6 +319,9 @@ test("the board page explains voting past the closing time, and shows no hold th
   await report({ deadline: 0 }); // So it is between a stop and the last call.
   await shows(board, "stoppedText");
   assert.doesNotMatch(await text(board), RegExp(`${en.canVote}|${en.goVote}`));
+  await report({ deadline: 0, phase: "closing", held_for: "backlog" });
+  await shows(board, "lastCallText");
+  assert.doesNotMatch(await text(board), /a fault|to make up/, "ballots that still arrive are no fault");
   await report({ deadline: Math.floor(Date.now() / 1000) + 6 * 86_400, phase: "mixing", sealed: true });
   await shows(board, "mixingText");
   assert.doesNotMatch(await text(board), /held until/);
