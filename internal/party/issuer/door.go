@@ -24,6 +24,7 @@ const lagTime = time.Second
 var (
 	errNotOpen = remote.Problemf(election.TooEarly, "this issuer has not seen the poll open")
 	errLate    = remote.Problemf(election.TooLate, "voting has closed to members who had not opened their ballot in time")
+	errBehind  = remote.Problemf(remote.Busy, "this issuer has not seen a closing time as late as the stamp's")
 	errDeaf    = remote.Problemf(remote.Busy, "this issuer cannot tell whether the officer has stopped the poll")
 )
 
@@ -113,8 +114,12 @@ func (b *backend) refuseLatecomer(claim *election.Claim) error {
 	if !b.is.Election.HasStamps() {
 		return nil
 	}
-	if d := b.doorState(); d.Phase.Polling() && d.holdsBack(claim) && b.is.follower.state.Slot(claim.Slot).Claim == 0 {
-		return errLate
+	d := b.doorState()
+	switch {
+	case !d.Phase.Polling() || !d.holdsBack(claim) || b.is.follower.state.Slot(claim.Slot).Claim != 0:
+		return nil
+	case claim.Stamp != nil: // An honest issuer gives such a stamp under a later closing time.
+		return errBehind
 	}
-	return nil
+	return errLate
 }

@@ -1,6 +1,7 @@
 package issuer
 
 import (
+	"errors"
 	"fmt"
 	"log/slog"
 	"math"
@@ -70,10 +71,14 @@ func (w *doorWorld) claim(slot int, stamp *election.Stamp) {
 		return
 	}
 	claim := w.Stamped(w.voters[slot], stamp)
-	passes := w.door.refuseLatecomer(claim) == nil
-	if refusal := w.State.Peek(claim).Refusal; passes && refusal != nil {
-		w.t.Fatalf("the door troubles the board with a claim that it must refuse: %v", refusal)
+	atDoor, inLog := w.door.refuseLatecomer(claim), w.State.Peek(claim).Refusal
+	if stamp == nil && atDoor == nil && inLog != nil {
+		w.t.Fatalf("the door troubles the board with a latecomer: %v", inLog)
 	}
+	if stamp != nil && errors.Is(atDoor, errLate) {
+		w.t.Fatal("the door calls a stamp late, although that may be of an extension which it has yet to read")
+	}
+	passes := atDoor == nil && inLog == nil
 	if passes != (w.inTime() || stamp != nil && stamp.Time < w.State.Schedule().Closing+12) {
 		w.t.Fatalf("a claim with the stamp %+v passes: %v", stamp, passes)
 	}
