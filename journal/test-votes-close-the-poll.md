@@ -40,3 +40,19 @@ so a majority of replicas that restart near the closing time extend the poll by 
 
 A poll in which one member looked and left takes its whole grace period, and up to about 80 s more. Three of five doors that are gone for good, while their issuers still sign, fail one test in ten, so the officer must end that poll.
 [A flood](flood-holds-the-poll-open.md) still puts off the count, but no longer lets anyone in beyond `max_delay`.
+
+## The crowd, tried by another
+
+A model that wrote none of this ran the crowd again, on real processes and three cores, with a grace period of 10 s. The 2,400 members claim, and then cast together at three intake nodes that are starved of processor time. Each row is one run.
+
+| poll | fault when the close was due | members waiting then | credentials | receipts |
+| --- | --- | --- | --- | --- |
+| version 7 | none | 1,739 | 2,400 | 2,400 |
+| version 7 | Two intake nodes were stopped and started, one at a time. | 1,850 | 2,400 | 2,400 |
+| version 6, opened by the sixth release and finished by this one | Two intake nodes were killed and started. | 2,082 | 2,360 | 2,360 |
+
+Nobody lost a vote, and each poll ended with a verified result. The default grace period of 300 s was not tried.
+
+In the poll of version 6, the crowd casts just after the last call, since an earlier one extends that poll. Its members also began to come 45 s late, by a fault of the set-up. So 921 were counted who came up to 31 s after the closing time, before that version's last call, and the last 40 came too late to claim.
+
+Two faults of sign-in were tried again too, each with its control, and neither showed. One member's second sign-in failed, and 15 s later `/can-vote` said `ok`. A member got their code from a portal that signs its tokens with the client's secret.

@@ -22,3 +22,26 @@ That run also reported D9, since the judge's readers could not read the last cal
 
 So the judge's device is less patient than a real one. For a while it kept a slow try going beside the next, but that made the checks easier to pass, and [was undone](judging-the-sixth-release.md#changes-to-the-judge).
 A real member whose every request stays silent until the last call is [still refused](no-deadline-waits-for-all.md).
+
+## The seventh release
+
+`torn` was started six times on two cores, with its scenario unchanged. Five runs missed the 40 s at their first recovery. Each was stopped within about 100 s, so none has a verdict on the other promises. A profiler ran beside three of them.
+
+| build | runs | first wait for health |
+| --- | --- | --- |
+| as it stood | 3 | given up after 47.8, 41.2 and 42.9 s |
+| a device that waits for a stamp asks for no replica's word | 1 | given up after 40.4 s |
+| every node has spare threads for the network, as mixers do | 2 | given up after 40.5 s in one. The other was healthy after 26.6 s, and was stopped in its second recovery. |
+
+**The nodes are working off a backlog.** Each of the five had two or three cuts in a row, which kept voters out for 15 to 30 s. Meanwhile 40 voters a second came, with 8 racers and 30 who came back.
+Service resumed 5 to 10 s after the last start, and took some 15 s more to reach its best of 100 to 130 voters a second. The backlog thus stood for 40 s or more.
+In that time the first issuer, which most of the judge's voters prefer, rightly says that it is overloaded. Any node can also miss the judge's 1 s, and one miss among twenty nodes spoils the round.
+
+**No one piece of work stands out.** In one profile of 30 s, the replicas took 37% of the cores, the judge itself 21%, the issuers 19%, the mixers 14% and the intake nodes 5%. So a replica had about a seventh of a core.
+Over two longer profiles, TLS handshakes took 11% and 14%. By our reading, `/healthz` waits for no disk and no other node.
+
+**Two guesses that did not help.** After each round without a stamp, a device asks for the replicas' words, and that question fans out to every front and replica. It took only 1 to 2% of the cores.
+Spare threads should let the kernel run a new request at once, but answers were still late with them. They would also change what the gate counts as a queue. Neither change was kept.
+
+**Fix.** Still none. It needs a voter to cost less in small batches, or a quicker climb to the best rate. An answer of `ok` from a node that turns members away would be no fix.
+Stamps add a request for each voter, and the sixth release held in two runs of three. The two releases were not run side by side, so we do not know how much worse this one is.
