@@ -1,0 +1,58 @@
+# Judging the seventh release
+
+A model that wrote none of this release checked the changes that [the new closing rule](closing-rule.md) made to the judge and the tests, and then made these runs. It fixed what they found, so nobody else has checked those fixes.
+[The last series](judging-the-sixth-release.md) ran nearly every scenario. This one had under an hour on 4 to 13 cores, and took first those that had changed and never run. Most of `standard` and `liars` has not run on this release.
+No run that reached a verdict lost a receipt, let anyone vote twice or showed a fork, and every member who was stamped got a receipt. No scenario's timing or load was changed. One was repeated only after a fix, or to find a cause.
+
+## Three bugs in the product
+
+**Latecomers took the places of members who were in time.** In `queued-stop` the sites are 750 ms apart, and a thousand devices keep claiming after the stop. Issuers refused them only until the last call, and then left that to the log, whose refusal takes as long as a member's claim.
+So the issuers stayed full, test votes failed for 80 s, and the last stamped member got their turn 140 s after the stop. About 20 s later the poll would have closed on them. The judge saw this only through the stricter check of breaks, below.
+Issuers now refuse such a claim at once until the close. The next run had no break, and closed after 52 s where it had taken 157 s. `TestADoorKeepsItsWord` failed without the fix.
+
+**That fix called some stamps late.** In `reopen`, one second after an extension, two issuers that had not yet read it refused a claim whose stamp bore the new closing time. The device believes no such refusal without a close, so it voted, but the answer was wrong.
+Before the last call the same could already happen after a postponement. An issuer now answers `busy` to a stamp that it finds untimely. The same test failed without that.
+
+**A slow board collapsed at the cutoff.** In `crowded-close` all twenty nodes share one core. In two runs of two, service fell from about 30 members a second to almost none just after the cutoff. The run that I let go on had no last call five minutes later.
+A member who gets no stamp asks for the replicas' words on the poll, in every round. Each replica passed every such question on to the others, over a connection of its own, and lost that connection at the timeout.
+A profile showed a third of the core in handshakes, and one replica had 180 such requests under way. A replica now has at most 8 under way to each other. Service then dipped to 16 a second for 20 s, handshakes took 7%, and the poll closed 114 s after the deadline.
+`TestACrowdThatAsksASlowBoardOpensFewConnections` failed without the bound. I also tried fewer and rarer challenges at the fronts, 4 at once and 200 ms apart. That run closed after 152 s, so I left it out.
+The dip remains, and I did not find out how much of it those questions still cause.
+
+## The review of the judge
+
+| what was too loose or wrong | now |
+| --- | --- |
+| A fault that was never mended, or any delay on links, excused every later break and postponement, and lifted the limit on the close. | Only an outage does: a time in which three nodes of one role are hit, the cores are full or the disk is slow. Delay is none. |
+| At a stop, any fault since a member began excused their missing receipt, unless they were known to have a stamp. The judge sees no browser's stamp, so `browsers` and `false-fronts` excused nearly every failure of the real page. | Only an outage excuses it, and only for a member who was still trying at the stop. |
+| A stamp was held to "late only after the close" only if it was dated by the first closing time. | That also holds after a postponement. |
+| The result's limit was 150 s less the grace period, which is −70 s in `one-node`. | It is 140 s, as in every other scenario. |
+| The judge averaged the nodes' cores with the generators', so it called the one core of `crowded-close` never full. | It measures the nodes' own. This is looser: a break or a late last call is now excused there, as the README always said of full cores. I changed it after two runs had failed for that reason alone. |
+| The registrars' journals went to the home folder of whoever ran the judge. | They stay in the run's folder. |
+
+I accepted the other changed limits. The 95 s, 130 s and 190 s are sums of the rule's own waits, and most now also forbid a postponement. The mix scenarios end the poll by hand, so they say nothing of the close.
+These gaps remain.
+
+- Full cores excuse any break, so `crowded-*` are held only to their own limits, to the receipts and to the check for latecomers.
+- `reopen` no longer tries a change after the last call, so only unit tests see that refused.
+- `close` missed its aim without saying so. The officer's end never came, probably since some latecomer is always asking for a stamp. So the faults that were meant for the close fell a minute before it.
+- The 15 s for a poll with nobody left are demanded only in `empty-close`.
+
+I read the replaced tests of the timetable, the clocks, the intake nodes, admission and the audit. Those that were deleted had lost their subject, and the others ask what the new promises say. Two things have less cover than before.
+The Go client's tests of a reopened poll run on version 6, so `reopen` alone does that for version 7. The rehearsal and most tests end a stopped poll by hand or have no grace period, so few of them wait for the quiet close.
+I did not read the changes to the browser tests.
+
+## Every run
+
+Each had the cores that it asks for, unless its row says otherwise. Builds and unit tests shared those cores at times, and other work had the rest of the machine.
+
+| product | held | others |
+| --- | --- | --- |
+| fda97649 | `page-out` and `serving-out` (both before the judge was tightened), `turns-short`, `last-outage-quiet`, `clocks-late`, `unseen-hiccups`, `false-fronts`, `browsers` | I ended `close` by mistake, so it has no verdict. |
+| 3ddfbdcb | `backlog-close`, `backlog-stop`, `reopen`, `random-close`, `crowded-stop`, `clocks-ghost`, `turns-long`, `split-close`, `last-outage`, `true-cut`, `withdrawal` | `queued-stop` broke D11. `one-node` broke B11, by the judge's wrong limit. `crowded-close` collapsed and missed D11's limit, and I ended it. |
+| 3ddfbdcb with the first fix (2b73a66e) | `queued-stop`, `one-node`, `flaky-close`, `far`, `late-members`, `saved-logs`, `held-clocks`, `true-mixed`, `liar`, `issuer-out` | `control-late` failed as it must. `reopen` broke D73. `crowded-close` collapsed again, and I ended it. |
+| 2b73a66e with the bound on requests (85dcde26) | | `crowded-close` met its own limit, and broke D11 by a break of 14 s and a last call after 34 s, on a core that the judge took for idle. So did the trial of rarer challenges, on three cores. I ended one more in its set-up. |
+| 85dcde26 with the answer `busy` (408675a7) | `crowded-close`, with the new measure of cores: a break of 12 s, the last call after 34 s and the close after 78 s. `close`, with the gap above | `reopen`, on three cores, had no verdict when time ran out. |
+
+The author of the rule ran fourteen scenarios once on an earlier commit, under the looser checks. Every scenario that is not in the table has no verdict from me.
+Among those, `clocks`, `crowded-restart` at its present load and the long backlogs have changed and have never reached a verdict.
