@@ -52,7 +52,7 @@ Each had the cores that it asks for, unless its row says otherwise. Builds and u
 | 3ddfbdcb | `backlog-close`, `backlog-stop`, `reopen`, `random-close`, `crowded-stop`, `clocks-ghost`, `turns-long`, `split-close`, `last-outage`, `true-cut`, `withdrawal` | `queued-stop` broke D11. `one-node` broke B11, by the judge's wrong limit. `crowded-close` collapsed and missed D11's limit, and I ended it. |
 | 3ddfbdcb with the first fix (2b73a66e) | `queued-stop`, `one-node`, `flaky-close`, `far`, `late-members`, `saved-logs`, `held-clocks`, `true-mixed`, `liar`, `issuer-out` | `control-late` failed as it must. `reopen` broke D73. `crowded-close` collapsed again, and I ended it. |
 | 2b73a66e with the bound on requests (85dcde26) | | `crowded-close` met its own limit, and broke D11 by a break of 14 s and a last call after 34 s, on a core that the judge took for idle. So did the trial of rarer challenges, on three cores. I ended one more in its set-up. |
-| 85dcde26 with the answer `busy` (408675a7) | `crowded-close`, with the new measure of cores: a break of 12 s, the last call after 34 s and the close after 78 s. `close`, with the gap above | `reopen`, on three cores, had no verdict when time ran out. |
+| 85dcde26 with the answer `busy` (408675a7) | `crowded-close`, with the new measure of cores: a break of 12 s, the last call after 34 s and the close after 78 s. `close`, with the gap above. `reopen`, on three cores | |
 
 The author of the rule ran fourteen scenarios once on an earlier commit, under the looser checks. Every scenario that is not in the table has no verdict from me.
 Among those, `clocks`, `crowded-restart` at its present load and the long backlogs have changed and have never reached a verdict.
