@@ -25,6 +25,7 @@ Language models wrote the code and the journal. Every "tester", "review" and "se
 | the close | [the rule](closing-rule.md), [test votes](test-votes-close-the-poll.md), [stamps](stamps-at-the-door.md), [lost keys](lost-keys.md), [a motion's words](a-motion-reworded-in-the-poll.md), [a clock put back](a-clock-put-back.md), [what it costs](what-the-new-close-costs.md) |
 | lists and mirrors | [questions about columns](questions-about-columns.md), [faults of a transport](transport-is-not-the-record.md) |
 | the voting page | [the check code](one-place-for-the-check-code.md), [five screens](five-screens.md), [pages that contradicted the close](pages-that-contradicted-the-close.md) |
+| faults | [the judge's runs](judging-the-seventh-release.md), [a narrow link](refusals-filled-a-narrow-link.md), [a power cut on two cores](torn-on-two-cores.md) |
 | older polls | [taking no votes for them](retiring-older-versions.md) |
 
 ## Decisions of the fifth release

@@ -56,3 +56,11 @@ Each had the cores that it asks for, unless its row says otherwise. Builds and u
 
 The author of the rule ran fourteen scenarios once on an earlier commit, under the looser checks. Every scenario that is not in the table has no verdict from me.
 Among those, `clocks`, `crowded-restart` at its present load and the long backlogs have changed and have never reached a verdict.
+
+## A second reading of the one looser check
+
+A model that wrote neither the judge nor that change read it. The new rule means an overloaded poll to log breaks and be extended, so the check that each break matches a fault was wrong to ignore the overload that `crowded-close` sets up on purpose. That scenario still bounds the close by `max_delay`, and still demands every receipt and no latecomer. The change stays. It would be stricter to excuse only the seconds in which the cores were full.
+
+## A WebKit stall
+
+One full run of CI failed in `letters.test.ts`, where WebKit answered no script after the tab had left the voting page for a plain one. That step changes the page's process, as does the first load in which WebKit is known to stall. It did not come again in 219 such steps on loaded cores, so the cause is not proved, and nothing was changed.
