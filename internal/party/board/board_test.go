@@ -367,7 +367,12 @@ func TestRecodedCredentialIsNoSecondBallot(t *testing.T) {
 			recoded = append(recoded, again)
 		}
 	}
-	for i, a := range c.decided(0, recoded...) {
+	// Each forgery costs a pairing. On busy cores under the race detector, all of them at once outlast a submission, which then starts again.
+	var answers []boardapi.Answer
+	for some := range slices.Chunk(recoded, 16) {
+		answers = append(answers, c.decided(0, some...)...)
+	}
+	for i, a := range answers {
 		if reasonOf(a) == "" {
 			t.Errorf("recoding %d was saved", i)
 		}
