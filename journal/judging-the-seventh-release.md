@@ -64,3 +64,7 @@ A model that wrote neither the judge nor that change read it. The new rule means
 ## A WebKit stall
 
 One full run of CI failed in `letters.test.ts`, where WebKit answered no script after the tab had left the voting page for a plain one. That step changes the page's process, as does the first load in which WebKit is known to stall. It did not come again in 219 such steps on loaded cores, so the cause is not proved, and nothing was changed.
+
+## Four more runs, and an open bug
+
+`pair-kill` and `stale` held on the last code, and `control` failed as it must. `three-lost` broke D10. Of 5,325 stamped members, two had their claims refused as too late. The first had begun 29 s before the stop, during an outage, and the stop came half a second after the nodes were healthy again. No receipt was lost. The cause has not been looked for. The judge's device may have claimed without its stamp, or an issuer that was still catching up may have refused a stamped claim.
