@@ -26,6 +26,8 @@ type Statement struct {
 	// other partner's digest. A first partner's Output is the list that it was given.
 	Role Role
 	Salt [64]byte
+	// Partition says which boxes the lists hold.
+	Partition *Partition
 }
 
 // DefaultRows returns the best number of rows for a list of count ciphertexts. More
@@ -120,6 +122,9 @@ func (p *Params) NewChallenges(s Statement) *Challenges {
 	t.AppendUint64("rows", uint64(s.Rows))
 	t.Append("input", s.Input[:])
 	t.Append("output", s.Output[:])
+	if s.Partition != nil {
+		t.Append("partition", s.Partition.Digest())
+	}
 	if s.Role != Alone {
 		t.Append("partner", []byte(s.Role))
 	}
@@ -132,8 +137,8 @@ type Challenges struct {
 	// Digest hashes the statement and round 1. T stands for the weight of each position, and
 	// is that digest unless the prover is a partner.
 	Digest, T [64]byte
-	// Shift and Point are the specification's z and e.
-	Y, Shift, Alpha, Beta, Point group.Scalar
+	// YY, Shift and Point are the specification's y², z and e.
+	Y, YY, Shift, Alpha, Beta, Point group.Scalar
 
 	statement Statement
 	election  [32]byte
@@ -153,6 +158,7 @@ func (c *Challenges) Answer(pr *Proof, round int) {
 		}
 	case 1:
 		c.Y, c.Shift = t.Challenge("y"), t.Challenge("z")
+		c.YY = vec.Mul(c.Y, c.Y)
 	case 2:
 		c.Alpha, c.Beta = t.Challenge("alpha"), t.Challenge("beta")
 	case 3:
