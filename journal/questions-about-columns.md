@@ -23,8 +23,9 @@ The lists of headings for leavers are gone. Words remain in three places, where 
 
 - At first `--leave-out Notes` took a column's only text for its mark, and an older test showed that this dropped a "former treasurer". A mark is now one word or symbol.
 - A workbook shows 2099 as `12-31-99`, which read as 1999. Date cells are now read from their stored number.
+- A column of different words that everyone has asked nothing, to spare a question about towns and trades. But a surname of several words has that shape, and so has a column of notes with one foreign word for a death in it. Any column with words in it now asks, once.
 - A given name counted as present if the surname contained it, so Jan Jansen lost "Jan".
 
-**Limits.** Past dates that every member has are taken for joining dates, unless they fall on a few days. A notes column that is filled for everyone, with different text, is read only for known words. Dates of other calendars count as text. A date is compared with the day of the import, so a later list can strike a member whose date has passed since, which needs `--strike` as always.
+**Limits.** Past dates that every member has are taken for joining dates, unless they fall on a few days. Dates of other calendars count as text. A date is compared with the day of the import, so a later list can strike a member whose date has passed since, which needs `--strike` as always.
 
 **Tests.** `TestRandomListsAskExactlyWhereLeaversMayBe` draws 600 lists of 2 to 400 rows in 17 date formats, and four planted bugs fail it. `TestExportsInOtherLanguages` keeps the reviewer's cases with other data.

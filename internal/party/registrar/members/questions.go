@@ -48,6 +48,7 @@ const (
 	worded      doubt = "speaks of members who have died or left"
 	amounts     doubt = "has numbers that differ, so it may give members more or fewer votes"
 	namePart    doubt = "may hold a part of the members' names, which their letters would lack"
+	someWords   doubt = "has words that differ from member to member, so it may say who has left"
 	unclearMark doubt = "has values of which --leave-out cannot tell which mark a member as gone"
 )
 
@@ -86,6 +87,10 @@ func (s *survey) doubt(c Column, isByName bool) doubt {
 	// A handful of rows cannot show whether values repeat.
 	case kinds <= maxValues && (4*kinds <= 3*s.rows || s.rows <= 5 && (s.numbers < s.rows || s.length < 4)), 2*s.commonest() > s.rows:
 		return fewValues
+	case 2*s.names >= s.rows:
+		return namePart
+	case s.withWords > 0:
+		return someWords
 	}
 	return noDoubt
 }

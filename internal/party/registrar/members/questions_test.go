@@ -154,6 +154,24 @@ func TestNamesUnderUnknownHeadingsAreNotLost(t *testing.T) {
 	}
 }
 
+// Words can mean anything, so only a person can say that a column of them makes no difference. Codes ask nothing.
+func TestWordsThatEveryoneHasAreAskedAbout(t *testing.T) {
+	for _, c := range []struct{ format, doubt string }{
+		{"van der Berg%c", string(namePart)},
+		{"zadnji poziv %d. u nizu", string(someWords)},
+		{"AB%d 9XY", ""},
+	} {
+		text := "id;name;email;Qx\n"
+		for i := range 40 {
+			text += fmt.Sprintf("%d;Ana María;m%[1]d@x.org;%s\n", i+1, fmt.Sprintf(c.format, 'а'+i))
+		}
+		l := readWith(t, text, Options{})
+		if (len(l.Questions) == 0) != (c.doubt == "") || !strings.Contains(fmt.Sprint(l.Questions), c.doubt) {
+			t.Errorf("%q gives %v", c.format, l.Questions)
+		}
+	}
+}
+
 func TestACurlyApostropheIsPointedOut(t *testing.T) {
 	if l := readWith(t, "id,name,email\n1,Ed O'Day,o’day@x.org\n", Options{}); len(l.Warnings) != 1 || !strings.Contains(l.Warnings[0].Message, "' is probably meant") {
 		t.Errorf("got %v", l.Warnings)

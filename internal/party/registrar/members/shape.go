@@ -19,6 +19,8 @@ type shape struct {
 	date date
 	// isContact is for a phone number or an email address, and isName for a few words with no digit.
 	isBlank, isBareDate, isNumber, isContact, isName bool
+	// hasWords is false for a code such as "SW1A 1AA", in which every part has a digit.
+	hasWords bool
 	// says is what its words say, if they are known.
 	says standing
 }
@@ -57,9 +59,12 @@ func shapeOf(text string, today day) shape {
 	s.isName = digits+others == 0 && strings.Count(text, " ") < 4 && !isYesOrNo(text)
 	if letters+others > 0 && (letters > 0 || digits == 0) {
 		s.says = standingByWords(text, everyday, 0)
+		s.hasWords = !s.isContact && slices.ContainsFunc(strings.Fields(text), isWord)
 	}
 	return s
 }
+
+func isWord(text string) bool { return !strings.ContainsFunc(text, unicode.IsDigit) }
 
 // maxValues is the most different values that a tally tells apart.
 const maxValues = 30
@@ -124,8 +129,8 @@ type survey struct {
 	tally
 	rows, filled                                             int
 	dates, bareDates, numbers, contacts, names, oneWordNames int
-	// worded counts the cells whose words speak of leaving.
-	worded int
+	// withWords counts the cells that have words, and worded those whose words speak of leaving.
+	withWords, worded int
 	// sides holds the dates' sides for each order of day and month, and unfit says that some date cannot be in that order.
 	sides date
 	unfit [2]bool
@@ -157,6 +162,7 @@ func (s *survey) add(c shape, line int) {
 	count(&s.contacts, c.isContact)
 	count(&s.names, c.isName)
 	count(&s.oneWordNames, c.isName && !strings.Contains(c.text, " "))
+	count(&s.withWords, c.hasWords)
 	count(&s.worded, c.says != stays)
 	for order, side := range c.date {
 		s.sides[order] |= side
