@@ -1,6 +1,7 @@
 package rehearsal
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -62,7 +63,7 @@ func (p *runner) coordinate(ctx context.Context) (*report.Report, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &coordinator{runner: p, server: event.NewServer(p.Token, inbox), began: time.Now()}
+	c := &coordinator{runner: p, server: event.NewServer(p.Token, inbox), began: cmp.Or(p.began, time.Now())}
 	server := &http.Server{Handler: c.server, ReadHeaderTimeout: time.Minute}
 	go func() { _ = server.Serve(listener) }() // It ends with the Close below.
 	defer func() {

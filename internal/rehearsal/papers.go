@@ -12,6 +12,7 @@ import (
 
 	"hustings/internal/party/registrar/paper"
 	"hustings/internal/protocol/election"
+	"hustings/internal/rehearsal/loadgen"
 	"hustings/internal/rehearsal/workload"
 	"hustings/internal/server/node"
 	"hustings/internal/transport/remote"
@@ -124,7 +125,8 @@ func (p *post) opened() (*paper.Batch, error) {
 	var papers []paper.Paper
 	for i, envelope := range p.envelopes {
 		if a := p.senders[i]; envelope.Action() == paper.Open {
-			papers = append(papers, paper.Paper{Number: len(papers) + 1, Class: a.Class, Marks: p.workload.Choose(a, len(e.Issuers), len(e.Intakes)).PaperMarks})
+			marks := loadgen.Spread(e, a.Class, p.workload.Choose(a, len(e.Issuers), len(e.Intakes)).PaperMarks)
+			papers = append(papers, paper.Paper{Number: len(papers) + 1, Class: a.Class, Marks: marks})
 		}
 	}
 	var file bytes.Buffer

@@ -15,7 +15,8 @@ import (
 // room. It shrinks them as an officer's would be, and stores them where the officer's commands look.
 func (p *Plan) addPictures(m *election.Manifest) error {
 	var places []*election.Hash
-	for i, c := range p.workload.Contests {
+	_, contests := p.workload.Ballot()
+	for i, c := range contests {
 		for j := range m.Contests[i].Candidates {
 			if c.Photos {
 				places = append(places, &m.Contests[i].Candidates[j].Photo)

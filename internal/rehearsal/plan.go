@@ -16,6 +16,7 @@ import (
 	"strings"
 	"time"
 
+	"hustings/internal/crypto/group"
 	"hustings/internal/protocol/count"
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
@@ -106,11 +107,13 @@ func Prepare(dir string, w *workload.Workload, machines Machines, s Settings, ne
 		return nil, errors.New("the share of new devices must be from 0 to 1")
 	}
 	// A mixer on two busy cores needs well under a millisecond for each element.
-	layout, err := w.Layout()
+	var ballot election.Manifest
+	ballot.ClassList, ballot.Contests = ballotOf(w)
+	longest, err := ballot.LongestCiphertext()
 	if err != nil {
 		return nil, err
 	}
-	work := time.Duration(w.Voters()*layout.Width()) * time.Millisecond
+	work := time.Duration(w.Voters()*(longest/group.ElementSize-1)) * time.Millisecond
 	s.MixerDeadline = cmp.Or(s.MixerDeadline, time.Minute+work)
 	// The log also stands still while the roll is made and passed round.
 	roll := time.Duration(w.Members) * 10 * time.Microsecond
@@ -209,26 +212,7 @@ func (p *Plan) manifest(keys map[election.Party]*partykey.Key) election.Manifest
 		m.ClosesByHand = false // The coordinator extends it.
 	}
 	_, _ = rand.Read(m.Salt[:]) // It never fails.
-	roll := p.workload.Roll()
-	for i, c := range p.workload.Classes {
-		// A box that is too small holds only classes that are.
-		m.ClassList = append(m.ClassList, election.ClassSpec{ID: c.ID, Title: c.ID, Weight: c.Votes(), OpenVotes: roll.Members(i) < election.MinBoxMembers})
-	}
-	for _, c := range p.workload.Contests {
-		contest := election.Contest{ID: c.ID, Rule: c.Rule, Title: c.ID}
-		for i, class := range p.workload.Classes {
-			if c.Classes != nil && p.workload.OpenTo(c, i) {
-				contest.Classes = append(contest.Classes, class.ID)
-			}
-		}
-		if c.Rule != count.Motion {
-			contest.Seats = c.Seats
-			for i := range c.Candidates {
-				contest.Candidates = append(contest.Candidates, election.Candidate{Name: fmt.Sprint("Candidate ", i+1)})
-			}
-		}
-		m.Contests = append(m.Contests, contest)
-	}
+	m.ClassList, m.Contests = ballotOf(p.workload)
 	if p.Edit != nil {
 		p.Edit(&m)
 	}
@@ -236,6 +220,29 @@ func (p *Plan) manifest(keys map[election.Party]*partykey.Key) election.Manifest
 		m.IntakeAddresses = p.network.URLs(&election.Election{Manifest: m}, election.Intake)
 	}
 	return m
+}
+
+// ballotOf lists a workload's classes and contests as a manifest does.
+func ballotOf(w *workload.Workload) (specs []election.ClassSpec, listed []election.Contest) {
+	classes, contests := w.Ballot()
+	roll, place := w.Roll(), map[string]int{}
+	for i, c := range classes {
+		// A box that is too small holds only classes that are.
+		specs = append(specs, election.ClassSpec{ID: c.ID, Title: c.ID, Weight: c.Votes(), OpenVotes: roll.Members(i) < election.MinBoxMembers})
+		place[c.ID] = i
+	}
+	for _, c := range contests {
+		contest := election.Contest{ID: c.ID, Rule: c.Rule, Title: c.ID}
+		contest.Classes = slices.Compact(slices.SortedFunc(slices.Values(c.Classes), func(a, b string) int { return place[a] - place[b] }))
+		if c.Rule != count.Motion {
+			contest.Seats = c.Seats
+			for i := range c.Candidates {
+				contest.Candidates = append(contest.Candidates, election.Candidate{Name: fmt.Sprint("Candidate ", i+1)})
+			}
+		}
+		listed = append(listed, contest)
+	}
+	return specs, listed
 }
 
 // place gives every listener an address.

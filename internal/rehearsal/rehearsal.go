@@ -24,6 +24,7 @@ import (
 	"path/filepath"
 	"strconv"
 	"strings"
+	"time"
 
 	"hustings/internal/protocol/election"
 	"hustings/internal/rehearsal/host"
@@ -67,11 +68,15 @@ type Options struct {
 	Guests Guests
 	// Logf takes progress messages.
 	Logf func(format string, args ...any)
+
+	// began is when Rehearse began to make the plan, if it did.
+	began time.Time
 }
 
 // Rehearse holds an election on this machine alone. With Options.From, the
 // saved poll's cluster and settings take the place of counts and s.
 func Rehearse(ctx context.Context, w *workload.Workload, counts workload.Counts, s Settings, o Options) (*report.Report, error) {
+	o.began = time.Now()
 	var ports reservations
 	defer ports.release()
 	if err := w.Fits(counts); err != nil && o.From == "" {

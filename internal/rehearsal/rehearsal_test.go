@@ -285,6 +285,16 @@ func TestClassesVoteInTheirOwnContestsAtTheirOwnWeights(t *testing.T) {
 	rehearse(t, w, small, testSuite, newOptions(t))
 }
 
+func TestConstituenciesVoteInTheirOwnContests(t *testing.T) {
+	t.Parallel()
+	w := newWorkload(t, 200, 1, misbehaviour, `"constituencies": [
+		{"count": 6, "members": [1, 300], "contests": [{"id": "council", "rule": "approval", "seats": 2, "candidates": 4}]},
+		{"count": 2, "members": [50, 50], "contests": []}]`)
+	if r := rehearse(t, w, small, testSuite, newOptions(t)); r.Setup <= 0 {
+		t.Errorf("the set-up took %v s", r.Setup)
+	}
+}
+
 func TestEveryVoterIsServedWithTwoIssuersDown(t *testing.T) {
 	t.Parallel()
 	// The issuers that most voters ask first stay down until long after the run.

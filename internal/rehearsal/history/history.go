@@ -60,7 +60,7 @@ type Voter struct {
 	// Claims and Ballots list each request with its answer, as the answers came.
 	Claims  []Claim  `json:"claims,omitempty"`
 	Ballots []Ballot `json:"ballots,omitempty"`
-	// Paper is the paper ballot that the voter posted, if any, with a list for each contest of the election.
+	// Paper is the paper ballot that the voter posted, if any, with a list for each contest of their class.
 	Paper count.Marks `json:"paper,omitempty"`
 }
 

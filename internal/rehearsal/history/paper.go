@@ -25,8 +25,9 @@ func (c *Check) addPaper(v *Voter) {
 	class := c.e.Classes[c.roll.Class(v.Slot)]
 	for _, box := range class.Boxes {
 		for _, contest := range box.Contests {
-			c.papers.piles = append(c.papers.piles, election.Pile{Box: box.Index, Pile: count.Pile{Question: contest, Options: v.Paper[contest], Copies: 1}})
-			c.addFirst(contest, v.Paper[contest], class.Weight)
+			options := v.Paper[slices.Index(class.Contests, contest)]
+			c.papers.piles = append(c.papers.piles, election.Pile{Box: box.Index, Pile: count.Pile{Question: contest, Options: options, Copies: 1}})
+			c.addFirst(contest, options, class.Weight)
 		}
 	}
 }

@@ -291,7 +291,7 @@ func (v *visit) newBallot(credential voter.Credential, marks voter.Marks) *marke
 		ones := voter.Payload(slices.Repeat([]byte{0xff}, len(voter.Payload{})))
 		encryption, err = v.Client.EncryptPayloads(slices.Repeat([]voter.Payload{ones}, v.Client.Class().Width()))
 	} else {
-		encryption, err = v.Client.Encrypt(marks)
+		encryption, err = v.Client.Encrypt(Spread(v.Election, v.Class, marks))
 	}
 	if err != nil {
 		panic("loadgen: the workload drew marks that do not fit its own ballot: " + err.Error())
@@ -311,13 +311,16 @@ func (v *visit) newBallot(credential voter.Credential, marks voter.Marks) *marke
 	if v.Intent.CastsValidBallot() {
 		v.recent[v.Class].Store(ballot)
 	}
-	var own voter.Marks
-	if marks != nil {
-		for _, contest := range v.Client.Class().Contests {
-			own = append(own, marks[contest])
-		}
+	return &marked{ballot, marks}
+}
+
+// Spread turns marks for the contests of one class into marks for every contest of the election.
+func Spread(e *election.Election, class int, own voter.Marks) voter.Marks {
+	marks := make(voter.Marks, len(e.Contests))
+	for i, contest := range e.Classes[class].Contests {
+		marks[contest] = own[i]
 	}
-	return &marked{ballot, own}
+	return marks
 }
 
 func (v *visit) cast(ballot *marked, first int) bool {

@@ -32,8 +32,11 @@ func (c Class) Votes() int {
 // Roll says which slots are in which class. It holds the end of each class's run of slots.
 type Roll []int
 
-// Roll splits the members by the classes' shares. A workload that lists no classes has one.
+// Roll splits the members by the classes' shares, or among the constituencies. A workload with neither has one class.
 func (w *Workload) Roll() Roll {
+	if len(w.Constituencies) > 0 {
+		return w.drawConstituencies()
+	}
 	roll := make(Roll, max(1, len(w.Classes)))
 	total, before := w.totalShare(), 0.0
 	for i, c := range w.Classes {
@@ -65,8 +68,8 @@ func (r Roll) Members(class int) int {
 	return r[class] - r[class-1]
 }
 
-// OpenTo reports whether the members of the class at an index vote in a contest.
-func (w *Workload) OpenTo(c Contest, class int) bool {
+// openTo reports whether the members of the class at an index vote in a contest.
+func (w *Workload) openTo(c Contest, class int) bool {
 	return c.Classes == nil || slices.Contains(c.Classes, w.Classes[class].ID)
 }
 
@@ -84,7 +87,7 @@ func (w *Workload) validateClasses() error {
 			problems = append(problems, fmt.Errorf("%s.id: two classes have the id %.40q", at, c.ID))
 		}
 		known[c.ID] = true
-		if !slices.ContainsFunc(w.Contests, func(contest Contest) bool { return w.OpenTo(contest, i) }) {
+		if !slices.ContainsFunc(w.Contests, func(contest Contest) bool { return w.openTo(contest, i) }) {
 			problems = append(problems, fmt.Errorf("%s: no contest is open to %.40q", at, c.ID))
 		}
 	}
@@ -100,7 +103,7 @@ func (w *Workload) validateClasses() error {
 		}
 	}
 	problems = slices.DeleteFunc(problems, isNil)
-	if len(problems) > 0 {
+	if len(problems) > 0 || len(w.Constituencies) > 0 { // Each of those weighs 1, and they may be too many to draw.
 		return errors.Join(problems[:min(len(problems), maxProblems)]...)
 	}
 	roll, votes := w.Roll(), 0

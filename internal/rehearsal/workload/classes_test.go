@@ -19,7 +19,7 @@ func TestSharesSplitTheMembersAndTheVoters(t *testing.T) {
 	for a := range w.Schedule() {
 		voters[a.Class]++
 		marks := w.Choose(a, 5, 3).Marks
-		if inCouncil := a.Class != 2; a.Class != roll.Class(a.Slot) || len(marks[0]) != 1 || (len(marks[1]) == 1) != inCouncil {
+		if inCouncil := a.Class != 2; a.Class != roll.Class(a.Slot) || len(marks[0]) != 1 || (len(marks) == 2) != inCouncil {
 			t.Fatalf("the voter %+v marks %v", a, marks)
 		}
 	}

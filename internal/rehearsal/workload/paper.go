@@ -26,18 +26,18 @@ func (b Behaviour) drawPaper(r *rand.Rand, a Arrival) Arrival {
 }
 
 // paperMarks differ from the voter's online marks, and are in the form that the record has for a paper.
-func (w *Workload) paperMarks(r *rand.Rand, a Arrival, online count.Marks) count.Marks {
-	marks := w.sorted(w.drawMarks(r, Arrival{Class: a.Class}))
-	if a.Intent != Paper && slices.EqualFunc(marks, w.sorted(online), slices.Equal) {
+func paperMarks(r *rand.Rand, contests []Contest, intent Intent, online count.Marks) count.Marks {
+	marks := sorted(contests, drawMarks(r, contests, Paper))
+	if intent != Paper && slices.EqualFunc(marks, sorted(contests, online), slices.Equal) {
 		return make(count.Marks, len(marks))
 	}
 	return marks
 }
 
 // sorted returns a copy in which the marks that are not ranked rise.
-func (w *Workload) sorted(marks count.Marks) count.Marks {
+func sorted(contests []Contest, marks count.Marks) count.Marks {
 	marks = slices.Clone(marks)
-	for i, c := range w.Contests {
+	for i, c := range contests {
 		if !c.Count().Rule.Ranked() {
 			marks[i] = slices.Sorted(slices.Values(marks[i]))
 		}

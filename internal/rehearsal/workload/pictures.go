@@ -36,7 +36,8 @@ func (w *Workload) Photo(number int) ([]byte, error) {
 
 // Photos is the number of candidates who have a photograph.
 func (w *Workload) Photos() (n int) {
-	for _, c := range w.Contests {
+	_, contests := w.Ballot()
+	for _, c := range contests {
 		if c.Photos {
 			n += c.Candidates
 		}

@@ -59,6 +59,7 @@ const (
 	streamSchedule = iota
 	streamChoices
 	streamFaults
+	streamSizes
 )
 
 func (s Seed) stream(purpose, number int) *rand.Rand {
@@ -154,7 +155,7 @@ func (b Behaviour) draw(r *rand.Rand) Arrival {
 	return b.drawPaper(r, a)
 }
 
-// Choices is what one voter picks.
+// Choices is what one voter picks. Their marks have a list for each contest of their class.
 type Choices struct {
 	// Issuer and Intake are the nodes that the voter tries first, from 0.
 	Issuer, Intake int
@@ -169,15 +170,16 @@ type Choices struct {
 // Choose draws the choices of a voter who has so many issuers and intake nodes to pick from.
 func (w *Workload) Choose(a Arrival, issuers, intakes int) Choices {
 	r := w.Seed.stream(streamChoices, a.Number)
-	c := Choices{Marks: w.drawMarks(r, a)}
+	contests := w.contestsOf(a.Class)
+	c := Choices{Marks: drawMarks(r, contests, a.Intent)}
 	if a.SecondBallot {
-		c.OtherMarks = w.drawMarks(r, a)
+		c.OtherMarks = drawMarks(r, contests, a.Intent)
 	}
 	c.Issuer = drawZipf(r, issuers, 1, w.IntakeZipf)[0] - 1
 	c.Intake = drawZipf(r, intakes, 1, w.IntakeZipf)[0] - 1
 	c.Think = min(seconds(r.ExpFloat64()*w.ThinkSeconds), w.longestThought())
 	if a.PostsPaper {
-		c.PaperMarks = w.paperMarks(r, a, c.Marks)
+		c.PaperMarks = paperMarks(r, contests, a.Intent, c.Marks)
 	}
 	return c
 }
@@ -185,15 +187,12 @@ func (w *Workload) Choose(a Arrival, issuers, intakes int) Choices {
 // longestThought cuts short one voter in 500 million.
 func (w *Workload) longestThought() time.Duration { return seconds(20 * w.ThinkSeconds) }
 
-func (w *Workload) drawMarks(r *rand.Rand, a Arrival) count.Marks {
-	marks := make(count.Marks, len(w.Contests))
-	if a.Intent == Blank {
+func drawMarks(r *rand.Rand, contests []Contest, intent Intent) count.Marks {
+	marks := make(count.Marks, len(contests))
+	if intent == Blank {
 		return marks
 	}
-	for i, c := range w.Contests {
-		if !w.OpenTo(c, a.Class) {
-			continue
-		}
+	for i, c := range contests {
 		// One mark is certain, and each further one has the chance that gives the mean.
 		n, further := 1, c.Count().MaxMarks()-1
 		if c.MeanMarks != nil {

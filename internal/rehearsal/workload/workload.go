@@ -45,6 +45,8 @@ type Workload struct {
 	IntakeZipf float64   `json:"intake_zipf"`
 	Behaviour  Behaviour `json:"behaviour"`
 	Faults     []Fault   `json:"faults"`
+	// Constituencies take the place of Classes, and add their contests to those that are open to all.
+	Constituencies []Constituencies `json:"constituencies,omitempty"`
 	// ThinkSeconds is the mean time between a voter's loading the page and pressing Cast.
 	ThinkSeconds float64 `json:"think_seconds,omitempty"`
 	// GraceSeconds, if it is given, makes the poll close by the clock.
@@ -225,18 +227,31 @@ func (w *Workload) Validate() error {
 }
 
 func (w *Workload) validateContests() error {
-	if _, err := w.Layout(); err != nil {
-		return fmt.Errorf("contests: %w", err)
+	if len(w.Contests) > 0 || len(w.Constituencies) == 0 {
+		if err := validateBallot("contests", nil, w.Contests); err != nil {
+			return err
+		}
 	}
-	problems := []error{inRange("contests: the candidates with photos", w.Photos(), 0, election.MaxImages)}
-	for i, c := range w.Contests {
-		problems = append(problems, notNegative(fmt.Sprintf("contests[%d].zipf", i), c.Zipf))
+	if err := w.validateConstituencies(); err != nil {
+		return err
+	}
+	return inRange("contests: the candidates with photos", w.Photos(), 0, election.MaxImages)
+}
+
+// validateBallot checks the contests in a field, which share a ballot with some earlier ones.
+func validateBallot(field string, earlier, contests []Contest) error {
+	if _, err := layOut(slices.Concat(earlier, contests)); err != nil {
+		return fmt.Errorf("%s: %w", field, err)
+	}
+	var problems []error
+	for i, c := range contests {
+		at := fmt.Sprintf("%s[%d]", field, i)
+		problems = append(problems, notNegative(at+".zipf", c.Zipf))
 		if c.Rule != count.Motion {
-			problems = append(problems, inRange(fmt.Sprintf("contests[%d].seats", i), c.Seats, 1, c.Candidates))
+			problems = append(problems, inRange(at+".seats", c.Seats, 1, c.Candidates))
 		}
 		if c.MeanMarks != nil {
-			name := fmt.Sprintf("contests[%d].mean_marks", i)
-			problems = append(problems, inRange(name, *c.MeanMarks, 1, float64(c.Count().MaxMarks())))
+			problems = append(problems, inRange(at+".mean_marks", *c.MeanMarks, 1, float64(c.Count().MaxMarks())))
 		}
 	}
 	return errors.Join(problems...)
@@ -314,13 +329,12 @@ func notNegative(name string, value float64) error {
 	return nil
 }
 
-// Layout returns the layout of the ballot.
-func (w *Workload) Layout() (*count.Layout, error) {
-	contests := make([]count.Contest, len(w.Contests))
-	for i, c := range w.Contests {
-		contests[i] = c.Count()
+func layOut(contests []Contest) (*count.Layout, error) {
+	counted := make([]count.Contest, len(contests))
+	for i, c := range contests {
+		counted[i] = c.Count()
 	}
-	return count.NewLayout(contests)
+	return count.NewLayout(counted)
 }
 
 // Voters is the number of voters who arrive.

@@ -161,13 +161,14 @@ func TestSharedWorkloadsLoad(t *testing.T) {
 
 func FuzzParse(f *testing.F) {
 	f.Add([]byte(example))
+	f.Add([]byte(parishes))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		w, err := Parse(data)
 		if err != nil {
 			return
 		}
-		layout, _ := w.Layout()
 		for a := range w.Schedule() {
+			layout, _ := layOut(w.contestsOf(a.Class))
 			if _, err := layout.Pack(w.Choose(a, 5, 3).Marks); err != nil {
 				t.Fatal(err)
 			}
