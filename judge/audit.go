@@ -89,7 +89,7 @@ func (t *trial) audit() {
 		case "sealed":
 			forged[string(e.Body)] = e.Who == "forger"
 		case "forged-claim":
-			forged[string(e.Entry[2:6])] = true
+			forged[string(e.Entry[3:7])] = true
 		case "/ballot":
 			if e.Status < 400 || e.Status == 409 || problem.Code == "busy" || forged[ciphertext(e.Entry)] {
 				continue
@@ -97,7 +97,7 @@ func (t *trial) audit() {
 			_, logged := index[string(e.Entry)]
 			must("D5 a true ballot is refused only as too late, after the close, and is not in the log", problem.Code == "too-late" && !logged && t.first[kindClose] > 0 && e.T > t.seenAt[kindClose]-3, e)
 		case "/claim":
-			if e.Status < 400 || e.Status == 409 || problem.Code == "busy" || forged[string(e.Entry[2:6])] {
+			if e.Status < 400 || e.Status == 409 || problem.Code == "busy" || forged[string(e.Entry[3:7])] {
 				continue
 			}
 			_, logged := index[string(e.Entry)]
@@ -130,7 +130,7 @@ func (t *trial) audit() {
 			if e.Status == 200 {
 				_ = json.Unmarshal(e.Body, &slot)
 				claim := t.receipt(slot.Receipt)
-				must("D121 an issuer shows the claim of a member who has voted", slot.OnRoll && claim != nil && int(binary.BigEndian.Uint32(claim[2:])) == e.N, e)
+				must("D121 an issuer shows the claim of a member who has voted", slot.OnRoll && claim != nil && int(binary.BigEndian.Uint32(claim[3:])) == e.N, e)
 			} else if e.Status != 0 {
 				must("D121 an issuer's only other answer about a slot is busy", problem.Code == "busy", e)
 			}

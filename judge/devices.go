@@ -118,7 +118,7 @@ func anyOf(list []string) string { return list[rand.N(len(list))] }
 func (l *load) lookUp(p promise) {
 	switch rand.N(3) {
 	case 0:
-		l.look("look-ballot", anyOf(intakes), fmt.Sprintf("/ballot/%x", p.receipt.Entry[2:34]), int(p.receipt.Index))
+		l.look("look-ballot", anyOf(intakes), fmt.Sprintf("/ballot/%x", p.receipt.Entry[3:35]), int(p.receipt.Index))
 	case 1:
 		l.look("look-entry", anyOf(intakes), fmt.Sprint("/entry/", p.receipt.Index), int(p.receipt.Index))
 	default:

@@ -30,7 +30,7 @@ func pendingChecksum(e *election.Election, body []byte) []byte {
 }
 
 func (c *Client) encodePending(x *Encryption) []byte {
-	body := append([]byte{byte(x.Class)}, x.Ciphertext...)
+	body := append(c.e.AppendClass(nil, x.Class), x.Ciphertext...)
 	for i := range x.randomness {
 		body = append(body, x.randomness[i].Bytes()...)
 	}
@@ -74,11 +74,11 @@ func unhex(groups []byte) ([]byte, error) {
 func (c *Client) readEncryption(line []byte) (*Encryption, error) {
 	groups, hasHeader := bytes.CutPrefix(line, []byte(pendingHeader))
 	raw, err := unhex(groups)
-	end := len(raw) - checksumSize
-	if !hasHeader || err != nil || end < 1 || !bytes.Equal(raw[end:], pendingChecksum(c.e, raw[:end])) {
+	start, end := c.e.Rules().IndexSize, len(raw)-checksumSize
+	if !hasHeader || err != nil || end < start || !bytes.Equal(raw[end:], pendingChecksum(c.e, raw[:end])) {
 		return nil, errPendingDamaged
 	}
-	return c.newEncryption(int(raw[0]), raw[1:end])
+	return c.newEncryption(election.ReadClass(raw[:start]), raw[start:end])
 }
 
 func (c *Client) readEncryptionOfRelease1(data []byte) (*Encryption, error) {

@@ -42,7 +42,8 @@ export class Ceremony {
 
   deal(entry: Entry<"deal">): void {
     const { id, suite, manifest } = this.election;
-    const election = entry.class === 0 ? id : sha256(join([utf8("hustings/v2/class-key"), id, uint(1, entry.class)]));
+    const own = uint(this.election.rules.indexSize, entry.class);
+    const election = entry.class === 0 ? id : sha256(join([utf8("hustings/v2/class-key"), id, own]));
     const size = { threshold: manifest.issuer_threshold, holders: manifest.issuers.length };
     const sharing = { election, group: suite.g2, purpose: "credential key", dealer: entry.party + 1, ...size };
     at(this.generations, entry.class).deals.push(within("L5", () => verifyDeal(sharing, entry.deal)));

@@ -65,7 +65,12 @@ export class Roll {
 
   /** Returns the class of a slot that every registrar has listed, or undefined if it is disputed. */
   classOf(slot: number): number | undefined {
-    const [first = 0, ...others] = this.lists.map((list) => list.row(slot)[32] ?? 0);
+    const [first = 0, ...others] = this.lists.map((list) =>
+      list
+        .row(slot)
+        .subarray(32)
+        .reduce((n, byte) => 256 * n + byte, 0),
+    );
     return first < this.election.classes.length && others.every((other) => other === first) ? first : undefined;
   }
 

@@ -5,6 +5,7 @@ import { SpellingError } from "../protocol/code.ts";
 import { generate } from "../protocol/lists.ts";
 import type { Election } from "../protocol/manifest.ts";
 import { suites } from "../protocol/suite.ts";
+import { rulesOf } from "../protocol/rules.ts";
 import { readVectors } from "../protocol/testing.ts";
 import { parseCheckCode, spellCheckCode } from "./check.ts";
 import { decodeEncryption, encodeEncryption, randomnessOf } from "./encryption.ts";
@@ -46,7 +47,8 @@ test("10,000 papers share no randomness", () => {
 
 // Release 4 stored a class, a ciphertext and its randomness. A member may have left one in their browser, unsent.
 test("a stored encryption of release 4 opens without a seed", () => {
-  const held = { ...election, classes: [{ ...own, index: 0, elements: 4 }] } as unknown as Election;
+  const classes = [{ ...own, index: 0, elements: 4 }];
+  const held = { ...election, rules: rulesOf(4), classes } as unknown as Election;
   const r = randomnessOf(election, vector.slot, own, fromHex(vector.seed));
   const encryption = { class: 0, ciphertext: new Uint8Array(4 * 32).fill(7), r, seed: fromHex(vector.seed) };
   const stored = encodeEncryption(held, encryption);

@@ -2,7 +2,7 @@
 import { sha256 } from "@noble/hashes/sha2.js";
 import { randomBytes } from "@noble/hashes/utils.js";
 import { encryptMarks, type Papers } from "../protocol/ballot.ts";
-import { join, split, uint } from "../protocol/bytes.ts";
+import { Cursor, join, split, uint } from "../protocol/bytes.ts";
 import { byBox, type Box } from "../protocol/classes.ts";
 import { spell } from "../protocol/code.ts";
 import { reveal } from "../protocol/elgamal.ts";
@@ -52,21 +52,22 @@ export function fingerprint(ciphertext: Uint8Array): string {
 }
 
 /** Returns the class's number, the ciphertext, its randomness and the seed, as a wallet holds them. */
-export function encodeEncryption({ suite }: Election, encryption: Encryption): Uint8Array {
+export function encodeEncryption({ suite, rules }: Election, encryption: Encryption): Uint8Array {
   const randomness = encryption.r.map((r) => suite.group.scalars.encode(r));
-  return join([uint(1, encryption.class), encryption.ciphertext, ...randomness, encryption.seed ?? new Uint8Array()]);
+  const own = uint(rules.indexSize, encryption.class);
+  return join([own, encryption.ciphertext, ...randomness, encryption.seed ?? new Uint8Array()]);
 }
 
 /** It throws for bytes that `encodeEncryption` cannot have made. */
-export function decodeEncryption({ suite, classes }: Election, bytes: Uint8Array): Encryption {
-  const { index, elements, boxes } = at(classes, at(bytes, 0));
-  const end = 1 + 32 * elements;
+export function decodeEncryption({ suite, classes, rules }: Election, bytes: Uint8Array): Encryption {
+  const { index, elements, boxes } = at(classes, new Cursor(bytes, "L1").uint(rules.indexSize));
+  const end = rules.indexSize + 32 * elements;
   const seedStart = end + 32 * boxes.length;
   const seed = bytes.length === seedStart ? undefined : bytes.subarray(seedStart);
   if (seed && seed.length !== SEED_SIZE) throw new RangeError("not an encryption");
   const decode = (part: Uint8Array) => required(suite.group.scalars.decode(part), "GRP-1", "not a scalar");
   const r = split(bytes.subarray(end, seedStart), 32).map(decode);
-  return { class: index, ciphertext: bytes.subarray(1, end), r, seed };
+  return { class: index, ciphertext: bytes.subarray(rules.indexSize, end), r, seed };
 }
 
 /** Returns the marks in the papers of the keys' class, for every contest of the manifest. It throws if no honest device would make them. */

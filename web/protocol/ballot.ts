@@ -50,7 +50,7 @@ export function ballotContexts(election: Election, keys: JointKeys) {
 
 /** Returns an entry's kind and, from version 2 on, its class. */
 function head(kind: "claim" | "ballot", { rules }: Election, keys: JointKeys): Uint8Array {
-  return Uint8Array.of(kindNumber(kind), ...(rules.classes ? [keys.class] : []));
+  return Uint8Array.of(kindNumber(kind), ...(rules.classes ? uint(rules.indexSize, keys.class) : []));
 }
 
 /** Returns a point of G1 as an entry holds it: from version 3 on, with its root. */

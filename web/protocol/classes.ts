@@ -1,6 +1,6 @@
 /** The classes of member, and the ballot boxes that follow from them (classes.md). */
 import { demand } from "./failure.ts";
-import { at, distinct, sum } from "./lists.ts";
+import { at, sum } from "./lists.ts";
 import { Layout, type Shape } from "./marks.ts";
 
 /** A class as the manifest gives it. */
@@ -53,8 +53,8 @@ export interface Division {
 const EVERYBODY: ClassDescription = { id: "", title: "", weight: 1 };
 
 /** Makes check C2, and returns the indexes of the classes that may vote in a contest. */
-function electorate(ids: readonly string[], { id, classes = ids }: Contest): number[] {
-  const indexes = classes.map((each) => ids.indexOf(each));
+function electorate(indexOf: ReadonlyMap<string, number>, { id, classes }: Contest): number[] {
+  const indexes = classes?.map((each) => indexOf.get(each) ?? -1) ?? [...indexOf.values()];
   const rising = indexes.every((index, i) => index > (indexes[i - 1] ?? -1));
   demand(rising, "C2", `contest ${id} does not list known classes in the manifest's order`);
   return indexes;
@@ -66,30 +66,37 @@ export function divide(
   shapes: readonly Shape[],
 ): Division {
   const described = manifest.classes ?? [EVERYBODY];
-  const ids = described.map(({ id }) => id);
-  demand(distinct(ids), "C1", "two classes have the same id");
+  const indexOf = new Map(described.map(({ id }, index) => [id, index]));
+  demand(indexOf.size === described.length, "C1", "two classes have the same id");
   const weightOf = (index: number) => at(described, index).weight;
 
   const groups = new Map<string, { classes: number[]; weight: number; contests: number[] }>();
+  const held = described.map(() => ({ contests: new Array<number>(), boxes: new Array<Box>() }));
   for (const [index, contest] of manifest.contests.entries()) {
-    const voters = electorate(ids, contest);
-    for (const weight of new Set(voters.map(weightOf))) {
-      const classes = voters.filter((each) => weightOf(each) === weight);
+    const byWeight = new Map<number, number[]>();
+    for (const voter of electorate(indexOf, contest)) {
+      demand(at(held, voter).contests.push(index) <= 100, "C3", "a class has more than 100 contests");
+      const classes = byWeight.get(weightOf(voter)) ?? [];
+      byWeight.set(weightOf(voter), classes);
+      classes.push(voter);
+    }
+    for (const [weight, classes] of byWeight) {
       const group = groups.get(classes.join()) ?? { classes, weight, contests: [] };
       groups.set(classes.join(), group);
       group.contests.push(index);
     }
   }
+  demand(groups.size <= 65535, "C4", "there would be too many boxes");
   const boxes = Array.from(groups.values(), (group, index): Box => {
     return { index, ...group, layout: new Layout(group.contests.map((contest) => at(shapes, contest))) };
   });
+  for (const box of boxes) for (const voter of box.classes) at(held, voter).boxes.push(box);
 
   const classes = described.map(({ id, title, weight, open_votes = false }, index): Class => {
-    const own = boxes.filter((box) => box.classes.includes(index));
-    demand(own.length > 0, "C3", `the class ${id} has no contest`);
-    const contests = own.flatMap((box) => box.contests).sort((a, b) => a - b);
-    const elements = sum(own.map(({ layout }) => layout.width + 1));
-    return { index, id, title, weight, openVotes: open_votes, contests, boxes: own, elements };
+    const own = at(held, index);
+    demand(own.boxes.length > 0, "C3", `the class ${id} has no contest`);
+    const elements = sum(own.boxes.map(({ layout }) => layout.width + 1));
+    return { index, id, title, weight, openVotes: open_votes, ...own, elements };
   });
   const width = boxes.reduce((widest, { layout }) => Math.max(widest, layout.width), 0);
   demand(width <= 256 && classes.every(({ elements }) => elements <= 512), "C4", "a ballot would be too wide");

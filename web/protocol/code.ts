@@ -80,10 +80,10 @@ const headOf = (code: Uint8Array) => Number(bytesToNumberBE(code.subarray(0, 5))
 /** Returns the slot that a code names. It needs no election, and so cannot tell a mistyped code. */
 export const slotIn = (typed: string) => Math.floor(headOf(readSpelling(typed)) / 1024);
 
-export function parseCode({ id, suite, classes }: Election, typed: string): Code {
+export function parseCode({ id, suite, classes, rules }: Election, typed: string): Code {
   const bytes = readSpelling(typed);
   const remainder = (bytesToNumberBE(bytes) - bytesToNumberBE(id.subarray(0, 2))) % CHECKSUM_MODULUS;
-  const own = classes.length > 1 ? at(bytes, 5) : 0;
+  const own = classes.length > 1 ? (256 * at(bytes, 5) + at(bytes, 6)) >> (16 - rules.classBits) : 0;
   if (remainder !== 0n || bytesToNumberBE(bytes.subarray(18)) >= CHECKSUM_MODULUS || own >= classes.length) {
     throw new SpellingError("checksum", "the code has a typing mistake, or is for another election");
   }

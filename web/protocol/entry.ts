@@ -8,7 +8,7 @@ import { isSignature } from "./signature.ts";
 import { hasStamps, readStamp, STAMP_SIZE } from "./stamp.ts";
 
 /** What a correct entry has in place of a contest, for the election's title. */
-export const NO_CONTEST = 255;
+export const NO_CONTEST = 65535;
 
 /** Names bulk data: `rows` rows of `rowSize` bytes, and the SHA-256 of their index. */
 export interface BlobName {
@@ -43,9 +43,16 @@ class Fields extends Cursor {
 
   /** Reads the index of a class. Version 1 leaves it out. */
   class(): number {
-    const index = this.election.rules.classes ? this.uint(1) : 0;
+    const index = this.election.rules.classes ? this.uint(this.election.rules.indexSize) : 0;
     demand(index < this.election.classes.length, "L1", `the manifest has no class with the index ${index}`);
     return index;
+  }
+
+  /** Reads the index of a contest, or NO_CONTEST, which has every bit set. */
+  contest(): number {
+    const size = this.election.rules.indexSize;
+    const index = this.uint(size);
+    return index === 256 ** size - 1 ? NO_CONTEST : index;
   }
 
   /** Reads the root of a point of G1. Versions 1 and 2 leave it out. */
@@ -93,7 +100,7 @@ const approve = (f: Fields) => ({
 });
 const roll = (f: Fields) => ({
   first: f.uint(4),
-  keys: f.blob(f.election.classes.length > 1 ? 33 : 32),
+  keys: f.blob(f.election.classes.length > 1 ? 32 + f.election.rules.indexSize : 32),
   draw: f.election.rules.draws ? f.take(16) : undefined,
 });
 
@@ -157,13 +164,13 @@ function escrow(f: Fields) {
 }
 
 function withdraw(f: Fields) {
-  const [contest, candidate] = [f.uint(1), f.uint(2)];
+  const [contest, candidate] = [f.contest(), f.uint(2)];
   demand(f.election.manifest.contests[contest]?.candidates?.[candidate - 1], "O5", "there is no such candidate");
   return { contest, candidate };
 }
 
 function correct(f: Fields) {
-  const [number, contest, candidate, long] = [f.uint(2), f.uint(1), f.uint(2), f.uint(1)];
+  const [number, contest, candidate, long] = [f.uint(2), f.contest(), f.uint(2), f.uint(1)];
   const named = f.election.manifest.contests[contest];
   const inContest = named && long <= 1 && candidate <= (named.candidates?.length ?? 0);
   demand(contest === NO_CONTEST ? candidate === 0 && long === 0 : inContest, "O6", "there is no such text");
@@ -173,7 +180,7 @@ function correct(f: Fields) {
 const marks = (f: Fields) => ({ number: f.uint(2), class: f.class(), slots: generate(f.uint(2), () => f.uint(4)) });
 
 function pile(f: Fields) {
-  return { box: f.box(), contest: f.uint(1), copies: f.uint(4), marks: generate(f.uint(2), () => f.uint(2)) };
+  return { box: f.box(), contest: f.contest(), copies: f.uint(4), marks: generate(f.uint(2), () => f.uint(2)) };
 }
 
 const papers = (f: Fields) => ({ next: f.take(32), piles: generate(f.uint(2), () => pile(f)) });
@@ -257,7 +264,7 @@ const KINDS = {
   marks: [71, "registrar", marks],
   attest: [72, "registrar", (f) => ({ number: f.uint(2), papers: f.take(32) })],
   papers: [73, "officer", papers],
-  direction: [74, "chair", (f) => ({ contest: f.uint(1), option: f.uint(1) })],
+  direction: [74, "chair", (f) => ({ contest: f.contest(), option: f.uint(1) })],
   "registrar-papers": [75, "registrar", papers],
   restore: [80, "issuer", (f) => ({ salt: f.take(16), keys: f.election.classes.map(() => f.take(96)) })],
   "replica-risk": [81, "board", risk],

@@ -37,8 +37,8 @@ function checkRecommended(shape: Shape): void {
   demand(marking && enough && ordered, "M23", `what contest ${id} recommends is no valid marking`);
 }
 
-/** `earlier` holds the contests that stand before this one. */
-export function checkOwnRules(shape: Shape, earlier: readonly Shape[]): void {
+/** `linkable` gives the index of each earlier contest that always has winners to give. */
+export function checkOwnRules(shape: Shape, linkable: ReadonlyMap<string, number>): void {
   const { id, question, reopen, least_marks, most_marks, declare_ties, limits, without_winners_of } = shape;
   const any = [question, reopen, least_marks, most_marks, declare_ties, limits, without_winners_of].some(Boolean);
   demand(shape.rule !== "motion" || !any, "M1", `the motion ${id} has a rule for candidates`);
@@ -46,7 +46,8 @@ export function checkOwnRules(shape: Shape, earlier: readonly Shape[]): void {
   demand(most <= shape.options && (least_marks ?? 1) <= most, "M1", `no marking fits contest ${id}`);
   demand(!reopen || (shape.seats <= 100 && !question), "M20", `contest ${id} cannot re-open nominations`);
   checkLimits(shape);
-  const linkable = earlier.filter((each) => each.rule !== "motion" && !each.declare_ties).map((each) => each.id);
-  demand(follows(without_winners_of ?? [], linkable), "M22", `contest ${id} cannot leave out those winners`);
+  const links = (without_winners_of ?? []).map((each) => linkable.get(each) ?? -1);
+  const rising = links.every((index, i) => index > (links[i - 1] ?? -1));
+  demand(rising, "M22", `contest ${id} cannot leave out those winners`);
   checkRecommended(shape);
 }

@@ -87,6 +87,12 @@ export interface Rules {
   /** Any registrar may publish attested papers, and in the end the replicas give up missing papers, or end the poll. */
   readonly timeLimits: boolean;
 
+  /** The number of bytes in which an entry or the roll gives the index of a class or a contest. */
+  readonly indexSize: number;
+  /** The number of bits that a voting code spends on its class, if the election has several. */
+  readonly classBits: number;
+  readonly mostClasses: number;
+  readonly mostContests: number;
   /** The most slots in a roll whose manifest gives no limit. */
   readonly defaultSlots: number;
   /** The most that all members may weigh together. */
@@ -147,6 +153,10 @@ export function rulesOf(version: number): Rules {
     fixedMotions: version >= 7,
     timeLimits: version >= 7,
 
+    indexSize: version >= 7 ? 2 : 1,
+    classBits: version >= 7 ? 13 : 8,
+    mostClasses: version >= 7 ? 5000 : 256,
+    mostContests: version >= 7 ? 10000 : 100,
     defaultSlots: version === 5 ? 1e8 : version >= 4 ? 2e7 : 1e9,
     mostVotes: version >= 5 ? 9e13 : 1e13,
 

@@ -60,10 +60,10 @@ func (b *Book) publishAfter(ctx context.Context, earlier ...*record.Receipt) err
 	if v.LastCall || v.Fixed && !b.id.Election.Has(election.KindAmend) {
 		return fmt.Errorf("it is too late to add to the roll: %d imported members stay off it", size-first)
 	}
-	classes := make([]uint8, size)
+	classes := make([]uint16, size)
 	if len(b.id.Election.Classes) > 1 {
 		superseded, err := b.db.Superseded()
-		note := func(e store.Entry) { classes[e.Slot] = uint8(b.classOf(e.Row)) }
+		note := func(e store.Entry) { classes[e.Slot] = uint16(b.classOf(e.Row)) }
 		if err := errors.Join(err, b.db.Members(note)); err != nil {
 			return err
 		}

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"hustings/internal/crypto/group"
 	"hustings/internal/protocol/chunk"
 	"hustings/internal/protocol/election"
 	"hustings/internal/transport/boardapi"
@@ -44,7 +45,7 @@ func (b *Book) findDisputes(ctx context.Context, v *boardView) error {
 			return err
 		}
 	}
-	classes := make([][]byte, len(e.Registrars))
+	classes := make([][]uint16, len(e.Registrars))
 	for _, entry := range rolls {
 		roll, ok := entry.(*election.Roll)
 		// A registrar's entries follow on from each other, unless the replicas have left one out.
@@ -56,7 +57,7 @@ func (b *Book) findDisputes(ctx context.Context, v *boardView) error {
 			stalled.Reset(remote.ReadTimeout)
 			for row := range slices.Chunk(rows, e.RollRowSize()) {
 				if slot == first+len(classes[roll.Registrar]) {
-					classes[roll.Registrar] = append(classes[roll.Registrar], row[len(row)-1])
+					classes[roll.Registrar] = append(classes[roll.Registrar], uint16(election.ReadClass(row[group.ElementSize:])))
 				}
 				slot++
 			}
@@ -64,13 +65,13 @@ func (b *Book) findDisputes(ctx context.Context, v *boardView) error {
 			return err
 		}
 	}
-	if slices.ContainsFunc(classes, func(own []byte) bool { return len(own) < end-first }) {
+	if slices.ContainsFunc(classes, func(own []uint16) bool { return len(own) < end-first }) {
 		return errors.New("the replicas have not listed all of the roll")
 	}
 	disputed := map[int]bool{}
 	maps.Copy(disputed, v.Disputed)
 	for i := range end - first {
-		if slices.ContainsFunc(classes, func(own []byte) bool { return own[i] != classes[0][i] }) {
+		if slices.ContainsFunc(classes, func(own []uint16) bool { return own[i] != classes[0][i] }) {
 			disputed[first+i] = true
 		}
 	}

@@ -34,7 +34,7 @@ func (b *Book) label(row members.Row) paper.Label {
 // holderName stands for what never changes in a slot: its member's id and class.
 func (b *Book) holderName(row members.Row) string {
 	key := members.KeyOf(row.ID())
-	return string(append(key[:], byte(b.classOf(row))))
+	return string(b.id.Election.AppendClass(key[:], b.classOf(row)))
 }
 
 // mayBeRedealt reports whether another history of a club may have given a slot to another member.

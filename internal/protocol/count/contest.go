@@ -18,7 +18,7 @@ import (
 
 // Limits on a ballot and a count.
 const (
-	MaxContests   = 100
+	MaxContests   = 10_000
 	MaxCandidates = 1000
 	// MaxWidth is the most payloads that one ballot may need.
 	MaxWidth   = 256
@@ -162,7 +162,7 @@ func (c Contest) CheckMarks(options []int) error {
 // ValidateContests checks the contests of one election.
 func ValidateContests(contests []Contest) error {
 	if len(contests) < 1 || len(contests) > MaxContests {
-		return fmt.Errorf("a ballot has 1 to %d contests, not %d", MaxContests, len(contests))
+		return fmt.Errorf("an election has 1 to %d contests, not %d", MaxContests, len(contests))
 	}
 	seen := make(map[string]bool, len(contests))
 	for _, c := range contests {

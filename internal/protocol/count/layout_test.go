@@ -98,7 +98,7 @@ func TestWidths(t *testing.T) {
 func TestBadContestsAndMarksAreRefused(t *testing.T) {
 	for want, contests := range map[string][]Contest{
 		"contests, not 0":    nil,
-		"contests, not 101":  repeatContest(Contest{Rule: Motion}, 101),
+		"not 10001":          repeatContest(Contest{Rule: Motion}, 10_001),
 		"no id":              {{Rule: Motion}},
 		"two contests":       {harbourline[0], harbourline[0]},
 		"unknown rule":       {{ID: "a", Rule: "borda", Seats: 1, Candidates: 2}},

@@ -12,8 +12,14 @@ import (
 )
 
 const (
-	// MaxClasses is the most that one byte of a voting code can tell apart.
-	MaxClasses = 256
+	// MaxClasses is the most classes in an election of any version.
+	MaxClasses = 5000
+	// MaxPaperClasses is the most in one that takes paper or has a chair. A return code has one byte for its class.
+	MaxPaperClasses = 256
+	// MaxBallotContests is the most contests in which one class may vote.
+	MaxBallotContests = 100
+	// MaxBoxes is the most that two bytes can count.
+	MaxBoxes = 1<<16 - 1
 	// MinBoxMembers is the fewest members whose votes a box can keep secret.
 	MinBoxMembers = 20
 	// maxBallotElements bounds the ciphertexts of one ballot, so that it fits in an entry.
@@ -155,7 +161,7 @@ func (e *Election) MaxCiphertextSize() (size int) {
 }
 
 // MaxVoterEntrySize is at least the length of any claim or ballot.
-func (e *Election) MaxVoterEntrySize() int { return 208 + e.MaxCiphertextSize() }
+func (e *Election) MaxVoterEntrySize() int { return 207 + e.Rules().IndexSize + e.MaxCiphertextSize() }
 
 // CheckWeight checks the weight of a class.
 func CheckWeight(weight int) error {
@@ -166,8 +172,11 @@ func CheckWeight(weight int) error {
 }
 
 func (m *Manifest) validateClasses() error {
-	if len(m.ClassList) > MaxClasses {
-		return fmt.Errorf("there are %d classes, and the limit is %d", len(m.ClassList), MaxClasses)
+	switch n := len(m.ClassList); {
+	case n > m.Rules().MaxClasses:
+		return fmt.Errorf("there are %d classes, and the limit is %d", n, m.Rules().MaxClasses)
+	case n > MaxPaperClasses && (m.TakesPaper() || m.NeedsChair()):
+		return fmt.Errorf("there are %d classes, and the limit is %d with paper ballots or chair_decides", n, MaxPaperClasses)
 	}
 	var errs []error
 	place := map[string]int{} // It counts from 1.
@@ -224,21 +233,24 @@ func (e *Election) sortIntoBoxes() error {
 	if len(specs) == 0 {
 		specs = []ClassSpec{{Weight: 1}}
 	}
+	named := make(map[string]*Class, len(specs))
 	for i, spec := range specs {
-		e.Classes = append(e.Classes, &Class{ClassSpec: spec, Index: i, e: e})
+		named[spec.ID] = &Class{ClassSpec: spec, Index: i, e: e}
+		e.Classes = append(e.Classes, named[spec.ID])
 	}
 	boxOf := map[string]*Box{}
 	for i, contest := range e.Contests {
 		byWeight := map[int][]int{}
 		var weights []int
-		for _, class := range e.Classes {
-			if len(contest.Classes) == 0 || slices.Contains(contest.Classes, class.ID) {
-				if byWeight[class.Weight] == nil {
-					weights = append(weights, class.Weight)
-				}
-				class.Contests = append(class.Contests, i)
-				byWeight[class.Weight] = append(byWeight[class.Weight], class.Index)
+		for _, class := range e.electorate(contest, named) {
+			if len(class.Contests) == MaxBallotContests {
+				return fmt.Errorf("%s would vote in more than %d contests, which is the limit for one ballot", class.describe(), MaxBallotContests)
 			}
+			if byWeight[class.Weight] == nil {
+				weights = append(weights, class.Weight)
+			}
+			class.Contests = append(class.Contests, i)
+			byWeight[class.Weight] = append(byWeight[class.Weight], class.Index)
 		}
 		for _, weight := range weights {
 			name := fmt.Sprint(byWeight[weight])
@@ -249,10 +261,32 @@ func (e *Election) sortIntoBoxes() error {
 			boxOf[name].Contests = append(boxOf[name].Contests, i)
 		}
 	}
+	if len(e.Boxes) > MaxBoxes {
+		return fmt.Errorf("the contests need %d ballot boxes, and the limit is %d: use fewer different weights", len(e.Boxes), MaxBoxes)
+	}
 	if err := e.layOutBoxes(); err != nil {
 		return err
 	}
 	return e.checkClassSizes()
+}
+
+// electorate returns the classes that vote in a contest, in rising order.
+func (e *Election) electorate(contest Contest, named map[string]*Class) []*Class {
+	if len(contest.Classes) == 0 {
+		return e.Classes
+	}
+	classes := make([]*Class, len(contest.Classes))
+	for i, id := range contest.Classes {
+		classes[i] = named[id]
+	}
+	return classes
+}
+
+func (c *Class) describe() string {
+	if c.ID == "" {
+		return "each member"
+	}
+	return fmt.Sprintf("class %.40q", c.ID)
 }
 
 func (e *Election) layOutBoxes() error {

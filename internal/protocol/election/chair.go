@@ -23,7 +23,7 @@ func (*Direction) Kind() Kind { return KindDirection }
 
 func (x *Direction) fields(c *codec) {
 	c.party(Chair, &x.Chair)
-	number(c, &x.Contest, 1)
+	c.contest(&x.Contest)
 	number(c, &x.Option, 1)
 }
 

@@ -29,7 +29,7 @@ type Withdraw struct{ Contest, Candidate int }
 func (*Withdraw) Kind() Kind { return KindWithdraw }
 
 func (x *Withdraw) fields(c *codec) {
-	number(c, &x.Contest, 1)
+	c.contest(&x.Contest)
 	number(c, &x.Candidate, 2)
 	if c.decoding && (x.Candidate == 0 || !c.e.hasPlace(Place{Contest: x.Contest, Candidate: x.Candidate})) {
 		c.fail("names no candidate of this election")
@@ -65,7 +65,7 @@ func withdrawn(entries []*Withdraw) map[int][]int {
 }
 
 // WholeElection stands for the contest of the Place that is the election's own title.
-const WholeElection = 255
+const WholeElection = 1<<16 - 1
 
 // Place is where one text stands in the manifest.
 type Place struct {
@@ -132,7 +132,7 @@ func (x *Correct) fields(c *codec) {
 		long = 1
 	}
 	number(c, &x.Number, 2)
-	number(c, &x.Contest, 1)
+	c.contest(&x.Contest)
 	number(c, &x.Candidate, 2)
 	number(c, &long, 1)
 	c.text(&x.Language)

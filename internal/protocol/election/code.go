@@ -36,16 +36,24 @@ var crockford = base32.NewEncoding(codeAlphabet).WithPadding(base32.NoPadding)
 type Code struct {
 	Slot, Registrar, Version int
 	// Class is the member's. In an election of several classes, it takes the place of
-	// the secret's first byte, so that a device need not ask which contests to show.
+	// the secret's first bits, so that a device need not ask which contests to show.
 	Class  int
 	Secret [CodeSecretSize]byte
 }
 
+// bitsAfterClass is how many bits of a secret's first two bytes the class leaves.
+func (e *Election) bitsAfterClass() int {
+	if len(e.Classes) > 1 {
+		return 16 - e.Rules().ClassBits
+	}
+	return 16
+}
+
 // codeBody is 30 bits of slot, 3 of registrar and 7 of version, then the secret.
 func (e *Election) codeBody(c Code) []byte {
-	if len(e.Classes) > 1 {
-		c.Secret[0] = byte(c.Class)
-	}
+	rest := e.bitsAfterClass()
+	first := binary.BigEndian.Uint16(c.Secret[:])
+	binary.BigEndian.PutUint16(c.Secret[:], uint16(c.Class<<rest|int(first)&(1<<rest-1)))
 	header := uint64(c.Slot)<<10 | uint64(c.Registrar)<<7 | uint64(c.Version)
 	return append(binary.BigEndian.AppendUint64(make([]byte, 0, 24), header)[3:], c.Secret[:]...)
 }
@@ -110,9 +118,7 @@ func (e *Election) ParseCode(typed string) (Code, error) {
 	header := binary.BigEndian.Uint64(raw) >> 24
 	c := Code{Slot: int(header >> 10), Registrar: int(header >> 7 & 7), Version: int(header & MaxCodeVersion)}
 	copy(c.Secret[:], raw[5:])
-	if len(e.Classes) > 1 {
-		c.Class = int(c.Secret[0])
-	}
+	c.Class = int(binary.BigEndian.Uint16(c.Secret[:])) >> e.bitsAfterClass()
 	if e.FormatCode(c) != Spell(raw) || c.Registrar >= len(e.Registrars) || c.Class >= len(e.Classes) {
 		return Code{}, errors.New("the voting code has a typing mistake, or is for another election")
 	}

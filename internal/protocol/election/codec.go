@@ -123,11 +123,27 @@ func (c *codec) party(role Role, index *int) {
 // leaves the field out.
 func (c *codec) class(index *int) {
 	if c.e.Rules().Classes {
-		number(c, index, 1)
+		number(c, index, c.e.Rules().IndexSize)
 	}
 	if c.decoding && *index >= len(c.e.Classes) {
 		c.fail("names class %d of %d", *index+1, len(c.e.Classes))
 		*index = 0
+	}
+}
+
+// contest encodes or decodes the index of a contest, or WholeElection, which has every bit set. The entry's own rules check it.
+func (c *codec) contest(index *int) {
+	size := c.e.Rules().IndexSize
+	ones := 1<<(8*size) - 1
+	n := *index
+	if n == WholeElection {
+		n = ones
+	}
+	number(c, &n, size)
+	if c.decoding && n == ones {
+		*index = WholeElection
+	} else if c.decoding {
+		*index = n
 	}
 }
 

@@ -171,6 +171,12 @@ func (c Contest) checkLimits() error {
 }
 
 func (c Contest) checkLinks(earlier []Contest) error {
+	if len(c.WithoutWinnersOf) == 0 {
+		return nil
+	}
+	if len(c.WithoutWinnersOf) > MaxBallotContests {
+		return fmt.Errorf("without_winners_of may name at most %d contests", MaxBallotContests)
+	}
 	var ids []string
 	for _, other := range earlier {
 		ids = append(ids, other.ID)

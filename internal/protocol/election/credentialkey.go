@@ -32,7 +32,7 @@ func (e *Election) keyGeneration(class int) Hash {
 	if class == 0 {
 		return e.ID
 	}
-	return sha256.Sum256(slices.Concat([]byte("hustings/v2/class-key"), e.ID[:], []byte{byte(class)}))
+	return sha256.Sum256(slices.Concat([]byte("hustings/v2/class-key"), e.ID[:], e.AppendClass(nil, class)))
 }
 
 // NewDeal returns an issuer's deal for a class. One secret seed serves for every class.

@@ -88,8 +88,8 @@ func Load(data []byte, allowInsecure bool) (*Election, error) {
 	if len(data) > MaxManifestSize {
 		return nil, errManifestSize
 	}
-	if listItems(data) > maxListItems {
-		return nil, fmt.Errorf("manifest: it lists more than %d contests, candidates and parties", maxListItems)
+	if err := checkListItems(data); err != nil {
+		return nil, err
 	}
 	var m Manifest
 	if err := json.Unmarshal(data, &m); err != nil {

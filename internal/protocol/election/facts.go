@@ -27,7 +27,7 @@ func (s *State) Facts() Facts {
 	defer s.mu.RUnlock()
 	turnout := slices.Clone(s.turnout)
 	for class := range turnout {
-		turnout[class].OnPaper = s.marks.inClass[class]
+		turnout[class].OnPaper = s.marks.ofClass(class)
 	}
 	return Facts{turnout, withdrawn(s.changes.withdrawals), maps.Clone(s.directions), slices.Clip(s.paper.piles), s.paper.givenUp}
 }

@@ -103,7 +103,7 @@ func TestAManifestsListsAreCountedBeforeTheyAreDecoded(t *testing.T) {
 	// Commas in text are no items, and the largest ballot is within the limit.
 	p := electiontest.New(t, electiontest.Config{Edit: func(m *election.Manifest) {
 		m.Contests = nil
-		for i := range count.MaxContests {
+		for i := range election.MaxBallotContests {
 			c := election.Contest{ID: fmt.Sprint("c", i), Rule: count.Approval, Title: "T", Seats: 1}
 			for j := range count.MaxCandidates {
 				c.Candidates = append(c.Candidates, election.Candidate{Name: fmt.Sprint(`"[,,,`, j), Statement: "S"})

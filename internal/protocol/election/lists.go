@@ -1,13 +1,21 @@
 package election
 
-import "hustings/internal/protocol/count"
+import (
+	"fmt"
 
-// maxListItems is above the number of contests, candidates and parties in any valid manifest.
-const maxListItems = 2 * count.MaxContests * count.MaxCandidates
+	"hustings/internal/protocol/count"
+)
 
-// listItems counts the commas between the items of a JSON text's lists. Decoding
+// These are above the number of items in the manifest's own lists, such as its contests, and in the lists within those.
+const (
+	maxOuterItems = 2 * (count.MaxContests + MaxClasses)
+	maxInnerItems = 2 * MaxClasses * MaxBallotContests
+)
+
+// checkListItems counts the commas between the items of a JSON text's lists. Decoding
 // takes far more memory for an item than its text, so Load counts them first.
-func listItems(data []byte) (commas int) {
+func checkListItems(data []byte) error {
+	var outer, inner int
 	var enclosing []byte
 	for i, quoted := 0, false; i < len(data); i++ {
 		switch c, depth := data[i], len(enclosing); {
@@ -20,9 +28,14 @@ func listItems(data []byte) (commas int) {
 			enclosing = append(enclosing, c)
 		case (c == ']' || c == '}') && depth > 0:
 			enclosing = enclosing[:depth-1]
+		case c == ',' && depth == 2 && enclosing[1] == '[':
+			outer++
 		case c == ',' && depth > 0 && enclosing[depth-1] == '[':
-			commas++
+			inner++
 		}
 	}
-	return commas
+	if outer > maxOuterItems || inner > maxInnerItems {
+		return fmt.Errorf("manifest: it lists more than %d contests, classes and parties, or more than %d items within them", maxOuterItems, maxInnerItems)
+	}
+	return nil
 }

@@ -17,8 +17,15 @@ type marks struct {
 	// listed has, for each slot, a bit for each registrar who has listed it.
 	listed []uint8
 	// inClass and total count the marked slots.
-	inClass [MaxClasses]int
+	inClass [MaxPaperClasses]int
 	total   int
+}
+
+func (m *marks) ofClass(class int) int {
+	if m.total == 0 {
+		return 0
+	}
+	return m.inClass[class]
 }
 
 func (m *marks) hasListed(registrar, slot int) bool {

@@ -26,7 +26,7 @@ func ComparePiles(a, b Pile) int {
 }
 
 // pileSize is the length of a pile's encoding.
-func pileSize(options int) int { return 9 + 2*options }
+func (e *Election) pileSize(options int) int { return 8 + e.Rules().IndexSize + 2*options }
 
 // A boxContest holds the indexes of a box and of one of its contests.
 type boxContest struct{ box, contest int }
@@ -104,10 +104,10 @@ func (x *Papers) fields(c *codec) {
 		c.party(Registrar, &x.By.Index)
 	}
 	c.fixed(x.Next[:])
-	for i := range counted(c, &x.Piles, pileSize(0)) {
+	for i := range counted(c, &x.Piles, c.e.pileSize(0)) {
 		pile := &x.Piles[i]
 		c.box(&pile.Box)
-		number(c, &pile.Question, 1)
+		c.contest(&pile.Question)
 		number(c, &pile.Copies, 4)
 		for j := range counted(c, &pile.Options, 2) {
 			number(c, &pile.Options[j], 2)
@@ -128,13 +128,13 @@ func (e *Election) NewPapers(piles []Pile) []*Papers {
 	entries := []*Papers{{}}
 	size := 0
 	for _, pile := range piles {
-		if size+pileSize(len(pile.Options)) > room {
+		if size+e.pileSize(len(pile.Options)) > room {
 			entries = append(entries, new(Papers))
 			size = 0
 		}
 		last := entries[len(entries)-1]
 		last.Piles = append(last.Piles, pile)
-		size += pileSize(len(pile.Options))
+		size += e.pileSize(len(pile.Options))
 	}
 	for i := len(entries) - 1; i > 0; i-- {
 		entries[i-1].Next = e.PapersHash(entries[i])
@@ -190,7 +190,7 @@ func (e *Election) checkPile(pile Pile) error {
 
 func (s *State) boxMarks(box int) (marked int) {
 	for _, class := range s.e.Boxes[box].Classes {
-		marked += s.marks.inClass[class]
+		marked += s.marks.ofClass(class)
 	}
 	return marked
 }
@@ -278,7 +278,7 @@ func (t PaperTrail) IsMarked(slot int) bool {
 }
 
 // ClassMarks is the number of marked slots in the class at an index.
-func (t PaperTrail) ClassMarks(class int) int { return t.s.marks.inClass[class] }
+func (t PaperTrail) ClassMarks(class int) int { return t.s.marks.ofClass(class) }
 
 // BoxMarks is the number of marked slots whose members vote in the box at an index.
 func (t PaperTrail) BoxMarks(box int) int { return t.s.boxMarks(box) }

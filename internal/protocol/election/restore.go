@@ -28,7 +28,7 @@ type Salt [16]byte
 func (e *Election) NewRestore(seed [32]byte, salt Salt) (x *Restore, secrets []dkg.Scalar) {
 	x = &Restore{Salt: salt}
 	for class := range e.Classes {
-		wide := sha512.Sum512(slices.Concat([]byte("hustings/v6/restored-key"), seed[:], salt[:], []byte{byte(class)}))
+		wide := sha512.Sum512(slices.Concat([]byte("hustings/v6/restored-key"), seed[:], salt[:], e.AppendClass(nil, class)))
 		secret := e.Blind.WideScalar(&wide)
 		secrets = append(secrets, secret)
 		x.Keys = append(x.Keys, e.Blind.Commit(secret))

@@ -99,6 +99,13 @@ type Rules struct {
 	// TimeLimits: any registrar may publish attested papers, and in the end the replicas give up missing papers, or end the poll themselves.
 	TimeLimits bool
 
+	// IndexSize is the number of bytes in which an entry or the roll gives the index of a class or a contest.
+	IndexSize int
+	// ClassBits is the number of bits that a voting code spends on its class, if the election has several.
+	ClassBits int
+	// MaxClasses and MaxContests bound the manifest's lists.
+	MaxClasses, MaxContests int
+
 	// OlderCount names the ways in which the count is not today's.
 	OlderCount count.Older
 
@@ -175,9 +182,21 @@ func newRules(version int) Rules {
 		FixedMotions:       version >= 7,
 		TimeLimits:         version >= 7,
 
+		IndexSize:   fromVersion7(version, 1, 2),
+		ClassBits:   fromVersion7(version, 8, 13),
+		MaxClasses:  fromVersion7(version, MaxPaperClasses, MaxClasses),
+		MaxContests: fromVersion7(version, MaxBallotContests, count.MaxContests),
+
 		ShuffleForm: min(version, lists.TallBands),
 		ResultForm:  resultForm(version),
 	}
+}
+
+func fromVersion7(version, before, since int) int {
+	if version >= 7 {
+		return since
+	}
+	return before
 }
 
 func defaultSlots(version int) int {

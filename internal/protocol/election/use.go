@@ -13,7 +13,7 @@ import (
 type Use struct {
 	// Kind is KindClaim, with Slot, or KindBallot, with Credential.
 	Kind  Kind
-	Class uint8
+	Class uint16
 	// Stamper is the issuer of a claim's stamp, if it has one.
 	Stamper    uint8
 	Slot       uint32
@@ -24,13 +24,13 @@ type Use struct {
 func UseOf(entry Entry) (Use, bool) {
 	switch entry := entry.(type) {
 	case *Claim:
-		use := Use{Kind: KindClaim, Class: uint8(entry.Class), Slot: uint32(entry.Slot)}
+		use := Use{Kind: KindClaim, Class: uint16(entry.Class), Slot: uint32(entry.Slot)}
 		if entry.Stamp != nil {
 			use.Stamper = uint8(entry.Stamp.Issuer)
 		}
 		return use, true
 	case *Ballot:
-		return Use{Kind: KindBallot, Class: uint8(entry.Class), Credential: entry.Credential}, true
+		return Use{Kind: KindBallot, Class: uint16(entry.Class), Credential: entry.Credential}, true
 	}
 	return Use{}, false
 }

@@ -28,10 +28,15 @@ func (m *Manifest) validate() error {
 }
 
 func (m *Manifest) validateContests() error {
+	if n := len(m.Contests); n > m.Rules().MaxContests {
+		return fmt.Errorf("there are %d contests, and the limit is %d", n, m.Rules().MaxContests)
+	}
+	candidates := 0
 	var errs []error
 	contests := make([]count.Contest, len(m.Contests))
 	for i, c := range m.Contests {
 		contests[i] = c.Counting()
+		candidates += len(c.Candidates)
 		if err := c.validateRules(m.Rules()); err != nil {
 			errs = append(errs, fmt.Errorf("contest %.40q: %w", c.ID, err))
 		}
@@ -42,12 +47,31 @@ func (m *Manifest) validateContests() error {
 	if err := errors.Join(count.ValidateContests(contests), errors.Join(errs...)); err != nil {
 		return err
 	}
+	if candidates > MaxAllCandidates {
+		return fmt.Errorf("there are %d candidates in all, and the limit is %d", candidates, MaxAllCandidates)
+	}
+	earlier := make(map[string]int, len(m.Contests))
 	for i, c := range m.Contests { // These checks compare lists whose lengths are now known to be small.
-		if err := c.CheckOwnRules(m.Contests[:i], m.Rules().OlderCount); err != nil {
+		if err := c.CheckOwnRules(m.linkedTo(c, earlier), m.Rules().OlderCount); err != nil {
 			return fmt.Errorf("contest %.40q: %w", c.ID, err)
 		}
+		earlier[c.ID] = i
 	}
 	return nil
+}
+
+// linkedTo returns, in the manifest's order, those of the earlier contests whose winners leave c.
+func (m *Manifest) linkedTo(c Contest, earlier map[string]int) (linked []Contest) {
+	indexes := map[int]bool{}
+	for _, id := range c.WithoutWinnersOf {
+		if i, ok := earlier[id]; ok {
+			indexes[i] = true
+		}
+	}
+	for _, i := range slices.Sorted(maps.Keys(indexes)) {
+		linked = append(linked, m.Contests[i])
+	}
+	return linked
 }
 
 func (c Contest) validateRules(rules *Rules) error {

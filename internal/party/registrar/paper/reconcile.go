@@ -101,7 +101,7 @@ func (b *Batch) checkKeyed(papers []Paper) error {
 type Missing struct {
 	// Unplaced counts those whose class is not named, and InClass the others, by the index of their class.
 	Unplaced int
-	InClass  [election.MaxClasses]int
+	InClass  [election.MaxPaperClasses]int
 }
 
 // AddMissing takes a number of empty envelopes, as N or CLASS=N.

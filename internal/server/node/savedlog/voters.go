@@ -3,6 +3,7 @@ package savedlog
 import (
 	"encoding/binary"
 	"errors"
+	"math"
 	"slices"
 
 	"golang.org/x/crypto/cryptobyte"
@@ -12,12 +13,16 @@ import (
 
 // A votersBlock gathers the body of a block of voters. A use is its kind, its class, and its four-byte slot or its credential.
 // A claim whose Stamper is not 0 has that number with the bit stamperFlag in place of its kind.
+// The class takes two bytes if the first byte has the bit wideFlag, and one otherwise.
 type votersBlock struct {
 	count        uint32
 	uses, extras []byte
 }
 
-const stamperFlag = 0x80
+const (
+	stamperFlag = 0x80
+	wideFlag    = 0x40
+)
 
 func (v *votersBlock) add(use election.Use, extra []byte) {
 	v.count++
@@ -25,7 +30,11 @@ func (v *votersBlock) add(use election.Use, extra []byte) {
 	if use.Stamper != 0 {
 		first = stamperFlag | use.Stamper
 	}
-	v.uses = append(v.uses, first, use.Class)
+	if use.Class > math.MaxUint8 {
+		v.uses = binary.BigEndian.AppendUint16(append(v.uses, first|wideFlag), use.Class)
+	} else {
+		v.uses = append(v.uses, first, byte(use.Class))
+	}
 	if use.Kind == election.KindClaim {
 		v.uses = binary.BigEndian.AppendUint32(v.uses, use.Slot)
 	} else {
@@ -61,9 +70,12 @@ func parseVoters(body cryptobyte.String, uses []election.Use) (_ []election.Use,
 }
 
 func readUse(body *cryptobyte.String, use *election.Use) bool {
-	if !body.ReadUint8((*byte)(&use.Kind)) || !body.ReadUint8(&use.Class) {
+	var first byte
+	var class []byte
+	if !body.ReadUint8(&first) || !body.ReadBytes(&class, 1+int(first&wideFlag/wideFlag)) {
 		return false
 	}
+	use.Kind, use.Class = election.Kind(first&^wideFlag), uint16(election.ReadClass(class))
 	if use.Kind >= stamperFlag {
 		use.Kind, use.Stamper = election.KindClaim, byte(use.Kind-stamperFlag)
 	}
