@@ -91,8 +91,9 @@ type Group interface {
 	// Mul sets dst[i] = k·src[i].
 	Mul(dst Points, k *Scalar, src Points)
 	// EncodeMul writes to each dst[c] the encoding of each k[c]·src[i]. It is faster than Mul and
-	// then Encode, and several scalars together are faster than each alone.
-	EncodeMul(dst [][]byte, k []Scalar, src Points)
+	// then Encode, and several scalars together are faster than each alone. If it comes by the roots that
+	// decode dst[c] at no cost, it writes them to roots[c].
+	EncodeMul(dst, roots [][]byte, k []Scalar, src Points)
 	// TranslateVarTime writes to dst the encoding of each element of src plus k[i] times the table's base. It
 	// takes roots and fails as DecodeWithRoots does. If it comes by the roots that decode dst at no cost, it
 	// writes them to dstRoots, and says so. They equal Roots(dst), so they show nothing of src or k.

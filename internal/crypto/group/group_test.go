@@ -126,7 +126,7 @@ func TestOperationsAgreeWithLogarithms(t *testing.T) {
 			g.Add(out, a, b)
 			wantLogs(t, g, "Add", out, sums...)
 			direct := make([]byte, n*ElementSize)
-			g.EncodeMul([][]byte{direct}, []Scalar{k}, out)
+			g.EncodeMul([][]byte{direct}, [][]byte{make([]byte, len(direct))}, []Scalar{k}, out)
 			g.Mul(out, &k, out)
 			if !bytes.Equal(direct, encoded(g, out)) {
 				t.Fatalf("EncodeMul is wrong on %d elements", n)
@@ -220,7 +220,7 @@ func TestEncodeMulOnEveryFormOfTheIdentity(t *testing.T) {
 		g.Sub(p.Slice(0, n-9), p.Slice(0, n-9), q.Slice(0, n-9))
 		for _, k := range append(randomScalars(seeded(10), 8, 64), Scalar{}, ScalarFromUint64(2)) {
 			got := make([]byte, n*ElementSize)
-			g.EncodeMul([][]byte{got}, []Scalar{k}, p)
+			g.EncodeMul([][]byte{got}, [][]byte{make([]byte, len(got))}, []Scalar{k}, p)
 			g.Mul(q, &k, p)
 			if !bytes.Equal(got, encoded(g, q)) {
 				t.Fatalf("EncodeMul by %x is wrong", k.Bytes())
@@ -236,7 +236,13 @@ func TestEncodeMulWithSeveralScalars(t *testing.T) {
 		logs := append(randomScalars(seeded(3), 170, 64), Scalar{})
 		k := append(randomScalars(seeded(4), 4, 64), Scalar{}, one, *new(Scalar).Negate(&one))
 		got := slices.Collect(slices.Chunk(make([]byte, len(k)*len(logs)*ElementSize), len(logs)*ElementSize))
-		g.EncodeMul(got, k, timesG(g, logs...))
+		roots := slices.Collect(slices.Chunk(make([]byte, len(k)*len(logs)*ElementSize), len(logs)*ElementSize))
+		g.EncodeMul(got, roots, k, timesG(g, logs...))
+		// The last product is the identity, whose root is not given.
+		given := roots[0][:len(roots[0])-ElementSize]
+		if slices.Max(given) > 0 && !bytes.Equal(given, g.Roots(got[0][:len(given)])) {
+			t.Error("the roots do not decode the products")
+		}
 		for c := range k {
 			if !bytes.Equal(got[c], encoded(g, timesG(g, scaled(&k[c], logs)...))) {
 				t.Errorf("the products of scalar %d are wrong", c+1)
@@ -317,7 +323,7 @@ func TestUnequalLengthsPanic(t *testing.T) {
 			"Add":         func() { g.Add(one, one, two) },
 			"Sub":         func() { g.Sub(one, two, one) },
 			"Mul":         func() { g.Mul(one, &k[0], two) },
-			"EncodeMul":   func() { g.EncodeMul([][]byte{make([]byte, 32)}, k[:1], two) },
+			"EncodeMul":   func() { g.EncodeMul([][]byte{make([]byte, 32)}, [][]byte{make([]byte, 32)}, k[:1], two) },
 			"MultiMul":    func() { g.MultiMulVarTime(one, k[:1], two) },
 			"NewTable":    func() { g.NewTable(two, 1) },
 			"Table.Mul":   func() { g.Base().Mul(one, k) },

@@ -41,7 +41,7 @@ type arithmetic interface {
 	FromUniform(dst []portable.Point, src []byte)
 	Add(dst, a, b []portable.Point, subtract bool)
 	Mul(dst []portable.Point, k *Scalar, src []portable.Point)
-	EncodeMul(dst [][]byte, k []Scalar, src []portable.Point)
+	EncodeMul(dst, roots [][]byte, k []Scalar, src []portable.Point)
 	MultiMulVarTime(dst []portable.Point, k []Scalar, p []portable.Point)
 	NewTable(base portable.Point, uses int) portable.Table
 }
@@ -136,12 +136,12 @@ func (g *ristretto) Mul(dst Points, k *Scalar, src Points) {
 	g.arithmetic.Mul(dst.(curvePoints), k, src.(curvePoints))
 }
 
-func (g *ristretto) EncodeMul(dst [][]byte, k []Scalar, src Points) {
-	sameLength(len(dst), len(k))
-	for _, encoded := range dst {
-		sameLength(len(encoded), src.Len()*ElementSize)
+func (g *ristretto) EncodeMul(dst, roots [][]byte, k []Scalar, src Points) {
+	sameLength(len(dst), len(roots), len(k))
+	for c := range dst {
+		sameLength(len(dst[c]), len(roots[c]), src.Len()*ElementSize)
 	}
-	g.arithmetic.EncodeMul(dst, k, src.(curvePoints))
+	g.arithmetic.EncodeMul(dst, roots, k, src.(curvePoints))
 }
 
 func (g *ristretto) TranslateVarTime(dst, dstRoots, src, roots []byte, table Table, k []Scalar) (bool, error) {

@@ -95,7 +95,7 @@ func FuzzArithmetic(f *testing.F) {
 			g.Mul(q, &k[0], p)
 			check("Mul", q, products)
 			direct := make([]byte, len(products))
-			g.EncodeMul([][]byte{direct}, k[:1], p)
+			g.EncodeMul([][]byte{direct}, [][]byte{make([]byte, len(direct))}, k[:1], p)
 			if !bytes.Equal(direct, products) {
 				t.Fatalf("%s EncodeMul differs from the library", name)
 			}
@@ -131,9 +131,12 @@ func BenchmarkRistretto(b *testing.B) {
 		{"FromUniform", short, func(g Group, n int) { g.FromUniform(out.Slice(0, n), uniform[:64*n]) }},
 		{"Add", short, func(g Group, n int) { g.Add(out.Slice(0, n), in.Slice(0, n), in.Slice(n, 2*n)) }},
 		{"Mul", short, func(g Group, n int) { g.Mul(out.Slice(0, n), &k[0], in.Slice(0, n)) }},
-		{"EncodeMul", short, func(g Group, n int) { g.EncodeMul([][]byte{buffer[:n*ElementSize]}, k[:1], in.Slice(0, n)) }},
+		{"EncodeMul", short, func(g Group, n int) {
+			g.EncodeMul([][]byte{buffer[:n*ElementSize]}, [][]byte{buffer[:n*ElementSize]}, k[:1], in.Slice(0, n))
+		}},
 		{"EncodeMulByTen", short, func(g Group, n int) {
-			g.EncodeMul(slices.Repeat([][]byte{buffer[:n*ElementSize]}, 10), k[:10], in.Slice(0, n))
+			ten := slices.Repeat([][]byte{buffer[:n*ElementSize]}, 10)
+			g.EncodeMul(ten, ten, k[:10], in.Slice(0, n))
 		}},
 		{"Base", short, func(g Group, n int) { g.Base().Mul(out.Slice(0, n), k[:n]) }},
 		{"BaseVarTime", short, func(g Group, n int) { g.Base().MulVarTime(out.Slice(0, n), k[:n]) }},

@@ -86,7 +86,7 @@ func (small) Mul(dst Points, k *Scalar, src Points) {
 	}
 }
 
-func (g small) EncodeMul(dst [][]byte, k []Scalar, src Points) {
+func (g small) EncodeMul(dst, _ [][]byte, k []Scalar, src Points) {
 	sameLength(len(dst), len(k))
 	products := g.NewPoints(src.Len())
 	for c := range k {

@@ -15,10 +15,10 @@ type doubled[E any] struct{ e, f, g, h E }
 // oneHalf is 1/2 modulo the group's order.
 var oneHalf = *new(scalar.Scalar).Invert(new(scalar.FromUint64(2)))
 
-// EncodeMul writes to each dst[c] 32 bytes for each k[c]·src[i], in constant time.
-func (m *Arithmetic[E]) EncodeMul(dst [][]byte, k []scalar.Scalar, src []portable.Point) {
+// EncodeMul writes to each dst[c] 32 bytes for each k[c]·src[i], and their roots to roots[c], in constant time.
+func (m *Arithmetic[E]) EncodeMul(dst, roots [][]byte, k []scalar.Scalar, src []portable.Point) {
 	if len(src) < m.cost {
-		m.short.EncodeMul(dst, k, src)
+		m.short.EncodeMul(dst, roots, k, src)
 		return
 	}
 	w := m.acquire()
@@ -47,7 +47,7 @@ func (m *Arithmetic[E]) EncodeMul(dst [][]byte, k []scalar.Scalar, src []portabl
 		w.invertEachZ(batch)
 		for j := range batch {
 			c, i := (first+j)%len(k), (first+j)/len(k)*Count
-			w.Store(dst[c][32*i:], w.finishEncodingDouble(&batch[j], &w.doubles[j]))
+			w.encodeWithRoots(dst[c][32*i:], roots[c][32*i:], &batch[j], &w.doubles[j])
 		}
 	}
 }
@@ -75,27 +75,36 @@ func (w *workspace[E]) startEncodingDouble(p *Point[E], d *doubled[E]) {
 	w.Choose(&p.Z, identity, &w.one, &p.Z)
 }
 
-// finishEncodingDouble returns s, given 1/efgh in p.T. It makes the same two
-// choices of sign as finishEncoding.
-func (w *workspace[E]) finishEncodingDouble(p *Point[E], d *doubled[E]) *E {
-	zInv, tInv, factor, s := &p.X, &p.Y, &w.e, &w.f
-	w.Mul(s, &p.X, &p.X)
-	w.Mul(zInv, &p.X, &p.T) // 1/fh
-	w.Mul(tInv, &p.Y, &p.T) // 1/eg
-	w.Mul(s, s, &p.T)
-	rotate := w.IsNegative(s)
-	w.Swap(rotate, &d.e, &d.g)
-	w.Negate(&d.g, rotate, &d.g)
-	w.Mul(&d.f, &d.f, &w.sqrtM1)
-	w.Choose(&d.h, rotate, &d.f, &d.h)
-	w.Choose(factor, rotate, &w.sqrtM1, &w.invSqrtAMinusD)
-	w.Mul(s, &d.h, &d.e)
-	w.Mul(s, s, zInv)
-	w.Negate(&d.g, w.IsNegative(s), &d.g)
-	w.Mul(factor, factor, &d.g)
-	w.Mul(factor, factor, tInv)
-	w.Sub(s, &d.h, &d.g) // size 6
-	w.Mul(s, s, factor)
-	w.absolute(s, s)
-	return s
+// encodeWithRoots writes the encodings of some points and their roots, given 1/efgh in p.T.
+func (w *workspace[E]) encodeWithRoots(dst, roots []byte, p *Point[E], d *doubled[E]) {
+	affine, root, overEG, overFH := &w.scratch[1], &w.root[0], &w.e, &w.f
+	w.Mul(overEG, &p.Y, &p.T)
+	w.Mul(overFH, &p.X, &p.T)
+	w.Mul(&affine.X, &d.e, &d.h)
+	w.Mul(&affine.Y, &d.g, &d.f)
+	w.Mul(root, &p.Y, &d.h)
+	w.Mul(&affine.X, &affine.X, overFH)
+	w.Mul(&affine.Y, &affine.Y, overFH)
+	w.Mul(&affine.T, &p.X, overFH)
+
+	// The root is 1/(c·a·xy) = fh·h·g/(c·(eg)²).
+	w.Mul(root, root, &d.g)
+	w.Square(overEG, overEG)
+	w.Mul(root, root, &w.invSqrtAMinusD)
+	w.Mul(root, root, overEG)
+	u1 := &w.u[0]
+	w.Square(u1, &affine.Y)
+	w.Sub(u1, &w.one, u1) // size 2
+	s, factor := w.finishEncoding(affine, u1, root)
+	w.Store(dst, s)
+
+	// Decoding s needs x/(2s·(1+s²)). That is x·factor·((1+y)/2)², as s = (1−y)·factor.
+	w.Add(root, &w.one, &affine.Y) // size 2
+	w.Mul(factor, factor, &affine.X)
+	w.Square(root, root)
+	w.Mul(factor, factor, &w.oneQuarter)
+	w.Mul(root, root, factor)
+	// Its sign depends on the input element, and would show one bit of where a shuffled row came from.
+	w.absolute(root, root)
+	w.Store(roots, root)
 }

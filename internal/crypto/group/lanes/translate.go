@@ -44,7 +44,7 @@ func (t *table[E]) TranslateVarTime(dst, dstRoots, src, srcRoots []byte, k []sca
 		}
 		for j := range batch {
 			at := 32 * (start + j*Count)
-			w.finishTranslating(dst[at:], dstRoots[at:], &batch[j], &w.doubles[j])
+			w.encodeWithRoots(dst[at:], dstRoots[at:], &batch[j], &w.doubles[j])
 		}
 	}
 	return true
@@ -115,38 +115,4 @@ func (w *workspace[E]) addToDouble(p *Point[E], sum *doubled[E], x, y, n *E) {
 	w.Mul(&p.X, &sum.e, &sum.g)
 	w.Mul(&p.Y, &sum.f, &sum.h)
 	w.Mul(&p.Z, &p.X, &p.Y)
-}
-
-// finishTranslating writes the encodings of a sum and their roots, given 1/efgh in p.T.
-func (w *workspace[E]) finishTranslating(dst, roots []byte, p *Point[E], sum *doubled[E]) {
-	affine, root, overEG, overFH := &w.scratch[1], &w.root[0], &w.e, &w.f
-	w.Mul(overEG, &p.Y, &p.T)
-	w.Mul(overFH, &p.X, &p.T)
-	w.Mul(&affine.X, &sum.e, &sum.h)
-	w.Mul(&affine.Y, &sum.g, &sum.f)
-	w.Mul(root, &p.Y, &sum.h)
-	w.Mul(&affine.X, &affine.X, overFH)
-	w.Mul(&affine.Y, &affine.Y, overFH)
-	w.Mul(&affine.T, &p.X, overFH)
-
-	// The root is 1/(c·a·xy) = fh·h·g/(c·(eg)²).
-	w.Mul(root, root, &sum.g)
-	w.Square(overEG, overEG)
-	w.Mul(root, root, &w.invSqrtAMinusD)
-	w.Mul(root, root, overEG)
-	u1 := &w.u[0]
-	w.Square(u1, &affine.Y)
-	w.Sub(u1, &w.one, u1) // size 2
-	s, factor := w.finishEncoding(affine, u1, root)
-	w.Store(dst, s)
-
-	// Decoding s needs x/(2s·(1+s²)). That is x·factor·((1+y)/2)², as s = (1−y)·factor.
-	w.Add(root, &w.one, &affine.Y) // size 2
-	w.Mul(factor, factor, &affine.X)
-	w.Square(root, root)
-	w.Mul(factor, factor, &w.oneQuarter)
-	w.Mul(root, root, factor)
-	// Its sign depends on the input element, and would show one bit of where a shuffled row came from.
-	w.absolute(root, root)
-	w.Store(roots, root)
 }

@@ -125,8 +125,8 @@ func (p *extended) elligator(b []byte) {
 	p.t.Multiply(&w0, &w2)
 }
 
-// EncodeMul writes to each dst[c] 32 bytes for each k[c]·src[i], in constant time.
-func (m Arithmetic) EncodeMul(dst [][]byte, k []scalar.Scalar, src []Point) {
+// EncodeMul writes to each dst[c] 32 bytes for each k[c]·src[i], in constant time. It leaves the roots as they are.
+func (m Arithmetic) EncodeMul(dst, _ [][]byte, k []scalar.Scalar, src []Point) {
 	products := make([]Point, len(src))
 	for c := range k {
 		m.Mul(products, &k[c], src)

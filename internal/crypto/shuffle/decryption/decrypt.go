@@ -60,29 +60,44 @@ func (p Params) Shares(ctx context.Context, secrets []group.Scalar, keys []group
 			return nil, err
 		}
 		return j.Step(key, fmt.Sprint("shares-", first), bases.Bytes(), func() ([]byte, error) {
-			shares := make([]byte, (end-first)*size)
-			err := parallel.Ranges(end-first, vec.PointBlock, func(lo, hi int) error {
-				r := p.Group.NewPoints(hi - lo)
-				if err := bases.Part(lo, hi).Component(p.Group, r, 0); err != nil {
-					return err
-				}
-				byKey := slices.Collect(slices.Chunk(make([]byte, (hi-lo)*size), (hi-lo)*group.ElementSize))
-				p.Group.EncodeMul(byKey, secrets, r)
-				for c, share := range byKey {
-					lists.SetComponent(shares[lo*size:], size, c, share)
-				}
-				return nil
-			})
+			shares, err := p.makeShares(secrets, bases, end-first)
 			if err != nil {
 				return nil, err
 			}
-			return shares, p.checkShares(ctx, secrets, keys, bases, shares)
+			return shares.rows, p.checkShares(ctx, secrets, keys, bases, shares)
 		})
 	})
 	if err == nil {
 		j.Finish()
 	}
 	return err
+}
+
+// madeShares is one chunk of shares, with whatever roots came from encoding them. It is a lists.Rooted.
+type madeShares struct{ rows, roots []byte }
+
+func (m madeShares) Size() int64                                { return int64(len(m.rows)) }
+func (m madeShares) Chunk(context.Context, int) ([]byte, error) { return m.rows, nil }
+func (m madeShares) Roots(int, []byte) []byte                   { return m.roots }
+
+// makeShares multiplies so many bases by each secret.
+func (p Params) makeShares(secrets []group.Scalar, bases lists.Span, rows int) (madeShares, error) {
+	size := p.ShareSize()
+	made := madeShares{make([]byte, rows*size), make([]byte, rows*size)}
+	return made, parallel.Ranges(rows, vec.PointBlock, func(lo, hi int) error {
+		r := p.Group.NewPoints(hi - lo)
+		if err := bases.Part(lo, hi).Component(p.Group, r, 0); err != nil {
+			return err
+		}
+		columns := slices.Collect(slices.Chunk(make([]byte, 2*(hi-lo)*size), (hi-lo)*group.ElementSize))
+		shares, roots := columns[:len(secrets)], columns[len(secrets):]
+		p.Group.EncodeMul(shares, roots, secrets, r)
+		for c := range secrets {
+			lists.SetComponent(made.rows[lo*size:], size, c, shares[c])
+			lists.SetComponent(made.roots[lo*size:], size, c, roots[c])
+		}
+		return nil
+	})
 }
 
 // Prove proves the shares that Shares made from these secrets and this list, and checks the proof.

@@ -3,6 +3,7 @@ package decryption
 import (
 	"context"
 	"crypto/rand"
+	"encoding/binary"
 	"slices"
 
 	"hustings/internal/crypto/group"
@@ -14,13 +15,12 @@ import (
 // This file checks a party's own work before it leaves. A share that a hardware fault has spoiled can show
 // bits of the key. A spoiled proof has the nonce of the right one, and the two together show the whole key.
 
-// checkShares decodes some rows' bases and shares afresh, and compares their sums under random weights.
-func (p Params) checkShares(ctx context.Context, secrets []group.Scalar, keys []group.Element, bases lists.Span, shares []byte) error {
-	var seed [64]byte
-	rand.Read(seed[:])
-	rows := len(shares) / p.ShareSize()
-	weights := vec.ShortWeights(&seed, 0, rows)
-	made, err := lists.NewReader(lists.Bytes(shares, p.ShareSize()), rows, p.ShareSize(), "D3", "list of shares")
+// checkShares decodes some rows' bases and shares afresh, which tests every root, and compares their sums under
+// random weights. A fault cannot know those weights, so 64 bits are enough.
+func (p Params) checkShares(ctx context.Context, secrets []group.Scalar, keys []group.Element, bases lists.Span, shares madeShares) error {
+	rows := len(shares.rows) / p.ShareSize()
+	weights := randomWeights(rows)
+	made, err := lists.NewReader(shares, rows, p.ShareSize(), "D3", "list of shares")
 	if err != nil {
 		return lists.AsFault(err)
 	}
@@ -38,6 +38,15 @@ func (p Params) checkShares(ctx context.Context, secrets []group.Scalar, keys []
 		return lists.AsFault(lists.Failf("D5", "the shares do not match the party's keys"))
 	}
 	return nil
+}
+
+func randomWeights(n int) vector {
+	random, weights := make([]byte, 8*n), make(vector, n)
+	rand.Read(random)
+	for i := range weights {
+		weights[i] = group.ScalarFromUint64(binary.LittleEndian.Uint64(random[8*i:]))
+	}
+	return weights
 }
 
 // checkProof makes checks D1, D4 and D5, with every challenge derived afresh. The shares have passed

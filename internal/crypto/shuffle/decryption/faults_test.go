@@ -3,53 +3,55 @@ package decryption
 import (
 	"bytes"
 	"errors"
-	"slices"
-	"sync/atomic"
 	"testing"
 
 	"hustings/internal/crypto/group"
 	"hustings/internal/crypto/schnorr"
 	"hustings/internal/crypto/shuffle/lists"
+	"hustings/internal/crypto/shuffle/shuffletest"
 	"hustings/internal/crypto/shuffle/vec"
 )
 
-// glitching is a group in which one multiplication by a secret uses a wrong scalar.
-type glitching struct {
+// soundBases has no fault where a proof's base is summed. A proof for a wrong base does leave, and
+// shows nothing, since its nonce is another.
+type soundBases struct {
 	group.Group
-	// left counts down to that multiplication.
-	left atomic.Int64
+	sound group.Group
 }
 
-func (g *glitching) scalar(k group.Scalar) group.Scalar {
-	if g.left.Add(-1) == 0 {
-		return vec.Add(k, vec.One)
-	}
-	return k
+func (g soundBases) DecodeWithRoots(dst group.Points, src, roots []byte) error {
+	return g.sound.DecodeWithRoots(dst, src, roots)
 }
 
-func (g *glitching) Mul(dst group.Points, k *group.Scalar, src group.Points) {
-	g.Group.Mul(dst, new(g.scalar(*k)), src)
+func (g soundBases) MultiMulVarTime(dst group.Points, k []group.Scalar, p group.Points) {
+	g.sound.MultiMulVarTime(dst, k, p)
 }
 
-func (g *glitching) EncodeMul(dst [][]byte, k []group.Scalar, src group.Points) {
-	k = slices.Clone(k)
-	for c := range k {
-		k[c] = g.scalar(k[c])
-	}
-	g.Group.EncodeMul(dst, k, src)
-}
-
+// One bit is flipped in each step in turn: in a decoded base, a key, a share, a root, and the check itself.
 func TestNoShareOrProofLeavesThatAFaultHasSpoiled(t *testing.T) {
-	p := newPoll(t, group.Ristretto255(), 1, 2)
-	prover, base := Statement{Prover: "mixer:1", Keys: schnorr.Publics(p.Group, p.secrets[0])}, group.Element(p.ballots)
-	right := must(p.ProveRow(t.Context(), prover, p.secrets[0], base))
-	faulty := &glitching{Group: p.Group}
-	p.Group = faulty
-	for at := int64(1); faulty.left.Load() <= 0; at++ {
-		faulty.left.Store(at)
-		made, err := p.ProveRow(t.Context(), prover, p.secrets[0], base)
-		if refused := errors.Is(err, lists.ErrFault) && made == nil; !refused && !bytes.Equal(made, right) {
-			t.Errorf("after a fault in multiplication %d, spoiled work left, with the error %v", at, err)
+	p := newPoll(t, group.Ristretto255(), 40, 2)
+	sound, prover := p.Group, Statement{Prover: "mixer:1", Keys: schnorr.Publics(p.Group, p.secrets[0])}
+	for name, work := range map[string]func() ([]byte, error){
+		"shares": func() (left []byte, err error) {
+			err = p.Shares(t.Context(), p.secrets[0], prover.Keys, p.list(p.ballots), p.count, collect(&left), lists.Work{})
+			return left, err
+		},
+		"a proof": func() ([]byte, error) {
+			p.Group = soundBases{p.Group, sound}
+			return p.ProveRow(t.Context(), prover, p.secrets[0], group.Element(p.ballots))
+		},
+	} {
+		p.Group = sound
+		right := must(work())
+		for seed := range uint64(10) {
+			faulty := shuffletest.NewFaulty(sound, seed)
+			for step := range faulty.Steps() {
+				p.Group = faulty
+				left, err := work()
+				if refused := errors.Is(err, lists.ErrFault) && left == nil; !refused && !bytes.Equal(left, right) {
+					t.Errorf("after a fault in step %d, %s left spoiled, with the error %v", step, name, err)
+				}
+			}
 		}
 	}
 }
