@@ -197,17 +197,20 @@ func (p *Params) residue(j *lists.Job, share float64, list lists.List, sides ...
 		return group.Element{}, nil
 	}
 	weights := newJointWeights(obligations)
-	per := r.SharedRows(len(p.components))
+	weighRows, factors := p.WeighRows, vec.Scaled(weights.factor, p.components)
+	if p.joinsColumns {
+		weighRows, factors = p.weighJoined, factors[:1]
+	}
+	per := r.SharedRows(len(factors))
 	parts := make([][]group.Element, vec.CeilDiv(r.Count, per))
 	err = j.Each(share, len(parts), func(i int) (err error) {
 		lo, hi := i*per, min((i+1)*per, r.Count)
-		parts[i], err = p.WeighRows(j.Ctx, r, lo, weights.of(lo, hi), len(p.components))
+		parts[i], err = weighRows(j.Ctx, r, lo, weights.of(lo, hi), len(p.components))
 		return err
 	})
 	if err != nil {
 		return group.Element{}, err
 	}
-	factors := vec.Scaled(weights.factor, p.components)
 	for _, sums := range parts {
 		total.Plus(factors, sums...)
 	}

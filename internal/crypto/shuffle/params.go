@@ -16,7 +16,9 @@ type Params struct {
 	*lists.Box
 	// components holds this process's secret weights for the elements of a ciphertext.
 	components vector
-	shared     *shared
+	// joinsColumns is set only within FindFault.
+	joinsColumns bool
+	shared       *shared
 }
 
 // shared is what the boxes of an election have in common.
@@ -35,7 +37,7 @@ func NewBoxes(g group.Group, election [32]byte, form lists.Form, keys [][]group.
 		for range box.Key {
 			components = append(components, group.RandomScalar())
 		}
-		params[i] = &Params{box, components, common}
+		params[i] = &Params{Box: box, components: components, shared: common}
 	}
 	return params, err
 }

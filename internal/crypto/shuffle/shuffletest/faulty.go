@@ -45,14 +45,15 @@ func (g *Faulty) strikes(n int) (int, bool) {
 	return g.random.IntN(n), true
 }
 
-func (g *Faulty) flipBytes(b []byte) {
+// FlipBytes is a step that may flip a bit of b.
+func (g *Faulty) FlipBytes(b []byte) {
 	if bit, struck := g.strikes(8 * len(b)); struck {
 		b[bit/8] ^= 1 << (bit % 8)
 	}
 }
 
-// flipScalars returns k, or a copy with a low bit of one scalar flipped.
-func (g *Faulty) flipScalars(k []group.Scalar) []group.Scalar {
+// FlipScalars returns k, or a copy with a low bit of one scalar flipped.
+func (g *Faulty) FlipScalars(k []group.Scalar) []group.Scalar {
 	const bits = 128
 	bit, struck := g.strikes(bits * len(k))
 	if !struck {
@@ -89,25 +90,19 @@ func (g *Faulty) Run(slots []group.Points, inputs int, steps []group.Step) {
 
 // Mul implements group.Group.
 func (g *Faulty) Mul(dst group.Points, k *group.Scalar, src group.Points) {
-	g.Group.Mul(dst, &g.flipScalars([]group.Scalar{*k})[0], src)
+	g.Group.Mul(dst, &g.FlipScalars([]group.Scalar{*k})[0], src)
 }
 
 // EncodeMul implements group.Group.
 func (g *Faulty) EncodeMul(dst, roots [][]byte, k []group.Scalar, src group.Points) {
-	g.Group.EncodeMul(dst, roots, g.flipScalars(k), src)
+	g.Group.EncodeMul(dst, roots, g.FlipScalars(k), src)
 	for c := range dst {
-		g.flipBytes(dst[c])
-		g.flipBytes(roots[c])
+		g.FlipBytes(dst[c])
+		g.FlipBytes(roots[c])
 	}
-}
-
-// TranslateVarTime implements group.Group.
-func (g *Faulty) TranslateVarTime(dst, dstRoots, src, roots []byte, table group.Table, k []group.Scalar) (bool, error) {
-	defer g.flipBytes(dst)
-	return g.Group.TranslateVarTime(dst, dstRoots, src, roots, table, g.flipScalars(k))
 }
 
 // MultiMulVarTime implements group.Group.
 func (g *Faulty) MultiMulVarTime(dst group.Points, k []group.Scalar, p group.Points) {
-	g.Group.MultiMulVarTime(dst, g.flipScalars(k), p)
+	g.Group.MultiMulVarTime(dst, g.FlipScalars(k), p)
 }

@@ -99,19 +99,12 @@ func (p Prover) Prove(ctx context.Context, t Task, output *Output, work lists.Wo
 	return proof, nil
 }
 
-// check makes every check on a proof. The amount by which a spoiled one fails is not masked, and can show where rows went.
+// check looks for faults in a proof. The amount by which a spoiled one fails is not masked, and can show where rows went.
 func (p Prover) check(ctx context.Context, t Task, statement shuffle.Statement, output lists.List, proof []byte) error {
-	mix, work := p.BoxStatus(t.Box).Mix, p.Cores.During(lists.Work{})
-	obligation, err := mix.Params.ReadObligation(ctx, statement, lists.Bytes(proof, 1))
-	if err != nil {
-		return err
-	}
+	mix := p.BoxStatus(t.Box).Mix
 	input, err := mix.OpenList(ctx, p.Swarm, p.Input(t.Shuffling))
 	if err != nil {
 		return err
 	}
-	if err := mix.Params.Weigh(ctx, input, work, obligation.Input()); err != nil {
-		return err
-	}
-	return mix.Params.Weigh(ctx, output, work, obligation.Output())
+	return mix.Params.FindFault(ctx, statement, lists.Bytes(proof, 1), input, output, p.Cores.During(lists.Work{}))
 }
