@@ -24,21 +24,22 @@ func Example() {
 	if err != nil {
 		log.Fatal(err)
 	}
-	client, err := voter.Connect(ctx, voter.Config{Election: e, Network: network})
-	if err != nil {
-		log.Fatal(err)
-	}
 	code, err := e.ParseCode("CODE")
 	if err != nil {
 		log.Fatal(err)
 	}
-	wallet, err := client.Wallet("wallets", []voter.Code{code})
+	config, codes := voter.Config{Election: e, Network: network, Class: code.Class}, []voter.Code{code}
+
+	// From now on the member is in time, even if the poll closes while they choose.
+	if err := voter.Arrive(ctx, config, "wallets", codes); err != nil {
+		log.Fatal(err)
+	}
+	client, err := voter.Connect(ctx, config)
 	if err != nil {
 		log.Fatal(err)
 	}
-
-	// From now on the member is in time, even if the poll closes while they choose.
-	if err := wallet.Open(ctx); err != nil {
+	wallet, err := client.Wallet("wallets", codes)
+	if err != nil {
 		log.Fatal(err)
 	}
 

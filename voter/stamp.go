@@ -1,6 +1,7 @@
 package voter
 
 import (
+	"cmp"
 	"context"
 	"encoding/hex"
 	"errors"
@@ -9,6 +10,8 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"hustings/internal/protocol/election"
@@ -37,35 +40,70 @@ func (c *Client) GetStamp(ctx context.Context, codes []Code, first int) (*Stamp,
 	if first < 0 {
 		first = rand.IntN(len(c.issuers.urls))
 	}
+	ctx, end := context.WithCancel(ctx)
+	defer end()
+	r := &stampRequests{client: c, arrival: arrival, end: end, asking: make([]sync.Mutex, len(c.issuers.urls))}
 	var last error
 	for rounds := new(hedge.Rounds); ctx.Err() == nil; {
 		next := time.After(rounds.Gap())
-		stamp, err := c.askDoors(ctx, arrival, first)
-		if err == nil {
-			return stamp, nil
+		failure := r.round(ctx, first)
+		if ctx.Err() != nil {
+			last = cmp.Or(last, failure)
+			break
 		}
+		last = failure
 		if _, unheard := c.askForNews(ctx); unheard == nil && (c.schedule().Stopped || c.schedule().Phase != election.Voting) {
-			return nil, nil
-		}
-		if last == nil || ctx.Err() == nil {
-			last = err
+			return r.lastAnswers(), nil
 		}
 		wait.For(ctx, next)
+	}
+	if stamp := r.stamp.Load(); stamp != nil {
+		return stamp, nil
 	}
 	return nil, fmt.Errorf("%w: %w (the last answers: %s)", ErrNotSent, context.Cause(ctx), fmt.Sprint(last))
 }
 
-// askDoors is one round, which ends only with a stamp or once every front has been asked. Two of them may lie.
-func (c *Client) askDoors(ctx context.Context, arrival election.Arrival, first int) (*Stamp, error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel() // Requests that lost a race end here.
-	doors := c.issuers
+// stampRequests are one member's requests for a stamp. A request outlasts its round, since a front
+// that has given its stamp before a stop or the cutoff gives no second one after it.
+type stampRequests struct {
+	client  *Client
+	arrival election.Arrival
+	// asking has a lock for each issuer, which is held while a request to it is under way.
+	asking []sync.Mutex
+	// end is called once stamp is set.
+	stamp atomic.Pointer[Stamp]
+	end   context.CancelFunc
+}
+
+var errStillAsking = errors.New("it has not answered yet")
+
+// round ends only with a stamp or once every front has been asked, since two of them may lie. It returns their failures.
+func (r *stampRequests) round(ctx context.Context, first int) error {
+	doors := r.client.issuers
 	plan := hedge.Plan{First: first, Need: 1, Impatient: true, Skip: func(issuer int) bool { return doors.urls[issuer] == "" }}
-	good, failed := hedge.Gather(ctx, doors.pool, plan, func(issuer int) (*Stamp, error) { return c.askDoor(ctx, arrival, issuer) })
-	for _, stamp := range good {
-		return stamp, nil
+	_, failed := hedge.Gather(ctx, doors.pool, plan, func(issuer int) (*Stamp, error) { return r.ask(ctx, issuer) })
+	return doors.explain(failed)
+}
+
+func (r *stampRequests) ask(ctx context.Context, issuer int) (*Stamp, error) {
+	if !r.asking[issuer].TryLock() {
+		return nil, errStillAsking
 	}
-	return nil, doors.explain(failed)
+	defer r.asking[issuer].Unlock()
+	stamp, err := r.client.askDoor(ctx, r.arrival, issuer)
+	if err == nil {
+		r.stamp.Store(stamp)
+		r.end()
+	}
+	return stamp, err
+}
+
+// lastAnswers waits for the requests that are under way, and returns the stamp if one brings it.
+func (r *stampRequests) lastAnswers() *Stamp {
+	for i := range r.asking {
+		r.asking[i].Lock()
+	}
+	return r.stamp.Load()
 }
 
 func (c *Client) askDoor(ctx context.Context, arrival election.Arrival, issuer int) (*Stamp, error) {
@@ -106,6 +144,22 @@ const (
 	stampHeader = "hustings voter stamp, version 1\n"
 	claimedWord = "claimed"
 )
+
+// Arrive does what Open does for the wallet below dir. It needs only the manifest, so call it before Connect:
+// the time that the keys take to load then cannot make the member late.
+func Arrive(ctx context.Context, config Config, dir string, codes []Code) error {
+	c, err := newKeylessClient(config)
+	if err != nil {
+		return err
+	}
+	if _, err := c.e.OrderCodes(codes); err != nil {
+		return err
+	}
+	if config.start == nil && config.HTTP == nil { // Connect will not use these connections, and their end must not date the cast.
+		defer c.hangUp()
+	}
+	return (&Wallet{client: c, codes: codes, dir: c.walletFolder(dir, codes)}).Open(ctx)
+}
 
 // Open gets the member's stamp, and stores it. Call it before they mark their ballot: they can then vote until the grace period ends.
 // It asks nothing once the wallet has a stamp or a credential, or was restored. Its error is ErrNotSent if no front answers before ctx ends.

@@ -13,6 +13,7 @@ import (
 
 	"hustings/internal/protocol/election"
 	"hustings/internal/testkit/votertest"
+	"hustings/internal/transport/boardapi"
 	"hustings/internal/transport/frontapi"
 	"hustings/internal/transport/remote"
 	"hustings/internal/transport/testvote"
@@ -142,6 +143,51 @@ func TestTwoFrontsCannotPassOffAUselessStamp(t *testing.T) {
 			t.Errorf("the client keeps %+v", stamp)
 		}
 	}
+}
+
+// The first front stamps the member just before the stop. Its answer comes only once the others have refused, and the device has read the stop.
+func TestAStampThatIsSlowToComeIsNotGivenUp(t *testing.T) {
+	t.Parallel()
+	b := newSession(t, votertest.Start(t, election.TestSmall, graceOf(600)).Open())
+	codes, c := b.NextMember(), b.Cluster()
+	given := b.NewStamp(must(b.NewArrival(codes)), 0, b.Closes, c.Key(election.Issuer, 0).Signing())
+	asksForNews, notice := context.WithCancel(b.ctx)
+	defer notice()
+	client := b.through(roundTripper(func(r *http.Request) (*http.Response, error) {
+		if r.URL.Path == frontapi.StampPath && strings.HasSuffix(b.URL(election.Issuer, 0), r.URL.Host) {
+			<-asksForNews.Done()
+			time.Sleep(time.Second) // Time enough for a device to give up.
+			answer := httptest.NewRecorder()
+			must(answer.Write(given.Bytes()))
+			return answer.Result(), nil
+		}
+		if r.URL.Path == boardapi.LatestPath {
+			notice()
+		}
+		return http.DefaultTransport.RoundTrip(r)
+	}))
+	c.Submit(c.Sign(&election.Stop{}))
+	c.Await(1, election.KindLastCall)
+	if stamp, err := client.GetStamp(b.ctx, codes, 0); stamp == nil {
+		t.Errorf("the member has no stamp (%v), although a front gave one", err)
+	}
+}
+
+func TestAStampNeedsNoKeys(t *testing.T) {
+	t.Parallel()
+	b := newSession(t, votertest.Start(t, election.TestSmall, graceOf(600)).Open())
+	codes, dir := b.NextMember(), t.TempDir()
+	keyless := roundTripper(func(r *http.Request) (*http.Response, error) {
+		if strings.HasPrefix(r.URL.Path, "/keys/") {
+			t.Error("the device asks for the keys")
+		}
+		return http.DefaultTransport.RoundTrip(r)
+	})
+	must(0, voter.Arrive(b.ctx, voter.Config{Election: b.Client.Election(), Network: b.Network, HTTP: &http.Client{Transport: keyless}}, dir, codes))
+	c := b.Cluster()
+	c.Submit(c.Sign(&election.Stop{}))
+	c.Await(1, election.KindLastCall)
+	must(must(b.Poll.Client().Wallet(dir, codes)).Vote(b.ctx, must(b.Encrypt(someMarks)), 0))
 }
 
 func TestThePollClosesOnceEveryStampedMemberHasVoted(t *testing.T) {

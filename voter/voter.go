@@ -3,7 +3,7 @@
 // A vote has two halves, which no server can link. The voter claims the one
 // credential of a roll slot from the issuers, under the voting codes. It then
 // casts an encrypted ballot under that credential, through an intake node.
-// Start and Connect begin a visit, and Wallet.Open notes that it began in time. Wallet.Vote does both and keeps what must survive a crash. Client has the steps.
+// Start begins a visit, Arrive notes that it began in time, and Connect loads the keys. Wallet.Vote does both and keeps what must survive a crash. Client has the steps.
 // Afterwards another device can show what the saved ballot holds, with Client.Check.
 //
 // The client trusts the manifest and nothing else:
@@ -82,6 +82,22 @@ type connection struct {
 // Connect fetches the keys of one class, unless Start has them, and checks them against
 // the manifest. It asks each node once, and fails while the keys are not ready.
 func Connect(ctx context.Context, config Config) (*Client, error) {
+	c, err := newKeylessClient(config)
+	if err != nil {
+		return nil, err
+	}
+	if c, err = c.ForClass(ctx, config.Class); err != nil {
+		return nil, err
+	}
+	if c.ballotKey, err = elgamal.NewPublicKey(c.e.Group, c.keys.Ballot, max(1, config.Voters)); err != nil {
+		return nil, err
+	}
+	c.blinding = batch.New(batch.Options{Size: 64, Pace: 4 * time.Millisecond}, c.blindBatch)
+	return c, nil
+}
+
+// newKeylessClient asks no node. Its client can get a stamp and read the log, and nothing else.
+func newKeylessClient(config Config) (*Client, error) {
 	e := config.Election.checked
 	if err := config.Network.Verify(e); err != nil {
 		return nil, err
@@ -114,13 +130,6 @@ func Connect(ctx context.Context, config Config) (*Client, error) {
 		c.fronts = c.issuers.reader(c.start.url)
 		c.ballots = c.intakes.reader("")
 	}
-	if c, err = c.ForClass(ctx, config.Class); err != nil {
-		return nil, err
-	}
-	if c.ballotKey, err = elgamal.NewPublicKey(e.Group, c.keys.Ballot, max(1, config.Voters)); err != nil {
-		return nil, err
-	}
-	c.blinding = batch.New(batch.Options{Size: 64, Pace: 4 * time.Millisecond}, c.blindBatch)
 	return c, nil
 }
 

@@ -78,10 +78,10 @@ func (s *voterSource) readManifest() (*voter.Election, error) {
 	return e, err
 }
 
-func (s *voterSource) connect(cmd *cobra.Command, e *voter.Election, class int) (c *voter.Client, err error) {
-	config := s.started
+// locate finds the election's nodes, once.
+func (s *voterSource) locate(cmd *cobra.Command, e *voter.Election) (config voter.Config, err error) {
+	config = s.started
 	config.Election = e
-	config.Class = class
 	switch {
 	case config.Network != nil:
 	case s.network != "":
@@ -97,10 +97,19 @@ func (s *voterSource) connect(cmd *cobra.Command, e *voter.Election, class int) 
 	default:
 		err = cli.Usagef("say where the election is held: give --board or --network")
 	}
+	if err == nil {
+		s.started = config
+	}
+	return config, err
+}
+
+func (s *voterSource) connect(cmd *cobra.Command, e *voter.Election, class int) (*voter.Client, error) {
+	config, err := s.locate(cmd, e)
 	if err != nil {
 		return nil, err
 	}
-	c, err = persist(cmd, s.patience, func(ctx context.Context) (*voter.Client, error) { return voter.Connect(ctx, config) })
+	config.Class = class
+	c, err := persist(cmd, s.patience, func(ctx context.Context) (*voter.Client, error) { return voter.Connect(ctx, config) })
 	if err != nil {
 		return nil, cli.WithHint(err, "nothing was sent; the election may not be set up yet, so try again later")
 	}

@@ -3,7 +3,7 @@ import { hex } from "../protocol/bytes.ts";
 import type { Code } from "../protocol/code.ts";
 import { hasStamps, isTimely, makeArrival, parseStamp, type Stamp } from "../protocol/stamp.ts";
 import type { Board } from "./board.ts";
-import { call, first, MAX_RECEIPT_SIZE, NoAnswer, parseJson, persist, within } from "./nodes.ts";
+import { call, first, MAX_RECEIPT_SIZE, NoAnswer, parseJson, persist, scoped, within } from "./nodes.ts";
 import type { Poll } from "./poll.ts";
 import { ANSWER_MS } from "./timings.ts";
 
@@ -20,22 +20,33 @@ export async function obtainStamp(board: Board, codes: readonly Code[], source: 
   const { election } = board;
   if (!hasStamps(election)) return undefined;
   const arrival = makeArrival(election, codes);
-  async function ask(url: string, signal: AbortSignal): Promise<Stamp> {
+  async function request(url: string, signal: AbortSignal): Promise<Stamp> {
     const answer = await call(`${url}/stamp?election=${hex(election.id)}`, MAX_RECEIPT_SIZE, signal, arrival);
     const stamp = parseStamp(election, answer, arrival);
     // The front may know of an extension that this page does not.
     if (isTimely(stamp, source.known().deadline) || isTimely(stamp, (await source.ask(signal)).deadline)) return stamp;
     throw new RangeError("the stamp is dated after the closing time");
   }
-  return persist(async (signal) => {
-    if (!givesStamps(source.known())) return undefined;
-    try {
-      return await first({ urls: board.urls("issuer"), ask, belief: Infinity }, signal);
-    } catch (error) {
-      if (error instanceof NoAnswer && !givesStamps(await source.ask(signal))) return undefined;
-      throw error;
+  return scoped(signal, ({ signal: life }) => {
+    // A request outlasts its round, since a front that has given its stamp before a stop or the cutoff gives no second one after it.
+    const unrefused = new Map<string, Promise<Stamp>>();
+    function ask(url: string): Promise<Stamp> {
+      const answer = unrefused.get(url) ?? request(url, life);
+      unrefused.set(url, answer);
+      answer.catch(() => unrefused.delete(url));
+      return answer;
     }
-  }, signal);
+    const lastAnswers = () => Promise.any(unrefused.values()).catch(() => undefined);
+    return persist(async (signal) => {
+      if (!givesStamps(source.known())) return lastAnswers();
+      try {
+        return await first({ urls: board.urls("issuer"), ask, belief: Infinity }, signal);
+      } catch (error) {
+        if (error instanceof NoAnswer && !givesStamps(await source.ask(signal))) return lastAnswers();
+        throw error;
+      }
+    }, life);
+  });
 }
 
 /** The fronts' word on the grace period. It is `over` if a majority of the groups say so, and `leftMs` is the least that any gives it. */

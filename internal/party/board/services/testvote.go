@@ -249,6 +249,10 @@ func (v *issuerVisit) askDoor(ctx context.Context, door remote.Peer) error {
 		if !stamps {
 			return errors.New("it gives no stamp")
 		}
+		// A device needs the manifest to ask for its stamp, so a slow start is as bad as a refusal.
+		if _, err := remote.Call(ctx, door.Client, door.URL+"/start?slot=0", nil, frontapi.MaxStartSize, testvote.Timeout); err != nil {
+			return fmt.Errorf("it gives no start: %w", err)
+		}
 	}
 	if v.admitting && len(v.e.PageAddresses) == 0 && v.e.Page != (election.Hash{}) {
 		return askForPage(ctx, door)

@@ -40,6 +40,8 @@ const (
 	shut
 	// cheating brings too few signatures, or an old checkpoint.
 	cheating
+	// sluggish would give a stamp, but takes too long over the start that comes before it.
+	sluggish
 	// stampless passes nobody on either.
 	stampless
 	dead
@@ -65,10 +67,12 @@ type madeUp struct {
 }
 
 func (n madeUp) RoundTrip(r *http.Request) (*http.Response, error) {
-	switch n.state {
-	case dead:
+	switch {
+	case r.Context().Err() != nil:
+		return nil, r.Context().Err()
+	case n.state == dead:
 		return nil, errors.New("no route")
-	case mute:
+	case n.state == mute, n.state == sluggish && r.URL.Path == "/start":
 		<-r.Context().Done()
 		return nil, r.Context().Err()
 	}
@@ -83,6 +87,8 @@ func (n madeUp) answer(r *http.Request) ([]byte, error) {
 	switch r.URL.Path {
 	case frontapi.DoorPath:
 		return json.Marshal(frontapi.Door{Stamps: n.state != stampless, Empty: n.state != occupied})
+	case "/start":
+		return new(frontapi.Start).Bytes(), nil
 	case "/ready":
 		turns := map[state]frontapi.Turn{well: frontapi.Go, occupied: frontapi.Go, cheating: frontapi.Go, crowded: frontapi.Wait}
 		return json.Marshal(frontapi.Ready{Turn: cmp.Or(turns[n.state], frontapi.Shut)})
@@ -165,7 +171,7 @@ func (w *world) check(test Test, took time.Duration) string {
 		return "a member could vote, and the test fails"
 	case (signing == 0 || saving == 0) && test.Path == nil:
 		return "no member could vote, and the test passes"
-	case test.Empty != (w.count(election.Issuer, occupied, stampless, dead, mute) == 0):
+	case test.Empty != (w.count(election.Issuer, occupied, sluggish, stampless, dead, mute) == 0):
 		return "Empty is not the word of every door"
 	case took > testvote.Timeout:
 		return fmt.Sprint("it takes ", took)
@@ -182,6 +188,7 @@ func TestPlantedBugsInTheTestVoteAreCaught(t *testing.T) {
 		"one door is tried":           {File: own, Right: "max(leastDoors, election.Majority(len(tried)))", Wrong: "1"},
 		"a wait is a failure":         {File: own, Right: " && ready.Turn != frontapi.Wait", Wrong: ""},
 		"a door need give no stamp":   {File: own, Right: "if !stamps {", Wrong: "if !stamps && false {"},
+		"the start is not tested":     {File: own, Right: `"/start?slot=0"`, Wrong: "frontapi.DoorPath"},
 		"an old checkpoint will do":   {File: wire, Right: "c.N < t.size()", Wrong: "false"},
 		"any signature is an issuers": {File: wire, Right: "if t.IsSigned(e, issuer, signature) {", Wrong: "if issuer < len(signature) {"},
 	} {
