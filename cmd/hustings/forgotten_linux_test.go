@@ -32,7 +32,7 @@ func TestNothingConfirmedIsForgotten(t *testing.T) {
 	for name, setUp := range map[string]func(*history){"club": setUpClub, "registrar": setUpFederation} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			h := &history{T: t, random: rand.New(rand.NewPCG(*forgottenSeed, 0)), ledger: newLedger()}
+			h := &history{T: t, random: rand.New(rand.NewPCG(*forgottenSeed, 0)), notebook: newNotebook()}
 			h.bucket, h.mail = journaltest.NewBucket(t), smtptest.Start(t, smtptest.Options{})
 			setUp(h)
 			h.snapshot()
@@ -84,7 +84,7 @@ func TestPlantedBugsForgetSomething(t *testing.T) {
 // A history is one run of the test.
 type history struct {
 	*testing.T
-	*ledger
+	*notebook
 	setting
 	world  *world
 	random *rand.Rand
@@ -308,8 +308,8 @@ func (h *history) copyTo(m *machine, snapshot string) {
 // forgotten begins each complaint that a confirmed fact is gone.
 const forgotten = "FORGOTTEN: "
 
-// A ledger is the test's own note of what was confirmed. Steps that race share it.
-type ledger struct {
+// A notebook is the test's own note of what was confirmed. Steps that race share it.
+type notebook struct {
 	mu      sync.Mutex
 	members []*listedMember
 	// passwords has every clerk who was added, and isClerk says which have not been removed. One whose removal is under way is in neither.
@@ -342,15 +342,15 @@ type postedEnvelope struct {
 	code   string
 }
 
-func newLedger() *ledger {
-	l := &ledger{passwords: map[string]string{}, isClerk: map[string]bool{}}
+func newNotebook() *notebook {
+	l := &notebook{passwords: map[string]string{}, isClerk: map[string]bool{}}
 	for i := range 13 {
 		l.members = append(l.members, &listedMember{id: fmt.Sprint("m", i), email: fmt.Sprintf("m%d@members.example", i)})
 	}
 	return l
 }
 
-func (l *ledger) list() string {
+func (l *notebook) list() string {
 	list := "id,name,email,address\n"
 	for i, m := range l.members {
 		list += fmt.Sprintf("%s,Member %d,%s,%[2]d High Street\n", m.id, i+1, m.email)

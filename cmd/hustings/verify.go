@@ -15,6 +15,7 @@ import (
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
 	"hustings/internal/server/node"
+	"hustings/internal/standing/groupapi"
 	"hustings/internal/util/parallel"
 	"hustings/internal/util/wait"
 )
@@ -29,7 +30,8 @@ func newVerifyCommand() *cobra.Command {
 		Short: "Check an election's record and print the result",
 		Long: "Check every claim, ballot, shuffle and decryption in a record, count the votes, and compare\n" +
 			"the count with the signed result. Give --election, or the record may be of another election.\n" +
-			"What one URL does not supply is asked of the others, and of the replicas that they name.\n\n" +
+			"What one URL does not supply is asked of the others, and of the replicas that they name.\n" +
+			"In a folder from 'hustings charter export', it checks every election and its call, and --election names the charter.\n\n" +
 			"Lists are kept in the temporary folder (TMPDIR): 64 bytes a ballot for a folder, and about\n" +
 			"550 for a URL with seven mixers, or more for wide ballots.",
 		Args: cobra.MinimumNArgs(1),
@@ -41,6 +43,9 @@ func newVerifyCommand() *cobra.Command {
 			defer os.RemoveAll(options.Scratch)
 
 			options.Mirrors = args[1:]
+			if groupapi.IsArchive(args[0]) {
+				return verifyArchive(cmd, args[0], options, asJSON, stages)
+			}
 			report, err := runChecker(cmd, args[0], options)
 			if errors.Is(err, audit.ErrUnavailable) {
 				err = cli.WithHint(err, "try again, or add the URLs of other replicas or mirrors")

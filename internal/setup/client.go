@@ -163,3 +163,8 @@ func (c *Client) Confirmed(ctx context.Context, id election.Hash) error {
 	_, err := c.call(ctx, "/confirmed/"+id.String(), []byte{}, 0, askTimeout)
 	return err
 }
+
+// Document waits for one of a charter's documents.
+func (c *Client) Document(ctx context.Context, name string, limit int64) ([]byte, error) {
+	return c.call(ctx, "/document/"+name, nil, limit, askTimeout)
+}

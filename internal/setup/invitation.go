@@ -129,3 +129,6 @@ func ParseInvitation(text string) (Invitations, error) {
 	}
 	return all, nil
 }
+
+// IsFrom reports whether the holder of a key made the invitation.
+func (v Invitation) IsFrom(key election.PublicKey) bool { return pinOf(key) == v.Pin }

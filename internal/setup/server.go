@@ -31,6 +31,8 @@ import (
 type Server struct {
 	// Warn is told of failures on this machine.
 	Warn func(error)
+	// Documents, if set, makes this a charter's server. It returns what a group may fetch under a name, or nil if that is not ready.
+	Documents func(group, name string) []byte
 
 	dir  string
 	key  *partykey.Key
@@ -174,7 +176,19 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 func (s *Server) routes() http.Handler {
 	routes := http.NewServeMux()
 	routes.Handle("GET /name", s.invited(func(w http.ResponseWriter, _ *http.Request, g guest) error {
+		if s.Documents != nil {
+			return remote.Problemf(election.Malformed, "this invitation is to a charter: give it to 'hustings group join'")
+		}
 		return node.Reply(w, node.BinaryType, []byte(g.Name))
+	}))
+	routes.Handle("GET /document/{name}", s.invited(func(w http.ResponseWriter, r *http.Request, g guest) error {
+		if s.Documents == nil {
+			return remote.Problemf(election.Malformed, "this invitation is to a single election: give it to 'hustings join'")
+		}
+		if document := s.Documents(g.Name, r.PathValue("name")); document != nil {
+			return node.Reply(w, node.BinaryType, document)
+		}
+		return remote.Problemf(remote.NotFound, "the secretary has yet to make the charter")
 	}))
 	routes.Handle("POST /card", s.invited(s.takeCard))
 	routes.Handle("GET /manifest", s.joined(func(w http.ResponseWriter, _ *http.Request, _ guest, id *node.Identity) error {

@@ -37,7 +37,7 @@ var ErrKeyInUse = errors.New("the mixer's key is not erased, since another elect
 // folder, if the mixer has stopped, and the log proves that the result is final. It asks
 // the replicas for the log, unless published is that of an exported record.
 func Erase(ctx context.Context, id *node.Identity, published *record.Log, keys, data string) error {
-	if err := checkFinal(ctx, id.Election, cmp.Or(published, remote.NewLog(id.Election, id.Peers(election.Board)).Log)); err != nil {
+	if _, err := FinalCheckpoint(ctx, id.Election, cmp.Or(published, remote.NewLog(id.Election, id.Peers(election.Board)).Log)); err != nil {
 		return fmt.Errorf("%w: %w", ErrNotFinal, err)
 	}
 	if published == nil { // Otherwise the replicas have stopped, and will copy nothing more.
@@ -72,11 +72,11 @@ func Erase(ctx context.Context, id *node.Identity, published *record.Log, keys, 
 	return errors.Join(keyLock.Close(), durable.ForgetJob(keys, node.MixerJob), durable.SyncDir(keys))
 }
 
-// checkFinal returns nil if the log ends with a result that a majority of replicas signed.
-func checkFinal(ctx context.Context, e *election.Election, log *record.Log) error {
+// FinalCheckpoint returns the log's latest checkpoint, and fails unless the log ends with a result that a majority of replicas signed.
+func FinalCheckpoint(ctx context.Context, e *election.Election, log *record.Log) (record.Checkpoint, error) {
 	latest, err := log.Latest(ctx)
 	if err != nil {
-		return err
+		return latest, err
 	}
 	final := false
 	err = log.Read(ctx, latest, max(latest.N-1, 0), func(_ int64, entries [][]byte) error {
@@ -85,9 +85,9 @@ func checkFinal(ctx context.Context, e *election.Election, log *record.Log) erro
 		return nil
 	})
 	if err == nil && !final {
-		return errors.New("the log does not end with a result")
+		return latest, errors.New("the log does not end with a result")
 	}
-	return err
+	return latest, err
 }
 
 // checkUnused refuses a key folder that still holds a sealing key.

@@ -85,6 +85,8 @@ type Config struct {
 	// PeerListen is the peer listener's address. By default it has the port of the
 	// node's peer address in the address book.
 	PeerListen string
+	// PeerSocket, if set, is the path of a local socket that takes its place.
+	PeerSocket string
 }
 
 // Open loads a node's files, locks its data folder and opens its listeners. It
@@ -125,7 +127,11 @@ func (c Config) Open(role election.Role) (*Node, error) {
 		if n.lock, err = durable.Lock(c.DataDir); err != nil {
 			return nil, err
 		}
-		n.PeerListener, err = net.Listen("tcp", cmp.Or(c.PeerListen, ListenAddress(id.Network.Nodes[id.Self].Peer)))
+		if c.PeerSocket != "" {
+			n.PeerListener, err = net.Listen("unix", c.PeerSocket)
+		} else {
+			n.PeerListener, err = net.Listen("tcp", cmp.Or(c.PeerListen, ListenAddress(id.Network.Nodes[id.Self].Peer)))
+		}
 	}
 	if err == nil && role == election.Mixer {
 		n.keyLock, err = durable.LockJob(c.KeyDir, MixerJob)

@@ -17,6 +17,8 @@ type Front struct {
 	// Listen is the public listener's address. By default it has the port of the
 	// node's public URL in the address book, and a mixer without one has none.
 	Listen string
+	// Socket, if set, is the path of a local socket that takes its place, behind a group's server.
+	Socket string
 	// TLSCert and TLSKey are PEM files for the public listener.
 	TLSCert, TLSKey string
 	// ACME gets the certificate for the public URL's host from ACMEDirectory instead.
@@ -41,6 +43,9 @@ func (n *Node) OpenFront(f Front) (err error) {
 	public, err := url.Parse(n.Network.Nodes[n.Self].Public)
 	switch {
 	case err != nil:
+		return err
+	case f.Socket != "":
+		n.PublicListener, err = net.Listen("unix", f.Socket)
 		return err
 	case f.Listen == "" && public.Host == "" && n.Self.Role == election.Mixer:
 		return nil

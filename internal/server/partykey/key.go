@@ -26,7 +26,8 @@ import (
 // KeyFile is the name of the secret in a key folder.
 const KeyFile = "party.key"
 
-const keyVersion = 1
+// A key file has freshVersion if it holds a fresh secret.
+const keyVersion, freshVersion = 1, 2
 
 // Key is a party's secret.
 type Key struct {
@@ -42,6 +43,15 @@ type keyFile struct {
 	// SigningKey is derived from the seed, and is stored so that damage to the seed is
 	// noticed.
 	SigningKey election.PublicKey `json:"signing_key"`
+	// Fresh, if set, goes into every secret of an election. See [Key.With].
+	Fresh election.Hash `json:"fresh,omitzero"`
+}
+
+func (f keyFile) version() int {
+	if f.Fresh != (election.Hash{}) {
+		return freshVersion
+	}
+	return keyVersion
 }
 
 // Generate returns a fresh key for the party that people know by name.
@@ -110,10 +120,10 @@ func (k *Key) Bytes() []byte {
 // Parse reads the content of a key file. Its errors never quote it.
 func Parse(data []byte) (*Key, error) {
 	var stored keyFile
-	if err := election.RefuseLater(data, keyVersion); err != nil {
+	if err := election.RefuseLater(data, freshVersion); err != nil {
 		return nil, fmt.Errorf("the key file: %w", err)
 	}
-	if json.Unmarshal(data, &stored) != nil || stored.Version != keyVersion {
+	if json.Unmarshal(data, &stored) != nil || stored.Version != stored.version() {
 		return nil, errors.New("not a key file, or a damaged one")
 	}
 	k := expand(stored)
@@ -136,7 +146,23 @@ func (k *Key) Box() *ecdh.PrivateKey { return k.box }
 
 // Secret returns the party's secret for one purpose in one election.
 func (k *Key) Secret(id election.Hash, purpose string) [32]byte {
-	return k.derive("election/" + id.String() + "/" + purpose)
+	info := "election/" + id.String() + "/" + purpose
+	if k.stored.Version != freshVersion {
+		return k.derive(info)
+	}
+	out, err := hkdf.Key(sha256.New, k.stored.Fresh[:], k.stored.Seed[:], "hustings/v1/"+info, 32)
+	if err != nil {
+		panic(err) // Only a length past 8,160 bytes fails.
+	}
+	return [32]byte(out)
+}
+
+// With returns a key with the same card, whose secrets in an election need a fresh secret too. Once every copy
+// of that is destroyed, no theft of this key opens the election.
+func (k *Key) With(fresh election.Hash) *Key {
+	stored := k.stored
+	stored.Version, stored.Fresh = freshVersion, fresh
+	return expand(stored)
 }
 
 // Delegate returns a further key, which this one can always make again. It tells nothing of this one.

@@ -2,6 +2,7 @@ package partykey
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -10,6 +11,7 @@ import (
 
 	"hustings/internal/protocol/election"
 	"hustings/internal/util/durable"
+	"hustings/internal/util/journal"
 )
 
 // OnceVersion is the version of every file that Once writes. Each is a JSON object that names it.
@@ -50,7 +52,7 @@ var pinForm = regexp.MustCompile(`^\{"version": 1, "[a-z]+": "[0-9a-f]{64}"\}\n$
 // If the file holds a different one, the error matches the error other.
 func Pin(path, what string, h election.Hash, other error) error {
 	pin := fmt.Appendf(nil, "{\"version\": %d, %q: %q}\n", OnceVersion, what, h)
-	pinned, err := Once(path, func() ([]byte, error) { return pin, nil })
+	pinned, err := Once(path, func() ([]byte, error) { return pinInJournal(path, pin) })
 	switch {
 	case err != nil || bytes.Equal(pinned, pin):
 		return err
@@ -58,4 +60,43 @@ func Pin(path, what string, h election.Hash, other error) error {
 		return fmt.Errorf("%s %w, so it is not known which %s this party had pinned: see \"A disk is full or damaged\" in the runbook", path, ErrDamagedPin, what)
 	}
 	return fmt.Errorf("refusing the %s %s: %w (see %s)", what, h, other, path)
+}
+
+// PinJournal is the name of a locator in a key folder. If there is one, each pin goes to that journal first,
+// so that it outlasts the folder.
+const PinJournal = "pins.journal"
+
+// pinInJournal returns the first pin that the key folder's journal has under a file's name, which is this one if it had none.
+func pinInJournal(path string, pin []byte) ([]byte, error) {
+	locator, err := journal.ReadLocator(filepath.Join(filepath.Dir(path), PinJournal))
+	if errors.Is(err, fs.ErrNotExist) {
+		return pin, nil
+	} else if err != nil {
+		return nil, err
+	}
+	return OnceInJournal(context.Background(), locator, filepath.Base(path), pin)
+}
+
+// OnceInJournal returns the first value that a journal has under a name, and stores this one if there is none.
+func OnceInJournal(ctx context.Context, locator journal.Locator, name string, value []byte) ([]byte, error) {
+	j, err := journal.Open(ctx, locator)
+	if err != nil {
+		return nil, err
+	}
+	heading := fmt.Appendf(nil, "hustings-once %d %s\n", OnceVersion, name)
+	for at := (journal.Position{}); ; {
+		var held []byte
+		at, err = j.Read(ctx, at, func(s journal.Segment) error {
+			if rest, found := bytes.CutPrefix(s.Data, heading); found {
+				held = bytes.Clone(rest)
+			}
+			return nil
+		})
+		if err != nil || held != nil {
+			return held, err
+		}
+		if _, err = j.Append(ctx, at, append(heading, value...), journal.Bulk{}); !errors.Is(err, journal.ErrFenced) {
+			return value, err
+		}
+	}
 }

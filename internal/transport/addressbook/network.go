@@ -19,7 +19,8 @@ import (
 
 // NetworkVersion is the version of the address book's format. A book that holds a move is stored as movedVersion,
 // or as keptVersion if a move has kept its public URL, or as renamedVersion if one has given a peer address a new name.
-const NetworkVersion, movedVersion, keptVersion, renamedVersion = 1, 2, 3, 4
+// One with a server name is stored as routedVersion.
+const NetworkVersion, movedVersion, keptVersion, renamedVersion, routedVersion = 1, 2, 3, 4, 5
 
 // MaxNetworkSize is far above the size of any address book.
 const MaxNetworkSize = 1 << 20
@@ -38,6 +39,8 @@ type Address struct {
 	Public string `json:"public,omitempty"`
 	// Peer is the host and port for other parties. Replicas and mixers have one.
 	Peer string `json:"peer,omitempty"`
+	// ServerName, if set, is the name in a TLS handshake by which a shared peer port finds this node.
+	ServerName string `json:"server_name,omitempty"`
 	// Signature is the party's on Public, in hexadecimal.
 	Signature string `json:"signature,omitempty"`
 	// Moved numbers the party's last move, if it has moved, and MoveSignature is the party's on that move.
@@ -84,13 +87,13 @@ func ParseNetwork(data []byte) (*Network, error) {
 	if err := decoder.Decode(n); errors.Is(err, io.EOF) {
 		return nil, errors.New("address book: it is empty")
 	} else if err != nil {
-		return nil, fmt.Errorf("address book: %w", cmp.Or(election.RefuseLater(data, renamedVersion), err))
+		return nil, fmt.Errorf("address book: %w", cmp.Or(election.RefuseLater(data, routedVersion), err))
 	}
 	if _, err := decoder.Token(); err != io.EOF {
 		return nil, errors.New("address book: there is more text after it")
 	}
-	if n.Version < NetworkVersion || n.Version > renamedVersion {
-		return nil, fmt.Errorf("address book: version %d is not known: this release reads up to version %d", n.Version, renamedVersion)
+	if n.Version < NetworkVersion || n.Version > routedVersion {
+		return nil, fmt.Errorf("address book: version %d is not known: this release reads up to version %d", n.Version, routedVersion)
 	}
 	n.Version = NetworkVersion
 	for p, a := range n.Nodes {
@@ -108,8 +111,10 @@ func (n *Network) Bytes() []byte {
 	stored := *n
 	for _, a := range n.Nodes {
 		switch {
+		case a.ServerName != "":
+			stored.Version = routedVersion
 		case a.PeerRenamed:
-			stored.Version = renamedVersion
+			stored.Version = max(stored.Version, renamedVersion)
 		case a.Kept:
 			stored.Version = max(stored.Version, keptVersion)
 		case a.Moved != 0:

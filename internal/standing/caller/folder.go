@@ -1,0 +1,149 @@
+package caller
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"time"
+
+	"hustings/internal/party/officer"
+	"hustings/internal/protocol/charter"
+	"hustings/internal/protocol/election"
+	"hustings/internal/server/partykey"
+	"hustings/internal/setup"
+	"hustings/internal/standing/groupapi"
+	"hustings/internal/util/durable"
+)
+
+// An officer's folder holds a key folder, a file for each office that they hold, and a folder for each call.
+const (
+	// OfficeSuffix ends the name of an office's file.
+	OfficeSuffix = ".office"
+	callsFolder  = "calls"
+)
+
+type officeFile struct {
+	Charter     []byte              `json:"charter"`
+	Appointment charter.Appointment `json:"appointment"`
+}
+
+// Appoint writes, in the secretary's folder, the file with which an officer holds an office.
+func Appoint(dir, office string, card election.Card) (path string, err error) {
+	secretary, err := loadSecretary(dir, office)
+	if err != nil {
+		return "", err
+	}
+	path = filepath.Join(dir, office+OfficeSuffix)
+	return path, setup.WriteStored(path, officeFile{secretary.Charter.Bytes, secretary.Charter.Appoint(office, card, secretary.Key.Signing())}, 0o644)
+}
+
+// loadSecretary returns the secretary as the holder of an office, to which they could appoint themselves anyway.
+func loadSecretary(dir, office string) (*Officer, error) {
+	key, err := partykey.Load(setup.FilesIn(dir).KeyDir)
+	if err != nil {
+		return nil, err
+	}
+	c, err := groupapi.ReadCharter(filepath.Join(dir, charter.File), false)
+	if err != nil {
+		return nil, err
+	} else if c.Secretary != key.Card() {
+		return nil, errors.New("the key in this folder is not that of the charter's secretary")
+	} else if _, found := c.Office(office); !found {
+		return nil, fmt.Errorf("the charter has no office %.40q", office)
+	}
+	return &Officer{Dir: dir, Charter: c, Office: office, Appointment: c.Appoint(office, key.Card(), key.Signing()), Key: key}, nil
+}
+
+// Load returns the holder of an office, from an officer's folder or the secretary's.
+func Load(dir, office string) (*Officer, error) {
+	if groupapi.IsArchive(dir) {
+		if secretary, err := loadSecretary(dir, office); err == nil {
+			return secretary, nil
+		}
+	}
+	path := filepath.Join(dir, office+OfficeSuffix)
+	file, err := setup.ReadStored[officeFile](path, "ask the secretary for it again")
+	if err != nil {
+		return nil, err
+	} else if file.Charter == nil {
+		return nil, fmt.Errorf("there is no %s: check the office's id, or ask the secretary for 'hustings charter appoint'", path)
+	}
+	o := &Officer{Dir: dir, Office: office, Appointment: file.Appointment}
+	if o.Charter, err = charter.Load(file.Charter, false); err != nil {
+		return nil, err
+	}
+	if o.Key, err = partykey.Load(setup.FilesIn(dir).KeyDir); err == nil && o.Key.Card() != o.Appointment.Officer {
+		err = fmt.Errorf("%s appoints another key than the one in this folder", path)
+	}
+	return o, err
+}
+
+// Folder returns that of a call. Once the call is gathered, it is laid out as a single election's officer's.
+func (o *Officer) Folder(c *charter.Called) string { return filepath.Join(o.Dir, callsFolder, c.Name) }
+
+// callFile is where the call for an election is kept, whatever its number. So the same election is never called twice by mistake.
+func (o *Officer) callFile(m election.Manifest) string {
+	office, _ := o.Charter.Office(o.Office) // Sign refuses one that is not there.
+	m.Page = election.Hash{}
+	data, _ := json.Marshal(o.Charter.Complete(m, office, 0, o.Key.Card())) // Every field can be marshalled.
+	return filepath.Join(o.Dir, callsFolder, fmt.Sprintf("%.12x.json", sha256.Sum256(data)))
+}
+
+// Prepare returns the call for an election file. If the folder has none that may still open, it signs one, and stores it once approve has agreed.
+func (o *Officer) Prepare(ctx context.Context, draft *officer.Draft, page election.Hash, approve func(*charter.Called) error) (*charter.Called, error) {
+	if err := draft.CheckForCall(); err != nil {
+		return nil, err
+	}
+	m := draft.Manifest
+	m.Page = page
+	earlier, err := setup.ReadStored[*charter.Call](o.callFile(m), "delete it")
+	if err != nil {
+		return nil, err
+	} else if earlier != nil {
+		return o.Charter.Open(*earlier)
+	}
+	called, err := o.Sign(ctx, m, time.Now())
+	if err != nil {
+		return nil, err
+	}
+	if err := approve(called); err != nil {
+		return nil, err
+	}
+	// The call's time must not include that of reading.
+	if called, err = o.Sign(ctx, m, time.Now()); err != nil {
+		return nil, err
+	}
+	if err := durable.MkdirAll(o.Folder(called), 0o700); err != nil {
+		return nil, err
+	}
+	if err := draft.SaveImages(setup.FilesIn(o.Folder(called)).Manifest); err != nil {
+		return nil, err
+	}
+	return called, setup.WriteStored(o.callFile(m), &called.Call, 0o600)
+}
+
+// Hold takes a prepared call through Gather and Approve. If it is refused, the next Prepare makes a new one.
+func (o *Officer) Hold(ctx context.Context, c *charter.Called) (members int, err error) {
+	defer func() {
+		if errors.As(err, new(*Refused)) {
+			err = errors.Join(err, os.Remove(o.callFile(c.Election.Manifest)))
+		}
+	}()
+	id, err := o.Gather(ctx, c)
+	if err != nil {
+		return 0, err
+	}
+	files := setup.FilesIn(o.Folder(c))
+	if err := o.Key.Save(files.KeyDir); err != nil && !errors.Is(err, fs.ErrExist) {
+		return 0, err
+	}
+	if err := errors.Join(durable.WriteFile(files.Manifest, c.Election.Bytes, 0o644), durable.WriteFile(files.Network, id.Network.Bytes(), 0o644)); err != nil {
+		return 0, err
+	}
+	return o.Approve(ctx, c, id, func(ctx context.Context) error { return officer.PostImages(ctx, id, files.Manifest) })
+}

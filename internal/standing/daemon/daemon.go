@@ -1,0 +1,188 @@
+// Package daemon is a group's server under a charter. It decides on calls, runs one process for each election
+// and role, and routes to them on the group's shared ports.
+//
+//  1. No process runs for a call until every group has accepted it.
+//  2. A mixer's fresh secret is in the journal before its process starts, and is destroyed only once the log
+//     proves the result, or the call has been given up before its poll opened.
+//  3. The folder's elections and records are a cache. Whatever is missing is rebuilt from the journal and the other groups.
+//  4. Each call has a goroutine and processes of its own, and none waits for another call's.
+package daemon
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"hustings/internal/protocol/election"
+	"hustings/internal/server/node"
+	"hustings/internal/setup"
+	"hustings/internal/standing/ledger"
+	"hustings/internal/util/durable"
+	"hustings/internal/util/wait"
+)
+
+// The folders in a group's.
+const (
+	ElectionsFolder = "elections"
+	recordsFolder   = "records"
+	socketsFolder   = "sockets"
+)
+
+// Config is how an operator starts a group's server.
+type Config struct {
+	// Front is for the group's URL. A ballot URL that differs has the same certificate flags, and BallotListen.
+	node.Front
+	BallotListen, PeerListen string
+	// Page is the hash of this release's voting page.
+	Page election.Hash
+	// Command returns the command that calls RunNode, or enrol.Run for a registrar, in the group's folder.
+	// A registrar's exits with BlockedStatus after it has written an enrol.Blocked's public reason to its standard output.
+	Command func(name string, role election.Role) *exec.Cmd
+	Log     *slog.Logger
+}
+
+type daemon struct {
+	Config
+	ledger *ledger.Ledger
+	// routes has a *route for each server name whose process is meant to run.
+	routes sync.Map
+	// troubles has the error that keeps the journal, a call or one of its processes from its work, by name.
+	troubles sync.Map
+	metrics  metrics
+}
+
+// Run serves until ctx ends, and then stops its processes.
+func Run(ctx context.Context, l *ledger.Ledger, c Config) error {
+	lock, err := durable.Lock(l.Dir)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	if err := durable.MkdirAll(filepath.Join(l.Dir, socketsFolder), 0o700); err != nil {
+		return err
+	}
+	d := &daemon{Config: c, ledger: l}
+	_, group := l.Group(l.State().Charter())
+	tasks, ctx := errgroup.WithContext(ctx)
+	public, err := d.listen(c.Front, group.URL)
+	if err != nil {
+		return err
+	}
+	defer public.Close()
+	d.serveGroup(public)
+	d.watch(public)
+	ballots := public
+	if group.BallotURL != "" && group.BallotURL != group.URL {
+		front := c.Front
+		front.Listen, front.MetricsListen = c.BallotListen, ""
+		if ballots, err = d.listen(front, group.BallotURL); err != nil {
+			return err
+		}
+		defer ballots.Close()
+	}
+	d.serveRole(ballots, election.Intake)
+	if group.Peer != "" {
+		peers, err := net.Listen("tcp", cmp.Or(c.PeerListen, node.ListenAddress(group.Peer)))
+		if err != nil {
+			return err
+		}
+		tasks.Go(func() error { return d.servePeers(ctx, peers) })
+	}
+	if ballots != public {
+		tasks.Go(func() error { return ballots.Serve(ctx) })
+	}
+	tasks.Go(func() error { return public.Serve(ctx) })
+	tasks.Go(func() error { return d.follow(ctx) })
+	return tasks.Wait()
+}
+
+// listen opens a public listener with a node's gate, limits and certificates.
+func (d *daemon) listen(front node.Front, url string) (*node.Node, error) {
+	standIn := &election.Election{ID: d.ledger.State().Charter().ID}
+	n, err := front.OpenKeyless(standIn, election.Party{Role: "group"}, url, setup.FilesIn(d.ledger.Dir).KeyDir)
+	if err == nil {
+		n.Log, n.Health = d.Log, d.health
+	}
+	return n, err
+}
+
+// follow tends every case, and reads what the operator's commands add to the journal.
+func (d *daemon) follow(ctx context.Context) error {
+	var tending sync.WaitGroup
+	defer tending.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	tended, tick := map[string]bool{}, time.Tick(time.Second)
+	for {
+		state, changed := d.ledger.Watch()
+		for name := range state.Cases {
+			if !tended[name] {
+				tended[name] = true
+				tending.Go(func() { d.tend(ctx, name) })
+			}
+		}
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-changed:
+		case <-tick:
+			// Open polls go on while the journal's store is away.
+			err := d.ledger.CatchUp(ctx)
+			if errors.Is(err, ledger.ErrMoved) {
+				return err
+			}
+			d.note(ctx, "the journal", err)
+		}
+	}
+}
+
+// note keeps a subject's latest outcome for the health check, and logs each new error.
+func (d *daemon) note(ctx context.Context, subject string, err error) {
+	if err == nil || ctx.Err() != nil {
+		d.troubles.Delete(subject)
+	} else if before, _ := d.troubles.Swap(subject, err.Error()); before != err.Error() {
+		d.Log.Warn("cannot go on for now", "subject", subject, "error", err)
+	}
+}
+
+// health names what is in trouble. Anyone may read it, so the reasons stay in the log.
+func (d *daemon) health() error {
+	var subjects []string
+	d.troubles.Range(func(subject, _ any) bool {
+		subjects = append(subjects, subject.(string))
+		return true
+	})
+	if subjects == nil {
+		return nil
+	}
+	slices.Sort(subjects)
+	return fmt.Errorf("the server's log says what is wrong with %s", strings.Join(subjects, ", "))
+}
+
+// persist repeats a step until it succeeds, and reports false if ctx ends first.
+func (d *daemon) persist(ctx context.Context, subject string, step func() error) bool {
+	for pause := firstPause; ctx.Err() == nil; pause = min(2*pause, lastPause) {
+		err := step()
+		d.note(ctx, subject, err)
+		if err == nil {
+			return true
+		}
+		wait.Sleep(ctx, pause)
+	}
+	d.note(ctx, subject, nil)
+	return false
+}
+
+// The wait before a failed step or process is tried again doubles from the first to the last.
+const firstPause, lastPause = 250 * time.Millisecond, 8 * time.Second

@@ -1,0 +1,184 @@
+package daemon
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"hustings/audit"
+	"hustings/internal/party/officer/results"
+	"hustings/internal/party/registrar"
+	"hustings/internal/protocol/charter"
+	"hustings/internal/protocol/election"
+	"hustings/internal/protocol/record"
+	"hustings/internal/server/node"
+	"hustings/internal/server/partykey"
+	"hustings/internal/setup"
+	"hustings/internal/standing/enrol"
+	"hustings/internal/standing/groupapi"
+	"hustings/internal/standing/ledger"
+	"hustings/internal/util/durable"
+)
+
+// Folder returns the folder of a group's role in an election. It is laid out as a party's own, so that party's commands work there.
+func Folder(dir, name string, role election.Role) string {
+	return filepath.Join(dir, ElectionsFolder, name, string(role))
+}
+
+// prepare writes whatever a role's folder lacks.
+func (d *daemon) prepare(ctx context.Context, name string, role election.Role) (err error) {
+	c, dir := d.caseOf(name), Folder(d.ledger.Dir, name, role)
+	files, key := setup.FilesIn(dir), ledger.RoleKey(d.ledger.Key, role)
+	network, err := groupapi.Network(c.Called, c.Acceptances)
+	if err = errors.Join(err, durable.MkdirAll(files.KeyDir, 0o700)); err != nil {
+		return err
+	}
+	if err := errors.Join(durable.WriteFile(files.Manifest, c.Election.Bytes, 0o600), durable.WriteFile(files.Network, network.Bytes(), 0o600)); err != nil {
+		return err
+	}
+	id, err := node.NewIdentity(c.Election, network, key, role)
+	if err == nil && role == election.Registrar {
+		err = d.prepareRoll(ctx, c, dir, id)
+	}
+	// A key that is there has the same fresh secret, so a mixer can start again while the journal's store is away.
+	if _, missing := partykey.Load(files.KeyDir); err != nil || missing == nil {
+		return err
+	}
+	if role == election.Mixer {
+		if key, err = d.withFreshSecret(ctx, c, files.KeyDir, key); err != nil {
+			return err
+		}
+	}
+	return durable.WriteFile(filepath.Join(files.KeyDir, partykey.KeyFile), key.Bytes(), 0o600)
+}
+
+// withFreshSecret returns a mixer's key as the journal gives it, which is what the mixer then shows as its backup.
+func (d *daemon) withFreshSecret(ctx context.Context, c ledger.Case, keyDir string, key *partykey.Key) (*partykey.Key, error) {
+	if c.Secrets == nil {
+		_, sealed, err := d.ledger.NewJournal(ctx, c.Name)
+		if err != nil {
+			return nil, err
+		}
+		if err := d.ledger.Update(ctx, c.Name, func(c *ledger.Case) error { c.Secrets = orElse(c.Secrets, sealed); return nil }); err != nil {
+			return nil, err
+		}
+	}
+	locator, err := d.ledger.Locate(d.caseOf(c.Name).Secrets)
+	if err != nil {
+		return nil, err
+	}
+	var fresh election.Hash
+	rand.Read(fresh[:])
+	held, err := partykey.OnceInJournal(ctx, locator, "fresh secret", fresh[:])
+	if err != nil {
+		return nil, err
+	}
+	return key.With(election.Hash(held)), locator.Write(filepath.Join(keyDir, partykey.PinJournal))
+}
+
+// orElse keeps a locator that an earlier append has stored after all.
+func orElse(stored, offered ledger.Sealed) ledger.Sealed {
+	if stored != nil {
+		return stored
+	}
+	return offered
+}
+
+func (d *daemon) prepareRoll(ctx context.Context, c ledger.Case, dir string, id *node.Identity) error {
+	keyDir := setup.FilesIn(dir).KeyDir
+	if c.Roll == nil {
+		if err := registrar.BeginJournal(ctx, filepath.Join(dir, enrol.RollFolder), keyDir, id, d.ledger.Place()); err != nil {
+			return err
+		}
+		locator, err := registrar.Locate(keyDir, id)
+		if err != nil {
+			return err
+		}
+		if err := d.ledger.Update(ctx, c.Name, func(c *ledger.Case) error { c.Roll = d.ledger.Seal(locator); return nil }); err != nil {
+			return err
+		}
+	}
+	lists := d.ledger.State().Lists
+	roll, errRoll := d.ledger.Locate(d.caseOf(c.Name).Roll)
+	list, errList := d.ledger.Locate(lists[len(lists)-1])
+	if err := errors.Join(errRoll, errList); err != nil {
+		return err
+	}
+	job := enrol.Job{Name: c.Name, Office: c.Office, First: c.Charter.Groups[c.Charter.Holders(election.Registrar)[0]].URL}
+	return errors.Join(roll.Write(registrar.LocatorPath(keyDir, c.Election)), list.Write(filepath.Join(keyDir, enrol.ListFile)),
+		setup.WriteStored(filepath.Join(dir, enrol.JobFile), job, 0o600))
+}
+
+func (d *daemon) recordOf(name string) string {
+	return filepath.Join(d.ledger.Dir, recordsFolder, name)
+}
+
+// isPublished reports whether the group has a checked copy of a record. Its page of results is written last.
+func (d *daemon) isPublished(name string) bool {
+	_, err := os.Stat(filepath.Join(d.recordOf(name), record.IndexFile))
+	return err == nil
+}
+
+// publish gives a replica's group a checked copy of a finished election's record.
+func (d *daemon) publish(ctx context.Context, c ledger.Case) error {
+	dir := d.recordOf(c.Name)
+	if _, group := d.ledger.Group(c.Charter); !group.Has(election.Board) || d.isPublished(c.Name) {
+		return nil
+	}
+	if err := groupapi.CopyRecord(ctx, c.Called, dir); err != nil {
+		return err
+	}
+	report, err := audit.Verify(ctx, dir, audit.Options{Election: c.Election.ID.String(), AllowInsecure: true, EveryLink: true})
+	if err != nil {
+		return errors.Join(err, os.RemoveAll(dir))
+	}
+	if report.Closing, err = results.AskClosing(ctx, groupapi.Replicas(c.Called)); err != nil {
+		d.Log.Warn("the page of results lacks the time of the close", "election", c.Name, "error", err)
+	}
+	return results.WriteIndex(dir, report)
+}
+
+// clear destroys the secrets and data of an ended election's nodes.
+func (d *daemon) clear(ctx context.Context, name string) error {
+	c := d.caseOf(name)
+	if c.Cleared {
+		return nil
+	}
+	var err error
+	for _, role := range charter.Roles[1:] {
+		dir := Folder(d.ledger.Dir, name, role)
+		err = errors.Join(err, shredAll(setup.FilesIn(dir).KeyDir), os.RemoveAll(dir))
+	}
+	if err = errors.Join(err, d.ledger.Erase(ctx, c.Secrets)); err != nil {
+		return err
+	}
+	return d.ledger.Update(ctx, name, func(c *ledger.Case) error { c.Cleared = true; return nil })
+}
+
+// erase destroys the registrar's book, which is all that is left of an ended election but its record.
+func (d *daemon) erase(ctx context.Context, name string) error {
+	if err := errors.Join(d.ledger.Erase(ctx, d.caseOf(name).Roll), shredAll(filepath.Join(d.ledger.Dir, ElectionsFolder, name))); err != nil {
+		return err
+	}
+	return d.ledger.Update(ctx, name, func(c *ledger.Case) error { c.Erased = true; return nil })
+}
+
+// shredAll overwrites each file in and below a folder, if it exists, and removes it for good.
+func shredAll(dir string) error {
+	if _, err := os.Lstat(dir); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	err := filepath.WalkDir(dir, func(path string, entry fs.DirEntry, err error) error {
+		if err != nil || !entry.Type().IsRegular() {
+			return err
+		}
+		return durable.Shred(path)
+	})
+	if err != nil {
+		return err
+	}
+	return errors.Join(os.RemoveAll(dir), durable.SyncDir(filepath.Dir(dir)))
+}

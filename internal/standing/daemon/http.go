@@ -1,0 +1,167 @@
+package daemon
+
+import (
+	"context"
+	"encoding/json"
+	"io"
+	"log"
+	"net"
+	"net/http"
+	"net/http/httputil"
+	"os"
+	"sync"
+	"time"
+
+	"hustings/internal/protocol/charter"
+	"hustings/internal/protocol/election"
+	"hustings/internal/server/node"
+	"hustings/internal/standing/enrol"
+	"hustings/internal/standing/groupapi"
+	"hustings/internal/standing/ledger"
+	"hustings/internal/transport/boardapi"
+	"hustings/internal/transport/remote"
+)
+
+// A route leads to one node's local sockets.
+type route struct {
+	public, peer string
+	transport    *http.Transport
+	proxy        *httputil.ReverseProxy
+}
+
+var (
+	errNoCall = remote.Problemf(remote.NotFound, "this group has no such call")
+	errAway   = remote.Problemf(remote.Busy, "this election's node is not running here now")
+)
+
+func newRoute(public, peer string) *route {
+	r := &route{public: public, peer: peer, transport: &http.Transport{
+		DialContext: func(ctx context.Context, _, _ string) (net.Conn, error) {
+			return new(net.Dialer).DialContext(ctx, "unix", public)
+		},
+		MaxIdleConnsPerHost: 1024, IdleConnTimeout: time.Minute, DisableCompression: true,
+	}}
+	r.proxy = &httputil.ReverseProxy{
+		// No member's address is passed on.
+		Rewrite:    func(p *httputil.ProxyRequest) { p.Out.URL.Scheme, p.Out.URL.Host = "http", "node" },
+		Transport:  r.transport,
+		BufferPool: buffers{},
+		ErrorLog:   log.New(io.Discard, "", 0), // It would time each member who leaves.
+		ModifyResponse: func(answer *http.Response) error {
+			answer.Header.Del("Access-Control-Allow-Origin") // This server has set both, and a browser refuses two.
+			answer.Header.Del("X-Content-Type-Options")
+			return nil
+		},
+		ErrorHandler: func(w http.ResponseWriter, _ *http.Request, _ error) { boardapi.WriteProblem(w, errAway) },
+	}
+	return r
+}
+
+// buffers spares the proxy 32 KiB of garbage for each request.
+type buffers struct{}
+
+const bufferSize = 32 << 10
+
+var bufferPool = sync.Pool{New: func() any { return new([bufferSize]byte) }}
+
+func (buffers) Get() []byte  { return bufferPool.Get().(*[bufferSize]byte)[:] }
+func (buffers) Put(b []byte) { bufferPool.Put((*[bufferSize]byte)(b)) }
+
+// serveRole passes on the requests for a role's nodes. Once an election's have stopped, it serves what is left of it.
+func (d *daemon) serveRole(n *node.Node, role election.Role) {
+	path := "/" + charter.Paths[role] + "/"
+	n.Public.HandleFunc(path+"{name}/", n.Answer(func(w http.ResponseWriter, r *http.Request) error {
+		name := r.PathValue("name")
+		if found, ok := d.routes.Load(groupapi.ServerName(name, role)); ok {
+			http.StripPrefix(path+name, found.(*route).proxy).ServeHTTP(w, r)
+			return nil
+		}
+		c, found := d.ledger.State().Cases[name]
+		isPage := r.URL.Path == path+name+"/"
+		switch {
+		case !found:
+			return errNoCall
+		case role == election.Board && c.Phase == election.Final && d.isPublished(name):
+			if !isPage {
+				w.Header().Set("Content-Type", node.BinaryType)
+			}
+			http.StripPrefix(path+name, http.FileServerFS(os.DirFS(d.recordOf(name)))).ServeHTTP(w, r)
+			return nil
+		case c.Phase == election.Final && (isPage || r.URL.Path == path+name+"/board"):
+			// The empty fragment keeps a browser from taking a member's code along.
+			http.Redirect(w, r, groupapi.Replicas(c.Called)[0].URL+"/#", http.StatusSeeOther)
+			return nil
+		case c.Verdict == charter.Refused:
+			return remote.Problemf(remote.NotFound, "this election was called off before its poll opened")
+		case c.Phase == election.Final:
+			return remote.Problemf(remote.NotFound, "this election is over, and its record is at %s/", groupapi.Replicas(c.Called)[0].URL)
+		}
+		return errAway
+	}))
+}
+
+// serveGroup adds the routes of the group's own URL.
+func (d *daemon) serveGroup(n *node.Node) {
+	d.serveRole(n, election.Board)
+	d.serveRole(n, election.Issuer)
+	handle := func(pattern string, h node.Handler) { n.Public.HandleFunc(pattern, n.Answer(h)) }
+	ofCase := func(pattern string, h func(http.ResponseWriter, *http.Request, ledger.Case) error) {
+		handle("GET /calls/{name}"+pattern, func(w http.ResponseWriter, r *http.Request) error {
+			if c, found := d.ledger.State().Cases[r.PathValue("name")]; found {
+				return h(w, r, c)
+			}
+			return errNoCall
+		})
+	}
+	handle("GET /charter", func(w http.ResponseWriter, r *http.Request) error {
+		id, _ := election.ParseHash(r.URL.Query().Get("id")) // Anything else asks for the present one.
+		return node.Reply(w, node.JSONType, d.ledger.State().Under(id).Bytes)
+	})
+	handle("GET /calls", func(w http.ResponseWriter, r *http.Request) error {
+		return node.ReplyJSON(w, r, d.ledger.State().Listing())
+	})
+	handle("POST /calls", func(w http.ResponseWriter, r *http.Request) error {
+		if r.ContentLength < 0 || r.ContentLength > charter.MaxCallSize {
+			return remote.Problemf(election.TooLarge, "a call must state its length, which is at most %d bytes", charter.MaxCallSize)
+		}
+		node.Charge(r.Context(), 2*int(r.ContentLength))
+		return node.Answering(charter.MaxCallSize, d.take)(w, r)
+	})
+	ofCase("", func(w http.ResponseWriter, r *http.Request, c ledger.Case) error {
+		return node.ReplyJSON(w, r, groupapi.Accepted{Call: c.Call, Acceptances: c.Acceptances})
+	})
+	ofCase("/decision", func(w http.ResponseWriter, r *http.Request, c ledger.Case) error {
+		if asked := r.URL.Query().Get("call"); asked != "" && asked != c.ID.String() {
+			return errNoCall
+		}
+		return node.ReplyJSON(w, r, d.ledger.Decision(c))
+	})
+	ofCase("/slots/{index}", func(w http.ResponseWriter, r *http.Request, c ledger.Case) error {
+		index, err := node.Number("the registrar", r.PathValue("index"))
+		if err != nil {
+			return err
+		}
+		w.Header().Set("Content-Type", node.BinaryType)
+		w.Header().Set("Cache-Control", "no-store")
+		http.ServeFile(w, r, enrol.SlotsFile(Folder(d.ledger.Dir, c.Name, election.Registrar), index))
+		return nil
+	})
+}
+
+// take answers a call. A call that no officer has signed gets no signed answer.
+func (d *daemon) take(ctx context.Context, body []byte) (charter.Decision, error) {
+	var call charter.Call
+	if err := json.Unmarshal(body, &call); err != nil {
+		return charter.Decision{}, remote.Problemf(election.Malformed, "this is not a call: %.200v", err)
+	}
+	called, err := d.ledger.State().Under(call.Charter).Open(call)
+	if err != nil {
+		return charter.Decision{}, remote.Problemf(election.Forged, "%v", err)
+	}
+	c, err := d.ledger.Take(ctx, called, d.Page, time.Now())
+	if err != nil {
+		d.note(ctx, "the journal", err)
+		return charter.Decision{}, remote.Problemf(remote.Busy, "this group cannot store a call now")
+	}
+	return d.ledger.Decision(c), nil
+}

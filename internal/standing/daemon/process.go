@@ -1,0 +1,154 @@
+package daemon
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"log/slog"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"sync"
+	"time"
+
+	"hustings/internal/party/board"
+	"hustings/internal/party/intake"
+	"hustings/internal/party/issuer"
+	"hustings/internal/party/mixer"
+	"hustings/internal/party/officer"
+	"hustings/internal/protocol/election"
+	"hustings/internal/server/node"
+	"hustings/internal/setup"
+	"hustings/internal/standing/groupapi"
+	"hustings/internal/transport/boardapi"
+	"hustings/internal/util/wait"
+)
+
+// BlockedStatus is the exit status of a registrar's process that cannot make its roll.
+const BlockedStatus = 3
+
+// A process that has run for steady is taken to be well again.
+const steady = 10 * time.Second
+
+// sockets returns the paths of a node's public and peer listeners. A system allows them about 100 bytes, so dir should be relative.
+func sockets(dir, name string, role election.Role) (public, peer string) {
+	stem := filepath.Join(dir, socketsFolder, name+"-"+string(role))
+	return stem, stem + "-peer"
+}
+
+// supervise keeps a role's process running until ctx ends, or a registrar's until it has finished.
+func (d *daemon) supervise(ctx context.Context, name string, role election.Role) {
+	subject := name + " " + string(role)
+	r := newRoute(sockets(d.ledger.Dir, name, role))
+	d.routes.Store(groupapi.ServerName(name, role), r)
+	defer d.routes.Delete(groupapi.ServerName(name, role))
+	defer r.transport.CloseIdleConnections()
+	d.persist(ctx, subject, func() error {
+		if err := errors.Join(d.prepare(ctx, name, role), r.removeSockets()); err != nil {
+			return err
+		}
+		defer time.AfterFunc(steady, func() { d.note(ctx, subject, nil) }).Stop()
+		said, err := d.runProcess(ctx, name, role)
+		exit, _ := errors.AsType[*exec.ExitError](err)
+		switch {
+		case ctx.Err() != nil:
+			return r.removeSockets()
+		case role == election.Registrar && exit != nil && exit.ExitCode() == BlockedStatus:
+			return d.callOff(ctx, name, said)
+		case role == election.Registrar && err == nil:
+			return nil
+		}
+		d.metrics.restarts.WithLabelValues(string(role)).Inc()
+		return errors.Join(errors.New("its process has ended, and is started again"), err)
+	})
+}
+
+// runProcess returns what a process wrote to its standard output. The process ends when its standard input does, and so never outlives this one.
+func (d *daemon) runProcess(ctx context.Context, name string, role election.Role) (string, error) {
+	var said strings.Builder
+	cmd := d.Command(name, role)
+	cmd.Dir, cmd.Stdout, cmd.Stderr = d.ledger.Dir, &said, os.Stderr
+	lifeline, err := cmd.StdinPipe()
+	if err != nil {
+		return "", err
+	}
+	if err := cmd.Start(); err != nil {
+		return "", err
+	}
+	defer context.AfterFunc(ctx, func() { _ = lifeline.Close() })() // Wait may have closed it.
+	err = cmd.Wait()
+	return strings.TrimSpace(said.String()), err
+}
+
+// Lifeline returns a context for a supervised process, which ends with its standard input. The process is ended soon after, whatever it is doing.
+func Lifeline(ctx context.Context) context.Context {
+	ctx, cancel := context.WithCancel(ctx)
+	go func() {
+		_, _ = io.Copy(io.Discard, os.Stdin) // Any error means the same as the end.
+		cancel()
+		time.Sleep(2 * time.Second)
+		os.Exit(1)
+	}()
+	return ctx
+}
+
+// Files returns those of a role in an election, for a process in the group's folder.
+func Files(name string, role election.Role) node.Files {
+	files := setup.FilesIn(Folder(".", name, role))
+	files.AllowInsecure = true // The charter fixes the suite.
+	return files
+}
+
+// RunNode is the process of a node in an election. It runs in the group's folder.
+func RunNode(ctx context.Context, name string, role election.Role, log *slog.Logger) error {
+	config := node.Config{Files: Files(name, role), DataDir: filepath.Join(Folder(".", name, role), "data")}
+	config.Socket, config.PeerSocket = sockets(".", name, role)
+	return config.Run(ctx, role, func(ctx context.Context, n *node.Node) error {
+		n.Log = log
+		switch role {
+		case election.Board:
+			return board.Run(ctx, n, board.Options{ReadRate: board.DefaultReadRate})
+		case election.Issuer:
+			return issuer.Run(ctx, n)
+		case election.Intake:
+			return intake.Run(ctx, n)
+		case election.Mixer:
+			var showing sync.WaitGroup
+			defer showing.Wait()
+			ctx, cancel := context.WithCancel(ctx)
+			defer cancel()
+			showing.Go(func() { showBackup(ctx, n) })
+			return mixer.Run(ctx, n)
+		}
+		return fmt.Errorf("a group runs no node for the role %q", role)
+	})
+}
+
+// showBackup proves on the board that the key, which came from the journal, gives the mixer's part of the ballot key.
+func showBackup(ctx context.Context, n *node.Node) {
+	for wait.Sleep(ctx, soonest) {
+		status, err := officer.Status(ctx, n.Identity)
+		if err != nil || status.Phase == election.Unstarted {
+			continue
+		}
+		if status.Phase > election.Setup {
+			return
+		}
+		// It is refused as too early until the mixer's key is in the log.
+		if err := mixer.ShowBackup(ctx, n.Identity); err == nil || errors.As(err, new(*boardapi.TakenError)) {
+			return
+		}
+	}
+}
+
+func (r *route) removeSockets() (err error) {
+	for _, path := range []string{r.public, r.peer} {
+		if failure := os.Remove(path); !errors.Is(failure, fs.ErrNotExist) {
+			err = errors.Join(err, failure)
+		}
+	}
+	return err
+}

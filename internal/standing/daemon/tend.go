@@ -1,0 +1,186 @@
+package daemon
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"hustings/internal/protocol/charter"
+	"hustings/internal/protocol/election"
+	"hustings/internal/standing/groupapi"
+	"hustings/internal/standing/ledger"
+	"hustings/internal/transport/boardapi"
+	"hustings/internal/transport/remote"
+	"hustings/internal/util/parallel"
+	"hustings/internal/util/wait"
+)
+
+const (
+	// A call is looked at after a tenth of the time for which nothing has changed, within these bounds.
+	soonest, latest = 200 * time.Millisecond, 20 * time.Second
+	// linger lets devices and readers that are in the middle of something finish after the result.
+	linger      = 10 * time.Second
+	askPatience = 3 * time.Second
+)
+
+func (d *daemon) caseOf(name string) ledger.Case { return d.ledger.State().Cases[name] }
+
+// tend takes a call through its whole life, from wherever the journal says that it is.
+func (d *daemon) tend(ctx context.Context, name string) {
+	if d.caseOf(name).Ended == 0 {
+		d.hold(ctx, name)
+	}
+	var publishing sync.WaitGroup
+	defer publishing.Wait()
+	c := d.caseOf(name)
+	if c.Phase == election.Final {
+		publishing.Go(func() { d.persist(ctx, name+" record", func() error { return d.publish(ctx, c) }) })
+	}
+	if c.Erased || !d.persist(ctx, name, func() error { return d.clear(ctx, name) }) {
+		return
+	}
+	// The clock is read again and again, since a timer does not count the time for which a machine sleeps.
+	for due := time.Unix(c.Ended+c.Charter.KeepRollsSeconds, 0); c.Roll != nil && time.Now().Before(due); {
+		if !wait.Sleep(ctx, min(time.Until(due), time.Hour)) {
+			return
+		}
+	}
+	d.persist(ctx, name, func() error { return d.erase(ctx, name) })
+}
+
+// hold returns once the case has ended or ctx has, and its processes have stopped.
+func (d *daemon) hold(ctx context.Context, name string) {
+	var processes sync.WaitGroup
+	defer processes.Wait()
+	running, stop := context.WithCancel(ctx)
+	defer stop()
+	started, since := false, time.Now()
+	for before := d.caseOf(name); ctx.Err() == nil; {
+		c := d.caseOf(name)
+		if c.Ended != 0 {
+			break
+		}
+		if c.Acceptances != nil && !started {
+			started = true
+			_, group := d.ledger.Group(c.Charter)
+			for _, role := range group.Roles {
+				processes.Go(func() { d.supervise(running, name, role) })
+			}
+		}
+		if c.Verdict != before.Verdict || c.Phase != before.Phase {
+			before, since = c, time.Now()
+		}
+		due, err := d.look(ctx, c)
+		d.note(ctx, name, err)
+		pause := min(max(time.Since(since)/10, soonest), latest)
+		if !due.IsZero() {
+			pause = min(max(time.Until(due), -time.Until(due)/10, soonest), latest)
+		}
+		d.awaitChange(ctx, c, pause)
+	}
+	if c := d.caseOf(name); c.Ended != 0 {
+		d.Log.Info("a call has ended", "election", name, "phase", c.Phase, "verdict", c.Verdict, "reason", c.Reason)
+		if c.Phase == election.Final {
+			wait.Sleep(ctx, linger)
+		}
+	}
+}
+
+// awaitChange waits for a while, or until a case has gone further.
+func (d *daemon) awaitChange(ctx context.Context, c ledger.Case, pause time.Duration) {
+	ctx, cancel := context.WithTimeout(ctx, pause)
+	defer cancel()
+	for {
+		state, changed := d.ledger.Watch()
+		now := state.Cases[c.Name]
+		if now.Verdict != c.Verdict || now.Phase != c.Phase || len(now.Acceptances) != len(c.Acceptances) || !wait.For(ctx, changed) {
+			return
+		}
+	}
+}
+
+// look notes how far an election has come. It returns when that should next change, if it knows.
+func (d *daemon) look(ctx context.Context, c ledger.Case) (due time.Time, err error) {
+	replicas := groupapi.Replicas(c.Called)
+	if c.Phase < election.Voting {
+		return d.lookBeforePoll(ctx, c, replicas)
+	}
+	status, err := boardapi.AskStatus(ctx, replicas[rand.N(len(replicas))], askPatience)
+	if err != nil || status.Phase == election.Final {
+		return time.Time{}, d.finish(ctx, c) // A replica that has stopped after the result gives no status.
+	} else if status.Deadline != 0 {
+		due = time.Unix(status.Deadline, 0)
+	}
+	return due, nil
+}
+
+func (d *daemon) lookBeforePoll(ctx context.Context, c ledger.Case, replicas []remote.Peer) (due time.Time, err error) {
+	asking, cancel := context.WithTimeout(ctx, askPatience)
+	defer cancel()
+	decisions, _ := groupapi.AskAll(asking, c.Called) // The officer is told which groups do not answer.
+	reason, lapsed := "", time.Now().Unix() > c.Lapses()
+	if i := slices.IndexFunc(decisions, func(d charter.Decision) bool { return d.Verdict == charter.Refused }); i >= 0 {
+		reason = groupapi.Refusal(c.Called, decisions[i])
+	}
+	if c.Acceptances == nil {
+		if _, err := groupapi.Network(c.Called, decisions); err == nil && c.Verdict == charter.Accepted {
+			return due, d.ledger.Update(ctx, c.Name, func(c *ledger.Case) error { c.Acceptances = decisions; return nil })
+		} else if reason == "" && !lapsed {
+			return due, nil
+		}
+		return due, d.callOff(ctx, c.Name, cmp.Or(reason, lapse))
+	}
+
+	// The others may have opened the poll, so only a majority of the replicas can show that it is safe to stop.
+	statuses, _ := parallel.Map(replicas, func(r remote.Peer) (*boardapi.Status, error) { return boardapi.AskStatus(ctx, r, askPatience) })
+	holders := c.Charter.Holders(election.Board)
+	most := func(counts func(s *boardapi.Status) bool, orRefused bool) bool {
+		n := 0
+		for i, s := range statuses {
+			if s != nil && counts(s) || orRefused && decisions[holders[i]].Verdict == charter.Refused {
+				n++
+			}
+		}
+		return n >= election.Majority(len(statuses))
+	}
+	for _, phase := range []election.Phase{election.Voting, election.Approved} {
+		if phase > c.Phase && most(func(s *boardapi.Status) bool { return s.Phase >= phase }, false) {
+			return due, d.ledger.Update(ctx, c.Name, func(c *ledger.Case) error { c.Phase = max(c.Phase, phase); return nil })
+		}
+	}
+	switch {
+	case reason != "" && most(func(s *boardapi.Status) bool { return s.Phase < election.Voting }, true):
+		return due, d.callOff(ctx, c.Name, reason)
+	case lapsed && c.Phase < election.Approved && most(func(s *boardapi.Status) bool { return s.Joined && s.Phase < election.Approved }, true):
+		return due, d.callOff(ctx, c.Name, lapse)
+	case slices.Contains(statuses, nil) && (time.Now().Unix() > c.Election.Closes || c.Election.ClosesByHand && time.Now().Unix() > c.Call.Time+charter.Slack):
+		return due, d.finish(ctx, c) // This server may have been down for the whole poll.
+	case c.Phase == election.Approved:
+		due = time.Unix(c.Election.Opens, 0)
+	}
+	return due, nil
+}
+
+const lapse = "the call has lapsed, since its roll was not approved in time for the office's shortest_poll"
+
+func (d *daemon) callOff(ctx context.Context, name, reason string) error {
+	return d.ledger.Update(ctx, name, func(c *ledger.Case) error { c.CallOff(reason, time.Now()); return nil })
+}
+
+// finish ends a case if the log proves its result. A replica's group first has the record, so that it is never offline.
+func (d *daemon) finish(ctx context.Context, c ledger.Case) error {
+	if _, err := groupapi.Result(ctx, c.Called); err != nil {
+		return nil //nolint:nilerr // There is no result yet.
+	}
+	if err := d.publish(ctx, c); err != nil {
+		return fmt.Errorf("saving the record: %w", err)
+	}
+	return d.ledger.Update(ctx, c.Name, func(c *ledger.Case) error {
+		c.Phase, c.Ended = election.Final, time.Now().Unix()
+		return nil
+	})
+}
