@@ -122,7 +122,7 @@ func newGroupImportCommand() *cobra.Command {
 	listFlags(cmd, &im.reading)
 	skipFlag(cmd, &im.reading)
 	return inGroup(cmd, cobra.ExactArgs(1), func(l *ledger.Ledger, args []string) error {
-		answers, err := enrol.Answers(cmd.Context(), l)
+		answers, err := enrol.Answers(cmd.Context(), l, args[0], im.reading)
 		if err != nil {
 			return err
 		}

@@ -35,18 +35,32 @@ type reading struct {
 	Lenient bool             `json:"lenient"`
 }
 
-// Answers returns what was decided about the columns of a group's list, with which to read the next.
-func Answers(ctx context.Context, l *ledger.Ledger) ([]members.Answer, error) {
-	lists := l.State().Lists
-	if len(lists) == 0 {
-		return nil, nil
+// Answers returns those with which to read a group's next list from a file: what was decided about the columns of the last,
+// and that a column which chooses electorates leaves nobody out.
+func Answers(ctx context.Context, l *ledger.Ledger, path string, o members.Options) ([]members.Answer, error) {
+	if lists := l.State().Lists; len(lists) > 0 {
+		locator, err := l.Locate(lists[len(lists)-1])
+		if err != nil {
+			return nil, err
+		}
+		_, r, _, err := openList(ctx, locator)
+		if err != nil {
+			return nil, err
+		}
+		o.Answers = r.Answers
 	}
-	locator, err := l.Locate(lists[len(lists)-1])
+	list, err := members.ReadFile(path, o)
 	if err != nil {
 		return nil, err
 	}
-	_, r, _, err := openList(ctx, locator)
-	return r.Answers, err
+	defer list.Drop()
+	for _, q := range list.Questions {
+		chooses := func(office charter.Office) bool { return members.KeyOf(office.Column) == members.KeyOf(q.Column) }
+		if slices.ContainsFunc(list.Columns, func(c members.Column) bool { return c.Heading == q.Column }) && slices.ContainsFunc(l.State().Charter().Offices, chooses) {
+			o.Answers = append(o.Answers, members.Answer{Heading: q.Column})
+		}
+	}
+	return o.Answers, nil
 }
 
 // Store makes a file the group's standing list, and erases the one before. list is that file as it was read with o.
@@ -142,6 +156,7 @@ func electorate(ctx context.Context, locator journal.Locator, office charter.Off
 	if err := j.ReadBulk(ctx, bulk, func(content io.Reader) (err error) { list, err = members.Read(content, o); return err }); err != nil {
 		return nil, err
 	}
+	list.Questions = nil // The operator has answered those of the whole list.
 	err = list.Refusal(r.Lenient)
 	// An electorate's values would take the place of the operator's own for the same column.
 	for _, a := range r.Answers {

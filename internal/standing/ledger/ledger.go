@@ -16,6 +16,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 
 	"hustings/internal/protocol/charter"
@@ -344,7 +345,7 @@ func (l *Ledger) Place() journal.Place {
 
 // NewJournal begins a further journal, whose name ends in a word.
 func (l *Ledger) NewJournal(ctx context.Context, word string) (*journal.Journal, Sealed, error) {
-	j, err := journal.Create(ctx, l.Place(), fmt.Sprintf("%s-%s-%.8s", l.journal.Locator().Name, word, rand.Text()))
+	j, err := journal.Create(ctx, l.Place(), fmt.Sprintf("%s-%s-%.8s", l.journal.Locator().Name, word, strings.ToLower(rand.Text())))
 	if err != nil {
 		return nil, nil, err
 	}

@@ -1,0 +1,198 @@
+package main
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+	"time"
+
+	"hustings/internal/party/registrar/smtptest"
+)
+
+// chartered is three groups' standing servers. A group is known by its word, such as society, which also names its folder.
+type chartered struct {
+	*world
+	mail        *smtptest.Server
+	servers     map[string]*process
+	fingerprint string
+}
+
+// TestCharter follows docs/charter.md, over TLS and real SMTP. Two elections overlap, and outlast a lost machine and a new charter.
+func TestCharter(t *testing.T) {
+	t.Parallel()
+	c := &chartered{world: newWorld(t, "secretary.society", "cast.outsider", "vote.society", "vote.scrutineer", "vote.outsider"), servers: map[string]*process{}}
+	c.mail = smtptest.Start(t, smtptest.Options{})
+	t.Cleanup(func() {
+		for _, group := range threeParties {
+			if log, err := os.ReadFile(c.path(group + ".log")); t.Failed() && err == nil {
+				t.Logf("the end of the log of %s:\n%s", group, log[max(0, len(log)-6000):])
+			}
+		}
+	})
+	c.found("secretary")
+	c.run("north", "hustings keys create --role officer --name 'Northern Officer'; cp *.card ../secretary/officer.card")
+	c.run("secretary", c.step("secretary", "The secretary appoints an officer")+"; cp north.office ../north")
+
+	c.writeElection("secretary", "Too Soon")
+	c.refused("secretary", "hustings call slow --yes", "the office's least_notice is 24h0m0s, and the poll would open sooner than that (the charter's rule H7)")
+	c.writeElection("north", "Northern Motion")
+	c.importList("scrutineer", "3,Member 3,", "33,Member 33,")
+	c.refused("north", "hustings call north --yes", "The Scrutineer refuses the call: the registrars' lists differ")
+	c.importList("scrutineer")
+	north := filepath.Base(lastLine(c.run("north", c.step("north", "The officer calls an election"))))
+	c.contains(c.run("north", "hustings call north --yes"), north, "The roll has 3 members")
+	national := c.callWithConfirmation()
+	c.vote("Northern Motion", 1, "for")
+	c.vote("National Motion", 1, "against")
+
+	c.run("scrutineer", "kill -9 $(cat pid); cd ..; mv scrutineer lost")
+	c.run("scrutineer", c.step("scrutineer", "A group's machine is lost"))
+	c.refused("lost", "hustings group calls", "restored in another folder")
+	c.serve("scrutineer")
+	c.vote("Northern Motion", 3, "for")
+	c.run("north/calls/"+north, "hustings officer stop --yes")
+
+	first := c.fingerprint
+	c.run("outsider", "hustings group revoke $(sed -n \"s/^signing_key = '\\(.*\\)'/\\1/p\" ../north/*.card) 'The key was stolen.'")
+	c.writeElection("north", "Stolen Motion")
+	c.refused("north", "hustings call north --yes", "The Outsider refuses the call: this group has revoked the officer")
+	c.contains(c.get(c.url("outsider")+"/calls"), "The key was stolen.", "lists differ")
+	c.await("the northern record", func() bool { return strings.Contains(c.get(c.url("society")+"/vote/"+north+"/"), "The motion is carried") })
+	c.env = append(c.env, "FINGERPRINT="+first)
+	c.contains(c.run("auditor", c.step("auditor", "Anyone checks the results")), "Northern Motion", "Ballots in all: 2")
+
+	c.found("later")
+	c.refused("secretary", "sed -i s/National/Late/ election.toml; hustings call north --yes", "this group has joined a later charter")
+	c.vote("National Motion", 2, "against")
+	c.run("secretary/calls/"+national, "hustings officer stop --yes")
+	c.contains(c.run("auditor", "hustings verify --follow "+c.url("society")+"/board/"+national), "Ballots      2", "Verified")
+	c.checkErased(north)
+	if mails := len(c.mail.Messages()); mails != 2*(3+6) {
+		t.Errorf("%d mails went out, and not one from each registrar to each member of the two electorates", mails)
+	}
+	for heading := range c.sections("charter") {
+		if !c.followed["charter: "+heading] {
+			t.Errorf("the commands under %q were not run", heading)
+		}
+	}
+}
+
+func lastLine(text string) string {
+	lines := strings.Fields(text)
+	return lines[len(lines)-1]
+}
+
+func (c *chartered) url(group string) string { return "https://" + c.hosts["vote."+group] + publicPort }
+
+// step returns the guide's commands as they are given in a folder.
+func (c *chartered) step(folder, heading string) string {
+	secret := " --passphrase-file " + c.path("passphrase")
+	return strings.NewReplacer("--acme", "--tls-cert ../cert.pem --tls-key ../key.pem", "/media/stick/", c.path(folder)+"-", "/mnt/share/journals", c.path("share"),
+		"smtps://vote@mail.society.example", c.mail.URL, "secretary.society.example", c.hosts["secretary.society"], "https://vote.society.example", c.url("society"),
+		"charter setup", "charter setup --yes"+secret, "group join", "group join"+secret, "group restore", "group restore"+secret, "hustings call", "hustings call --yes",
+	).Replace(strings.TrimSpace(c.guide("charter", heading, "")))
+}
+
+// found makes a charter in a folder. Servers that are running stay so.
+func (c *chartered) found(secretary string) {
+	c.run(secretary, "mkdir -p ../share; "+c.step(secretary, "The secretary makes the charter"))
+	terms := strings.NewReplacer(`"7d"`, `"0s"`, `"1d"`, `"0s"`, `"30d"`, `"0s"`).Replace(c.read(secretary + "/charter.toml"))
+	for host, address := range c.hosts {
+		terms = strings.NewReplacer(host+".example:7443", address+peerPort, host+".example:8444", address+publicPort, host+".example", address+publicPort).Replace(terms)
+	}
+	c.write(secretary+"/charter.toml", terms+"\n[[office]]\nid = 'slow'\ntitle = 'An office with the defaults'\n")
+	c.write(secretary+"/said", "")
+	setup := c.start(secretary, c.step(secretary, "The secretary invites the groups")+" >said 2>&1 &")
+	c.await("the invitations", func() bool { return strings.Contains(c.read(secretary+"/said"), "Waiting for their cards") })
+	joins := map[string]*process{}
+	for i, invitation := range regexp.MustCompile(`hustings-2/\S+`).FindAllString(c.read(secretary+"/setup/groups.txt"), -1) {
+		group := threeParties[i]
+		hear := " < <(until [ -s ../" + secretary + "/heard ] && cat ../" + secretary + "/heard || [ ! -d $PWD ]; do sleep 0.2; done)"
+		joins[group] = c.start(group, strings.Replace(c.step(group, "Each group joins"), "INVITATION", invitation, 1)+hear+" >said 2>&1 &")
+	}
+	c.await("the fingerprint", func() bool { return fingerprint.MatchString(c.read(secretary + "/said")) })
+	c.fingerprint = fingerprint.FindStringSubmatch(c.read(secretary + "/said"))[2]
+	c.write(secretary+"/heard", c.fingerprint+"\n")
+	for _, group := range threeParties {
+		if err := joins[group].wait(); err != nil {
+			c.Fatalf("%s: %v:\n%s", group, err, c.read(group+"/said"))
+		}
+		if c.servers[group] == nil {
+			if group != "outsider" {
+				c.importList(group)
+			}
+			c.serve(group)
+		}
+	}
+	c.check(setup.wait())
+}
+
+// importList takes pairs of old and new text. The members with odd numbers are in the north.
+func (c *chartered) importList(group string, edits ...string) {
+	list := "id,name,email,Branch\n"
+	for i := 1; i <= 6; i++ {
+		list += fmt.Sprintf("%d,Member %[1]d,member%[1]d@members.example,%s\n", i, []string{"South", "North"}[i%2])
+	}
+	c.write(group+"/members.csv", strings.NewReplacer(edits...).Replace(list))
+	c.contains(c.run(group, c.step(group, "Each registrar imports the list")), "The standing list has 6 members")
+}
+
+func (c *chartered) serve(group string) {
+	c.servers[group] = c.start(group, c.step(group, "Each group runs its server")+" --rate 100 2>>../"+group+".log & echo $! >pid")
+	c.await("the server of "+group, func() bool { return c.get(c.url(group)+"/healthz") == "ok\n" })
+}
+
+func (c *chartered) writeElection(folder, title string) {
+	c.write(folder+"/election.toml", fmt.Sprintf("version = 6\ntitle = %q\nopens = 2020-01-01T09:00:00Z\ncloses = %s\ncloses_by_hand = true\ngrace = '0s'\n"+
+		"[[contest]]\nid = 'motion'\nrule = 'motion'\ntitle = 'That we meet in May'\n", title, time.Now().Add(48*time.Hour).UTC().Format(time.RFC3339)))
+}
+
+// callWithConfirmation returns the name of an election that every operator has had to confirm.
+func (c *chartered) callWithConfirmation() string {
+	c.writeElection("secretary", "National Motion")
+	c.write("secretary/said", "")
+	call := c.start("secretary", "hustings call national --yes >said 2>&1 &")
+	c.await("the operators' turn", func() bool { return strings.Count(c.read("secretary/said"), "has yet to confirm") >= 3 })
+	named := regexp.MustCompile(`The call is (\S+), and its election's fingerprint is (\S+)\.`).FindStringSubmatch(c.read("secretary/said"))
+	c.refused("society", "hustings group confirm "+named[1]+" "+c.fingerprint, "not that of the election named")
+	for _, group := range threeParties {
+		c.contains(c.run(group, "test ! -e elections/"+named[1]+"; hustings group calls "+named[1]), "That we meet in May")
+		c.run(group, "hustings group confirm "+named[1]+" "+named[2])
+	}
+	if err := call.wait(); err != nil {
+		c.Fatalf("%v:\n%s", err, c.read("secretary/said"))
+	}
+	c.refused("society", "hustings group refuse "+named[1]+" 'Too late'", "can no longer be refused")
+	return named[1]
+}
+
+// vote casts a member's ballot with nothing but their two mails.
+func (c *chartered) vote(title string, member int, choice string) {
+	var codes, link string
+	c.await("the codes", func() bool {
+		codes = ""
+		for _, m := range c.mail.Messages() {
+			if m.To == fmt.Sprintf("member%d@members.example", member) && strings.Contains(m.Body, title) {
+				codes += " --code " + m.Code()
+				link = regexp.MustCompile(`(https://\S+)/#`).FindStringSubmatch(m.Body)[1]
+			}
+		}
+		return strings.Count(codes, "--code") == 2
+	})
+	c.write("voter/manifest.json", c.get(link+"/manifest"))
+	c.run("voter", "hustings vote --yes --gap 0s --dir wallets --timeout 4m --manifest manifest.json --board "+link+codes+" --mark motion="+choice)
+}
+
+// checkErased waits until no group has anything of an election but its record, in its folder or in its journals' place.
+func (c *chartered) checkErased(name string) {
+	c.await("the erasure", func() bool {
+		return c.run("", fmt.Sprintf("ls -d {society,scrutineer,outsider}/elections/%s share/*-%[1]s-*/*segment* 2>/dev/null || true", name)) == ""
+	})
+	if kept := c.run("", "ls -d share/*-"+name+"-*"); len(strings.Fields(kept)) != 3 {
+		c.Errorf("the mixers' secrets were not in journals of their own: %s", kept)
+	}
+	c.contains(c.run("auditor", "hustings verify "+c.url("scrutineer")+"/board/"+name), "Ballots      2", "Verified")
+}
