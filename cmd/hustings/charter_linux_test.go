@@ -60,7 +60,9 @@ func TestCharter(t *testing.T) {
 	c.writeElection("north", "Stolen Motion")
 	c.refused("north", "hustings call north --yes", "The Outsider refuses the call: this group has revoked the officer")
 	c.contains(c.get(c.url("outsider")+"/calls"), "The key was stolen.", "lists differ")
-	c.await("the northern record", func() bool { return strings.Contains(c.get(c.url("society")+"/vote/"+north+"/"), "The motion is carried") })
+	c.await("the northern record", func() bool {
+		return strings.Contains(c.get(c.url("society")+"/vote/"+north+"/"), "The motion is carried")
+	})
 	c.env = append(c.env, "FINGERPRINT="+first)
 	c.contains(c.run("auditor", c.step("auditor", "Anyone checks the results")), "Northern Motion", "Ballots in all: 2")
 

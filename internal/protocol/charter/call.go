@@ -12,9 +12,11 @@ import (
 )
 
 const (
-	// MaxManifestSize bounds a call's manifest, and MaxCallSize a call with its acceptances, as JSON.
-	MaxManifestSize, MaxCallSize = 4 << 20, 6 << 20
-	maxSerial                    = 999_999_999
+	// MaxManifestSize bounds a call's manifest.
+	MaxManifestSize = 4 << 20
+	// MaxCallSize bounds a call with its acceptances, as JSON.
+	MaxCallSize = 6 << 20
+	maxSerial   = 999_999_999
 )
 
 // message is what is signed or hashed: a label and some fields, each on a line. Only the last field can hold a line feed.

@@ -17,7 +17,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"net"
+	"net/netip"
 	"net/url"
 	"regexp"
 	"slices"
@@ -154,7 +154,10 @@ func (c *Charter) CheckIdentity(typed string) error {
 	return nil
 }
 
-var officeID = regexp.MustCompile(`^[a-z0-9]([a-z0-9-]{0,22}[a-z0-9])?$`)
+var (
+	officeID    = regexp.MustCompile(`^[a-z0-9]([a-z0-9-]{0,22}[a-z0-9])?$`)
+	hostAndPort = regexp.MustCompile(`^([a-z0-9.-]{1,253}|\[[0-9a-f:.]+\]):[1-9][0-9]{0,4}$`)
+)
 
 func (c *Charter) validate() error {
 	if len(c.Groups) > maxGroups || len(c.Offices) == 0 || len(c.Offices) > maxOffices {
@@ -211,9 +214,8 @@ func (g Group) validate() error {
 	if len(g.Cards) != len(g.Roles) || slices.ContainsFunc(g.Cards, func(card election.Card) bool { return card.Name != g.Name }) {
 		return errors.New("it must have a card with its name for each role")
 	}
-	_, _, errPeer := net.SplitHostPort(g.Peer)
 	switch needsPeer := g.Has(election.Board) || g.Has(election.Mixer); {
-	case needsPeer && errPeer != nil || !needsPeer && g.Peer != "":
+	case needsPeer && !hostAndPort.MatchString(g.Peer) || !needsPeer && g.Peer != "":
 		return errors.New("a group with a board or a mixer, and no other, needs a peer such as vote.example.org:7443")
 	case g.Has(election.Intake) != (g.BallotURL != ""):
 		return errors.New("a group with an intake node, and no other, needs a ballot_url")
@@ -228,7 +230,11 @@ func checkOrigin(address string) error {
 		return err
 	}
 	u, err := url.Parse(address)
-	if err != nil || u.Path != "" || u.Scheme != "https" && u.Hostname() != "localhost" && !net.ParseIP(u.Hostname()).IsLoopback() {
+	if err != nil {
+		return err
+	}
+	machine, _ := netip.ParseAddr(u.Hostname()) // A name gives an address that is not on loopback.
+	if u.Path != "" || u.Scheme != "https" && u.Hostname() != "localhost" && !machine.IsLoopback() {
 		return fmt.Errorf("%.80q must begin with https://, and have no path", address)
 	}
 	return nil

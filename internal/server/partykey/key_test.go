@@ -59,7 +59,7 @@ func FuzzKeyFile(f *testing.F) {
 }
 
 func TestLaterKeyFileIsRefusedForItsVersion(t *testing.T) {
-	if _, err := Parse([]byte(`{"version": 2, "seed": ["of another type"]}`)); err == nil || !strings.Contains(err.Error(), "has version 2") {
+	if _, err := Parse([]byte(`{"version": 3, "seed": ["of another type"]}`)); err == nil || !strings.Contains(err.Error(), "has version 3") {
 		t.Errorf("got %v", err)
 	}
 }

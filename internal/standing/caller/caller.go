@@ -25,7 +25,7 @@ import (
 // An Officer holds one office.
 type Officer struct {
 	// Dir is the folder in which Prepare and Hold keep calls.
-	Dir string
+	Dir         string
 	Charter     *charter.Charter
 	Office      string
 	Appointment charter.Appointment
