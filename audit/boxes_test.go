@@ -1,8 +1,10 @@
 package audit_test
 
 import (
+	"slices"
 	"testing"
 
+	"hustings/internal/crypto/shuffle"
 	"hustings/internal/protocol/election"
 	"hustings/internal/testkit/electiontest"
 )
@@ -77,7 +79,54 @@ var boxRecords = []recordCase{
 	}},
 }
 
-func TestEveryBoxHasItsOwnChainAndDecryption(t *testing.T) { runCasesOn(t, threeBoxes, boxRecords) }
+func TestEveryBoxOfVersion6HasItsOwnChainAndDecryption(t *testing.T) {
+	config := threeBoxes
+	config.Version = 6
+	runCasesOn(t, config, boxRecords)
+}
+
+func finished(p *poll) files {
+	p.Finish()
+	return p.Files()
+}
+
+// shuffledAs has the first mixer shuffle and prove the stack as if it had other parts, and the others go on from there.
+func shuffledAs(parts ...shuffle.Part) func(*poll) files {
+	return func(p *poll) files {
+		first := p.FirstList()
+		p.Parts = parts
+		c := p.NewShuffle(0, 0, first, nil)
+		p.Parts = nil
+		return conclude(p, p.Shuffle(p.PostShuffle(c), 1, 1, 2))
+	}
+}
+
+// The five ballots put 4, 1 and 2 papers in the three boxes, which make one stack.
+var stackRecords = []recordCase{
+	{name: "three boxes are mixed as one list", build: finished},
+	{name: "the stack is decrypted in full", build: func(p *poll) files { return conclude(p, p.Mix()) }},
+	{name: "a mixer shuffles across the boxes", check: "A12", party: "mixer:1", rejected: []string{"mixer:1 S5"}, build: shuffledAs(shuffle.Part{Count: 7})},
+	{name: "a mixer moves the end of a box", check: "A12", party: "mixer:1", rejected: []string{"mixer:1 S5"},
+		build: shuffledAs(shuffle.Part{Count: 3}, shuffle.Part{Box: 1, Count: 2}, shuffle.Part{Box: 2, Count: 2})},
+	{name: "the boxes lie in another order", check: "A12", party: "mixer:1", build: func(p *poll) files {
+		first := p.FirstList()
+		rows := p.Read(first)
+		return conclude(p, p.Shuffle(p.WriteList(slices.Concat(rows[4*first.RowSize:], rows[:4*first.RowSize])), 0, 0, 1, 2))
+	}},
+	{name: "an entry names a box that begins no stack", check: "A6", party: "board", build: func(p *poll) files {
+		return p.FilesOf(append(p.Entries, p.Sign(&election.Attempt{Number: 1, Shuffling: election.Shuffling{Box: 1}})))
+	}},
+}
+
+func TestStackVectors(t *testing.T) {
+	checkVectors(t, "v7/stacks.json", func() vectors {
+		config := threeBoxes
+		config.Suite = election.Production
+		base := openPoll(t, config, len(markings))
+		base.Close()
+		return makeVectors(t, base, finished, stackRecords)
+	})
+}
 
 func TestBoxVectors(t *testing.T) {
 	checkVectors(t, "v2/boxes.json", func() vectors {

@@ -70,7 +70,7 @@ func TestOnlyAMixerLeavesTheSlicesToTheResult(t *testing.T) {
 			if c.result {
 				p.PostResult(last)
 			}
-			if s := r.settle(len(p.Entries)).Boxes[0].Slices; s.Proved != c.proved || s.Failed {
+			if s := r.settle(len(p.Entries)).Stacks[0].Slices; s.Proved != c.proved || s.Failed {
 				t.Errorf("%+v: proved is %v, and failed is %v", c, s.Proved, s.Failed)
 			}
 		})

@@ -113,7 +113,7 @@ func TestAFirstPartnerWaitsWithoutBlockingTheChain(t *testing.T) {
 	r := newRig(t, p, verifier.Config{})
 	want := func(unread, links, owing int) {
 		t.Helper()
-		if box := r.settle(len(p.Entries) - unread).Boxes[0]; len(box.Chain) != links || box.Pending != nil || box.Owed().Party.Index != owing {
+		if box := r.settle(len(p.Entries) - unread).Stacks[0]; len(box.Chain) != links || box.Pending != nil || box.Owed().Party.Index != owing {
 			t.Errorf("%d links, %d pending, and %v", len(box.Chain), len(box.Pending), box.Owed())
 		}
 	}

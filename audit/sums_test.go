@@ -75,7 +75,7 @@ func TestSumsChangeNoVerdict(t *testing.T) {
 			for _, side := range r.URL.Query()["side"] {
 				sides = append(sides, must(election.ParseHash(side)))
 			}
-			return replica.Boxes[0].Sums(r.Context(), sides)
+			return replica.Sums(r.Context(), 0, sides)
 		}
 		honest := func(r *http.Request) ([]byte, error) {
 			answer, err := sums(r)
@@ -141,7 +141,7 @@ func TestSumsChangeNoVerdict(t *testing.T) {
 			if (count.Load() == 0) != strings.HasPrefix(name, "true") {
 				t.Errorf("%s: there were %d full sums", name, count.Load())
 			}
-			if s, _ := rigs[name].Boxes[0].Status(); len(s.Chain) != 2 { // The third link waits for the next proof.
+			if s, _ := rigs[name].Stack(0).Status(); len(s.Chain) != 2 { // The third link waits for the next proof.
 				t.Errorf("%s: %d links are verified", name, len(s.Chain))
 			}
 		}

@@ -83,7 +83,7 @@ func (r *rig) settle(size int) verifier.Status {
 }
 
 func linksOf(s verifier.Status) (entries []int64) {
-	for _, link := range s.Boxes[0].Chain {
+	for _, link := range s.Stacks[0].Chain {
 		entries = append(entries, link.Entry)
 	}
 	return entries
@@ -132,7 +132,7 @@ func TestPreviewsDoTheWorkEarlyAndShowNothing(t *testing.T) {
 	r.Preview(p.Sign(honest[0]))
 	r.Preview(p.Sign(honest[1]))
 	<-counted
-	if s, _ := r.Status(); s.Count != nil || s.Boxes[0].Opened || len(s.Boxes[0].Undecrypted) != 2 {
+	if s, _ := r.Status(); s.Count != nil || s.Stacks[0].Opened || len(s.Stacks[0].Undecrypted) != 2 {
 		t.Errorf("previews alone give %+v", s)
 	}
 

@@ -57,7 +57,7 @@ func TestRandomElections(t *testing.T) {
 				wantResult(t, r, w.Poll)
 			}
 			var chain []audit.Link
-			for _, box := range live.Boxes {
+			for _, box := range live.Stacks {
 				chain = append(chain, box.Chain...)
 			}
 			if !slices.EqualFunc(r.Chain, chain, func(a, b audit.Link) bool { return a.Entry == b.Entry }) ||

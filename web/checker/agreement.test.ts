@@ -47,6 +47,7 @@ for (const file of [
   "v4/checker",
   "v5/paper-record",
   "v7/checker",
+  "v7/stacks",
   "v7/incomplete-record",
 ]) {
   const { cases, seed, result } = recordVectors(file);

@@ -13,7 +13,7 @@ import { margins } from "../protocol/margin.ts";
 import { resultDigest, type Result } from "../protocol/result.ts";
 import { checkEveryLink, checkShuffles, open } from "./audit.ts";
 import { Batch } from "./batch.ts";
-import { MixedBox, type Opened } from "./box.ts";
+import { MixedStack, type Opened } from "./stack.ts";
 import { count, inForm } from "./count.ts";
 import { Absence, Fault, within } from "./fault.ts";
 import { checkSeen, readSeen, reportFork } from "./fork.ts";
@@ -146,32 +146,33 @@ async function run(record: RecordCopy, options: Options, report: Report): Promis
   if (log.phase !== "mixing" && log.phase !== "final") throw new Fault("A14", "board", "the poll has not closed");
 
   const judge = new Judge(new Batch(election.suite, workers), record, report.rejected);
-  const boxes = election.boxes.map((box) => new MixedBox(log, box, judge));
-  function forEachBox<T>(step: Progress["step"], work: (box: MixedBox) => Promise<T>): Promise<T[]> {
+  const stacks = [...log.mix.stacks.values()].map((entries) => new MixedStack(log, entries, judge));
+  function forEachStack<T>(step: Progress["step"], work: (stack: MixedStack) => Promise<T>): Promise<T[]> {
     let done = 0;
-    onProgress({ step, done, total: boxes.length });
+    onProgress({ step, done, total: stacks.length });
     return Promise.all(
-      boxes.map((box) => work(box).finally(() => onProgress({ step, done: ++done, total: boxes.length }))),
+      stacks.map((stack) => work(stack).finally(() => onProgress({ step, done: ++done, total: stacks.length }))),
     );
   }
   const generators = new Generators(election.suite, election.id);
-  await forEachBox("shuffles", (box) => checkShuffles(box, generators));
-  for (const { chain } of boxes) chain.demandComplete();
-  report.chains = boxes.map(({ chain }) => chain.links.map(({ entry }) => partyName(entry.role, entry.party)));
-  const paired = (await forEachBox("shuffles", checkEveryLink)).flat();
+  await forEachStack("shuffles", (stack) => checkShuffles(stack, generators));
+  for (const { chain } of stacks) chain.demandComplete();
+  report.chains = stacks.map(({ chain }) => chain.links.map(({ entry }) => partyName(entry.role, entry.party)));
+  const paired = (await forEachStack("shuffles", checkEveryLink)).flat();
   report.links_checked = report.chains.flat().length - paired.length;
   report.paired = paired.map(({ index, role, party, box }) => ({
     ...{ party: partyName(role, party), box: box + 1 },
     list: report.rejected.some(({ entry }) => entry === index) ? "false" : "missing",
   }));
   if (log.seal.sealed) throw new Unfinished("there is no result yet, since the ballots are still sealed");
-  const opened = (await forEachBox("decryptions", (box) => open(box))).map((each) => {
+  const byBox = (await forEachStack("decryptions", (stack) => open(stack))).flatMap((each, i) => {
     if (each instanceof Fault) throw each;
-    return each;
+    return at(stacks, i).byBox(each);
   });
+  const opened = byBox.sort(([a], [b]) => a - b).map(([, each]) => each);
 
   if (!log.result) throw new Fault("A14", "board", "the log has no result");
-  const lastLists = boxes.map(({ last }) => last.digest).reduce((all, digest) => sha256(join([all, digest])));
+  const lastLists = stacks.map(({ last }) => last.digest).reduce((all, digest) => sha256(join([all, digest])));
   if (!equalBytes(log.result.list, lastLists)) throw new Fault("A15", "board", "the result names another list");
   onProgress({ step: "count", done: 0, total: 1 });
   const lots = opened.map(({ lot }) => lot);

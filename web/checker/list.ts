@@ -24,7 +24,7 @@ export interface Decodable {
   readonly check: string;
 }
 
-/** What every proof about one box's lists shares. */
+/** What every proof about one stack's lists shares. */
 export interface Setting {
   readonly election: Uint8Array;
   readonly group: Group;

@@ -144,6 +144,11 @@ function result(log: Log, entry: Entry<"result">): void {
   log.result = entry;
 }
 
+function close(log: Log, entry: Entry<"close">): void {
+  demandDue(log, entry, "W7");
+  log.mix.close();
+}
+
 const papers: Rule<Entry<"papers" | "registrar-papers">> = {
   phases: MIXING,
   uniqueKey: (e) => [hex(e.next.subarray(0, 24))],
@@ -179,7 +184,7 @@ const RULES: { readonly [K in Kind]: Rule<Entry<K>> } = {
   extend: { phases: UNTIL_CLOSE, oldPhases: UNTIL_LAST_CALL, uniqueKey: forDeadline, apply: extend },
   stop: { phases: ["voting"], apply: stop },
   "last-call": { phases: ["voting"], begins: "closing", uniqueKey: forDeadline, apply: lastCall },
-  close: { phases: ["closing"], begins: "mixing", apply: (log, e) => demandDue(log, e, "W7") },
+  close: { phases: ["closing"], begins: "mixing", apply: close },
   attempt: { phases: MIXING, uniqueKey: numbered, apply: (log, e) => log.mix.attempt(e) },
   completion: { phases: MIXING, uniqueKey: numbered, apply: (log, e) => log.mix.completion(e) },
   abandon: { phases: MIXING, uniqueKey: numbered, apply: (log, e) => log.mix.abandon(e) },

@@ -59,7 +59,7 @@ export interface Report {
     /** The claims after the last call, for each issuer that stamped any. */
     readonly stamped_claims: readonly { party: string; group: string; claims: number }[];
   };
-  /** For each box, the authors of its valid chain, in order. */
+  /** For each stack, the authors of its valid chain, in order. */
   chains?: readonly (readonly string[])[];
   /** The number of links that have passed alone. */
   links_checked?: number;

@@ -10,11 +10,14 @@ import { expand, Transcript, weights } from "../protocol/transcript.ts";
 import { allOf, type Proof } from "./batch.ts";
 import type { ShuffleForm } from "../protocol/rules.ts";
 import type { List, Setting } from "./list.ts";
+import { labelsOf, partitionDigest, type Part } from "./stacking.ts";
 
 export interface ShuffleStatement extends Setting {
   /** The first form is one band of all the rows, and names no box. */
   readonly form: ShuffleForm;
   readonly box?: number;
+  /** Absent before version 7, where every label is 0. */
+  readonly parts?: readonly Part[];
   readonly prover: string;
   readonly position: number;
   readonly m: number;
@@ -131,6 +134,7 @@ function challengesOf(statement: ShuffleStatement, n: number, { rounds }: Parts)
     .append("rows", m)
     .append("input", input.digest)
     .append("output", output.digest);
+  if (statement.parts) transcript.append("partition", partitionDigest(statement.parts));
   if (partner) transcript.append("partner", partner.role);
   const digest = transcript.append("commitments", rounds[0]).digest("t");
   let shared = digest;
@@ -166,12 +170,21 @@ function factorsOf(scalars: Scalars, { h, banded }: Dimensions, e: bigint) {
 
 type Factors = ReturnType<typeof factorsOf>;
 
+/** Returns com(labels; 0). Labels rise along a row, so each run of equal ones takes one multiplication. */
+function labelCommitment(group: Group, generators: readonly Point[], labels: readonly bigint[]): Point {
+  const runs = new Map<bigint, Point>();
+  for (const [j, label] of labels.entries())
+    if (label > 0n) runs.set(label, (runs.get(label) ?? group.zero).add(at(generators, j + 1)));
+  return group.sum([...runs]);
+}
+
 /** Returns the equations S5 to S11. */
 function commitmentEquations(
   group: Group,
   generators: readonly Point[],
   proof: Parts,
   challenges: Challenges & Factors,
+  labels: readonly bigint[],
 ) {
   const { A, B, F, V, B0, K, L, R, Z, left, right, value, prefix } = proof;
   const { y, z, alpha, beta, e, psi, sigma } = challenges;
@@ -179,9 +192,17 @@ function commitmentEquations(
   const [es, alphas] = [group.scalars.powers(e, 2 * m + 1), group.scalars.powers(alpha, m)];
   const betas = group.scalars.powers(beta, n + 1);
   const S = generators.slice(1, n + 1).reduce((sum, G) => sum.add(G));
+  const T = generate(m, (i) =>
+    labelCommitment(
+      group,
+      generators,
+      generate(n, (j) => at(labels, j * m + i)),
+    ),
+  );
 
   // These take a factor, and i from 1.
-  const timesD = (k: bigint, i: number) => zip([k * y, k, -k * z], [at(A, i - 1), at(B, i - 1), S]);
+  const timesD = (k: bigint, i: number) =>
+    zip([k * y, k, k * y * y, -k * z], [at(A, i - 1), at(B, i - 1), at(T, i - 1), S]);
   const timesF = (k: bigint, i: number): Term[] => (i === 1 ? timesD(k, 1) : [[k, at(F, i - 2)]]);
   const belowM = (terms: (i: number) => Term[]) => generate(m - 1, (i) => terms(i + 1)).flat();
   const opens = (check: string, sum: Term[], vector: readonly bigint[], r: bigint) => ({
@@ -242,10 +263,12 @@ export function readShuffle(generators: Generators, statement: ShuffleStatement,
   const challenges = challengesOf(statement, n, parts);
   const { t, y, z, e } = challenges;
   const drawn = { ...challenges, ...factorsOf(group.scalars, dimensions, e) };
-  const product = t.reduce((all, tp, p) => group.scalars.reduce(all * (y * BigInt(p + 1) + tp - z)), e);
+  const labels = labelsOf(statement.parts ?? [{ box: 0, count }], t.length);
+  const factors = t.map((tp, p) => y * BigInt(p + 1) + tp + y * y * at(labels, p) - z);
+  const product = factors.reduce((all, factor) => group.scalars.reduce(all * factor), e);
   const sameScalar = (a: bigint, b: bigint): Term[] => [[a - b, group.base]];
   const equations = [
-    ...commitmentEquations(group, generators.upTo(Math.max(n, w)), parts, drawn),
+    ...commitmentEquations(group, generators.upTo(Math.max(n, w)), parts, drawn, labels),
     { check: "S12", terms: sameScalar(at(parts.prefix, 0), at(parts.value, 0)) },
     { check: "S13", terms: sameScalar(at(parts.prefix, n - 1), product) },
     ...listEquations(statement, dimensions, parts, drawn),

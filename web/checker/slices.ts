@@ -1,15 +1,15 @@
-/** Checks the slices of a box's plaintexts, and names who spoiled them (slices.md). */
+/** Checks the slices of a stack's plaintexts, and names who spoiled them (slices.md). */
 import { equalBytes, join, split } from "../protocol/bytes.ts";
 import { rowsPerChunk } from "../protocol/entry.ts";
 import { Failure, required } from "../protocol/failure.ts";
 import { decodeAll } from "../protocol/group.ts";
 import { at, generate } from "../protocol/lists.ts";
 import { Transcript, weights } from "../protocol/transcript.ts";
-import type { MixedBox, Opened } from "./box.ts";
+import type { MixedStack, Opened } from "./stack.ts";
 import { allOf } from "./batch.ts";
 import { plaintexts, readRowShares, rowOf } from "./decryption.ts";
 import { List } from "./list.ts";
-import { sliceNumber, type BoxEntries } from "./mix.ts";
+import { sliceNumber, type StackEntries } from "./mix.ts";
 import type { Opening } from "./openings.ts";
 import { listOf } from "./record.ts";
 
@@ -26,9 +26,9 @@ function gather(slices: readonly List[], width: number): List {
 }
 
 /** Makes checks D7, A30, A11 and D8. If the slices hold, it returns the plaintexts that they give. */
-export async function openBySlices(box: MixedBox): Promise<Opened | undefined> {
-  const { judge, last, entries, log } = box;
-  const { election, group, key, count } = box.setting;
+export async function openBySlices(stack: MixedStack): Promise<Opened | undefined> {
+  const { judge, last, entries, log } = stack;
+  const { election, group, key, count } = stack.setting;
   const [mixers, width] = [log.election.cards.mixer.length, key.length];
   if (entries.slices.length < mixers) return undefined;
   const ordered = entries.slices.toSorted((a, b) => sliceNumber(a, mixers) - sliceNumber(b, mixers));
@@ -44,8 +44,8 @@ export async function openBySlices(box: MixedBox): Promise<Opened | undefined> {
   const base = required(await judge.batch.sum([{ list: last, component: 0, scalars }]), "D2", "the list is malformed");
   const row = rowOf(base, width);
   const proofs = await judge.valid(entries.sliceProofs, ({ party, sum, lot }) => {
-    const decrypter = box.decrypter("mixer", party, party);
-    const [ofSum, ofLot] = [readRowShares("A30", decrypter, row, sum), readRowShares("A11", decrypter, box.lot, lot)];
+    const decrypter = stack.decrypter("mixer", party, party);
+    const [ofSum, ofLot] = [readRowShares("A30", decrypter, row, sum), readRowShares("A11", decrypter, stack.lot, lot)];
     const sums = decodeAll(group, ofSum.shares.bytes, width, "A30");
     return {
       coefficient: 1n,
@@ -72,29 +72,29 @@ export async function openBySlices(box: MixedBox): Promise<Opened | undefined> {
     ],
   }));
   const [failure] = await judge.batch.failures([{ lists: [], equations }]);
-  return failure ? undefined : { papers: claimed.bytes, lot: await plaintexts(judge.batch, key, box.lot, proofs) };
+  return failure ? undefined : { papers: claimed.bytes, lot: await plaintexts(judge.batch, key, stack.lot, proofs) };
 }
 
-/** Makes checks A31 and A32, given the digests that pass A10, decryptions that open the box, and its plaintexts. */
+/** Makes checks A31 and A32, given the digests that pass A10, decryptions that open the stack, and its plaintexts. */
 export function blameSlices(
-  box: MixedBox,
-  digests: BoxEntries["digests"],
+  stack: MixedStack,
+  digests: StackEntries["digests"],
   openings: readonly Opening[],
   papers: Uint8Array,
 ) {
-  const [mixers, width] = [box.log.election.cards.mixer.length, box.setting.key.length];
+  const [mixers, width] = [stack.log.election.cards.mixer.length, stack.setting.key.length];
   let honest = 0;
   for (const digest of digests) {
     const own = openings.find(({ entry }) => entry.kind === "decryption" && entry.party === digest.party);
     if (own && equalBytes(own.shares.digest, digest.digest)) honest++;
-    else if (own) box.judge.reject(digest, new Failure("A31", "it names other shares than the mixer's decryption"));
+    else if (own) stack.judge.reject(digest, new Failure("A31", "it names other shares than the mixer's decryption"));
   }
   if (honest < mixers) return;
   const chunks = chunksOf(papers, width);
-  for (const slice of box.entries.slices) {
+  for (const slice of stack.entries.slices) {
     const own = chunks.filter((_, i) => i % mixers === sliceNumber(slice, mixers));
     if (!equalBytes(listOf(own, 32 * width).digest, slice.plaintexts.digest)) {
-      box.judge.reject(slice, new Failure("A32", "it is not that slice of the plaintexts"));
+      stack.judge.reject(slice, new Failure("A32", "it is not that slice of the plaintexts"));
     }
   }
 }

@@ -170,6 +170,17 @@ for (const version of VERSIONS) {
   });
 }
 
+test("v7/shuffle.json: no row leaves its box", async () => {
+  const vectors = readVectors("v7/shuffle") as ShuffleVectors;
+  const election = fromHex(vectors.election);
+  for (const v of vectors.cases) {
+    const lists = { input: list(v.input, v.input_list), output: list(v.output, v.output_list) };
+    const statement = { ...v, ...lists, election, group, form: "bands" as const, key: points(group, v.key), m: v.rows };
+    const read = () => readShuffle(new Generators(suites.production, election), statement, fromHex(v.proof));
+    assert.equal(await proofVerdict(read), v.verdict, v.name);
+  }
+});
+
 type Half = ShuffleVectors["cases"][number] & Record<"salt" | "digest", string>;
 const pairs = readVectors("v3/pairs") as {
   election: string;

@@ -93,6 +93,10 @@ export interface Rules {
   readonly classBits: number;
   readonly mostClasses: number;
   readonly mostContests: number;
+
+  /** Small boxes of one width are mixed as one list. Otherwise each box is a stack of its own. */
+  readonly stacks: boolean;
+
   /** The most slots in a roll whose manifest gives no limit. */
   readonly defaultSlots: number;
   /** The most that all members may weigh together. */
@@ -157,6 +161,9 @@ export function rulesOf(version: number): Rules {
     classBits: version >= 7 ? 13 : 8,
     mostClasses: version >= 7 ? 5000 : 256,
     mostContests: version >= 7 ? 10000 : 100,
+
+    stacks: version >= 7,
+
     defaultSlots: version === 5 ? 1e8 : version >= 4 ? 2e7 : 1e9,
     mostVotes: version >= 5 ? 9e13 : 1e13,
 

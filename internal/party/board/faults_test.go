@@ -136,7 +136,7 @@ func (c *cluster) wantMixInput(entries [][]byte, ballots int) {
 	for i := range c.replicas {
 		c.eventually("the first list is the ballots", func() bool {
 			status, _ := c.at(i).counter.Verifier.Status()
-			return status.Boxes[0].Input == want
+			return status.Closed && status.Stacks[0].Input == want
 		})
 	}
 }

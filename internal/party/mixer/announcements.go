@@ -12,7 +12,7 @@ import (
 // maxLoans bounds one series of loans. No blob has more chunks.
 const maxLoans = election.MaxIndexSize/len(election.Hash{}) + 1
 
-// announced is what one mixer has said of a box: its last release and half, and the shares that it lends.
+// announced is what one mixer has said of a stack: its last release and half, and the shares that it lends.
 type announced struct {
 	mixerapi.Release
 	half   mixerapi.Half
@@ -30,19 +30,13 @@ func (m *mixer) listen(ctx context.Context) error {
 			wg.Go(func() {
 				mixerapi.Watch(ctx, peer, func(status mixerapi.Report) {
 					for _, loan := range status.Lent {
-						if loan.Box >= 0 && loan.Box < len(m.boxes) {
-							m.boxes[loan.Box].hearLoan(other, loan)
-						}
+						m.hear(loan.Box, other, func(a *announced) { a.shares = withLoan(a.shares, loan) })
 					}
 					for _, half := range status.Halves {
-						if half.Box >= 0 && half.Box < len(m.boxes) {
-							m.boxes[half.Box].hear(other, func(a *announced) { a.half = half })
-						}
+						m.hear(half.Box, other, func(a *announced) { a.half = half })
 					}
 					for _, release := range status.Released {
-						if release.Box >= 0 && release.Box < len(m.boxes) {
-							m.boxes[release.Box].hear(other, func(a *announced) { a.Release = release })
-						}
+						m.hear(release.Box, other, func(a *announced) { a.Release = release })
 					}
 					m.Verifier.Preview(status.Entry)
 				})
@@ -53,18 +47,17 @@ func (m *mixer) listen(ctx context.Context) error {
 	return nil
 }
 
-func (b *box) hear(from election.Party, change func(*announced)) {
-	b.heard.Update(func(old announcements) announcements {
+func (m *mixer) hear(box int, from election.Party, change func(*announced)) {
+	if box < 0 || box >= len(m.heardOf) {
+		return
+	}
+	m.heardOf[box].Update(func(old announcements) announcements {
 		heard, theirs := announcements{}, old[from]
 		maps.Copy(heard, old)
 		change(&theirs)
 		heard[from] = theirs
 		return heard
 	})
-}
-
-func (b *box) hearLoan(from election.Party, loan mixerapi.Loan) {
-	b.hear(from, func(a *announced) { a.shares = withLoan(a.shares, loan) })
 }
 
 func withLoan(series []election.Hash, loan mixerapi.Loan) []election.Hash {

@@ -85,7 +85,7 @@ func TestARestartAmongManyBoxesRepeatsNothing(t *testing.T) {
 	const boxes = 12
 	counter := &stepCounter{t: t}
 	c := mixtest.New(t, mixtest.Config{
-		Config: electiontest.Config{Classes: boxedClasses(boxes)}, Ballots: 2 * boxes, Options: map[int]mixer.Options{watched: counter.options(3)},
+		Config: electiontest.Config{Version: 6, Classes: boxedClasses(boxes)}, Ballots: 2 * boxes, Options: map[int]mixer.Options{watched: counter.options(3)},
 	})
 	c.StopPoll()
 	for _, proofs := range []int64{3, boxes} {
@@ -98,5 +98,14 @@ func TestARestartAmongManyBoxesRepeatsNothing(t *testing.T) {
 	c.Verify()
 	if attempts := c.Await(0, election.KindAttempt); len(attempts) != boxes*len(c.Mixers) {
 		t.Errorf("%d mixers made %d attempts in %d boxes", len(c.Mixers), len(attempts), boxes)
+	}
+}
+
+func TestBoxesOfOneWidthShareOneChain(t *testing.T) {
+	t.Parallel()
+	c := mixtest.New(t, mixtest.Config{Config: electiontest.Config{Classes: boxedClasses(12)}, Ballots: 30})
+	c.StopPoll()
+	if chain := c.Verify().Chain; len(chain) != len(c.Mixers) {
+		t.Errorf("%d mixers made %d links", len(c.Mixers), len(chain))
 	}
 }

@@ -11,16 +11,16 @@ import (
 	"hustings/internal/transport/hedge"
 )
 
-// decryptions does the mixer's part in decrypting the box. It tries slices first. If
+// decryptions does the mixer's part in decrypting the stack. It tries slices first. If
 // those fail, it publishes its shares in full. It does that under its own keys, and
 // also under its shares of the keys of any mixer for which the custodians stand in.
-func (b *box) decryptions(ctx context.Context) error {
+func (b *stack) decryptions(ctx context.Context) error {
 	s, err := b.decryptAhead(ctx)
 	if err != nil || s.final() {
 		return err
 	}
 	b.note("chain verified", time.Time{})
-	if err := b.MayDecrypt(s.BoxStatus, b.Self.Index); errors.Is(err, keyholder.ErrNotInChain) {
+	if err := b.MayDecrypt(s.StackStatus, b.Self.Index); errors.Is(err, keyholder.ErrNotInChain) {
 		b.node.Log.Warn("the custodians stood in for this mixer", "error", err)
 		return nil
 	}
@@ -52,13 +52,13 @@ func (b *box) decryptions(ctx context.Context) error {
 	}
 }
 
-// maxAhead is how many lists one run of a mixer decrypts ahead for a box. It stores each, and an
+// maxAhead is how many lists one run of a mixer decrypts ahead for a stack. It stores each, and an
 // announcement is no entry, so the last mixer could otherwise fill its disk and leave no evidence.
 const maxAhead = 4
 
 // decryptAhead returns once the chain is complete or the result final. Until then it
 // prepares the shares of whichever list seems to be the last.
-func (b *box) decryptAhead(ctx context.Context) (snapshot, error) {
+func (b *stack) decryptAhead(ctx context.Context) (snapshot, error) {
 	for guess, guesses := (election.Hash{}), 0; ; {
 		outdated := func(s snapshot) bool { return s.final() || s.Complete || s.likelyLast() != guess }
 		if guess != (election.Hash{}) && guesses < maxAhead {
@@ -84,9 +84,6 @@ func (b *box) decryptAhead(ctx context.Context) (snapshot, error) {
 // likelyLast returns the list that the last mixer in the order has announced or logged,
 // or the zero hash if it has none.
 func (s snapshot) likelyLast() election.Hash {
-	if !s.Closed {
-		return election.Hash{}
-	}
 	last := s.Order[len(s.Order)-1]
 	attempts := s.attempts[last]
 	if len(attempts) == 0 || attempts[len(attempts)-1].Position != len(s.Order)-1 {
@@ -104,7 +101,7 @@ func sharesSteps(t keyholder.DecryptionTask) string {
 }
 
 // decryptFor posts full decryptions with one mixer's keys until a valid one is in the log.
-func (b *box) decryptFor(ctx context.Context, mixer int) error {
+func (b *stack) decryptFor(ctx context.Context, mixer int) error {
 	for try := 0; b.State.Summary().Phase < election.Final; try++ {
 		task, owed, err := b.Owes(ctx, b.index, mixer)
 		if err != nil || !owed {

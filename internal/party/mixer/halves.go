@@ -20,7 +20,7 @@ import (
 
 // A handover takes one attempt's output to whoever is next.
 type handover struct {
-	*box
+	*stack
 	attempt int
 	// toMixer says that a mixer is waiting for the output.
 	toMixer bool
@@ -47,9 +47,9 @@ func (h *handover) giveHalf(ctx context.Context, half *shuffling.Output) {
 // takeHalf fetches the first half that the mixer before announces, ahead of all else. It stops when that
 // half is no longer on offer, or the mixer's input has a name and is fetched under that.
 //
-// It takes one half for each box, also across restarts, since no entry names a half and its maker could
+// It takes one half for each stack, also across restarts, since no entry names a half and its maker could
 // otherwise fill the disk. So after a cheat, a list travels whole.
-func (b *box) takeHalf(ctx context.Context) error {
+func (b *stack) takeHalf(ctx context.Context) error {
 	s, err := b.await(ctx, func(s snapshot) bool { return s.final() || s.offer(b.Self) != offer{} })
 	if err != nil || s.final() {
 		return err
@@ -85,7 +85,7 @@ type offer struct {
 // offer returns the half that a mixer should fetch, or the zero offer. The half must be of the open attempt of the mixer before.
 func (s snapshot) offer(mixer election.Party) offer {
 	position := slices.Index(s.Order, mixer)
-	if !s.Closed || position < 1 || !s.due(mixer) || s.openAttempt(mixer) != nil || len(s.attempts[mixer]) > maxGuesses {
+	if position < 1 || !s.due(mixer) || s.openAttempt(mixer) != nil || len(s.attempts[mixer]) > maxGuesses {
 		return offer{}
 	}
 	from := s.Order[position-1]

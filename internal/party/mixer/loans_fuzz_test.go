@@ -8,6 +8,7 @@ import (
 
 	"hustings/internal/protocol/election"
 	"hustings/internal/transport/mixerapi"
+	"hustings/internal/util/wait"
 )
 
 // FuzzLoans has a mixer announce any shares. None may change what another mixer has lent.
@@ -19,13 +20,16 @@ func FuzzLoans(f *testing.F) {
 		if json.Unmarshal([]byte(text), &status) != nil {
 			return
 		}
-		var b box
-		honest, other := election.Party{Role: election.Mixer}, election.Party{Role: election.Mixer, Index: 1}
-		b.hearLoan(honest, mixerapi.Loan{Hash: election.Hash{1}})
-		for _, loan := range status.Lent {
-			b.hearLoan(other, loan)
+		m := mixer{heardOf: make([]wait.Value[announcements], 1)}
+		hearLoan := func(from election.Party, loan mixerapi.Loan) {
+			m.hear(loan.Box, from, func(a *announced) { a.shares = withLoan(a.shares, loan) })
 		}
-		lent := b.heard.Load()
+		honest, other := election.Party{Role: election.Mixer}, election.Party{Role: election.Mixer, Index: 1}
+		hearLoan(honest, mixerapi.Loan{Hash: election.Hash{1}})
+		for _, loan := range status.Lent {
+			hearLoan(other, loan)
+		}
+		lent := m.heardOf[0].Load()
 		if len(lent) > 2 || !slices.Equal(lent[honest].shares, []election.Hash{{1}}) ||
 			slices.Contains(lent[other].shares, election.Hash{}) {
 			t.Fatalf("the mixer knows of %v", lent)

@@ -8,7 +8,7 @@
 // out wrong, the mixer abandons its attempt and starts another.
 //
 // When the chain is complete the mixer decrypts, under the rules of package keyholder.
-// It does all this for every ballot box at once. It also serves as a witness of the
+// It does all this for every stack at once. It also serves as a witness of the
 // board's log: see package witness.
 //
 // Whatever happens to its data folder, and whatever the board tells it:
@@ -33,6 +33,8 @@ import (
 	"net"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"hustings/internal/crypto/shuffle/lists"
 	"hustings/internal/crypto/shuffle/shuffler"
@@ -70,7 +72,7 @@ type Prover interface {
 
 // Options let another program watch a mixer, or stand between it and its prover.
 type Options struct {
-	// Progress hears how far each stage of a box is, from 0 to 1, both always included.
+	// Progress hears how far each stage of a stack is, from 0 to 1, both always included.
 	// The work waits while it runs.
 	Progress func(box int, stage Stage, fraction float64)
 	// Wrap returns the Prover to use in place of the given one.
@@ -89,25 +91,26 @@ type mixer struct {
 	sealer  sealer
 	chunks  *relay.Server
 	report  *report
-	boxes   []*box
+	// heardOf holds, by box, what each other mixer has announced. That may come before this one has seen the close.
+	heardOf []wait.Value[announcements]
 	headway headway
 	// uptime is the clock of every deadline.
 	uptime func() time.Duration
 }
 
-// box is the mixer's work on one ballot box.
-type box struct {
+// stack is the mixer's work on one stack.
+type stack struct {
 	*mixer
+	// index is that of its first box.
 	index  int
-	checks *verifier.Box
+	checks *verifier.Stack
 	// begun is the sealed seed of the last attempt that this run began. Only shuffles uses it.
 	begun []byte
 	// tables is nil unless they have been prepared.
 	tables atomic.Pointer[shuffler.Tables]
-	// sorted lets all the box's tasks share one sorting of its entries into attempts.
+	// sorted lets all the stack's tasks share one sorting of its entries into attempts.
 	sorted atomic.Pointer[sortedAttempts]
-	// heard holds what each other mixer has announced.
-	heard wait.Value[announcements]
+	heard  *wait.Value[announcements]
 	// shares holds the chunks of the mixer's shares so far, and last their index.
 	shares wait.Value[[]lentChunk]
 }
@@ -139,12 +142,8 @@ func RunWith(ctx context.Context, n *node.Node, options Options) error {
 	if options.Wrap != nil {
 		m.prover = options.Wrap(honest)
 	}
-	tasks := append(view.Tasks(), m.setUp, m.listen, m.finish)
-	for i, checks := range view.Verifier.Boxes {
-		b := &box{mixer: m, index: i, checks: checks}
-		m.boxes = append(m.boxes, b)
-		tasks = append(tasks, b.prepareTables, b.shuffles, b.takeHalf, b.moves, b.decryptions, b.logMilestones, b.noteHeadway)
-	}
+	m.heardOf = make([]wait.Value[announcements], len(n.Election.Boxes))
+	tasks := append(view.Tasks(), m.setUp, m.listen, m.mix, m.finish)
 	n.WatchSwarm(view.Swarm, view.State.Summary)
 	n.WatchState(view.State.Summary)
 	var public, private relay.Routes = n.Public, n.Private
@@ -158,8 +157,31 @@ func RunWith(ctx context.Context, n *node.Node, options Options) error {
 	return n.Serve(ctx, append(tasks, witnessing.Run)...)
 }
 
+// mix prepares for the close, and then works on all the stacks at once.
+func (m *mixer) mix(ctx context.Context) error {
+	status, tables, err := m.growTables(ctx)
+	if err != nil {
+		return err
+	}
+	m.report.closed()
+	m.report.note("poll closed and verified", time.Time{}, "ballots", m.State.Summary().Ballots, "digest", keyholder.BallotsDigest(status))
+	g, ctx := errgroup.WithContext(ctx)
+	for _, checks := range m.Verifier.Stacks() {
+		b := &stack{mixer: m, index: checks.Index, checks: checks, heard: &m.heardOf[checks.Index]}
+		b.tables.Store(tables[b.index].Tables)
+		for _, task := range []func(context.Context) error{b.shuffles, b.keepTables, b.takeHalf, b.moves, b.decryptions, b.logMilestones, b.noteHeadway} {
+			g.Go(func() error { return task(ctx) })
+		}
+	}
+	clear(tables)
+	return g.Wait()
+}
+
+// alone reports whether the poll has only this stack.
+func (b *stack) alone() bool { return len(b.checks.Parts) == len(b.Election.Boxes) }
+
 // work returns the hooks of one stage, whose steps are kept under name.
-func (b *box) work(stage Stage, name string) lists.Work {
+func (b *stack) work(stage Stage, name string) lists.Work {
 	return lists.Work{Store: b.steps(name), Progress: func(fraction float64) {
 		b.progress(stage, fraction)
 		if b.options.Progress != nil {
@@ -168,20 +190,20 @@ func (b *box) work(stage Stage, name string) lists.Work {
 	}}
 }
 
-func (b *box) steps(name string) steps {
+func (b *stack) steps(name string) steps {
 	return newSteps(b.node.DataDir, fmt.Sprintf("box-%d-%s", b.index+1, name))
 }
 
-func (b *box) progress(stage Stage, fraction float64) {
-	b.report.progress(b.State.BoxBallots(b.index), stage, fraction)
+func (b *stack) progress(stage Stage, fraction float64) {
+	b.report.progress(b.checks.Ballots, stage, fraction)
 }
 
-func (b *box) note(message string, began time.Time, attributes ...any) {
+func (b *stack) note(message string, began time.Time, attributes ...any) {
 	b.report.note(message, began, append([]any{"box", b.index + 1}, attributes...)...)
 }
 
 // preview shows an entry that names blobs to those who would check it early.
-func (b *box) preview(entry election.Entry) {
+func (b *stack) preview(entry election.Entry) {
 	b.progress(waiting, 0)
 	signed := b.Sign(entry)
 	b.report.sending(signed)
@@ -189,19 +211,15 @@ func (b *box) preview(entry election.Entry) {
 }
 
 // publish previews an entry, and posts it.
-func (b *box) publish(ctx context.Context, entry election.Entry) error {
+func (b *stack) publish(ctx context.Context, entry election.Entry) error {
 	b.preview(entry)
 	return b.Post(ctx, entry)
 }
 
-// logMilestones logs the box's milestones.
-func (b *box) logMilestones(ctx context.Context) error {
+// logMilestones logs the stack's milestones.
+func (b *stack) logMilestones(ctx context.Context) error {
 	var links, rejected int
 	_, err := b.await(ctx, func(s snapshot) bool {
-		if s.Closed && b.report.closed() { // All boxes close in one step.
-			all, _ := b.Verifier.Status()
-			b.report.note("poll closed and verified", time.Time{}, "ballots", b.State.Summary().Ballots, "digest", keyholder.BallotsDigest(all))
-		}
 		for ; links < len(s.Chain); links++ {
 			b.note("link verified", time.Time{}, "position", links, "party", s.Chain[links].Party)
 		}

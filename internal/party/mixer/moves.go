@@ -35,7 +35,7 @@ type blocker struct {
 // blocker returns who keeps another mixer waiting, if anyone does.
 func (s snapshot) blocker() (blocker, bool) {
 	rest := s.Order[len(s.Chain):]
-	if !s.Closed || len(s.Pending) > 0 || len(rest) < 2 || rest[1].Role != election.Mixer {
+	if len(s.Pending) > 0 || len(rest) < 2 || rest[1].Role != election.Mixer {
 		return blocker{}, false
 	}
 	return blocker{rest[0], place{len(s.Chain), s.Last.Index}}, true
@@ -43,7 +43,7 @@ func (s snapshot) blocker() (blocker, bool) {
 
 // moves votes to send to the end of the order a mixer that lets the manifest's
 // deadline pass in its turn, or fails three times in it.
-func (b *box) moves(ctx context.Context) error {
+func (b *stack) moves(ctx context.Context) error {
 	for {
 		var current blocker
 		s, err := b.await(ctx, func(s snapshot) (held bool) {

@@ -34,7 +34,7 @@ type report struct {
 	status mixerapi.Report
 	// lengths holds those of status.Released, status.Halves and status.Lent at each serial number so far.
 	lengths []lengths
-	// The status shows the progress of the largest box, and largest is its number of
+	// The status shows the progress of the largest stack, and largest is its number of
 	// ballots.
 	largest  int
 	changed  wait.Broadcast
@@ -58,7 +58,7 @@ func newReport(n *node.Node, view *keyholder.View) *report {
 	}
 }
 
-// progress takes the progress of a box that holds so many ballots.
+// progress takes the progress of a stack that holds so many ballots.
 func (r *report) progress(ballots int, stage Stage, fraction float64) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -133,15 +133,11 @@ func (r *report) serve(w http.ResponseWriter, request *http.Request) error {
 	return node.ReplyJSON(w, request, status)
 }
 
-// closed starts the clock of the log's notes, and reports whether this call did.
-func (r *report) closed() bool {
+// closed starts the clock of the log's notes.
+func (r *report) closed() {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if !r.closedAt.IsZero() {
-		return false
-	}
 	r.closedAt = time.Now()
-	return true
 }
 
 // note logs a step with its time since this process saw the close, and its

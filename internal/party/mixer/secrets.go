@@ -13,6 +13,7 @@ import (
 
 	"hustings/internal/crypto/group"
 	"hustings/internal/protocol/election"
+	"hustings/internal/protocol/verifier"
 	"hustings/internal/server/partykey"
 )
 
@@ -76,7 +77,8 @@ func (s sealer) open(sealed, context []byte) ([]byte, bool) {
 // statement, and the joint key. The key is needed because the election's identity does
 // not fix it: on a forked log, a dishonest mixer could have posted another key. The
 // outputs of one seed under two keys would show that mixer the permutation.
-func seedContext(e *election.Election, jointKey []group.Element, a election.Attempt) []byte {
+// A fork could also part the same rows into other boxes.
+func seedContext(mix *verifier.Mix, a election.Attempt) []byte {
 	a.Sealed = nil
-	return slices.Concat(e.ID[:], group.Join(jointKey), e.Encode(&a))
+	return slices.Concat(mix.Election.ID[:], group.Join(mix.Keys.Ballot), mix.Election.Encode(&a), mix.Stack.Partition.Digest())
 }

@@ -6,7 +6,9 @@ import (
 	"testing"
 
 	"hustings/internal/crypto/group"
+	"hustings/internal/crypto/shuffle"
 	"hustings/internal/protocol/election"
+	"hustings/internal/protocol/verifier"
 	"hustings/internal/server/node"
 	"hustings/internal/testkit/electiontest"
 )
@@ -15,9 +17,13 @@ func TestASealedSeedOpensForOneStatement(t *testing.T) {
 	type statement struct {
 		election election.Election
 		jointKey [2]group.Element
+		parts    [2]shuffle.Part
 		election.Attempt
 	}
-	context := func(s statement) []byte { return seedContext(&s.election, s.jointKey[:], s.Attempt) }
+	context := func(s statement) []byte {
+		stack := &election.Stack{Partition: shuffle.NewPartition(s.parts[:])}
+		return seedContext(&verifier.Mix{Election: &s.election, Keys: &election.Keys{Ballot: s.jointKey[:]}, Stack: stack}, s.Attempt)
+	}
 	sealer, err := openSealer(t.TempDir(), election.Hash{})
 	if err != nil {
 		t.Fatal(err)
@@ -34,6 +40,7 @@ func TestASealedSeedOpensForOneStatement(t *testing.T) {
 		"mixer":     func(s *statement) { s.Mixer++ },
 		"number":    func(s *statement) { s.Number++ },
 		"box":       func(s *statement) { s.Box++ },
+		"partition": func(s *statement) { s.parts[0].Count++ },
 		"position":  func(s *statement) { s.Position++ },
 		"input":     func(s *statement) { s.Input[0]++ },
 		"row count": func(s *statement) { s.Rows++ },
@@ -52,7 +59,7 @@ func TestAStoredOutputIsBelievedOnlyForItsOwnAttempt(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	b, output := &box{mixer: &mixer{node: &node.Node{DataDir: t.TempDir()}, sealer: sealer}}, election.Hash{1}
+	b, output := &stack{mixer: &mixer{node: &node.Node{DataDir: t.TempDir()}, sealer: sealer}}, election.Hash{1}
 	own, other := &election.Attempt{Number: 1, Sealed: []byte{1}}, &election.Attempt{Number: 1, Sealed: []byte{2}}
 	b.rememberOutput(own, output)
 	if b.recallOutput(own) != output || b.recallOutput(other) != (election.Hash{}) {

@@ -31,7 +31,7 @@ func (c lentChunk) ReadAt(dst []byte, offset int64) (int, error) {
 
 // lendShares returns the sink for shares that go only to the other mixers, until ctx ends.
 // It gets shares only once the mixer has verified the chain.
-func (b *box) lendShares(ctx context.Context, giveUp func(error)) chunk.Sink {
+func (b *stack) lendShares(ctx context.Context, giveUp func(error)) chunk.Sink {
 	return func(data []byte) (election.Hash, error) {
 		item, err := b.Shares.Put(data)
 		if err != nil {
@@ -49,7 +49,7 @@ func (b *box) lendShares(ctx context.Context, giveUp func(error)) chunk.Sink {
 
 // gatherShares waits for one chunk of every mixer's shares, and returns them with their hashes.
 // The chunk after the last is the index.
-func (b *box) gatherShares(ctx context.Context, chunk int) ([][]byte, []election.Hash, error) {
+func (b *stack) gatherShares(ctx context.Context, chunk int) ([][]byte, []election.Hash, error) {
 	shares, hashes := make([][]byte, len(b.Election.Mixers)), make([]election.Hash, len(b.Election.Mixers))
 	g, ctx := errgroup.WithContext(ctx)
 	for i := range shares {
@@ -61,7 +61,7 @@ func (b *box) gatherShares(ctx context.Context, chunk int) ([][]byte, []election
 	return shares, hashes, g.Wait()
 }
 
-func (b *box) sharesOf(ctx context.Context, mixer election.Party, chunk int) ([]byte, election.Hash, error) {
+func (b *stack) sharesOf(ctx context.Context, mixer election.Party, chunk int) ([]byte, election.Hash, error) {
 	if mixer == b.Self {
 		own, ok := b.shares.Until(ctx, func(chunks []lentChunk) bool { return chunk < len(chunks) })
 		if !ok {

@@ -26,14 +26,14 @@ var (
 	errOtherShares  = errors.New("a mixer gave other shares than its digest names")
 )
 
-// decryptBySlices does the mixer's part in opening the box without publishing
+// decryptBySlices does the mixer's part in opening the stack without publishing
 // shares. It reports false if full decryptions are needed after all.
 //
 //  1. It makes its shares, lets the other mixers fetch them, and logs their digest.
 //  2. Meanwhile it works out its slice of the plaintexts from everyone's shares. It
 //     logs the slice once every digest is in the log and matches what it was given.
 //  3. When every slice is in the log, it logs its part of their proof.
-func (b *box) decryptBySlices(ctx context.Context, s snapshot) (opened bool, err error) {
+func (b *stack) decryptBySlices(ctx context.Context, s snapshot) (opened bool, err error) {
 	live, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
 	g, working := errgroup.WithContext(live)
@@ -58,7 +58,7 @@ func (b *box) decryptBySlices(ctx context.Context, s snapshot) (opened bool, err
 
 // giveShares makes the mixer's shares and logs their digest. From then on, the
 // others have the manifest's deadline to finish.
-func (b *box) giveShares(ctx context.Context, giveUp func(error)) error {
+func (b *stack) giveShares(ctx context.Context, giveUp func(error)) error {
 	began, task := time.Now(), keyholder.DecryptionTask{Box: b.index, Mixer: b.Self.Index, ForSlices: true}
 	digest, err := b.prover.Decrypt(ctx, task, b.lendShares(ctx, giveUp), b.work(Decrypt, sharesSteps(task)))
 	if err != nil {
@@ -77,7 +77,7 @@ func (b *box) giveShares(ctx context.Context, giveUp func(error)) error {
 }
 
 // publishSlice works out the mixer's slice as the shares come, and logs it.
-func (b *box) publishSlice(ctx context.Context, s snapshot) error {
+func (b *stack) publishSlice(ctx context.Context, s snapshot) error {
 	self, params, mixers := election.MixerBox{Mixer: b.Self.Index, Box: b.index}, s.Mix.Params, len(b.Election.Mixers)
 	if refusal := b.State.Peek(&election.Slice{MixerBox: self}).Refusal; refusal != nil && refusal.Reason == election.Taken {
 		return nil
@@ -86,7 +86,7 @@ func (b *box) publishSlice(ctx context.Context, s snapshot) error {
 	if err != nil {
 		return err
 	}
-	first, chunks := b.Election.SliceOf(self), election.Blob{Rows: s.Ballots, RowSize: params.ShareSize()}.Chunks()
+	first, chunks := b.Election.SliceOf(self), election.Blob{Rows: s.Input.Rows, RowSize: params.ShareSize()}.Chunks()
 	hashes := make([]election.Hash, max(chunks-first+mixers-1, 0)/mixers)
 	given := make([][]election.Hash, len(hashes)) // by chunk of the slice, then by mixer
 	g, running := errgroup.WithContext(ctx)
@@ -97,7 +97,7 @@ func (b *box) publishSlice(ctx context.Context, s snapshot) error {
 			if shares, given[i], err = b.gatherShares(running, first+i*mixers); err != nil {
 				return err
 			}
-			plaintexts, err := s.Mix.Decryption.Plaintexts(running, list, s.Ballots, first+i*mixers, shares)
+			plaintexts, err := s.Mix.Decryption.Plaintexts(running, list, s.Input.Rows, first+i*mixers, shares)
 			if wrong, ok := errors.AsType[*lists.CheckError](err); ok {
 				return fmt.Errorf("%w: mixer:%d: %w", errOtherShares, wrong.Index+1, err)
 			} else if err != nil {
@@ -113,7 +113,7 @@ func (b *box) publishSlice(ctx context.Context, s snapshot) error {
 	if err := b.confirmShares(ctx, chunks, first, given); err != nil {
 		return err
 	}
-	began, rows := time.Now(), lists.SliceRows(s.Ballots, params.ShareSize(), first, mixers)
+	began, rows := time.Now(), lists.SliceRows(s.Input.Rows, params.ShareSize(), first, mixers)
 	blob, err := chunk.WriteIndex(b.Store.Offer, rows, params.ShareSize(), hashes)
 	if err == nil {
 		err = b.publish(ctx, &election.Slice{MixerBox: self, Plaintexts: blob})
@@ -127,7 +127,7 @@ func (b *box) publishSlice(ctx context.Context, s snapshot) error {
 // confirmShares waits for every mixer's digest, and compares it with the shares that
 // this mixer was given. Otherwise a mixer could hand over wrong shares, log the digest
 // of the right ones, and get this mixer blamed for a wrong slice.
-func (b *box) confirmShares(ctx context.Context, chunks, first int, given [][]election.Hash) error {
+func (b *stack) confirmShares(ctx context.Context, chunks, first int, given [][]election.Hash) error {
 	var indexes [][]byte
 	var hashes []election.Hash
 	if len(given) > 0 {
@@ -154,7 +154,7 @@ func (b *box) confirmShares(ctx context.Context, chunks, first int, given [][]el
 }
 
 // proveSlices waits for every slice, and logs the mixer's part of their proof.
-func (b *box) proveSlices(ctx context.Context) error {
+func (b *stack) proveSlices(ctx context.Context) error {
 	if _, err := b.await(ctx, func(s snapshot) bool { return s.Slices.Slices != nil }); err != nil {
 		return err
 	}

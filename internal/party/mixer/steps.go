@@ -92,12 +92,12 @@ func (c *counted) Put(name string, data []byte) {
 // restarts during its proof then need not shuffle again.
 const outputStep = "output"
 
-func (b *box) rememberOutput(a *election.Attempt, output election.Hash) {
+func (b *stack) rememberOutput(a *election.Attempt, output election.Hash) {
 	b.steps(stepsName(a)).Put(outputStep, b.sealer.seal(output[:], append([]byte(outputStep), a.Sealed...)))
 }
 
 // recallOutput returns the zero hash unless the step is there and genuine.
-func (b *box) recallOutput(a *election.Attempt) (output election.Hash) {
+func (b *stack) recallOutput(a *election.Attempt) (output election.Hash) {
 	digest, _ := b.sealer.open(b.steps(stepsName(a)).Get(outputStep), append([]byte(outputStep), a.Sealed...))
 	copy(output[:], digest)
 	return output

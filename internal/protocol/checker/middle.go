@@ -16,12 +16,12 @@ import (
 // checkEveryLink has the verifier check each partner's proof alone, if its middle list can be had.
 // That includes the partners whose shuffles were left outside the chain.
 func (c *checker) checkEveryLink(ctx context.Context, mix *verifier.Verifier, status verifier.Status) error {
-	for i, box := range status.Boxes {
-		for _, list := range election.MiddleLists(box.Entries) {
+	for i, stack := range status.Stacks {
+		for _, list := range election.MiddleLists(stack.Entries) {
 			// A malformed list is there, and shows its authors' fault.
 			switch err := c.copy.Obtain(ctx, list); {
 			case err == nil || errors.Is(err, chunk.ErrMalformed):
-				mix.Boxes[i].CheckAlone(list)
+				mix.Stacks()[i].CheckAlone(list)
 			case !errors.Is(err, chunk.ErrMissing):
 				return err
 			}

@@ -20,25 +20,25 @@ func checkExcess(state *election.State) error {
 }
 
 // checkOutcome compares the end of the log with what a settled verifier has found.
-func checkOutcome(state *election.State, boxes []*verifier.Box, s verifier.Status) error {
+func checkOutcome(state *election.State, s verifier.Status) error {
 	summary := state.Summary()
 	if !s.Closed {
 		return verifier.Failf(verifier.CheckFinished, verifier.TheBoard, "the record has no result: the election is in the phase %q", summary.Phase)
 	}
-	for i, box := range s.Boxes {
-		if !box.Complete {
-			next := box.Order[len(box.Chain)]
+	for _, stack := range s.Stacks {
+		if !stack.Complete {
+			next := stack.Order[len(stack.Chain)]
 			return verifier.Failf(verifier.CheckChain, next.String(), "the chain of shuffles%s stops after %d of %d: it has no valid shuffle of %s%s",
-				boxes[i].Suffix(), len(box.Chain), len(box.Order), nameOfLast(box), lastRejection(box, next))
+				stack.Mix.Suffix(), len(stack.Chain), len(stack.Order), nameOfLast(stack), lastRejection(stack, next))
 		}
 	}
-	for i, box := range s.Boxes {
-		if !box.Opened && summary.Sealed {
+	for _, stack := range s.Stacks {
+		if !stack.Opened && summary.Sealed {
 			return stillSealed(state)
 		}
-		if !box.Opened {
-			return verifier.Failf(verifier.CheckDecrypted, verifier.JoinParties(box.Undecrypted), "there is no valid decryption of the last list%s%s",
-				boxes[i].Suffix(), lastRejection(box, box.Undecrypted...))
+		if !stack.Opened {
+			return verifier.Failf(verifier.CheckDecrypted, verifier.JoinParties(stack.Undecrypted), "there is no valid decryption of the last list%s%s",
+				stack.Mix.Suffix(), lastRejection(stack, stack.Undecrypted...))
 		}
 	}
 	if summary.Phase != election.Final {
@@ -66,14 +66,14 @@ func stillSealed(state *election.State) error {
 	return fmt.Errorf("there is no result yet, since the ballots are still sealed%s", why)
 }
 
-func nameOfLast(s *verifier.BoxStatus) string {
+func nameOfLast(s *verifier.StackStatus) string {
 	if len(s.Chain) == 0 {
 		return "the ballots on the board"
 	}
 	return "the output of " + s.Chain[len(s.Chain)-1].Party.String()
 }
 
-func lastRejection(s *verifier.BoxStatus, parties ...election.Party) string {
+func lastRejection(s *verifier.StackStatus, parties ...election.Party) string {
 	for _, f := range slices.Backward(s.Rejected) {
 		if slices.ContainsFunc(parties, func(p election.Party) bool { return p.String() == f.Party }) {
 			return fmt.Sprintf(" (%v)", f)

@@ -146,8 +146,8 @@ func (r *Report) summarise(s election.Summary, c record.Checkpoint, status verif
 	r.entries = c.N
 	r.Phase = s.Phase
 	r.Rejected = status.Rejected
-	for _, box := range status.Boxes {
-		r.Chain = append(r.Chain, box.Chain...)
+	for _, stack := range status.Stacks {
+		r.Chain = append(r.Chain, stack.Chain...)
 	}
 }
 

@@ -239,7 +239,7 @@ func (c *checker) checkRecord(ctx context.Context, state *election.State) error 
 	if err := checkExcess(state); err != nil {
 		return err
 	}
-	if err := checkOutcome(state, mix.Boxes, status); err != nil {
+	if err := checkOutcome(state, status); err != nil {
 		return err
 	}
 	if isFolder {

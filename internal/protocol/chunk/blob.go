@@ -42,11 +42,6 @@ func NewWriter(sink Sink, rowSize int) *Writer {
 	return &Writer{sink: sink, blob: election.Blob{RowSize: rowSize}}
 }
 
-// NewListWriter starts one of a box's lists of ciphertexts.
-func NewListWriter(sink Sink, e *election.Election, box *election.Box) *Writer {
-	return NewWriterLike(sink, e.List(box, 0, election.Hash{}))
-}
-
 // NewWriterLike starts a blob that is laid out as another is.
 func NewWriterLike(sink Sink, other election.Blob) *Writer { return &Writer{sink: sink, blob: other} }
 

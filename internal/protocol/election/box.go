@@ -53,7 +53,7 @@ type Class struct {
 
 // A Box holds the votes in those contests that have the same electorate and the same
 // weight. The part of one ballot that goes into one box is called a paper. Each box is
-// shuffled, decrypted and tallied by itself, under the first Width ballot keys.
+// tallied by itself, and mixed as part of a Stack, under the first Width ballot keys.
 type Box struct {
 	Index int
 	// Contests and Classes hold indexes, in rising order.

@@ -32,13 +32,6 @@ func (s *State) Facts() Facts {
 	return Facts{turnout, withdrawn(s.changes.withdrawals), maps.Clone(s.directions), slices.Clip(s.paper.piles), s.paper.givenUp}
 }
 
-// BoxBallots is the number of ciphertexts that the ballots so far have put in the box at an index.
-func (s *State) BoxBallots(box int) int {
-	s.mu.RLock()
-	defer s.mu.RUnlock()
-	return s.boxBallots(box)
-}
-
 func (s *State) boxBallots(box int) (ballots int) {
 	for _, class := range s.e.Boxes[box].Classes {
 		ballots += s.turnout[class].Ballots

@@ -2,12 +2,12 @@ package election
 
 // This file holds what the rules for the entries after the close have in common. They need no blob.
 
-// MaxAttempts bounds each mixer's moves, and its attempts and decryptions in each box.
+// MaxAttempts bounds each mixer's moves, and its attempts and decryptions in each stack.
 const MaxAttempts = 1000
 
 // MixerState is what the record says of one mixer.
 type MixerState struct {
-	// Attempts counts its attempts in all boxes.
+	// Attempts counts its attempts in all stacks.
 	Attempts int
 	// Moves is the number of times that a majority voted to move this mixer.
 	Moves int
@@ -24,7 +24,7 @@ func (s *State) Mixer(index int) MixerState {
 	return s.mixers[index]
 }
 
-// Attempting reports whether a mixer has an attempt in a box that has neither a completion nor an abandon entry.
+// Attempting reports whether a mixer has an attempt in a stack that has neither a completion nor an abandon entry.
 func (s *State) Attempting(mixer, box int) bool {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
@@ -58,7 +58,7 @@ func checkNumber(entry Entry, author Party, got, want int) *Refusal {
 	return nil
 }
 
-// MaxProofSize is the most bytes in the proof of a shuffle of n ciphertexts of a box. From version 4
+// MaxProofSize is the most bytes in the proof of a shuffle of n ciphertexts of a stack. From version 4
 // on, it is little more than an honest proof takes, since every replica stores each mixer's.
 func (e *Election) MaxProofSize(box, n int) int64 {
 	switch {
@@ -71,7 +71,7 @@ func (e *Election) MaxProofSize(box, n int) int64 {
 }
 
 func (s *State) checkShuffleSize(author Party, box int, output, proof Blob) *Refusal {
-	ballots := s.boxBallots(box)
+	ballots := s.stackAt[box].Ballots
 	if most := s.e.MaxProofSize(box, ballots); proof.Size() > most {
 		return refuse(TooLarge, "a proof for %d ballots has at most %d bytes", ballots, most)
 	}

@@ -11,7 +11,7 @@ import (
 
 // Shuffling says which list an attempt shuffles, and at which position in the chain.
 type Shuffling struct {
-	// Box is the index of the box whose list this is.
+	// Box is the index of the first box in the list's stack.
 	Box int
 	// Position is the number of links before this one in the chain.
 	Position int
@@ -26,7 +26,7 @@ type Shuffling struct {
 // mixer releases no output until this entry is in the log.
 type Attempt struct {
 	Mixer int
-	// Number counts the mixer's attempts in the box from 1.
+	// Number counts the mixer's attempts in the stack from 1.
 	Number int
 	Shuffling
 	Sealed []byte
@@ -51,7 +51,7 @@ type Abandon struct {
 	Box    int
 }
 
-// Move is a mixer's vote to send Target to the end of the order, in every box.
+// Move is a mixer's vote to send Target to the end of the order, in every stack.
 type Move struct {
 	Mixer  int
 	Target int
@@ -62,7 +62,7 @@ type Move struct {
 // Decryption is a mixer's shares for a list, one row for each ciphertext.
 type Decryption struct {
 	Mixer int
-	// Number counts the mixer's decryptions in the box from 1.
+	// Number counts the mixer's decryptions in the stack from 1.
 	Number int
 	Box    int
 	List   Hash
@@ -72,7 +72,7 @@ type Decryption struct {
 	Lot []byte
 }
 
-// box visits the index of a box, which version 1 leaves out, and returns that box.
+// box visits the index of a stack, which version 1 leaves out, and returns that box.
 func (c *codec) box(index *int) *Box {
 	if c.e.Rules().Classes {
 		number(c, index, 2)
@@ -93,7 +93,7 @@ func (c *codec) shuffling(s *Shuffling) (rowSize int) {
 	return rowSize
 }
 
-// BoxOf returns the index of the box that an entry of the mix is about, if it is about one.
+// BoxOf returns the first box of the stack that an entry of the mix is about, if it is about one.
 func BoxOf(entry Entry) (int, bool) {
 	if entry, ok := entry.(interface{ box() int }); ok {
 		return entry.box(), true
@@ -225,5 +225,5 @@ func (x *Decryption) blobs() []Blob  { return []Blob{x.Shares} }
 
 func (x *Decryption) check(s *State) *Refusal {
 	author := Party{Mixer, x.Mixer}
-	return cmp.Or(s.checkNext(x, author), checkRows(author, x.Shares, s.boxBallots(x.Box)))
+	return cmp.Or(s.checkNext(x, author), checkRows(author, x.Shares, s.stackAt[x.Box].Ballots))
 }

@@ -65,5 +65,5 @@ func (x *MiddleList) key() uniqueKey  { return keyFor(x.Kind(), x.Mixer, x.Box, 
 func (x *MiddleList) blobs() []Blob   { return []Blob{x.List} }
 
 func (x *MiddleList) check(s *State) *Refusal {
-	return checkRows(Party{Mixer, x.Mixer}, x.List, s.boxBallots(x.Box))
+	return checkRows(Party{Mixer, x.Mixer}, x.List, s.stackAt[x.Box].Ballots)
 }

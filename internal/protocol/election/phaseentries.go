@@ -103,6 +103,7 @@ func (*Close) apply(s *State) {
 		s.roll.keys = nil
 	}
 	s.summary.Phase = Mixing
+	s.stackBoxes()
 }
 
 func (s *State) checkDeadline(deadline int64) *Refusal {

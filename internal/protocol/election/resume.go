@@ -75,5 +75,6 @@ func Resume(e *Election, poll ClosedPoll) (*State, error) {
 	if len(s.turnout) != len(e.Classes) {
 		return nil, errors.New("the closed poll has the wrong number of classes")
 	}
+	s.stackBoxes()
 	return s, nil
 }

@@ -106,6 +106,9 @@ type Rules struct {
 	// MaxClasses and MaxContests bound the manifest's lists.
 	MaxClasses, MaxContests int
 
+	// Stacks: small boxes of one width are mixed as one list. Otherwise each box is a stack of its own.
+	Stacks bool
+
 	// OlderCount names the ways in which the count is not today's.
 	OlderCount count.Older
 
@@ -186,6 +189,8 @@ func newRules(version int) Rules {
 		ClassBits:   fromVersion7(version, 8, 13),
 		MaxClasses:  fromVersion7(version, MaxPaperClasses, MaxClasses),
 		MaxContests: fromVersion7(version, MaxBallotContests, count.MaxContests),
+
+		Stacks: version >= 7,
 
 		ShuffleForm: min(version, lists.TallBands),
 		ResultForm:  resultForm(version),

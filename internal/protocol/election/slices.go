@@ -8,7 +8,7 @@ import (
 	"hustings/internal/crypto/shuffle/lists"
 )
 
-// MixerBox says who writes an entry, and for which box.
+// MixerBox says who writes an entry, and for which stack.
 type MixerBox struct{ Mixer, Box int }
 
 // SharesDigest holds the hash of the decryption shares that a mixer gave to the other
@@ -19,13 +19,13 @@ type SharesDigest struct {
 	List, Shares Hash
 }
 
-// Slice is the part of a box's plaintexts that a mixer worked out from everyone's shares.
+// Slice is the part of a stack's plaintexts that a mixer worked out from everyone's shares.
 type Slice struct {
 	MixerBox
 	Plaintexts Blob
 }
 
-// SliceProof is a mixer's part of the proof that all of a box's slices are right.
+// SliceProof is a mixer's part of the proof that all of a stack's slices are right.
 type SliceProof struct {
 	MixerBox
 	// Sum holds the mixer's decryption shares of the list's weighted sum, and Lot its
@@ -33,12 +33,12 @@ type SliceProof struct {
 	Sum, Lot []byte
 }
 
-// SliceOf returns the number of the slice, from 0, that a mixer publishes for a box. In
-// a small box only slice 0 has any rows, so that slice goes to a different mixer in
-// each box.
+// SliceOf returns the number of the slice, from 0, that a mixer publishes for a stack. In
+// a small stack only slice 0 has any rows, so that slice goes to a different mixer in
+// each stack.
 func (e *Election) SliceOf(x MixerBox) int { return (x.Mixer + x.Box) % len(e.Mixers) }
 
-// ChainEnds returns the List of a Result, given the last list of each box's chain.
+// ChainEnds returns the List of a Result, given the last list of each stack's chain.
 func ChainEnds(lists []Hash) Hash {
 	ends := lists[0]
 	for _, list := range lists[1:] {
@@ -87,7 +87,7 @@ func (x *Slice) check(s *State) *Refusal {
 	if refusal := s.checkAllWrote(KindSharesDigest, x.Box); refusal != nil {
 		return refusal
 	}
-	rows := lists.SliceRows(s.boxBallots(x.Box), s.e.Boxes[x.Box].Width()*group.ElementSize, s.e.SliceOf(x.MixerBox), len(s.mixers))
+	rows := lists.SliceRows(s.stackAt[x.Box].Ballots, s.e.Boxes[x.Box].Width()*group.ElementSize, s.e.SliceOf(x.MixerBox), len(s.mixers))
 	return checkRows(Party{Mixer, x.Mixer}, x.Plaintexts, rows)
 }
 

@@ -12,7 +12,7 @@ type StandIn struct {
 // a custodian keeps no seed and releases its output only with the proof.
 type StandInShuffle struct {
 	Custodian int
-	// Number counts the custodian's shuffles in the box from 1.
+	// Number counts the custodian's shuffles in the stack from 1.
 	Number int
 	Shuffling
 	Output, Proof Blob
@@ -20,7 +20,7 @@ type StandInShuffle struct {
 
 // HolderDecryption is a Decryption under a holder's shares of a lost mixer's
 // keys. Its Mixer is the lost one, and Number counts this holder's decryptions
-// for that mixer in the box.
+// for that mixer in the stack.
 type HolderDecryption struct {
 	Holder Party
 	Decryption
@@ -91,7 +91,7 @@ func (x *HolderDecryption) check(s *State) *Refusal {
 	if lost := (Party{Mixer, x.Mixer}); !s.lost(x.Mixer) || x.Holder == lost {
 		return refuse(OutOfOrder, "%s may not decrypt for %s: only other holders may, after a majority of custodians has voted to stand in", x.Holder, lost)
 	}
-	return cmp.Or(s.checkNext(x, x.Holder), checkRows(x.Holder, x.Shares, s.boxBallots(x.Box)))
+	return cmp.Or(s.checkNext(x, x.Holder), checkRows(x.Holder, x.Shares, s.stackAt[x.Box].Ballots))
 }
 
 // ShuffleOf returns what a mixer's or a custodian's shuffle claims, and nil for

@@ -8,13 +8,12 @@ import (
 	"hustings/internal/crypto/shuffle/decryption"
 	"hustings/internal/crypto/shuffle/lists"
 	"hustings/internal/protocol/chunk"
-	"hustings/internal/protocol/count"
 	"hustings/internal/protocol/election"
 )
 
-// openedBox is a box's last list, decrypted.
-type openedBox struct {
-	tally *count.Tally
+// openedStack is a stack's last list, decrypted.
+type openedStack struct {
+	tallies tallies
 	// lot is the plaintext that the seed of the lots comes from.
 	lot []byte
 	// chunks holds the hash of each chunk of the plaintexts.
@@ -22,7 +21,7 @@ type openedBox struct {
 }
 
 // planDecryptions checks the full decryptions of a complete chain's last list.
-func (b *Box) planDecryptions(r *chain, items []item) *job {
+func (b *Stack) planDecryptions(r *chain, items []item) *job {
 	if scope := b.v.config.Scope; scope < ScopeCount || scope < ScopeAll && b.folded.proves(b.slicesOf(items)) {
 		return nil
 	}
@@ -50,8 +49,8 @@ func (b *Box) planDecryptions(r *chain, items []item) *job {
 
 // CheckDecryption verifies a full decryption now, whether or not it is in the log.
 // The keys must be complete. A *lists.CheckError says that the entry is wrong.
-func (b *Box) CheckDecryption(ctx context.Context, entry election.Entry) error {
-	it := newItem(b.v.election, election.Notice{Index: previewed, Entry: entry})
+func (b *Stack) CheckDecryption(ctx context.Context, entry election.Entry) error {
+	it := b.newItem(election.Notice{Index: previewed, Entry: entry})
 	b.v.mu.Lock()
 	known := b.verdicts.known(it)
 	b.v.mu.Unlock()
@@ -72,9 +71,9 @@ func (b *Box) CheckDecryption(ctx context.Context, entry election.Entry) error {
 
 // checkDecryptions checks decryptions of one list in one pass. If open is set they
 // suffice to open the list, and the same pass tallies the plaintexts.
-func (b *Box) checkDecryptions(ctx context.Context, src chunk.Source, decryptions []item, open bool) error {
+func (b *Stack) checkDecryptions(ctx context.Context, src chunk.Source, decryptions []item, open bool) error {
 	m, first := b.mix, decryptions[0].decryption
-	list, err := m.OpenList(ctx, src, m.Election.List(m.Box, first.Shares.Rows, first.List))
+	list, err := m.OpenList(ctx, src, m.Election.List(m.Stack.Box, first.Shares.Rows, first.List))
 	if err != nil {
 		return b.reject(decryptions[0], err)
 	}
@@ -84,15 +83,15 @@ func (b *Box) checkDecryptions(ctx context.Context, src chunk.Source, decryption
 			return b.reject(it, err)
 		}
 	}
-	var opened *openedBox
+	var opened *openedStack
 	if open {
-		opened = &openedBox{tally: count.NewTally(b.Layout)}
+		opened = &openedStack{tallies: m.newTallies()}
 		if opened.lot, err = m.Decryption.OpenRow(ctx, m.LotBase, lots); err != nil {
 			return err
 		}
 		err = m.Decryption.Open(ctx, list, shares, func(plaintexts []byte) error {
+			opened.tallies.addChunk(len(opened.chunks), plaintexts)
 			opened.chunks = append(opened.chunks, sha256.Sum256(plaintexts))
-			m.addPlaintexts(opened.tally, plaintexts)
 			return nil
 		}, b.progress(decryptions...))
 	} else {

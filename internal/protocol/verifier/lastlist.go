@@ -7,7 +7,7 @@ import (
 )
 
 // LastList is the output of a whole chain of shuffles that this process has verified, from the
-// ballots on. Only a Box makes one, and whatever releases shares demands one.
+// ballots on. Only a Stack makes one, and whatever releases shares demands one.
 type LastList struct {
 	mix     *Mix
 	blob    election.Blob
@@ -15,9 +15,9 @@ type LastList struct {
 }
 
 // LastList returns the list to decrypt, or nil while the chain is not complete.
-func (s BoxStatus) LastList() *LastList { return s.last }
+func (s StackStatus) LastList() *LastList { return s.last }
 
-// Mix returns the mix of the list's box. It panics unless a Box made l.
+// Mix returns the mix of the list's stack. It panics unless a Stack made l.
 func (l *LastList) Mix() *Mix {
 	if l.mix == nil {
 		panic("verifier: a last list was not checked")

@@ -14,8 +14,8 @@ import (
 // lingerPerElement is more than a hop takes for each element of its list, even on a crowded machine.
 const lingerPerElement = 15 * time.Microsecond
 
-// lingerPerBox is about what each other box adds to a hop, or to the wait for the result, since all are mixed at once.
-const lingerPerBox = 40 * time.Millisecond
+// lingerPerStack is about what each other stack adds to a hop, or to the wait for the result, since all are mixed at once.
+const lingerPerStack = 40 * time.Millisecond
 
 // resultDelay is more than the replicas usually take from the last proof of the slices to the result.
 const resultDelay = 3 * time.Second
@@ -23,7 +23,7 @@ const resultDelay = 3 * time.Second
 // lingerFor returns how long the next step of a link's check waits for the next link's proof. The last two
 // lists do not wait, since the result would. But a check by sums gains nothing by taking one side early. The
 // limit keeps a silent mixer from holding up the verdict on the one before it.
-func (b *Box) lingerFor(it item) time.Duration {
+func (b *Stack) lingerFor(it item) time.Duration {
 	outputIsNext := it.shuffle.Role == shuffle.Alone && b.weighed[it.key] == 1
 	after := len(b.v.election.Mixers) - 1 - it.shuffle.Position
 	if !outputIsNext || after < 1 || after == 1 && !b.asksForSums() {
@@ -34,7 +34,7 @@ func (b *Box) lingerFor(it item) time.Duration {
 
 // lingerForResult returns how long the check of the slices waits for the result. A party that does not count
 // checks them only to learn whether it must publish its shares in full, which a result makes needless.
-func (b *Box) lingerForResult() time.Duration {
+func (b *Stack) lingerForResult() time.Duration {
 	if b.v.config.Scope >= ScopeCount {
 		return 0
 	}
@@ -42,25 +42,27 @@ func (b *Box) lingerForResult() time.Duration {
 }
 
 // longestLinger is 0 unless the verifier follows a live log.
-func (b *Box) longestLinger() time.Duration {
+func (b *Stack) longestLinger() time.Duration {
 	if b.v.config.Store == nil {
 		return 0
 	}
 	return min(time.Duration(b.elements())*lingerPerElement+b.lingerForOthers(), b.longestDelay())
 }
 
-func (b *Box) lingerForOthers() time.Duration { return time.Duration(len(b.v.Boxes)-1) * lingerPerBox }
+func (b *Stack) lingerForOthers() time.Duration {
+	return time.Duration(len(b.v.stacks)-1) * lingerPerStack
+}
 
-// elements is the number of elements in each of the box's lists.
-func (b *Box) elements() int { return b.input.Rows * (b.Width() + 1) }
+// elements is the number of elements in each of the stack's lists.
+func (b *Stack) elements() int { return b.input.Rows * (b.Width() + 1) }
 
 // longestDelay bounds any wait of a check.
-func (b *Box) longestDelay() time.Duration {
+func (b *Stack) longestDelay() time.Duration {
 	return time.Duration(b.v.election.MixerDeadlineSeconds) * time.Second / 8
 }
 
-// linger waits until the job's time for that is over, or the box has other plans.
-func (b *Box) linger(ctx context.Context, j *job) error {
+// linger waits until the job's time for that is over, or the stack has other plans.
+func (b *Stack) linger(ctx context.Context, j *job) error {
 	if j.linger == 0 {
 		return nil
 	}

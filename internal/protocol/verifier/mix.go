@@ -11,11 +11,11 @@ import (
 	"hustings/internal/protocol/election"
 )
 
-// Mix turns the entries about one box into the statements that package shuffle proves
+// Mix turns the entries about one stack into the statements that package shuffle proves
 // and checks. Provers and checkers both use it. It is safe for concurrent use.
 type Mix struct {
 	Election *election.Election
-	Box      *election.Box
+	Stack    *election.Stack
 	Keys     *election.Keys
 	// Params caches the commitment generators, so share it.
 	Params     *shuffle.Params
@@ -30,25 +30,29 @@ type Mix struct {
 	roots   *rootCache
 }
 
-// NewMixes prepares the mix of each box of an election whose keys are complete.
-func NewMixes(state *election.State) ([]*Mix, error) {
-	e, keys := state.Election(), state.Keys()
+// NewParams returns the parameters of the stack that each box would begin, in an election whose keys are complete.
+func NewParams(state *election.State) ([]*shuffle.Params, error) {
+	e, key := state.Election(), state.Keys().Ballot
 	boxKeys := make([][]group.Element, len(e.Boxes))
 	for i, box := range e.Boxes {
-		boxKeys[i] = keys.Ballot[:box.Width()]
+		boxKeys[i] = key[:box.Width()]
 	}
 	params, err := shuffle.NewBoxes(e.Group, e.ID, e.Rules().ShuffleForm, boxKeys)
-	if err != nil {
-		return nil, err
+	for _, p := range params {
+		p.ByColumn = e.Rules().ListsByColumn
 	}
+	return params, err
+}
+
+// NewMix returns the mix of a stack, given what NewParams returned.
+func NewMix(state *election.State, stack *election.Stack, params []*shuffle.Params) *Mix {
+	e, own := state.Election(), params[stack.Index]
 	uniform, point := transcript.New("hustings/v1/lot-point", e.ID).Digest("point"), e.Group.NewPoints(1)
 	e.Group.FromUniform(point, uniform[:])
-	mixes := make([]*Mix, len(e.Boxes))
-	for i, box := range e.Boxes {
-		params[i].ByColumn = e.Rules().ListsByColumn
-		mixes[i] = &Mix{Election: e, Box: box, Keys: keys, Params: params[i], Decryption: decryption.Params{Box: params[i].Box}, LotBase: group.Elements(e.Group, point)[0], state: state}
+	return &Mix{
+		Election: e, Stack: stack, Keys: state.Keys(), Params: own, Decryption: decryption.Params{Box: own.Box},
+		LotBase: group.Elements(e.Group, point)[0], state: state,
 	}
-	return mixes, nil
 }
 
 func mixer(index int) election.Party { return election.Party{Role: election.Mixer, Index: index} }
@@ -63,7 +67,7 @@ func (m *Mix) Prover(author election.Party, owner int) (s decryption.Statement, 
 			return s, err
 		}
 	}
-	return decryption.Statement{Prover: author.String(), Keys: keys[:m.Box.Width()]}, nil
+	return decryption.Statement{Prover: author.String(), Keys: keys[:m.Stack.Width()]}, nil
 }
 
 // verifyRow checks what decryption.Params.ProveRow made. If the proof is wrong, the verdict has the
@@ -96,8 +100,8 @@ func (m *Mix) SharesStatement(entry election.Entry) (decryption.Statement, error
 }
 
 // ShuffleStatement is what the proof in a completion by author proves.
-func ShuffleStatement(author election.Party, c *election.Completion) shuffle.Statement {
-	s := shuffle.Statement{Prover: author.String(), Position: c.Position, Count: c.Output.Rows, Rows: c.Rows, Role: c.Role}
+func (m *Mix) ShuffleStatement(author election.Party, c *election.Completion) shuffle.Statement {
+	s := shuffle.Statement{Prover: author.String(), Position: c.Position, Count: c.Output.Rows, Rows: c.Rows, Role: c.Role, Partition: m.Stack.Partition}
 	s.Input, s.Output = provedLists(c)
 	copy(s.Salt[:], c.Salt)
 	return s

@@ -15,7 +15,7 @@ import (
 //
 // Two neighbouring proofs both have an obligation on the list between them, and weighing it for both
 // costs no more than for one. So if the other proof is already in the log, one job serves both.
-func (b *Box) planShuffles(checks []check) *job {
+func (b *Stack) planShuffles(checks []check) *job {
 	checks = slices.DeleteFunc(checks, func(c check) bool { return b.verdicts.known(c.item) || b.verdicts.wrong(c.of[0]) })
 	if len(checks) == 0 {
 		return nil
@@ -41,7 +41,7 @@ func (b *Box) planShuffles(checks []check) *job {
 }
 
 // agree checks that two partners state the same sum under the same weights.
-func (b *Box) agree(ctx context.Context, src chunk.Source, c check) error {
+func (b *Stack) agree(ctx context.Context, src chunk.Source, c check) error {
 	if b.recall(c) {
 		return nil
 	}
@@ -61,7 +61,7 @@ func (b *Box) agree(ctx context.Context, src chunk.Source, c check) error {
 }
 
 // weigh compares one list with the next side of each check.
-func (b *Box) weigh(ctx context.Context, src chunk.Source, checks []check) error {
+func (b *Stack) weigh(ctx context.Context, src chunk.Source, checks []check) error {
 	if b.recall(checks[0]) {
 		return nil
 	}
@@ -115,13 +115,13 @@ func (b *Box) weigh(ctx context.Context, src chunk.Source, checks []check) error
 	return nil
 }
 
-func (b *Box) openList(ctx context.Context, src chunk.Source, name election.Hash) (lists.List, error) {
+func (b *Stack) openList(ctx context.Context, src chunk.Source, name election.Hash) (lists.List, error) {
 	return b.mix.OpenList(ctx, src, b.v.election.List(b.Box, b.input.Rows, name))
 }
 
 // obligation makes the checks on a shuffle's proof that need no list, and returns what its
 // lists must still satisfy.
-func (b *Box) obligation(ctx context.Context, src chunk.Source, it item) (*shuffle.Obligation, error) {
+func (b *Stack) obligation(ctx context.Context, src chunk.Source, it item) (*shuffle.Obligation, error) {
 	if obligation := b.obligations[it.key]; obligation != nil {
 		return obligation, nil
 	}
@@ -135,7 +135,7 @@ func (b *Box) obligation(ctx context.Context, src chunk.Source, it item) (*shuff
 	if err != nil {
 		return nil, err
 	}
-	obligation, err := b.mix.Params.ReadObligation(ctx, ShuffleStatement(it.author, it.shuffle), proof)
+	obligation, err := b.mix.Params.ReadObligation(ctx, b.mix.ShuffleStatement(it.author, it.shuffle), proof)
 	if err == nil {
 		b.obligations[it.key] = obligation
 	}
@@ -143,7 +143,7 @@ func (b *Box) obligation(ctx context.Context, src chunk.Source, it item) (*shuff
 }
 
 // recall passes a check that passed before a restart, and reports whether it did.
-func (b *Box) recall(c check) bool {
+func (b *Stack) recall(c check) bool {
 	known := b.v.config.Memory != nil && b.v.config.Memory.Knows(c.key)
 	if known {
 		b.pass(c)
@@ -151,7 +151,7 @@ func (b *Box) recall(c check) bool {
 	return known
 }
 
-func (b *Box) pass(c check) {
+func (b *Stack) pass(c check) {
 	if memory := b.v.config.Memory; memory != nil {
 		memory.Remember(c.key)
 	}
@@ -160,7 +160,7 @@ func (b *Box) pass(c check) {
 
 // reject stores err as the verdict under an item's key, if err shows that the item is wrong.
 // It returns any other error, such as a failed download.
-func (b *Box) reject(it item, err error) error {
+func (b *Stack) reject(it item, err error) error {
 	verdict := verdictOf(err)
 	if verdict == nil {
 		return err

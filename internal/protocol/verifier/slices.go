@@ -12,9 +12,7 @@ import (
 	"hustings/internal/crypto/shuffle/decryption"
 	"hustings/internal/crypto/shuffle/lists"
 	"hustings/internal/protocol/chunk"
-	"hustings/internal/protocol/count"
 	"hustings/internal/protocol/election"
-	"hustings/internal/util/parallel"
 )
 
 // SliceStatus is how far the decryption by slices of a complete chain has come.
@@ -38,9 +36,9 @@ type foldedSlices struct {
 	// base and plaintext are as decryption.Params.FoldSlices returns them.
 	base      group.Element
 	plaintext []byte
-	tally     *count.Tally
+	tallies   tallies
 	// opened is set once every mixer's proof is valid and their sum is right.
-	opened *openedBox
+	opened *openedStack
 }
 
 func (f *foldedSlices) isOf(parts []item) bool {
@@ -50,7 +48,7 @@ func (f *foldedSlices) isOf(parts []item) bool {
 func (f *foldedSlices) proves(parts []item) bool { return f.isOf(parts) && f.opened != nil }
 
 // byMixer returns each mixer's first item of a kind, or else who has none.
-func (b *Box) byMixer(items []item, kind election.Kind) (found []item, missing []election.Party) {
+func (b *Stack) byMixer(items []item, kind election.Kind) (found []item, missing []election.Party) {
 	for i := range b.v.election.Mixers {
 		if at := slices.IndexFunc(items, func(it item) bool { return it.Entry.Kind() == kind && it.author.Index == i }); at >= 0 {
 			found = append(found, items[at])
@@ -65,7 +63,7 @@ func (b *Box) byMixer(items []item, kind election.Kind) (found []item, missing [
 }
 
 // slicesOf returns the slices by their numbers, or nil while one is missing.
-func (b *Box) slicesOf(items []item) []item {
+func (b *Stack) slicesOf(items []item) []item {
 	parts, _ := b.byMixer(items, election.KindSlice)
 	number := func(it item) int { return b.v.election.SliceOf(it.Entry.(*election.Slice).MixerBox) }
 	slices.SortFunc(parts, func(a, b item) int { return number(a) - number(b) })
@@ -79,7 +77,7 @@ func blobsOf(parts []item) (blobs []election.Blob) {
 	return blobs
 }
 
-func (b *Box) sliceStatus(r *chain) (s SliceStatus) {
+func (b *Stack) sliceStatus(r *chain) (s SliceStatus) {
 	digests, missing := b.byMixer(b.logged, election.KindSharesDigest)
 	for _, it := range digests {
 		s.Digests = append(s.Digests, it.Entry.(*election.SharesDigest))
@@ -104,7 +102,7 @@ func (b *Box) sliceStatus(r *chain) (s SliceStatus) {
 
 // planSlices folds the slices of a complete chain's last list, and then checks
 // the mixers' proofs of them.
-func (b *Box) planSlices(r *chain, items []item) *job {
+func (b *Stack) planSlices(r *chain, items []item) *job {
 	parts, scope := b.slicesOf(items), b.v.config.Scope
 	proofs, _ := b.byMixer(items, election.KindSliceProof)
 	malformed := func(it item) bool { return b.verdicts.wrong(it) && b.verdicts[it.key].Check != CheckSlice }
@@ -135,7 +133,7 @@ func SliceStatement(list election.Blob, parts []election.Blob) decryption.SliceS
 }
 
 // fold weighs the slices against the list and, beside that, tallies them.
-func (b *Box) fold(ctx context.Context, src chunk.Source, last election.Blob, parts []item) error {
+func (b *Stack) fold(ctx context.Context, src chunk.Source, last election.Blob, parts []item) error {
 	m, blobs := b.mix, blobsOf(parts)
 	list, err := m.OpenList(ctx, src, last)
 	if err != nil {
@@ -147,10 +145,10 @@ func (b *Box) fold(ctx context.Context, src chunk.Source, last election.Blob, pa
 			return b.rejectSlices(ctx, src, parts, err)
 		}
 	}
-	folded := &foldedSlices{slices: parts, tally: count.NewTally(b.Layout)}
+	folded := &foldedSlices{slices: parts, tallies: m.newTallies()}
 	var tallying errgroup.Group
 	if b.v.config.Scope >= ScopeCount {
-		tallying.Go(func() error { return m.tallySlices(ctx, folded.tally, opened) })
+		tallying.Go(func() error { return folded.tallies.addSlices(ctx, opened) })
 	}
 	folded.base, folded.plaintext, err = m.Decryption.FoldSlices(ctx, SliceStatement(last, blobs), list, opened, b.progress(parts...))
 	tallyErr := tallying.Wait()
@@ -164,7 +162,7 @@ func (b *Box) fold(ctx context.Context, src chunk.Source, last election.Blob, pa
 }
 
 // rejectSlices names every malformed slice, if folding has failed on one. It returns any other failure.
-func (b *Box) rejectSlices(ctx context.Context, src chunk.Source, parts []item, failure error) error {
+func (b *Stack) rejectSlices(ctx context.Context, src chunk.Source, parts []item, failure error) error {
 	if verdictOf(failure) == nil {
 		return failure
 	}
@@ -187,21 +185,8 @@ func (b *Box) rejectSlices(ctx context.Context, src chunk.Source, parts []item, 
 	return nil
 }
 
-func (m *Mix) tallySlices(ctx context.Context, tally *count.Tally, parts []lists.List) error {
-	return parallel.Ranges(len(parts), 1, func(i, _ int) error {
-		for chunk := range parts[i].(blobList).Hashes {
-			plaintexts, err := parts[i].Chunk(ctx, chunk)
-			if err != nil {
-				return err
-			}
-			m.addPlaintexts(tally, plaintexts)
-		}
-		return nil
-	})
-}
-
 // checkSliceProofs judges every mixer's proof, and then the slices themselves.
-func (b *Box) checkSliceProofs(ctx context.Context, folded foldedSlices, proofs []item) error {
+func (b *Stack) checkSliceProofs(ctx context.Context, folded foldedSlices, proofs []item) error {
 	m, found := b.mix, verdicts{}
 	var sums, lots []decryption.Part
 	for _, it := range proofs {
@@ -232,7 +217,7 @@ func (b *Box) checkSliceProofs(ctx context.Context, folded foldedSlices, proofs 
 			return err
 		}
 		if bytes.Equal(plaintext, folded.plaintext) {
-			folded.opened = &openedBox{tally: folded.tally, lot: lot}
+			folded.opened = &openedStack{tallies: folded.tallies, lot: lot}
 		}
 	}
 	b.update(func() {
@@ -246,7 +231,7 @@ func (b *Box) checkSliceProofs(ctx context.Context, folded foldedSlices, proofs 
 // shares and plaintexts. It blames a mixer whose digest names other shares than the
 // true ones. It blames a wrong slice only if every digest is right, since an honest
 // mixer that was given wrong shares also makes a wrong slice.
-func (b *Box) planBlame(r *chain, decryptions []item) *job {
+func (b *Stack) planBlame(r *chain, decryptions []item) *job {
 	var judged []item
 	found, trueDigests := verdicts{}, 0
 	for _, it := range b.logged {

@@ -12,10 +12,14 @@ import (
 // Status is what a Verifier knows at one moment. Its parts must not be changed.
 type Status struct {
 	// Size is one more than the index of the last entry added, claims and ballots aside.
-	Size  int64
-	Boxes []*BoxStatus
-	// Each of Closed, Complete and Settled is true if it is true of every box.
-	Closed, Complete, Settled bool
+	Size int64
+	// Filling holds the stacks that the ballots so far would make. It lags, and is nil after the close.
+	Filling []Filling
+	// Closed says that every first list is stored. Stacks is nil until then.
+	Closed bool
+	Stacks []*StackStatus
+	// Each of Complete and Settled is true if it is true of every stack. Only a closed poll is complete.
+	Complete, Settled bool
 	// Rejected holds, in log order, the entries that were found wrong.
 	Rejected []*Finding
 	// Count is nil until the whole mix is verified.
@@ -26,7 +30,7 @@ type Status struct {
 type Link struct {
 	Entry int64          `json:"entry"`
 	Party election.Party `json:"party"`
-	// Box counts from 1.
+	// Box is the first of its stack, and counts from 1.
 	Box int `json:"box"`
 	// Paired says that it joined as half of a pair. Alone says that its proof has passed against
 	// both its own lists, which a paired link does not need.
@@ -35,15 +39,12 @@ type Link struct {
 	Completion *election.Completion `json:"-"`
 }
 
-// BoxStatus is what a Verifier knows of one box. Its parts must not be changed.
-type BoxStatus struct {
-	// Mix is nil until the keys are complete.
-	Mix     *Mix
-	Ballots int
-	// Closed says that Input, the list of the box's ciphertexts, is stored.
-	Closed bool
-	Input  election.Blob
-	// Entries holds the log's entries that concern the box.
+// StackStatus is what a Verifier knows of one stack. Its parts must not be changed.
+type StackStatus struct {
+	Mix *Mix
+	// Input is the list of the stack's ciphertexts.
+	Input election.Blob
+	// Entries holds the log's entries that concern the stack.
 	Entries []election.Notice
 	// Chain holds the links that are verified, and Pending those that follow if
 	// their proofs hold. Order is the order of mixers on the same assumption.
@@ -72,16 +73,15 @@ func (v *Verifier) Status() (Status, <-chan struct{}) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	if v.status == nil {
-		s, opened := &Status{Size: v.size, Closed: true, Complete: true, Settled: true}, true
-		s.Boxes = make([]*BoxStatus, 0, len(v.Boxes))
-		for _, b := range v.Boxes {
-			box := b.snapshot()
-			s.Boxes = append(s.Boxes, box)
-			s.Rejected = append(s.Rejected, box.Rejected...)
-			s.Closed = s.Closed && box.Closed
-			s.Complete = s.Complete && box.Complete
-			s.Settled = s.Settled && box.Settled
-			opened = opened && box.Opened
+		closed := v.stacks != nil
+		s, opened := &Status{Size: v.size, Filling: v.filling, Closed: closed, Complete: closed, Settled: true}, closed
+		for _, b := range v.stacks {
+			stack := b.snapshot()
+			s.Stacks = append(s.Stacks, stack)
+			s.Rejected = append(s.Rejected, stack.Rejected...)
+			s.Complete = s.Complete && stack.Complete
+			s.Settled = s.Settled && stack.Settled
+			opened = opened && stack.Opened
 		}
 		slices.SortFunc(s.Rejected, func(a, b *Finding) int { return cmp.Compare(*a.Entry, *b.Entry) })
 		if opened && v.config.Scope >= ScopeCount {
@@ -94,21 +94,21 @@ func (v *Verifier) Status() (Status, <-chan struct{}) {
 }
 
 // Status returns a snapshot, and a channel that is closed when it is out of date,
-// or when any entry is added that is not a claim, a ballot or another box's.
-func (b *Box) Status() (BoxStatus, <-chan struct{}) {
+// or when any entry is added that is not a claim, a ballot or another stack's.
+func (b *Stack) Status() (StackStatus, <-chan struct{}) {
 	b.v.mu.Lock()
 	defer b.v.mu.Unlock()
 	return *b.snapshot(), b.changed.Next()
 }
 
-func (b *Box) snapshot() *BoxStatus {
+func (b *Stack) snapshot() *StackStatus {
 	if b.status != nil {
 		return b.status
 	}
 	r := b.lookAtLog().chain
-	s := &BoxStatus{
-		Mix: b.mix, Ballots: b.ballots, Closed: b.closed, Input: b.input, Last: b.input,
-		Order: r.order, Complete: r.complete(), Settled: b.settled(),
+	s := &StackStatus{
+		Mix: b.mix, Input: b.input, Last: b.input,
+		Order: r.order, Complete: r.complete(), Settled: b.lookAtLog().logged == nil,
 	}
 	for i, it := range r.links {
 		link := Link{it.Index, it.author, b.Index + 1, it.paired, !it.paired || b.verdicts.accepted(middleCheck(it.item).item), it.shuffle}
@@ -136,9 +136,9 @@ func (b *Box) snapshot() *BoxStatus {
 		held, isHeld := it.Entry.(*election.HolderDecryption)
 		needless := isHeld && slices.ContainsFunc(counting, func(own item) bool { return own.decryptsOwn(held.Mixer) })
 		if verdict := b.verdicts.failure(it); verdict != nil && !needless {
-			s.Rejected = append(s.Rejected, Failf(verdict.Check, it.author.String(), "its %s%s is wrong: %s", it.noun(), b.Suffix(), verdict.Reason).At(it.Index))
+			s.Rejected = append(s.Rejected, Failf(verdict.Check, it.author.String(), "its %s%s is wrong: %s", it.noun(), b.mix.Suffix(), verdict.Reason).At(it.Index))
 		} else if list, names := it.decrypts(); names && s.Complete && list != s.Last.Index {
-			s.Rejected = append(s.Rejected, Failf(CheckLastList, it.author.String(), "it decrypted a list%s that is not the chain's last", b.Suffix()).At(it.Index))
+			s.Rejected = append(s.Rejected, Failf(CheckLastList, it.author.String(), "it decrypted a list%s that is not the chain's last", b.mix.Suffix()).At(it.Index))
 		}
 	}
 	b.status = s
@@ -146,12 +146,12 @@ func (b *Box) snapshot() *BoxStatus {
 }
 
 // Owed says what a chain that is short of links waits for.
-func (s *BoxStatus) Owed() election.Owed {
+func (s *StackStatus) Owed() election.Owed {
 	return election.Owed{Party: s.Order[len(s.Chain)+len(s.Pending)], What: "publish a valid shuffle"}
 }
 
 // Awaited lists the parties that the decryption of a complete chain is now waiting for.
-func (s *BoxStatus) Awaited() []election.Party {
+func (s *StackStatus) Awaited() []election.Party {
 	if s.Opened || s.Slices.Failed || !s.Mix.Election.Rules().Slices {
 		return s.Undecrypted
 	}
@@ -160,18 +160,18 @@ func (s *BoxStatus) Awaited() []election.Party {
 
 // ChainEnds returns the List that a Result entry must have, once every chain is complete.
 func (s Status) ChainEnds() election.Hash {
-	lists := make([]election.Hash, len(s.Boxes))
-	for i, box := range s.Boxes {
-		lists[i] = box.Last.Index
+	lists := make([]election.Hash, len(s.Stacks))
+	for i, stack := range s.Stacks {
+		lists[i] = stack.Last.Index
 	}
 	return election.ChainEnds(lists)
 }
 
-// Inputs returns each box's first list, once the poll is closed.
+// Inputs returns each stack's first list, once the poll is closed.
 func (s Status) Inputs() []election.Blob {
-	inputs := make([]election.Blob, len(s.Boxes))
-	for i, box := range s.Boxes {
-		inputs[i] = box.Input
+	inputs := make([]election.Blob, len(s.Stacks))
+	for i, stack := range s.Stacks {
+		inputs[i] = stack.Input
 	}
 	return inputs
 }
@@ -182,7 +182,7 @@ func (v *Verifier) Wait(ctx context.Context, done func(Status) bool) (Status, er
 }
 
 // Wait returns the first status of which done holds, or fails when ctx ends.
-func (b *Box) Wait(ctx context.Context, done func(BoxStatus) bool) (BoxStatus, error) {
+func (b *Stack) Wait(ctx context.Context, done func(StackStatus) bool) (StackStatus, error) {
 	return await(ctx, b.Status, done)
 }
 

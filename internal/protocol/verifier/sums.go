@@ -32,7 +32,7 @@ const (
 // ErrNoSums says that a verifier will never have the sums that are asked for.
 var ErrNoSums = errors.New("the list was not weighed for exactly those sides")
 
-// A SumsRequest asks replicas for their answers from Box.Sums.
+// A SumsRequest asks replicas for their answers from Verifier.Sums.
 type SumsRequest struct {
 	Box   int
 	Sides []election.Hash
@@ -64,12 +64,12 @@ func question(names []election.Hash, sides []shuffle.Side) shuffle.Question {
 	return q
 }
 
-// asksForSums reports whether the box's lists are checked against replicas' sums.
-func (b *Box) asksForSums() bool { return b.v.config.AskSums != nil && b.input.Rows >= leastSummed }
+// asksForSums reports whether the stack's lists are checked against replicas' sums.
+func (b *Stack) asksForSums() bool { return b.v.config.AskSums != nil && b.input.Rows >= leastSummed }
 
 // weighBySums reports whether some replica's sums show that the list meets the next side of every check.
 // It calls beginPass before it reads the list.
-func (b *Box) weighBySums(ctx context.Context, list lists.List, checks []check, sides []shuffle.Side, beginPass func()) (bool, error) {
+func (b *Stack) weighBySums(ctx context.Context, list lists.List, checks []check, sides []shuffle.Side, beginPass func()) (bool, error) {
 	names := nextSides(checks)
 	timeout := min(sumsWait+time.Duration(b.elements())*sumsWaitPerElement, b.longestDelay())
 	request := SumsRequest{Box: b.Index, Sides: names, Limit: 1 + b.mix.Params.MaxSumsSize(), Timeout: timeout}
@@ -104,7 +104,7 @@ func nextSides(checks []check) (names []election.Hash) {
 }
 
 // weighAloud keeps a list's sums for the next side of every check, and reports whether the list meets them all.
-func (b *Box) weighAloud(ctx context.Context, list lists.List, checks []check, sides []shuffle.Side) (bool, error) {
+func (b *Stack) weighAloud(ctx context.Context, list lists.List, checks []check, sides []shuffle.Side) (bool, error) {
 	names := nextSides(checks)
 	sums, passed, err := b.mix.Params.WeighAloud(ctx, list, b.progress(checks[0].item), question(names, sides))
 	if err != nil {
@@ -120,8 +120,12 @@ func (b *Box) weighAloud(ctx context.Context, list lists.List, checks []check, s
 
 // Sums waits until a verifier that keeps sums has weighed a list for the sides with these names, and returns
 // the answer for AskSums.
-func (b *Box) Sums(ctx context.Context, sides []election.Hash) ([]byte, error) {
-	if len(sides) == 0 || len(sides) > shuffle.MaxQuestions {
+func (v *Verifier) Sums(ctx context.Context, box int, sides []election.Hash) ([]byte, error) {
+	if _, err := v.Wait(ctx, func(s Status) bool { return s.Closed }); err != nil {
+		return nil, err
+	}
+	b := v.Stack(box)
+	if b == nil || len(sides) == 0 || len(sides) > shuffle.MaxQuestions {
 		return nil, ErrNoSums
 	}
 	answer := []byte{singly}

@@ -2,12 +2,12 @@ package verifier
 
 import (
 	"context"
-	"fmt"
 	"slices"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
 
+	"hustings/internal/crypto/shuffle"
 	"hustings/internal/protocol/chunk"
 	"hustings/internal/protocol/election"
 	"hustings/internal/util/wait"
@@ -27,8 +27,8 @@ const (
 	ScopeAll
 )
 
-// maxJobs is how many boxes are worked on at once. Each job uses every core, so
-// more would only take memory, and fewer would leave cores idle on small boxes.
+// maxJobs is how many stacks are worked on at once. Each job uses every core, so
+// more would only take memory, and fewer would leave cores idle on small stacks.
 const maxJobs = 4
 
 // Config is what a Verifier works with.
@@ -45,7 +45,7 @@ type Config struct {
 	Scope Scope
 	// Memory, if set, lets the verifier skip the shuffles that it verified before a restart.
 	Memory Memory
-	// KeepsSums makes each box keep the window sums of its lists, and AskSums, if set, asks for another's. See sums.go.
+	// KeepsSums makes each stack keep the window sums of its lists, and AskSums, if set, asks for another's. See sums.go.
 	KeepsSums bool
 	AskSums   AskSums
 	// Pause, if set, is called before Run reads each chunk, and holds its work back
@@ -66,20 +66,27 @@ type Memory interface {
 // of work starts as soon as its inputs exist. One goroutine calls Add and one
 // calls Run; the other methods are safe for concurrent use.
 type Verifier struct {
-	// Boxes follows the election's boxes, in order.
-	Boxes []*Box
-
 	config   Config
 	election *election.Election
 	jobs     chan struct{}
 	roots    *rootCache
 
-	// mu guards the fields below, and those of every Box.
+	// Only Add and its like use these fields.
+	params []*shuffle.Params // nil until the keys are complete
+	firsts *chunk.FirstLists
+	// ballots counts those of each class, and papers their ciphertexts since filling was set.
+	ballots []int
+	papers  int
+
+	// mu guards the fields below, and those of every Stack.
 	mu      sync.Mutex
 	changed wait.Broadcast
 	status  *Status // nil while it is out of date
 	size    int64
-	count   *Count // perhaps from previews, so not yet to be shown
+	filling []Filling
+	// stacks is set once, at the close.
+	stacks []*Stack
+	count  *Count // perhaps from previews, so not yet to be shown
 }
 
 // New returns the verifier of an empty log.
@@ -88,21 +95,36 @@ func New(config Config) *Verifier {
 	if config.Store != nil {
 		v.roots = newRootCache(v.election.Group, config.Store)
 	}
-	for _, box := range v.election.Boxes {
-		v.Boxes = append(v.Boxes, newBox(v, box))
-	}
+	v.firsts = chunk.NewFirstLists(config.Put, v.election)
+	v.ballots = make([]int, len(v.election.Classes))
 	return v
 }
 
+// Stacks returns what follows each stack, in order, or nil before the close.
+func (v *Verifier) Stacks() []*Stack {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	return v.stacks
+}
+
+// Stack returns what follows the stack that a box begins, or nil if there is none yet.
+func (v *Verifier) Stack(box int) *Stack {
+	stacks := v.Stacks()
+	if at, found := slices.BinarySearchFunc(stacks, box, func(b *Stack, box int) int { return b.Index - box }); found {
+		return stacks[at]
+	}
+	return nil
+}
+
 // update changes the verifier under its lock, and wakes whoever waits on it or on
-// one of the given boxes.
-func (v *Verifier) update(change func(), boxes ...*Box) {
+// one of the given stacks.
+func (v *Verifier) update(change func(), stacks ...*Stack) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	change()
 	v.status = nil
 	v.changed.Raise()
-	for _, b := range boxes {
+	for _, b := range stacks {
 		b.status = nil
 		b.outlook = nil
 		b.changed.Raise()
@@ -112,96 +134,67 @@ func (v *Verifier) update(change func(), boxes ...*Box) {
 // Add takes the log's entries in order, each after the State has applied it.
 // Claims may be left out. It keeps no reference to entry.
 func (v *Verifier) Add(index int64, entry election.Entry) error {
-	boxes := v.Boxes
-	var change func(*Box)
+	stacks := v.Stacks()
+	change := func(*Stack) {}
 	switch entry := entry.(type) {
 	case *election.Claim:
 		return nil
 	case *election.Ballot:
 		return v.AddBallot(v.election.Classes[entry.Class], entry.Ciphertext)
-	case *election.Confirm, *election.MixerKey:
-		if v.config.State.Keys() != nil && v.Boxes[0].mix == nil {
-			mixes, err := v.newMixes()
-			if err != nil {
-				return err
-			}
-			change = func(b *Box) { b.mix = mixes[b.Index] }
-		}
 	case *election.Close:
-		inputs := make([]election.Blob, len(v.Boxes))
-		for i, b := range v.Boxes {
-			var err error
-			if inputs[i], err = b.first.Finish(); err != nil {
-				return fmt.Errorf("store the list of ballots: %w", err)
-			}
-		}
-		change = func(b *Box) {
-			b.closed = true
-			b.input = inputs[b.Index]
-		}
-	case *election.Result:
-		change = func(b *Box) { b.resultLogged = true }
-	default:
-		box, inOne := election.BoxOf(entry)
-		if inOne {
-			boxes = boxes[box : box+1]
-		}
-		if inOne || entry.Kind() == election.KindMove || entry.Kind() == election.KindStandIn {
-			it := newItem(v.election, v.config.State.Notices(index)[0])
-			change = func(b *Box) { b.log(it) }
-		}
-	}
-	v.update(func() {
-		for _, b := range boxes {
-			if change != nil {
-				change(b)
-			}
-		}
-		v.size = index + 1
-	}, boxes...)
-	return nil
-}
-
-// AddBallot is Add for a ballot of which only the class and the ciphertext are at hand.
-func (v *Verifier) AddBallot(class *election.Class, ciphertext []byte) error {
-	for box, row := range class.Rows(ciphertext) {
-		err := v.Boxes[box.Index].addBallot(row)
+		inputs, err := v.finishFirstLists()
 		if err != nil {
 			return err
 		}
+		return v.close(inputs, index+1)
+	case *election.Result:
+		change = func(b *Stack) { b.resultLogged = true }
+	default:
+		box, inOne := election.BoxOf(entry)
+		if inOne {
+			stacks = []*Stack{v.Stack(box)}
+		}
+		if inOne || entry.Kind() == election.KindMove || entry.Kind() == election.KindStandIn {
+			notice := v.config.State.Notices(index)[0]
+			change = func(b *Stack) { b.log(b.newItem(notice)) }
+		}
 	}
+	v.update(func() {
+		for _, b := range stacks {
+			change(b)
+		}
+		v.size = index + 1
+	}, stacks...)
 	return nil
-}
-
-func (v *Verifier) newMixes() ([]*Mix, error) {
-	mixes, err := NewMixes(v.config.State)
-	for _, m := range mixes {
-		m.roots = v.roots
-	}
-	return mixes, err
 }
 
 // Resume takes the place of the entries up to the close, for a State that
-// election.Resume made. The caller must have made each box's first list from those
+// election.Resume made. The caller must have made each stack's first list from those
 // entries before.
 func (v *Verifier) Resume(inputs []election.Blob) error {
-	mixes, err := v.newMixes()
-	if err != nil {
+	return v.close(inputs, v.config.State.Summary().Size)
+}
+
+// close begins to follow each stack, from its first list and a log of some size.
+func (v *Verifier) close(inputs []election.Blob, size int64) error {
+	if err := v.makeParams(); err != nil {
 		return err
 	}
+	var stacks []*Stack
+	for i, stack := range v.config.State.Stacks() {
+		mix := NewMix(v.config.State, stack, v.params)
+		mix.roots = v.roots
+		stacks = append(stacks, newStack(v, mix, inputs[i]))
+	}
 	v.update(func() {
-		for i, b := range v.Boxes {
-			b.mix = mixes[i]
-			b.ballots = inputs[i].Rows
-			b.closed = true
-			b.input = inputs[i]
-		}
-		v.size = v.config.State.Summary().Size
-	}, v.Boxes...)
+		v.stacks = stacks
+		v.filling = nil
+		v.size = size
+	})
 	return nil
 }
 
-// maxPreviews bounds one party's previews in a box. Each may bring a whole list, and none need
+// maxPreviews bounds one party's previews in a stack. Each may bring a whole list, and none need
 // ever reach the log. An honest mixer has two or three.
 const maxPreviews = 8
 
@@ -217,7 +210,11 @@ func (v *Verifier) Preview(raw []byte) {
 		return
 	}
 	box, _ := election.BoxOf(entry)
-	it, b := newItem(v.election, election.Notice{Index: previewed, Entry: entry}), v.Boxes[box]
+	b := v.Stack(box)
+	if b == nil {
+		return
+	}
+	it := b.newItem(election.Notice{Index: previewed, Entry: entry})
 	v.update(func() {
 		if slices.ContainsFunc(b.previews, func(old item) bool { return old.key == it.key }) || b.previewed[it.author] == maxPreviews {
 			return
@@ -243,9 +240,14 @@ func (v *Verifier) Run(ctx context.Context) error {
 	if v.config.Scope >= ScopeCount {
 		g.Go(func() error { return v.countVotes(running) })
 	}
-	for _, b := range v.Boxes {
-		g.Go(func() error { return b.run(running, src) })
-	}
+	g.Go(func() error { return v.prepare(running, src) })
+	g.Go(func() error {
+		_, err := v.Wait(running, func(s Status) bool { return s.Closed })
+		for _, b := range v.Stacks() {
+			g.Go(func() error { return b.run(running, src) })
+		}
+		return err
+	})
 	if err := g.Wait(); ctx.Err() == nil {
 		return err
 	}

@@ -11,7 +11,6 @@ import (
 	"hustings/internal/party/mixer"
 	"hustings/internal/protocol/chunk"
 	"hustings/internal/protocol/election"
-	"hustings/internal/protocol/verifier"
 	"hustings/internal/server/keyholder"
 	"hustings/internal/server/keyholder/shuffling"
 )
@@ -102,11 +101,11 @@ func (c *Cheat) Prove(ctx context.Context, t shuffling.Task, output *shuffling.O
 // proveUnchecked makes the proof that the honest prover would withhold.
 func (c *Cheat) proveUnchecked(ctx context.Context, t shuffling.Task, output *shuffling.Output, work lists.Work) (*chunk.Memory, error) {
 	honest := c.Prover.(shuffling.Prover)
-	list, err := honest.BoxStatus(t.Box).Mix.OpenList(ctx, honest.Swarm, output.Blob)
+	list, err := honest.StackStatus(t.Box).Mix.OpenList(ctx, honest.Swarm, output.Blob)
 	if err != nil {
 		return nil, err
 	}
-	statement := verifier.ShuffleStatement(honest.Self, &election.Completion{Shuffling: t.Shuffling, Output: output.Blob})
+	statement := honest.StackStatus(t.Box).Mix.ShuffleStatement(honest.Self, &election.Completion{Shuffling: t.Shuffling, Output: output.Blob})
 	proof, err := t.Shuffler.Prove(ctx, statement, list, work)
 	if err != nil {
 		return nil, err

@@ -22,9 +22,9 @@ type log struct {
 	claims      []uint32 // by slot; 0 for none. No workload makes 2³² entries.
 	credentials []spent
 	notices     []election.Notice
-	// ballots counts those of each class, and firstLists hashes the ciphertexts of each box.
+	// ballots counts those of each class, and firstLists hashes the ciphertexts of each stack.
 	ballots    []int
-	firstLists []*chunk.Writer
+	firstLists *chunk.FirstLists
 	// closeAt and resultAt are indexes, or 0 if there is no such entry.
 	closeAt, resultAt int64
 	result            *election.Result
@@ -45,9 +45,7 @@ func newLog(e *election.Election, size int64) log {
 		roots:       map[int64]tlog.Hash{},
 		ballots:     make([]int, len(e.Classes)),
 	}
-	for _, box := range e.Boxes {
-		l.firstLists = append(l.firstLists, chunk.NewListWriter(chunk.Discard, e, box))
-	}
+	l.firstLists = chunk.NewFirstLists(chunk.Discard, e)
 	return l
 }
 
@@ -124,9 +122,7 @@ func (c *Check) addBallot(index int64, ballot *election.Ballot) {
 		return
 	}
 	l.ballots[ballot.Class]++
-	for box, row := range c.e.Rows(ballot) {
-		_, _ = l.firstLists[box.Index].Write(row) // Its sink cannot fail.
-	}
+	_ = l.firstLists.Add(c.e.Classes[ballot.Class], ballot.Ciphertext) // Its sink cannot fail.
 }
 
 func (c *Check) addNotice(index int64, entry election.Entry) {

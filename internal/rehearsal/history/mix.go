@@ -74,18 +74,19 @@ func (c *Check) checkMix() {
 			byBox[box] = append(byBox[box], notice)
 		}
 	}
-	seeds, ends := map[string]bool{}, make([]election.Hash, len(byBox))
-	for box, notices := range byBox {
-		ends[box] = c.checkBox(box, notices, seeds)
+	var ends []election.Hash
+	seeds := map[string]bool{}
+	for _, stack := range c.e.Stack(func(class int) int { return c.log.ballots[class] }) {
+		ends = append(ends, c.checkStack(stack, byBox[stack.Index], seeds))
 	}
 	if c.log.result != nil && c.log.result.List != election.ChainEnds(ends) {
 		c.violate(ProvenResult, "the result, entry %d, comes before every mixer has shuffled and decrypted its lists", c.log.resultAt)
 	}
 }
 
-// checkBox returns the list that every mixer had shuffled and decrypted before the result, if any.
-func (c *Check) checkBox(box int, notices []election.Notice, seeds map[string]bool) (end election.Hash) {
-	ballots, _ := c.log.firstLists[box].Finish() // Its sink cannot fail.
+// checkStack returns the list that every mixer had shuffled and decrypted before the result, if any.
+func (c *Check) checkStack(stack *election.Stack, notices []election.Notice, seeds map[string]bool) (end election.Hash) {
+	ballots, _ := c.log.firstLists.Finish(stack) // Its sink cannot fail.
 	// A mixer has decrypted once it has logged its shares, or its proof of the slices.
 	decrypted, named := map[election.Hash]map[int]bool{}, map[int]election.Hash{}
 	var links []*election.Completion
@@ -110,7 +111,7 @@ func (c *Check) checkBox(box int, notices []election.Notice, seeds map[string]bo
 				c.violate(SavedOnce, "entry %d mixes a list that is not the %d ballots of the log", notice.Index, ballots.Rows)
 			}
 		case *election.Completion:
-			c.addRelease(entry.Mixer, mixerapi.Release{Box: box, Attempt: entry.Number, Output: entry.Output.Index, Proof: entry.Proof.Index})
+			c.addRelease(entry.Mixer, mixerapi.Release{Box: stack.Index, Attempt: entry.Number, Output: entry.Output.Index, Proof: entry.Proof.Index})
 			if inTime {
 				links = append(links, entry)
 			}

@@ -9,19 +9,19 @@ import (
 	"hustings/internal/util/spill"
 )
 
-// DecryptAhead works out a mixer's shares of a list that may become a box's last, on
+// DecryptAhead works out a mixer's shares of a list that may become a stack's last, on
 // cores that would be idle. Nobody has checked that list, which could be the unmixed
 // ballots. So it pins nothing and returns nothing: the shares stay in this view's Shares,
 // each chunk sealed to its ciphertexts, where only Decrypt can use them.
 func (v *View) DecryptAhead(ctx context.Context, box int, guess election.Hash) error {
-	status := v.BoxStatus(box)
+	status := v.StackStatus(box)
 	blob := status.Input
 	blob.Index = guess
 	list, err := status.Mix.OpenList(ctx, v.Swarm, blob)
 	if err != nil {
 		return err
 	}
-	secrets := v.Key.BallotSecrets(v.Election)[:status.Mix.Box.Width()]
+	secrets := v.Key.BallotSecrets(v.Election)[:status.Mix.Stack.Width()]
 	prover, err := status.Mix.Prover(v.Self, v.Self.Index)
 	if err != nil {
 		return err

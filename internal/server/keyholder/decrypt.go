@@ -12,7 +12,7 @@ import (
 	"hustings/internal/server/keyholder/decrypter"
 )
 
-// DecryptionTask is one decryption of a box's last list.
+// DecryptionTask is one decryption of a stack's last list.
 type DecryptionTask struct {
 	Box int
 	// Mixer is whose keys are used: the party's own, or a lost mixer's in escrow.
@@ -23,10 +23,10 @@ type DecryptionTask struct {
 	ForSlices bool
 }
 
-// Owes returns the party's next full decryption of a box for a mixer, unless the
-// log already holds a valid one. The box's chain must be complete.
+// Owes returns the party's next full decryption of a stack for a mixer, unless the
+// log already holds a valid one. The stack's chain must be complete.
 func (v *View) Owes(ctx context.Context, box, mixer int) (DecryptionTask, bool, error) {
-	task, status := DecryptionTask{Box: box, Mixer: mixer, Number: 1}, v.BoxStatus(box)
+	task, status := DecryptionTask{Box: box, Mixer: mixer, Number: 1}, v.StackStatus(box)
 	var last election.Entry
 	for _, n := range status.Entries {
 		if d := election.DecryptionOf(n.Entry); d != nil && d.Mixer == mixer {
@@ -39,7 +39,7 @@ func (v *View) Owes(ctx context.Context, box, mixer int) (DecryptionTask, bool, 
 	if last == nil || election.DecryptionOf(last).List != status.Last.Index {
 		return task, true, nil
 	}
-	err := v.Verifier.Boxes[box].CheckDecryption(ctx, last)
+	err := v.Verifier.Stack(box).CheckDecryption(ctx, last)
 	if Wrong(err) {
 		return task, true, nil
 	}
@@ -48,7 +48,7 @@ func (v *View) Owes(ctx context.Context, box, mixer int) (DecryptionTask, bool, 
 
 // The refusals of MayDecrypt.
 var (
-	ErrPollOpen   = errors.New("refusing to decrypt before the close")
+	ErrPollOpen   = errors.New("refusing to decrypt anything but a whole stack of a closed poll")
 	ErrIncomplete = errors.New("refusing to decrypt before the whole chain of shuffles is verified")
 	ErrSealed     = errors.New("refusing to decrypt before the replicas have unsealed the ballots")
 	ErrHeld       = errors.New("refusing to decrypt before this machine's clock shows the time until which the result is held")
@@ -60,11 +60,11 @@ func (v *View) isMixer(index int) bool {
 	return v.Self == election.Party{Role: election.Mixer, Index: index}
 }
 
-// MayDecrypt returns nil if the party may now decrypt a box with a mixer's keys, and
+// MayDecrypt returns nil if the party may now decrypt a stack with a mixer's keys, and
 // otherwise the reason why not.
-func (v *View) MayDecrypt(status verifier.BoxStatus, mixer int) error {
+func (v *View) MayDecrypt(status verifier.StackStatus, mixer int) error {
 	switch last := status.LastList(); {
-	case !status.Closed:
+	case status.Mix == nil:
 		return ErrPollOpen
 	case last == nil:
 		return ErrIncomplete
@@ -76,15 +76,15 @@ func (v *View) MayDecrypt(status verifier.BoxStatus, mixer int) error {
 	return v.checkSeal()
 }
 
-// secrets returns the keys with which the party decrypts a box: its own, or its shares
+// secrets returns the keys with which the party decrypts a stack: its own, or its shares
 // of a lost mixer's. Whatever releases a share gets its keys here, so this is where
 // MayDecrypt is enforced and the list is pinned.
-func (v *View) secrets(status verifier.BoxStatus, mixer int) (secrets []group.Scalar, err error) {
+func (v *View) secrets(status verifier.StackStatus, mixer int) (secrets []group.Scalar, err error) {
 	if err := v.MayDecrypt(status, mixer); err != nil {
 		return nil, err
 	}
-	box := status.LastList().Mix().Box
-	if err := v.pinList(box.Index, status.LastList().Blob().Index); err != nil {
+	stack := status.LastList().Mix().Stack
+	if err := v.pinList(stack, status.LastList().Blob().Index); err != nil {
 		return nil, err
 	}
 	if v.isMixer(mixer) {
@@ -92,17 +92,17 @@ func (v *View) secrets(status verifier.BoxStatus, mixer int) (secrets []group.Sc
 	} else if secrets, err = v.Election.HolderSecrets(election.Escrows(v.State.Notices(0), mixer), v.Self, v.Key.Box()); err != nil {
 		return nil, err
 	}
-	return secrets[:box.Width()], nil
+	return secrets[:stack.Width()], nil
 }
 
 // provingShare is the part of a full decryption's time that its proof takes.
 const provingShare = 0.12
 
-// Decrypt decrypts the last list of a box's chain. It gives sink each chunk of shares
+// Decrypt decrypts the last list of a stack's chain. It gives sink each chunk of shares
 // as it is made, and then their index. It returns the entry to post. The caller has no
 // way to choose another list.
 func (v *View) Decrypt(ctx context.Context, t DecryptionTask, sink chunk.Sink, work lists.Work) (election.Entry, error) {
-	status := v.BoxStatus(t.Box)
+	status := v.StackStatus(t.Box)
 	secrets, err := v.secrets(status, t.Mixer)
 	if err != nil {
 		return nil, err
@@ -149,9 +149,9 @@ func (v *View) Decrypt(ctx context.Context, t DecryptionTask, sink chunk.Sink, w
 	return entry, decrypter.Prove(ctx, status.Mix, entry, secrets, list, part(work, sharesEnd, 1))
 }
 
-// ProveSlices returns a mixer's proof for a box's slices, which must all be in the log.
+// ProveSlices returns a mixer's proof for a stack's slices, which must all be in the log.
 func (v *View) ProveSlices(ctx context.Context, box int) (*election.SliceProof, error) {
-	status := v.BoxStatus(box)
+	status := v.StackStatus(box)
 	secrets, err := v.secrets(status, v.Self.Index)
 	if err != nil {
 		return nil, err

@@ -141,11 +141,11 @@ func TestDecryptsOneListOnly(t *testing.T) {
 	}
 }
 
-func TestEachBoxPinsItsOwnList(t *testing.T) {
+func TestEachStackPinsItsOwnList(t *testing.T) {
 	v := settledView(t, openPoll(t), t.TempDir())
 	for box := range 3 {
-		own, other := election.Hash{byte(box)}, election.Hash{byte(box + 1)}
-		if first, second := v.pinList(box, own), v.pinList(box, other); first != nil || !errors.Is(second, ErrOtherList) {
+		stack, own, other := &election.Stack{Box: &election.Box{Index: box}}, election.Hash{byte(box)}, election.Hash{byte(box + 1)}
+		if first, second := v.pinList(stack, own), v.pinList(stack, other); first != nil || !errors.Is(second, ErrOtherList) {
 			t.Errorf("box %d: its first list gave %v, and a second %v", box, first, second)
 		}
 	}
@@ -195,7 +195,7 @@ func TestLaterPinIsNotTakenForAFork(t *testing.T) {
 	if err := os.WriteFile(v.file(".pin"), []byte(`{"version": 2}`), 0o600); err != nil {
 		t.Fatal(err)
 	}
-	if err := v.pinList(0, election.Hash{}); err == nil || !strings.Contains(err.Error(), "has version 2") {
+	if err := v.pinList(&election.Stack{Box: v.Election.Boxes[0]}, election.Hash{}); err == nil || !strings.Contains(err.Error(), "has version 2") {
 		t.Errorf("got %v", err)
 	}
 }

@@ -12,7 +12,6 @@ import (
 	"hustings/internal/protocol/chunk"
 	"hustings/internal/protocol/count"
 	"hustings/internal/protocol/election"
-	"hustings/internal/protocol/verifier"
 	"hustings/internal/server/keyholder"
 	"hustings/internal/server/keyholder/shuffling"
 	"hustings/internal/server/node"
@@ -34,12 +33,14 @@ func BenchmarkMemory(b *testing.B) {
 	contests := []count.Contest{{ID: "board", Rule: count.ScottishSTV, Seats: 2, Candidates: *benchCandidates}}
 	p := electiontest.New(b, electiontest.Config{Suite: "production", Contests: contests})
 	p.Open()
+	p.Close()
+	p.State = keyholder.WithBallots(p, *benchBallots)
 	v := shuffling.Prover{View: keyholder.BareView(b, p, b.TempDir())}
-	input := randomList(p, chunk.NewListWriter(v.Store.Put, p.Election, p.Boxes[0]))
+	input := randomList(p, chunk.NewWriterLike(v.Store.Put, p.Election.List(p.Boxes[0], 0, election.Hash{})))
 	if err := v.Verifier.Resume([]election.Blob{input}); err != nil {
 		b.Fatal(err)
 	}
-	mix := v.BoxStatus(0).Mix
+	mix := v.StackStatus(0).Mix
 	mix.Params.Prepare(input.Rows)
 	open := func(blob election.Blob) lists.List { return must(mix.OpenList(ctx, v.Store, blob)) }
 	used := must(cputime.Used())
@@ -52,13 +53,13 @@ func BenchmarkMemory(b *testing.B) {
 		used = now
 	}
 	for b.Loop() {
-		task := shuffling.Task{Shuffler: shuffler.New(mix.Params, shuffling.NewSeed(), input.Rows), Number: 1, Shuffling: v.Statement(0, 0, input.Index)}
+		task := shuffling.Task{Shuffler: shuffler.New(mix.Params, shuffling.NewSeed(), input.Rows).Within(mix.Stack.Partition), Number: 1, Shuffling: v.Statement(0, 0, input.Index)}
 		output, err := v.Shuffle(ctx, task, lists.Work{})
 		ended("shuffle", err)
 		proof := must(v.Prove(ctx, task, output, lists.Work{}))
 		ended("proof", v.Store.Keep(proof))
 		completion := v.Entry(task, output.Blob, proof.Blob).(*election.Completion)
-		owed := must(mix.Params.ReadObligation(ctx, verifier.ShuffleStatement(v.Self, completion), open(proof.Blob)))
+		owed := must(mix.Params.ReadObligation(ctx, mix.ShuffleStatement(v.Self, completion), open(proof.Blob)))
 		ended("input", mix.Params.Weigh(ctx, open(input), lists.Work{}, owed.Input()))
 		ended("output", mix.Params.Weigh(ctx, open(output.Blob), lists.Work{}, owed.Output()))
 		ended("shares", v.DecryptAhead(ctx, 0, output.Blob.Index))
@@ -66,7 +67,7 @@ func BenchmarkMemory(b *testing.B) {
 	var memory runtime.MemStats
 	runtime.ReadMemStats(&memory)
 	b.ReportMetric(float64(memory.HeapSys>>20), "peak-MiB")
-	b.ReportMetric(float64(mix.Box.Width()), "elements")
+	b.ReportMetric(float64(mix.Stack.Width()), "elements")
 }
 
 // randomList repeats a few random rows. Their number is prime, so that no two chunks share their roots.

@@ -15,11 +15,17 @@ var ErrOtherList = errors.New("this party has pinned another list, and decrypts 
 // ErrOtherProof refuses to release a second proof of one shuffle.
 var ErrOtherProof = errors.New("this party has made two different proofs of one shuffle, so its memory or disk may be faulty")
 
-// pinList makes list the only one of a box that the party will ever decrypt.
-func (v *View) pinList(box int, list election.Hash) error {
+// pinList makes list the only one of its stack's boxes that the party will ever decrypt. A fork could sort
+// the boxes into other stacks, so the stacking is pinned too. That takes one file for any number of boxes.
+func (v *View) pinList(stack *election.Stack, list election.Hash) error {
+	if stack.Partition != nil && len(v.Election.Boxes) > 1 {
+		if err := partykey.Pin(v.file(".stacks.pin"), "stacking", election.Stacking(v.State.Stacks()), ErrOtherList); err != nil {
+			return err
+		}
+	}
 	suffix := ".pin"
-	if box > 0 {
-		suffix = fmt.Sprintf(".box-%d.pin", box+1)
+	if stack.Index > 0 {
+		suffix = fmt.Sprintf(".box-%d.pin", stack.Index+1)
 	}
 	return partykey.Pin(v.file(suffix), "list", list, ErrOtherList)
 }

@@ -27,10 +27,10 @@ func TestASecondProofOfOneListIsNotReturned(t *testing.T) {
 	list := p.Close()
 	prove := func(spoil bool) (*chunk.Memory, error) {
 		v := shuffling.Prover{View: keyholder.SettledView(t, p, keyDir)}
-		task := shuffling.Task{Shuffler: shuffler.New(v.BoxStatus(0).Mix.Params, [32]byte{1}, list.Rows), Number: 1, Sealed: []byte{1}, Shuffling: v.Statement(0, 0, list.Index)}
+		task := shuffling.Task{Shuffler: shuffler.New(v.StackStatus(0).Mix.Params, [32]byte{1}, list.Rows).Within(p.Stacks()[0].Partition), Number: 1, Sealed: []byte{1}, Shuffling: v.Statement(0, 0, list.Index)}
 		output := must(v.Shuffle(t.Context(), task, lists.Work{}))
 		if spoil { // The list has left, and then a fault changes a generator in memory.
-			generator := v.BoxStatus(0).Mix.Params.Generators(list.Rows+2).Slice(1, 2)
+			generator := v.StackStatus(0).Mix.Params.Generators(list.Rows+2).Slice(1, 2)
 			p.Group.Add(generator, generator, generator)
 		}
 		return v.Prove(t.Context(), task, output, lists.Work{})
@@ -50,9 +50,9 @@ func TestAProofThatAFaultHasSpoiledIsNotReturned(t *testing.T) {
 	p := keyholder.OpenPoll(t)
 	list := p.Close()
 	v := shuffling.Prover{View: keyholder.SettledView(t, p, t.TempDir())}
-	task := shuffling.Task{Shuffler: shuffler.New(v.BoxStatus(0).Mix.Params, [32]byte{1}, list.Rows), Number: 1, Sealed: []byte{1}, Shuffling: v.Statement(0, 0, list.Index)}
+	task := shuffling.Task{Shuffler: shuffler.New(v.StackStatus(0).Mix.Params, [32]byte{1}, list.Rows).Within(p.Stacks()[0].Partition), Number: 1, Sealed: []byte{1}, Shuffling: v.Statement(0, 0, list.Index)}
 	output := must(v.Shuffle(t.Context(), task, lists.Work{}))
-	generators := v.BoxStatus(0).Mix.Params.Generators(list.Rows + 2)
+	generators := v.StackStatus(0).Mix.Params.Generators(list.Rows + 2)
 	blinding, first := generators.Slice(0, 1), generators.Slice(1, 2)
 	p.Group.Add(first, first, blinding)
 	mend := sync.OnceFunc(func() { p.Group.Sub(first, first, blinding) })
@@ -74,7 +74,7 @@ func TestADamagedOutputIsMadeAgain(t *testing.T) {
 	list := p.Close()
 	v := shuffling.Prover{View: keyholder.SettledView(t, p, t.TempDir())}
 	taskOf := func(seed byte) shuffling.Task {
-		return shuffling.Task{Shuffler: shuffler.New(v.BoxStatus(0).Mix.Params, [32]byte{seed}, list.Rows), Number: 1, Shuffling: v.Statement(0, 0, list.Index)}
+		return shuffling.Task{Shuffler: shuffler.New(v.StackStatus(0).Mix.Params, [32]byte{seed}, list.Rows).Within(p.Stacks()[0].Partition), Number: 1, Shuffling: v.Statement(0, 0, list.Index)}
 	}
 	output := must(v.Shuffle(t.Context(), taskOf(1), lists.Work{}))
 	want := must(v.Prove(t.Context(), taskOf(1), output, lists.Work{}))

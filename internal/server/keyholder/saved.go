@@ -40,7 +40,7 @@ type savedPoll struct {
 	// Checkpoint makes the party go on in the same log. Until the close, every entry
 	// under it is verified.
 	Checkpoint []byte `json:"checkpoint"`
-	// After the close, Closed and Inputs, which names each box's first list, let a
+	// After the close, Closed and Inputs, which names each stack's first list, let a
 	// restart skip the poll's entries altogether.
 	Closed *election.ClosedPoll `json:"closed,omitempty"`
 	Inputs []election.Blob      `json:"inputs,omitempty"`

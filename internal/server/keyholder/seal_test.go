@@ -27,7 +27,7 @@ func TestNoShareUnderTheSeal(t *testing.T) {
 		}
 		p.Post(&election.Unseal{})
 		v := settledView(t, p, t.TempDir())
-		if err := v.MayDecrypt(v.BoxStatus(0), 0); !errors.Is(err, onceUnsealed) {
+		if err := v.MayDecrypt(v.StackStatus(0), 0); !errors.Is(err, onceUnsealed) {
 			t.Errorf("held for %v and unsealed, it gives %v", hold, err)
 		}
 	}
@@ -46,7 +46,7 @@ func TestNoShareBeforeThePapersDeadline(t *testing.T) {
 		p.Mix()
 		p.Post(&election.Unseal{Incomplete: true})
 		v := settledView(t, p, t.TempDir())
-		if err := v.MayDecrypt(v.BoxStatus(0), 0); !errors.Is(err, want) {
+		if err := v.MayDecrypt(v.StackStatus(0), 0); !errors.Is(err, want) {
 			t.Errorf("an hour into a limit of %d s, it gives %v", limit, err)
 		}
 	}

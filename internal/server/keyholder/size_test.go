@@ -43,7 +43,7 @@ func BenchmarkSize(b *testing.B) {
 	v = nil
 	p.Begin()
 	p.Time("restart", start)
-	status := v.BoxStatus(0)
+	status := v.StackStatus(0)
 	p.Time("generators", func() error {
 		status.Mix.Params.Prepare(p.Voters)
 		return nil

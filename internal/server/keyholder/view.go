@@ -7,8 +7,8 @@
 //  1. It releases shares only of the last list of a complete chain that it has verified
 //     itself, from the first entry of the log on.
 //  2. A mixer decrypts only if that chain holds its own shuffle.
-//  3. It pins a box's list before decrypting it, and never decrypts another list of
-//     that box.
+//  3. It pins the stacks, and a stack's list, before decrypting that list. So it decrypts each box in one
+//     list only, and it decrypts every list whole.
 //  4. It pins a shuffle's proof before releasing it, and never releases another proof
 //     from that seed.
 //  5. If the election has a seal, it releases nothing before the unseal entry, nor before its own clock shows the end of a hold
@@ -129,7 +129,7 @@ func (v *View) Tasks() []func(context.Context) error {
 func (v *View) prefetch(ctx context.Context) error {
 	fetching := false
 	_, err := v.Verifier.Wait(ctx, func(s verifier.Status) bool {
-		toCome := s.Closed && slices.ContainsFunc(s.Boxes, func(b *verifier.BoxStatus) bool { return len(b.Chain)+len(b.Pending) < len(b.Order) })
+		toCome := slices.ContainsFunc(s.Stacks, func(b *verifier.StackStatus) bool { return len(b.Chain)+len(b.Pending) < len(b.Order) })
 		if toCome && !fetching {
 			v.Swarm.Prefetch(s.Inputs()...)
 		} else if fetching && !toCome {
@@ -141,9 +141,11 @@ func (v *View) prefetch(ctx context.Context) error {
 	return err
 }
 
-// BoxStatus returns what the view shows of the box at an index.
-func (v *View) BoxStatus(box int) verifier.BoxStatus {
-	status, _ := v.Verifier.Boxes[box].Status()
+// StackStatus returns what the view shows of the stack that a box begins. It is empty if there is no such stack yet.
+func (v *View) StackStatus(box int) (status verifier.StackStatus) {
+	if stack := v.Verifier.Stack(box); stack != nil {
+		status, _ = stack.Status()
+	}
 	return status
 }
 
@@ -183,9 +185,9 @@ func (v *View) Submit(ctx context.Context, entry election.Entry) error {
 }
 
 const (
-	// maxSending is how many entries of one kind a party has on their way at once. With hundreds of boxes, each would
+	// maxSending is how many entries of one kind a party has on their way at once. With hundreds of stacks, each would
 	// otherwise open a connection of its own, and cause several more between the replicas. The kinds queue
-	// apart, or a mixer's first shuffle would wait behind the attempts of all boxes while its deadline runs.
+	// apart, or a mixer's first shuffle would wait behind the attempts of all stacks while its deadline runs.
 	maxSending = 16
 	// slowSending is how long one entry may keep others waiting.
 	slowSending = 3 * time.Second
@@ -222,19 +224,19 @@ func (v *View) AwaitDecided(ctx context.Context, entry election.Entry) error {
 	if err != nil {
 		return err
 	}
-	// The state machine takes each entry a moment before the boxes do.
+	// The state machine takes each entry a moment before the stacks do.
 	now := v.State.Summary()
 	_, err = v.Verifier.Wait(ctx, func(s verifier.Status) bool { return now.Phase < election.Mixing || s.Size >= now.Size })
 	return err
 }
 
-// awaitRefused waits until the state machine would refuse an entry. No other box's entries can bring that about, so they do not wake it.
+// awaitRefused waits until the state machine would refuse an entry. No other stack's entries can bring that about, so they do not wake it.
 func (v *View) awaitRefused(ctx context.Context, entry election.Entry) error {
 	refused := func() bool { return v.State.Peek(entry).Refusal != nil }
 	box, inOne := election.BoxOf(entry)
 	if !inOne {
 		return v.Await(ctx, func(election.Summary) bool { return refused() })
 	}
-	_, err := v.Verifier.Boxes[box].Wait(ctx, func(verifier.BoxStatus) bool { return refused() })
+	_, err := v.Verifier.Stack(box).Wait(ctx, func(verifier.StackStatus) bool { return refused() })
 	return err
 }

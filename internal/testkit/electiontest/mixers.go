@@ -2,9 +2,11 @@ package electiontest
 
 import (
 	"fmt"
+	"slices"
 
 	"hustings/internal/crypto/group"
 	"hustings/internal/crypto/schnorr"
+	"hustings/internal/crypto/shuffle"
 	"hustings/internal/crypto/shuffle/lists"
 	"hustings/internal/crypto/shuffle/shuffler"
 	"hustings/internal/crypto/transcript"
@@ -17,13 +19,31 @@ import (
 // Spoil changes a mixer's rows before it proves them. Nil leaves them alone.
 type Spoil func(rows []byte)
 
+// Stacks returns the stacks that the ballots so far make.
+func (p *Poll) Stacks() []*election.Stack {
+	turnout := p.State.Facts().Turnout
+	return p.Stack(func(class int) int { return turnout[class].Ballots })
+}
+
+// stack returns the stack that holds the current box.
+func (p *Poll) stack() *election.Stack {
+	stacks := p.Stacks()
+	return stacks[slices.IndexFunc(stacks, func(stack *election.Stack) bool {
+		return slices.ContainsFunc(stack.Parts, func(part shuffle.Part) bool { return part.Box == p.Box })
+	})]
+}
+
 func (p *Poll) mix() *verifier.Mix {
-	if p.mixes == nil {
+	if p.params == nil {
 		var err error
-		p.mixes, err = verifier.NewMixes(p.State)
+		p.params, err = verifier.NewParams(p.State)
 		p.check(err)
 	}
-	return p.mixes[p.Box]
+	stack := p.stack()
+	if p.Parts != nil {
+		stack.Partition = shuffle.NewPartition(p.Parts)
+	}
+	return verifier.NewMix(p.State, stack, p.params)
 }
 
 func (p *Poll) list(b election.Blob) lists.List {
@@ -41,7 +61,7 @@ func (p *Poll) NewShuffle(mixer, position int, input election.Blob, spoil Spoil)
 
 func (p *Poll) shuffleBy(author election.Party, number, position int, input election.Blob, proofRows int, spoil Spoil) *election.Completion {
 	p.t.Helper()
-	own := shuffler.New(p.mix().Params, p.keys[author].Secret(p.ID, fmt.Sprint("test seed ", number, input.Index)), input.Rows)
+	own := shuffler.New(p.mix().Params, p.keys[author].Secret(p.ID, fmt.Sprint("test seed ", number, input.Index)), input.Rows).Within(p.mix().Stack.Partition)
 	rows, err := own.Shuffle(p.t.Context(), p.list(input), input.Rows, lists.Work{})
 	p.check(err)
 	if spoil != nil {
@@ -51,13 +71,13 @@ func (p *Poll) shuffleBy(author election.Party, number, position int, input elec
 		Mixer: author.Index, Number: number, Output: p.WriteLike(input, rows),
 		Shuffling: election.Shuffling{Box: p.Box, Position: position, Input: input.Index, Rows: proofRows},
 	}
-	proof, err := own.Prove(p.t.Context(), verifier.ShuffleStatement(author, c), p.list(c.Output), lists.Work{})
+	proof, err := own.Prove(p.t.Context(), p.mix().ShuffleStatement(author, c), p.list(c.Output), lists.Work{})
 	p.check(err)
 	c.Proof = p.Write(1, proof)
 	return c
 }
 
-// Mix posts the honest chain of the current box, and returns its last list.
+// Mix posts the honest chain of the current stack, and returns its last list.
 func (p *Poll) Mix() election.Blob {
 	p.t.Helper()
 	return p.Shuffle(p.FirstList(), 0, p.AllMixers()...)
@@ -90,7 +110,7 @@ func (p *Poll) NewDecryption(mixer int, list election.Blob, spoil Spoil) *electi
 
 func (p *Poll) sharesOf(secrets []group.Scalar, list election.Blob, spoil Spoil) (shares []byte) {
 	p.t.Helper()
-	secrets = secrets[:p.mix().Box.Width()]
+	secrets = secrets[:p.mix().Stack.Width()]
 	p.check(p.mix().Decryption.Shares(p.t.Context(), secrets, schnorr.Publics(p.Group, secrets), p.list(list), list.Rows, func(rows []byte) error {
 		shares = append(shares, rows...)
 		return nil
@@ -105,7 +125,7 @@ func (p *Poll) decryptInto(entry election.Entry, secrets []group.Scalar, list el
 	p.t.Helper()
 	d, m := election.DecryptionOf(entry), p.mix()
 	d.Box, d.List, d.Shares = p.Box, list.Index, p.Write(m.Params.ShareSize(), p.sharesOf(secrets, list, spoil))
-	p.check(decrypter.Prove(p.t.Context(), m, entry, secrets[:m.Box.Width()], p.list(list), lists.Work{}))
+	p.check(decrypter.Prove(p.t.Context(), m, entry, secrets[:m.Stack.Width()], p.list(list), lists.Work{}))
 }
 
 // Decrypt posts an honest decryption of a list by each of the mixers.
@@ -165,16 +185,17 @@ func (p *Poll) PostResult(lists ...election.Blob) {
 	p.Post(&election.Result{List: election.ChainEnds(ends), Count: p.Expected().Digest()})
 }
 
-// Finish posts an honest mix of each box of a closed poll, and the result.
+// Finish posts an honest mix of each stack of a closed poll, and the result.
 func (p *Poll) Finish() {
 	p.t.Helper()
-	lists := make([]election.Blob, len(p.Boxes))
-	for p.Box = range p.Boxes {
-		lists[p.Box] = p.Mix()
+	lists := make([]election.Blob, len(p.Stacks()))
+	for i, stack := range p.Stacks() {
+		p.Box = stack.Index
+		lists[i] = p.Mix()
 		if p.Has(election.KindSlice) {
-			p.DecryptBySlices(lists[p.Box], SliceFaults{})
+			p.DecryptBySlices(lists[i], SliceFaults{})
 		} else {
-			p.Decrypt(lists[p.Box], p.AllMixers()...)
+			p.Decrypt(lists[i], p.AllMixers()...)
 		}
 	}
 	p.Box = 0

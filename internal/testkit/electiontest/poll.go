@@ -20,10 +20,10 @@ import (
 
 	"hustings/internal/crypto/dkg"
 	"hustings/internal/crypto/group"
+	"hustings/internal/crypto/shuffle"
 	"hustings/internal/protocol/chunk/chunktest"
 	"hustings/internal/protocol/count"
 	"hustings/internal/protocol/election"
-	"hustings/internal/protocol/verifier"
 	"hustings/internal/server/partykey"
 	"hustings/internal/util/parallel"
 )
@@ -57,8 +57,10 @@ type Poll struct {
 	Chunks  *Chunks
 	// Ballots holds the first box's ciphertexts of the posted ballots, in order.
 	Ballots []byte
-	// Box is the index of the box that the methods of the mix work on.
+	// Box begins the stack that the methods of the mix work on.
 	Box int
+	// Parts, if set, is what a cheat takes that stack to hold.
+	Parts []shuffle.Part
 
 	t        testing.TB
 	cast     []vote
@@ -66,7 +68,7 @@ type Poll struct {
 	nextSlot int
 	keys     map[election.Party]*partykey.Key
 	shares   [][]dkg.Scalar // by class, then by issuer
-	mixes    []*verifier.Mix
+	params   []*shuffle.Params
 	// reported is the time of the log's last report.
 	reported int64
 }
@@ -210,7 +212,7 @@ func (p *Poll) note(c election.Checked) {
 // Branch returns a copy of the poll that goes on by itself, in the test t.
 func (p *Poll) Branch(t testing.TB) *Poll {
 	b := *p
-	b.mixes = nil
+	b.params = nil
 	b.t, b.State, b.Entries, b.Ballots, b.cast = t, election.NewState(p.Election), nil, nil, slices.Clone(p.cast)
 	for _, raw := range p.Entries {
 		b.apply(p.Vouch(raw))
@@ -328,19 +330,21 @@ func (p *Poll) Rolls() map[string][]byte {
 	return rolls
 }
 
-// FirstList stores the box's ciphertexts of the ballots so far.
+// FirstList stores the stack's ciphertexts of the ballots so far.
 func (p *Poll) FirstList() election.Blob {
-	var rows []byte
+	byBox := make([][]byte, len(p.Boxes))
 	for _, raw := range p.Entries {
 		if election.Kind(raw[0]) == election.KindBallot {
 			ballot, err := p.Parse(raw)
 			p.check(err)
 			for box, row := range p.Rows(ballot.(*election.Ballot)) {
-				if box.Index == p.Box {
-					rows = append(rows, row...)
-				}
+				byBox[box.Index] = append(byBox[box.Index], row...)
 			}
 		}
+	}
+	var rows []byte
+	for _, part := range p.stack().Parts {
+		rows = append(rows, byBox[part.Box]...)
 	}
 	return p.WriteList(rows)
 }

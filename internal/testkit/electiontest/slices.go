@@ -53,7 +53,7 @@ func (p *Poll) NewSlices(list election.Blob, faults SliceFaults) (entries []elec
 		entries = append(entries, &election.Slice{MixerBox: who, Plaintexts: parts[p.SliceOf(who)]})
 	}
 	for mixer := range mixers {
-		proof, err := decrypter.ProveSlices(p.t.Context(), m, p.Chunks, mixer, p.MixerSecrets(mixer)[:m.Box.Width()], list, parts)
+		proof, err := decrypter.ProveSlices(p.t.Context(), m, p.Chunks, mixer, p.MixerSecrets(mixer)[:m.Stack.Width()], list, parts)
 		p.check(err)
 		if spoil := faults.Proof[mixer]; spoil != nil {
 			spoil(proof)

@@ -78,7 +78,7 @@ func NewWalk(t testing.TB, seed uint64) *Walk {
 	noise := 1 + w.IntN(8) // out of 10
 	for left := stepsAfterTheResult; left > 0 && len(w.Steps) < mostSteps; {
 		phase := w.State.Summary().Phase
-		w.Box = w.IntN(len(w.Boxes))
+		w.Box = pick(w, w.Stacks()...).Index
 		switch {
 		case phase == election.Final || len(w.State.Excess()) > 0 && phase == election.Mixing:
 			left--

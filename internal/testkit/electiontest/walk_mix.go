@@ -6,13 +6,18 @@ import (
 	"hustings/internal/crypto/group"
 	"hustings/internal/crypto/shuffle"
 	"hustings/internal/protocol/election"
+	"hustings/internal/protocol/verifier"
 )
 
-// This file holds a Walk's entries after the close. Each is about the current box.
+// This file holds a Walk's entries after the close. Each is about the current stack.
+
+func (w *Walk) stackIn(status verifier.Status) *verifier.StackStatus {
+	return status.Stacks[slices.IndexFunc(status.Stacks, func(s *verifier.StackStatus) bool { return s.Mix.Stack.Index == w.Box })]
+}
 
 func (w *Walk) advanceMix() {
 	status := w.Settled()
-	box := status.Boxes[w.Box]
+	box := w.stackIn(status)
 	switch {
 	case status.Count != nil:
 		w.offer(&election.Result{List: status.ChainEnds(), Count: w.Expected().Digest()})
@@ -37,7 +42,7 @@ func (w *Walk) advanceMix() {
 }
 
 func (w *Walk) meddleInMix() {
-	box, mixer := w.Settled().Boxes[w.Box], w.IntN(len(w.Mixers))
+	box, mixer := w.stackIn(w.Settled()), w.IntN(len(w.Mixers))
 	list := pick(w, box.Last, box.Last, pick(w, append(w.lists[w.Box], box.Input)...))
 	w.doOne(
 		func() { w.shuffle(w.anyHolder(), w.IntN(len(w.Mixers)+1), list) },
@@ -55,6 +60,10 @@ func (w *Walk) meddleInMix() {
 			}
 		},
 		func() { w.standIn(mixer) },
+		func() { // Any box, though it may begin no stack.
+			digest := &election.SharesDigest{MixerBox: election.MixerBox{Mixer: mixer, Box: w.IntN(len(w.Boxes))}, List: list.Index}
+			w.offer(digest)
+		},
 		func() { w.decrypt(w.anyHolder(), pick(w, mixer, w.lostMixer()), list) },
 		func() { w.offer(pick(w, w.slices(list)...)) },
 	)
@@ -100,8 +109,8 @@ func (w *Walk) perhapsFalse(b election.Blob) election.Blob {
 	case how == 0:
 		b.Index = w.Write(1, append(rows, 0)).Index
 	case how == 1:
-		box := w.IntN(len(w.Boxes))
-		b.Index = pick(w, append(w.lists[box], w.Settled().Boxes[box].Input)...).Index
+		stack := pick(w, w.Settled().Stacks...)
+		b.Index = pick(w, append(w.lists[stack.Mix.Stack.Index], stack.Input)...).Index
 	case how == 2 || len(rows) == 0:
 		var err error
 		b.Index, err = w.Chunks.Put([]byte("no index"))

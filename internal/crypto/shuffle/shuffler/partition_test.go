@@ -7,6 +7,7 @@ import (
 	"hustings/internal/crypto/group"
 	"hustings/internal/crypto/shuffle"
 	"hustings/internal/crypto/shuffle/lists"
+	"hustings/internal/crypto/vectortest"
 )
 
 func partitionOf(counts ...int) *shuffle.Partition {
@@ -87,4 +88,27 @@ func TestTwoPartitionsOfOneInputShareNoRow(t *testing.T) {
 			t.Fatal("both outputs hold one row")
 		}
 	}
+}
+
+func TestPartitionVectors(t *testing.T) {
+	counts := []int{3, 0, 1, 5}
+	p, partition := newBandedPoll(t, group.Ristretto255(), 9, 1), partitionOf(counts...)
+	var cases []object
+	for _, c := range []struct {
+		name, want string
+		j          int
+		liar       bool
+	}{{"rows stay in their boxes", "ok", 0, false}, {"two rows change boxes", "S13", 8, false}, {"two rows take their labels along", "S5", 8, true}} {
+		m := p.mixBoxes(partition, 0, c.j, c.liar)
+		if got := verdict(p.verify(m)); got != c.want {
+			t.Errorf("%s: %s", c.name, got)
+		}
+		vector, parts := p.vectorOf(m), []object{}
+		for box, count := range counts {
+			parts = append(parts, object{"box": box, "count": count})
+		}
+		vector["name"], vector["verdict"], vector["parts"] = c.name, c.want, parts
+		cases = append(cases, vector)
+	}
+	vectortest.Pin(t, vectorFolder+"v7/shuffle.json", object{"election": hex(p.Election[:]), "cases": cases})
 }

@@ -20,7 +20,7 @@ const sumsWait = 100 * time.Second
 func (c *Counter) ServeSums(w http.ResponseWriter, req *http.Request) error {
 	query := req.URL.Query()
 	box, err := strconv.Atoi(query.Get("box"))
-	if err != nil || box < 0 || box >= len(c.Verifier.Boxes) {
+	if err != nil || box < 0 || box >= len(c.node.Election.Boxes) {
 		return remote.Problemf(election.Malformed, "box must be the index of a ballot box")
 	}
 	var sides []election.Hash
@@ -33,7 +33,7 @@ func (c *Counter) ServeSums(w http.ResponseWriter, req *http.Request) error {
 	}
 	ctx, cancel := context.WithTimeout(req.Context(), sumsWait)
 	defer cancel()
-	answer, err := c.Verifier.Boxes[box].Sums(ctx, sides)
+	answer, err := c.Verifier.Sums(ctx, box, sides)
 	switch {
 	case errors.Is(err, verifier.ErrNoSums):
 		return remote.Problemf(remote.NotFound, "%v", err)

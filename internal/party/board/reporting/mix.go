@@ -9,24 +9,27 @@ import (
 	"hustings/internal/transport/boardapi"
 )
 
-// mixerStage is how far a mixer has come in the box where it is furthest behind.
+// mixerStage is how far a mixer has come in the stack where it is furthest behind.
 func (r *Reporter) mixerStage(party election.Party, phase election.Phase, mix verifier.Status) boardapi.MixerStage {
+	if !mix.Closed && phase != election.Final {
+		return boardapi.StageWaiting
+	}
 	stages := []boardapi.MixerStage{boardapi.StageWaiting, boardapi.StageShuffling, boardapi.StageChecking, boardapi.StageShuffled, boardapi.StageDecrypting, boardapi.StageDecrypted}
 	own := func(link verifier.Link) bool { return link.Party == party }
 	sealed := r.State.Summary().Sealed
 	least := len(stages) - 1
-	for i, box := range mix.Boxes {
+	for _, stack := range mix.Stacks {
 		stage := boardapi.StageWaiting
 		switch {
-		case phase == election.Final || box.Complete && !sealed && !slices.Contains(box.Undecrypted, party):
+		case phase == election.Final || stack.Complete && !sealed && !slices.Contains(stack.Undecrypted, party):
 			stage = boardapi.StageDecrypted
-		case box.Complete && !sealed:
+		case stack.Complete && !sealed:
 			stage = boardapi.StageDecrypting
-		case slices.ContainsFunc(box.Chain, own):
+		case slices.ContainsFunc(stack.Chain, own):
 			stage = boardapi.StageShuffled
-		case slices.ContainsFunc(box.Pending, own):
+		case slices.ContainsFunc(stack.Pending, own):
 			stage = boardapi.StageChecking
-		case r.State.Attempting(party.Index, i):
+		case r.State.Attempting(party.Index, stack.Mix.Stack.Index):
 			stage = boardapi.StageShuffling
 		}
 		least = min(least, slices.Index(stages, stage))
@@ -34,12 +37,12 @@ func (r *Reporter) mixerStage(party election.Party, phase election.Phase, mix ve
 	return stages[least]
 }
 
-// mixWaits says what the first box that is furthest behind waits for.
+// mixWaits says what the first stack that is furthest behind waits for.
 func (r *Reporter) mixWaits(mix verifier.Status) (string, []election.Owed) {
-	for i, box := range mix.Boxes {
-		if next := len(box.Chain) + len(box.Pending); next < len(box.Order) {
-			return fmt.Sprintf("%d of %d shuffles%s are on the board.", next, len(box.Order), r.Counter.Verifier.Boxes[i].Suffix()),
-				[]election.Owed{box.Owed()}
+	for _, stack := range mix.Stacks {
+		if next := len(stack.Chain) + len(stack.Pending); next < len(stack.Order) {
+			return fmt.Sprintf("%d of %d shuffles%s are on the board.", next, len(stack.Order), stack.Mix.Suffix()),
+				[]election.Owed{stack.Owed()}
 		}
 	}
 	if !mix.Complete {
@@ -48,23 +51,23 @@ func (r *Reporter) mixWaits(mix verifier.Status) (string, []election.Owed) {
 	if r.State.Summary().Sealed {
 		return r.sealWaits()
 	}
-	for i, box := range mix.Boxes {
+	for _, stack := range mix.Stacks {
 		var owed []election.Owed
-		for _, party := range r.holdingUp(box) {
-			owed = append(owed, election.Owed{Party: party, What: "publish a valid decryption" + r.lostMixersOwed(box, party)})
+		for _, party := range r.holdingUp(stack) {
+			owed = append(owed, election.Owed{Party: party, What: "publish a valid decryption" + r.lostMixersOwed(stack, party)})
 		}
-		if owed != nil && !box.Opened {
-			return fmt.Sprintf("The shuffles are verified, and the last list%s is being decrypted.", r.Counter.Verifier.Boxes[i].Suffix()), owed
+		if owed != nil && !stack.Opened {
+			return fmt.Sprintf("The shuffles are verified, and the last list%s is being decrypted.", stack.Mix.Suffix()), owed
 		}
 	}
 	return "The votes are being counted.", r.unendorsed("sign the result")
 }
 
-// lostMixersOwed names the lost mixers for which a custodian has logged no decryption of a box.
-func (r *Reporter) lostMixersOwed(box *verifier.BoxStatus, party election.Party) string {
+// lostMixersOwed names the lost mixers for which a custodian has logged no decryption of a stack.
+func (r *Reporter) lostMixersOwed(stack *verifier.StackStatus, party election.Party) string {
 	var lost []election.Party
 	for mixer := range r.Election.Mixers {
-		isLogged := slices.ContainsFunc(box.Entries, func(n election.Notice) bool {
+		isLogged := slices.ContainsFunc(stack.Entries, func(n election.Notice) bool {
 			held, ok := n.Entry.(*election.HolderDecryption)
 			return ok && held.Holder == party && held.Mixer == mixer
 		})
@@ -94,11 +97,11 @@ func (r *Reporter) sealWaits() (string, []election.Owed) {
 	return "The ballots are due to be unsealed.", r.unendorsed("sign the unsealing")
 }
 
-// holdingUp lists the parties that a box's decryption waits for. A slice needs the shares of every mixer,
+// holdingUp lists the parties that a stack's decryption waits for. A slice needs the shares of every mixer,
 // so while some are down, the others are not to blame for the slices that they have not written.
-func (r *Reporter) holdingUp(box *verifier.BoxStatus) []election.Party {
+func (r *Reporter) holdingUp(stack *verifier.StackStatus) []election.Party {
 	var down []election.Party
-	if reports := r.Services.Mixers.Load(); reports != nil && box.Slices.Digests != nil && box.Slices.Slices == nil && !box.Slices.Failed {
+	if reports := r.Services.Mixers.Load(); reports != nil && stack.Slices.Digests != nil && stack.Slices.Slices == nil && !stack.Slices.Failed {
 		for i, report := range reports {
 			if report.Stage == boardapi.Unreachable {
 				down = append(down, election.Party{Role: election.Mixer, Index: i})
@@ -108,5 +111,5 @@ func (r *Reporter) holdingUp(box *verifier.BoxStatus) []election.Party {
 	if down != nil {
 		return down
 	}
-	return box.Awaited()
+	return stack.Awaited()
 }

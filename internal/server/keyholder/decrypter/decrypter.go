@@ -43,7 +43,7 @@ func ProveSlices(ctx context.Context, m *verifier.Mix, src chunk.Source, mixer i
 	if err != nil {
 		return nil, err
 	}
-	proof := &election.SliceProof{MixerBox: election.MixerBox{Mixer: mixer, Box: m.Box.Index}}
+	proof := &election.SliceProof{MixerBox: election.MixerBox{Mixer: mixer, Box: m.Stack.Index}}
 	if proof.Sum, err = m.Decryption.ProveRow(ctx, prover, secrets, base); err != nil {
 		return nil, err
 	}

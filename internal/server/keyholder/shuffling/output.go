@@ -37,7 +37,7 @@ func (p Prover) Shuffle(ctx context.Context, t Task, work lists.Work) (*Output, 
 	if !stored {
 		output = &Output{Store: p.Store, Blob: p.Input(t.Shuffling)}
 		output.Hashes = make([]election.Hash, output.Blob.Chunks())
-		mix := p.BoxStatus(t.Box).Mix
+		mix := p.StackStatus(t.Box).Mix
 		put := func(i int, data, roots []byte) error {
 			made := chunk.Name(data)
 			output.Hashes[i] = made.Hash()
@@ -61,7 +61,7 @@ func (p Prover) Shuffle(ctx context.Context, t Task, work lists.Work) (*Output, 
 // the seed is sealed, so each chunk is checked against that name, wherever and whenever it came from.
 func (p Prover) shuffleTo(ctx context.Context, t Task, work lists.Work, put shuffler.Sink) error {
 	blob := p.Input(t.Shuffling)
-	input, err := p.BoxStatus(t.Box).Mix.OpenList(ctx, p.Swarm, blob)
+	input, err := p.StackStatus(t.Box).Mix.OpenList(ctx, p.Swarm, blob)
 	if err != nil {
 		return err
 	}

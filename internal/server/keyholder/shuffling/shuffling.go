@@ -12,7 +12,6 @@ import (
 	"hustings/internal/crypto/shuffle/shuffler"
 	"hustings/internal/protocol/chunk"
 	"hustings/internal/protocol/election"
-	"hustings/internal/protocol/verifier"
 	"hustings/internal/server/keyholder"
 )
 
@@ -44,15 +43,15 @@ type Task struct {
 	HalfMade func(half *Output)
 }
 
-// Statement returns what the party would shuffle at a position of a box's chain.
+// Statement returns what the party would shuffle at a position of a stack's chain.
 func (p Prover) Statement(box, position int, input election.Hash) election.Shuffling {
-	status := p.BoxStatus(box)
-	return election.Shuffling{Box: box, Position: position, Input: input, Rows: status.Mix.Params.DefaultRows(status.Ballots)}
+	status := p.StackStatus(box)
+	return election.Shuffling{Box: box, Position: position, Input: input, Rows: status.Mix.Params.DefaultRows(status.Input.Rows)}
 }
 
 // Input returns the name of the list that a statement is about.
 func (p Prover) Input(s election.Shuffling) election.Blob {
-	list := p.BoxStatus(s.Box).Input
+	list := p.StackStatus(s.Box).Input
 	list.Index = s.Input
 	return list
 }
@@ -77,8 +76,9 @@ func (p Prover) Prove(ctx context.Context, t Task, output *Output, work lists.Wo
 		return nil, err
 	}
 	defer done()
-	statement := verifier.ShuffleStatement(p.Self, p.completion(t, output.Blob, election.Blob{}))
-	list, err := p.BoxStatus(t.Box).Mix.OpenList(ctx, p.Swarm, output.Blob)
+	mix := p.StackStatus(t.Box).Mix
+	statement := mix.ShuffleStatement(p.Self, p.completion(t, output.Blob, election.Blob{}))
+	list, err := mix.OpenList(ctx, p.Swarm, output.Blob)
 	if err != nil {
 		return nil, err
 	}
@@ -101,7 +101,7 @@ func (p Prover) Prove(ctx context.Context, t Task, output *Output, work lists.Wo
 
 // check looks for faults in a proof. The amount by which a spoiled one fails is not masked, and can show where rows went.
 func (p Prover) check(ctx context.Context, t Task, statement shuffle.Statement, output lists.List, proof []byte) error {
-	mix := p.BoxStatus(t.Box).Mix
+	mix := p.StackStatus(t.Box).Mix
 	input, err := mix.OpenList(ctx, p.Swarm, p.Input(t.Shuffling))
 	if err != nil {
 		return err

@@ -1,6 +1,5 @@
-/** What the checks of one box share. */
+/** What the checks of one stack share. */
 import { equalBytes } from "../protocol/bytes.ts";
-import type { Box } from "../protocol/classes.ts";
 import { columnsOfList, type Entry, type Logged } from "../protocol/entry.ts";
 import { Failure, required } from "../protocol/failure.ts";
 import { at } from "../protocol/lists.ts";
@@ -12,19 +11,18 @@ import type { Judge } from "./judge.ts";
 import type { List, Setting } from "./list.ts";
 import type { Log } from "./log.ts";
 import { lotPoint } from "./lot.ts";
-import type { BoxEntries, Decryption } from "./mix.ts";
+import type { StackEntries, Decryption } from "./mix.ts";
 import { listOf } from "./record.ts";
 
-/** The plaintexts of a box's last list, row after row, and that of the lot's ciphertext. */
+/** The plaintexts of a stack's last list, row after row, and that of the lot's ciphertext. */
 export interface Opened {
   readonly papers: Uint8Array;
   readonly lot: Uint8Array;
 }
 
-/** One box of a closed log. */
-export class MixedBox {
+/** One stack of a closed log. */
+export class MixedStack {
   readonly setting: Setting;
-  readonly entries: BoxEntries;
   readonly chain: Chain;
   /** The ciphertext that nobody made. */
   readonly lot: List;
@@ -32,14 +30,13 @@ export class MixedBox {
 
   constructor(
     readonly log: Log,
-    readonly box: Box,
+    readonly entries: StackEntries,
     readonly judge: Judge,
   ) {
-    const [{ id, suite }, { width }] = [log.election, box.layout];
+    const [{ id, suite }, { width }] = [log.election, entries];
     const key = required(log.ceremony.ballotKey, "L10", "the keys are not ready").slice(0, width);
-    const papers = at(log.poll.papers, box.index);
+    const papers = entries.parts.flatMap(({ box }) => at(log.poll.papers, box));
     this.setting = { election: id, group: suite.group, key, count: papers.length };
-    this.entries = at(log.mix.boxes, box.index);
     this.first = listOf(papers, 32 * (width + 1), columnsOfList(log.election, width));
     this.chain = new Chain(log, this.first);
     this.lot = rowOf(lotPoint(log.election), width);
@@ -47,6 +44,16 @@ export class MixedBox {
 
   get last(): List {
     return this.chain.last;
+  }
+
+  /** Cuts the plaintexts into those of each box. */
+  byBox({ papers, lot }: Opened): [box: number, opened: Opened][] {
+    let end = 0;
+    return this.entries.parts.map(({ box, count }) => {
+      const start = end;
+      end += 32 * this.entries.width * count;
+      return [box, { papers: papers.subarray(start, end), lot }];
+    });
   }
 
   /** Makes check A10, and returns the entries that pass. */

@@ -14,29 +14,21 @@ import (
 	"hustings/internal/util/wait"
 )
 
-// ballotsPerSignal is how many ballots in a box make a change that its status signals.
-const ballotsPerSignal = 1 << 14
-
-// Box follows one ballot box: its list of ballots, its chain and its decryption. It is all
-// that stands between the log and that box's mix. It takes entries and chunks, and its Status
+// Stack follows one stack of a closed poll: its list of ballots, its chain and its decryption. It is all
+// that stands between the log and that stack's mix. It takes entries and chunks, and its Status
 // gives the findings, whom it awaits, and in the end the LastList.
-type Box struct {
-	*election.Box
+type Stack struct {
+	*election.Stack
 	v     *Verifier
-	first *chunk.Writer
+	mix   *Mix
+	input election.Blob
 	// obligations holds what each proof that was read requires of its lists. Only the running job uses it.
 	obligations map[string]*shuffle.Obligation
 
 	// The Verifier's lock guards the fields below.
 	changed  wait.Broadcast
-	status   *BoxStatus // nil while it is out of date
-	outlook  *outlook   // likewise
-	mix      *Mix
-	ballots  int
-	prepared int // the number of ballots for which the generators are ready
-	begun    []election.Hash
-	closed   bool
-	input    election.Blob
+	status   *StackStatus // nil while it is out of date
+	outlook  *outlook     // likewise
 	logged   []item
 	previews []item // at most one of each kind for each party
 	// resultLogged says that the log has ended with the election's result.
@@ -49,52 +41,37 @@ type Box struct {
 	// atHand holds the middle lists that can be read, though the record need not hold them.
 	atHand []election.Hash
 	folded *foldedSlices
-	opened *openedBox // from full decryptions, which may be previews
+	opened *openedStack // from full decryptions, which may be previews
 }
 
-func newBox(v *Verifier, box *election.Box) *Box {
-	return &Box{
-		Box: box, v: v, first: chunk.NewListWriter(v.config.Put, v.election, box),
+func newStack(v *Verifier, mix *Mix, input election.Blob) *Stack {
+	return &Stack{
+		Stack: mix.Stack, v: v, mix: mix, input: input,
 		verdicts: verdicts{}, weighed: map[string]int{}, obligations: map[string]*shuffle.Obligation{}, previewed: map[election.Party]int{},
 		sums: map[election.Hash]weighing{},
 	}
 }
 
-func (b *Box) update(change func()) { b.v.update(change, b) }
+func (b *Stack) update(change func()) { b.v.update(change, b) }
 
-func (b *Box) addBallot(row []byte) error {
-	if _, err := b.first.Write(row); err != nil {
-		return fmt.Errorf("store the list of ballots: %w", err)
-	}
-	b.v.mu.Lock()
-	b.ballots++
-	signal := b.ballots%ballotsPerSignal == 0
-	b.status = nil
-	b.v.mu.Unlock()
-	if signal {
-		b.update(func() { b.begun = b.first.Hashes() })
-	}
-	return nil
-}
-
-// log adds an entry of the log that concerns the box.
-func (b *Box) log(it item) {
+// log adds an entry of the log that concerns the stack.
+func (b *Stack) log(it item) {
 	b.logged = append(b.logged, it)
 	b.previews = slices.DeleteFunc(b.previews, func(old item) bool { return old.key == it.key })
 }
 
 // CheckAlone says that a middle list can now be read. Under ScopeAll, its partners' links are
 // then checked alone too.
-func (b *Box) CheckAlone(middle election.Blob) {
+func (b *Stack) CheckAlone(middle election.Blob) {
 	b.update(func() { b.atHand = append(b.atHand, middle.Index) })
 }
 
-func (b *Box) chain(items []item) *chain {
+func (b *Stack) chain(items []item) *chain {
 	return newChain(b.v.election, b.input, items, b.verdicts)
 }
 
 // run does one job after another, and drops one that is no longer needed.
-func (b *Box) run(ctx context.Context, src chunk.Source) error {
+func (b *Stack) run(ctx context.Context, src chunk.Source) error {
 	var wg sync.WaitGroup
 	defer wg.Wait()
 	ctx, stop := context.WithCancel(ctx)
@@ -137,13 +114,13 @@ func (b *Box) run(ctx context.Context, src chunk.Source) error {
 }
 
 // start waits until the job may run, and runs it. If more entries have come meanwhile,
-// it returns without running it, so that the box plans again: one job for all of them
+// it returns without running it, so that the stack plans again: one job for all of them
 // is cheaper than two.
-func (b *Box) start(ctx context.Context, j *job, src chunk.Source) error {
+func (b *Stack) start(ctx context.Context, j *job, src chunk.Source) error {
 	if err := b.linger(ctx, j); err != nil {
 		return err
 	}
-	// A preview's chunks may never come, so its job must not keep another box waiting.
+	// A preview's chunks may never come, so its job must not keep another stack waiting.
 	if !j.previews() {
 		select {
 		case b.v.jobs <- struct{}{}:
@@ -167,7 +144,7 @@ func (b *Box) start(ctx context.Context, j *job, src chunk.Source) error {
 }
 
 // fetch starts to download the blobs of new entries, before any job needs them.
-func (b *Box) fetch(ctx context.Context, wg *sync.WaitGroup, items []item) {
+func (b *Stack) fetch(ctx context.Context, wg *sync.WaitGroup, items []item) {
 	for _, it := range items {
 		if it.shuffle == nil && b.v.config.Scope < ScopeCount {
 			continue
@@ -180,7 +157,7 @@ func (b *Box) fetch(ctx context.Context, wg *sync.WaitGroup, items []item) {
 }
 
 // progress returns the hooks of the work on some items.
-func (b *Box) progress(items ...item) lists.Work {
+func (b *Stack) progress(items ...item) lists.Work {
 	report := b.v.config.Progress
 	if report == nil {
 		return lists.Work{}
@@ -189,14 +166,17 @@ func (b *Box) progress(items ...item) lists.Work {
 	for i, it := range items {
 		authors[i] = it.author
 	}
-	step := "the " + items[0].noun() + b.Suffix() + " of " + JoinParties(authors)
+	step := "the " + items[0].noun() + b.mix.Suffix() + " of " + JoinParties(authors)
 	return lists.Work{Progress: func(fraction float64) { report(step, fraction) }}
 }
 
-// Suffix names the box for a message, as in " in box 3", unless it is the only one.
-func (b *Box) Suffix() string {
-	if len(b.v.Boxes) == 1 {
+// Suffix names the stack for a message, as in " in box 3", unless it is the only one.
+func (m *Mix) Suffix() string {
+	switch len(m.Stack.Parts) {
+	case len(m.Election.Boxes):
 		return ""
+	case 1:
+		return fmt.Sprint(" in box ", m.Stack.Index+1)
 	}
-	return fmt.Sprint(" in box ", b.Index+1)
+	return fmt.Sprint(" in the stack of box ", m.Stack.Index+1)
 }
