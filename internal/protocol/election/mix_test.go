@@ -48,6 +48,7 @@ func TestEachMoveOfAMixerNeedsAMajorityOfItsOwn(t *testing.T) {
 
 func TestASliceWaitsForTheDigestsOfItsOwnBox(t *testing.T) {
 	p := newClosedPoll(t, electiontest.Config{
+		Version:        6,
 		Classes:        []election.ClassSpec{{ID: "north", Title: "North", Weight: 1, OpenVotes: true}, {ID: "south", Title: "South", Weight: 3, OpenVotes: true}},
 		ContestClasses: map[string][]string{"audit": {"south"}},
 	})
