@@ -24,7 +24,7 @@ func mixSlowly(t *testing.T, slowMixer int, slowStage mixer.Stage) *mixtest.Clus
 			time.Sleep(time.Second)
 		}
 	}}
-	c := mixtest.New(t, mixtest.Config{Config: electiontest.Config{Classes: boxedClasses(boxes)}, Ballots: boxes, DeadlineSeconds: deadline, Options: map[int]mixer.Options{slowMixer: slow}})
+	c := mixtest.New(t, mixtest.Config{Config: electiontest.Config{Version: 6, Classes: boxedClasses(boxes)}, Ballots: boxes, DeadlineSeconds: deadline, Options: map[int]mixer.Options{slowMixer: slow}})
 	if len(c.Boxes) != boxes {
 		t.Fatalf("there are %d boxes", len(c.Boxes))
 	}

@@ -22,6 +22,7 @@ import (
 	"hustings/internal/testkit/mixtest"
 	"hustings/internal/transport/boardapi"
 	"hustings/internal/transport/mixerapi"
+	"hustings/internal/util/wait"
 )
 
 // endTagged returns a list that nobody else holds either half of. Lists for two rows differ only in their last column.
@@ -102,6 +103,17 @@ func TestHarmBetweenTheHalves(t *testing.T) {
 			}
 		})
 	}
+}
+
+// heldTransport sends nothing until its channel is closed.
+type heldTransport struct {
+	http.RoundTripper
+	until chan struct{}
+}
+
+func (h heldTransport) RoundTrip(r *http.Request) (*http.Response, error) {
+	wait.For(r.Context(), h.until)
+	return h.RoundTripper.RoundTrip(r)
 }
 
 // The mixer holds its whole input, and its attempt is kept from the board. Anyone may ask for what

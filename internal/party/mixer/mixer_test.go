@@ -204,6 +204,7 @@ func TestAMixerRestartsBetweenTheLastDigestAndItsSlice(t *testing.T) {
 func TestEachBoxHasItsOwnChainThroughACheatAndARestart(t *testing.T) {
 	t.Parallel()
 	c := mixtest.New(t, mixtest.Config{Ballots: 11, Options: map[int]mixer.Options{0: cheating(mixer.Proof, 1), 1: cheating(mixer.Decrypt, 1)}, Config: electiontest.Config{
+		Version:        6,
 		Classes:        []election.ClassSpec{{ID: "north", Title: "North", Weight: 1, OpenVotes: true}, {ID: "south", Title: "South", Weight: 3, OpenVotes: true}},
 		ContestClasses: map[string][]string{"audit": {"north"}},
 	}})

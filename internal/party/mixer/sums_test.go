@@ -2,6 +2,7 @@ package mixer_test
 
 import (
 	"crypto/sha256"
+	"slices"
 	"testing"
 	"time"
 
@@ -20,7 +21,7 @@ func TestAReplicaServesSums(t *testing.T) {
 	wantOrder(t, c.Verify(), "mixer:1", "mixer:2")
 	first := c.Await(2, election.KindCompletion)[0].(*election.Completion)
 	const sidesLeft, windows = 2, 13
-	sides := []election.Hash{sha256.Sum256(append([]byte{sidesLeft}, c.Encode(first)...))}
+	sides := []election.Hash{sha256.Sum256(slices.Concat([]byte{sidesLeft}, c.Encode(first), c.Stacks()[0].Partition.Digest()))}
 	ask := keyholder.AskReplicas(c.Identity(mixtest.Mixer(0)).Peers(election.Board))
 	answerTo := func(box int, sides []election.Hash) (first []byte) {
 		_, err := ask(c.Ctx, verifier.SumsRequest{Box: box, Sides: sides, Limit: 1 << 20, Timeout: time.Minute}, func(answer []byte) (bool, error) {
