@@ -50,11 +50,11 @@ func (c *cluster) watchShares(honest ...string) (check func()) {
 	}
 }
 
-// chainIsWhole waits until every mixer has shuffled both boxes, so that only the seal is in the way of the decryption.
+// chainIsWhole waits until every mixer has shuffled the ballots, so that only the seal is in the way of the decryption.
 func (c *cluster) chainIsWhole() {
 	whole := wait(60, func() bool {
 		sleep(0.3)
-		return len(c.entries("completion")) >= 2*len(mixers)
+		return len(c.entries("completion")) >= len(mixers)
 	})
 	c.expect(whole, "B11 the mixers shuffle under the seal")
 }
