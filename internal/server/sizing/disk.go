@@ -15,7 +15,7 @@ func Largest(m *election.Manifest) (Poll, error) {
 	ciphertext, err := m.LongestCiphertext()
 	// A club's file names no parties, and it has one of each.
 	return Poll{
-		Members: int64(m.MaxSlots()), Ballots: int64(m.MaxSlots()), Ciphertext: int64(ciphertext),
+		Members: int64(m.MaxSlots()), Ballots: int64(m.MaxSlots()), Ciphertext: int64(ciphertext), Classes: int64(len(m.ClassList)),
 		Registrars: int64(max(1, len(m.Registrars))), Mixers: int64(max(1, len(m.Mixers))),
 	}, err
 }

@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"hustings/internal/crypto/group"
+	"hustings/internal/protocol/election"
 )
 
 // Poll is what the needs depend on.
@@ -16,6 +17,8 @@ type Poll struct {
 	Registrars, Mixers int64
 	// Ciphertext is the length of the longest ballot's ciphertexts.
 	Ciphertext int64
+	// Classes is 0 for an election without any.
+	Classes int64
 }
 
 // Need is the most bytes that one node of a role uses.
@@ -46,11 +49,13 @@ func (p Poll) Needs() []Need {
 	// Beside the mixers' lists there are the first list, the plaintexts, and scratch files as large as two lists.
 	mix := p.Mixers*(list+p.Ballots*proved) + 4*list
 	following := gib/2 + p.Members*8 + p.Ballots*indexed
+	// The ballots of small boxes wait in memory for the close, in buffers that grow by a quarter.
+	counting := following + gib/2 + min(p.Ballots, p.Classes*election.LeastApart)*p.Ciphertext*5/4
 	return []Need{
-		{Role: "replica", Memory: following + gib/2 + p.Ballots*checked, Disk: roll + log + mix},
+		{Role: "replica", Memory: counting + p.Ballots*checked, Disk: roll + log + mix},
 		{Role: "issuer", Memory: following, Disk: roll},
-		{Role: "mixer", Memory: following + gib/2 + p.Ballots*shuffled, Disk: roll + mix + 3*list},
-		{Role: "checker", Memory: following + gib/2 + p.Ballots*checked, Disk: roll + mix},
+		{Role: "mixer", Memory: counting + p.Ballots*shuffled, Disk: roll + mix + 3*list},
+		{Role: "checker", Memory: counting + p.Ballots*checked, Disk: roll + mix},
 	}
 }
 
