@@ -113,7 +113,7 @@ var stackRecords = []recordCase{
 		rows := p.Read(first)
 		return conclude(p, p.Shuffle(p.WriteList(slices.Concat(rows[4*first.RowSize:], rows[:4*first.RowSize])), 0, 0, 1, 2))
 	}},
-	{name: "an entry names a box that begins no stack", check: "A6", party: "board", build: func(p *poll) files {
+	{name: "C9 an entry names a box that begins no stack", check: "A6", party: "board", build: func(p *poll) files {
 		return p.FilesOf(append(p.Entries, p.Sign(&election.Attempt{Number: 1, Shuffling: election.Shuffling{Box: 1}})))
 	}},
 }
