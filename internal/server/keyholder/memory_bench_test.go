@@ -36,7 +36,7 @@ func BenchmarkMemory(b *testing.B) {
 	p.Close()
 	p.State = keyholder.WithBallots(p, *benchBallots)
 	v := shuffling.Prover{View: keyholder.BareView(b, p, b.TempDir())}
-	input := randomList(p, chunk.NewWriterLike(v.Store.Put, p.Election.List(p.Boxes[0], 0, election.Hash{})))
+	input := randomList(p, chunk.NewWriterLike(v.Store.Put, p.List(p.Boxes[0], 0, election.Hash{})))
 	if err := v.Verifier.Resume([]election.Blob{input}); err != nil {
 		b.Fatal(err)
 	}
