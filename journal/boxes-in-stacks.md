@@ -26,4 +26,4 @@ The stacks are known only at the close, but the verifier and the mixer had made 
 The verifier now publishes the stacks that the ballots so far would make, every 16,384 papers, and the preparations follow that.
 
 A test had a mixer's attempt wait until that mixer asked urgently for its input. The verifier fetches the same list as soon as the log names it, and now starts first, so the request might never be made. The test went, as did
-[the wait that it was about](three-entries-in-a-row.md).
+the wait that it was about.
