@@ -33,6 +33,7 @@ export class Presence {
   private key = freshKey();
   private readonly prefix: string;
   private withdraw?: () => void;
+  private ended = false;
 
   /** The key is for the visit with a tag, and goes when `signal` ends. */
   constructor(
@@ -56,8 +57,9 @@ export class Presence {
     return hex(sha256(fromHex(this.key)));
   }
 
-  /** Forgets the key, since whoever is at the page now may not be the member. */
+  /** Forgets the key for good, since whoever is at the page from now on may not be the member. */
   end(): void {
+    this.ended = true;
     this.withdraw?.();
     this.key = freshKey();
   }
@@ -71,12 +73,12 @@ export class Presence {
     return decrypt(this.key, sealed);
   }
 
-  /** Takes over the key that opens some bytes, from another tab. */
+  /** Takes over the key that opens some bytes, from another tab. A tab that has ended its own would never lock again. */
   async find(sealed: Uint8Array): Promise<void> {
     if (this.open(sealed)) return;
     const locks = await webLocks()?.query().catch(console.warn);
     const key = locks?.held?.map(({ name = "" }) => this.keyIn(name)).find((key) => key && decrypt(key, sealed));
-    if (key) this.use(key);
+    if (key && !this.ended) this.use(key);
   }
 
   /** Returns the key in an offer that is for this visit, and still stands. */

@@ -116,6 +116,17 @@ test("a secret that is evicted while its claim is on the way is stored again wit
     await reader.reserve();
     await until("the claim", () => Promise.resolve(line.log.some(({ fate }) => fate === "cut")));
     await evict(reader);
+    // The next write meets a connection that the browser has closed, of which the page has yet to hear.
+    await reader.run(() => {
+      const begin = Reflect.get(IDBDatabase.prototype, "transaction");
+      IDBDatabase.prototype.transaction = function (...args) {
+        if (args[1] === "readwrite") {
+          IDBDatabase.prototype.transaction = begin;
+          this.close();
+        }
+        return begin.apply(this, args);
+      };
+    });
     line.decide = () => "passed";
     // The page shows the credential while it is still making its storage afresh. Each finished write leaves this note.
     await waitFor("the write", () => localStorage.getItem("hustings/v1/change"));

@@ -189,6 +189,24 @@ test("a cast that its member has left gives the next person nothing, even after 
   assert.match(await codeForPin(page, pin), /^\w{4}-/);
 });
 
+test("a tab that was left during the cast does not take its member's presence back from another", async (t) => {
+  const { member, page, pin } = await reviewByLink(t);
+  const second = await page.context().newPage();
+  await second.goto(member.link);
+  await press(second, "continue");
+  await press(second, "toReview");
+  await stall(second);
+  await heading(page, en.castingTitle);
+  await lookAway(page);
+  await page.context().unrouteAll();
+  const code = await checkCodeOf(second);
+  await second.close();
+  await press(page, "checkCodeShow");
+  assert.ok(!(await allOf(page)).includes(code), "the next person can check the vote");
+  await typePin(page, pin);
+  assert.equal(await fact(page, "checkCode"), code);
+});
+
 test("three wrong PINs end the check code, however the page is reloaded, and so does a lock by hand", async (t) => {
   const { page, pin } = await reviewByLink(t);
   await cast(page);

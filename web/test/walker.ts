@@ -25,6 +25,13 @@ function shareClock(): void {
   Date.now = () => now() + Number(localStorage.getItem("walk/later"));
 }
 
+/** Runs in a page, until it has looked at a clock that was put forward. It looks every second, and its timers end in order. */
+async function awaitClock(later: string): Promise<void> {
+  const sleep = (ms: number) => new Promise((resolve) => setTimeout(resolve, ms));
+  while (localStorage.getItem("walk/later") !== later) await sleep(20);
+  await sleep(1100);
+}
+
 /** Runs in a page, and returns what a reader could take from it. */
 function read() {
   const texts = (selector: string) =>
@@ -77,6 +84,8 @@ export class Walker {
   private pressedCast = false;
   /** While this is so, no ballot gets through, and the cast lasts over several steps. */
   private stalled = false;
+  /** How far the walk has put the clock forward, in milliseconds. */
+  private later = 0;
 
   constructor(
     private readonly browser: BrowserContext,
@@ -173,10 +182,9 @@ export class Walker {
   }
 
   private async pass(seconds: number): Promise<void> {
-    await this.page.evaluate((ms) => {
-      localStorage.setItem("walk/later", String(Number(localStorage.getItem("walk/later")) + ms));
-    }, 1000 * seconds);
-    await this.page.waitForTimeout(1500); // Each tab looks at the clock every second.
+    const later = String((this.later += 1000 * seconds));
+    await this.page.evaluate((later) => localStorage.setItem("walk/later", later), later);
+    await Promise.all(this.browser.pages().map((page) => page.evaluate(awaitClock, later)));
   }
 
   private async mishaps(count: number): Promise<void> {
@@ -224,8 +232,11 @@ export class Walker {
 
   /** Goes back one of the page's own steps, if it has any. */
   private async goBack(page: Page): Promise<void> {
-    await page.evaluate(() => (history.state as { depth?: number } | null)?.depth && history.back());
-    await page.waitForTimeout(100);
+    await page.evaluate(async () => {
+      if (!(history.state as { depth?: number } | null)?.depth) return;
+      history.back();
+      await new Promise((resolve) => addEventListener("popstate", resolve));
+    });
   }
 
   private async meetStranger(): Promise<void> {
