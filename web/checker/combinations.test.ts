@@ -9,11 +9,11 @@ import { join } from "node:path";
 import { test } from "node:test";
 import { fromHex } from "../protocol/bytes.ts";
 import type { ContestResult, Result } from "../protocol/result.ts";
-import { count, contestIn, RULES, type Poll } from "./count.ts";
+import { count, contestIn, decide, type Poll } from "./count.ts";
 import { run, writeFolder } from "./testing.ts";
 import type { Contest, Outcome } from "./totals.ts";
 
-type Recount = Pick<Contest, "absent" | "vacancy"> & { index: number; result: ContestResult };
+type Recount = Pick<Contest, "absent" | "vacancy"> & { index: number; drawsUnvoted: boolean; result: ContestResult };
 type Counted = Omit<Poll, "seed"> & { seed: string; result: Result; recounts?: Recount[] };
 
 const essence = ({ winners, tied = [], undecided = 0, stages }: Outcome) => ({ winners, tied, undecided, stages });
@@ -33,10 +33,10 @@ test("both checkers count every combination of rules alike", async (t) => {
       JSON.stringify(result.contests),
       "the digest needs the same order of fields",
     );
-    for (const { index, absent, vacancy, result } of recounts) {
+    for (const { index, absent, vacancy, drawsUnvoted, result } of recounts) {
       const { older, ...counted } = contestIn(poll, index, absent);
-      const contest = { ...counted, vacancy, older: older && { ...older, drawsTies: false } };
-      assert.deepEqual({ i, vacancy, ...essence(RULES[contest.rule](contest)) }, { i, vacancy, ...essence(result) });
+      const contest = { ...counted, vacancy, older: older && { ...older, drawsTies: false, drawsUnvoted } };
+      assert.deepEqual({ i, vacancy, ...essence(decide(contest)) }, { i, vacancy, ...essence(result) });
     }
   }
 });

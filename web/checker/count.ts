@@ -100,6 +100,29 @@ export const RULES: Readonly<Record<Rule, (contest: Contest) => Outcome>> = {
   motion: countMotion,
 };
 
+/** Tells whether lots alone chose the winners, since nobody who stands has a vote. */
+function restsOnLotsAlone({ reopen, vacancy }: Contest, { stages, winners }: Outcome): boolean {
+  const unvoted = Object.values(at(stages, 0).votes).every((total) => Number(total) === 0);
+  const filled = winners.length > (vacancy?.seated.length ?? 0);
+  return !reopen && unvoted && filled && stages.some(({ lot, seat_lot }) => lot ?? seat_lot);
+}
+
+/** Counts a contest by its rule, but leaves undecided the seats that lots alone would fill. */
+export function decide(contest: Contest): Outcome {
+  const outcome = RULES[contest.rule](contest);
+  if (contest.older?.drawsUnvoted || !restsOnLotsAlone(contest, outcome)) return outcome;
+  const winners = rising(contest.vacancy?.seated ?? []);
+  const out = [...contest.absent, ...winners];
+  const { votes, quota } = at(outcome.stages, 0);
+  return {
+    undecided: outcome.winners.length - winners.length,
+    tied: generate(contest.options, (i) => i + 1).filter((option) => !out.includes(option)),
+    winners,
+    quota: outcome.quota,
+    stages: [{ stage: 1, votes, ...optional({ quota, elected: winners }) }],
+  };
+}
+
 /** Says how each limit was met, and who would have won without any, if that is somebody else. */
 function limitsMet(contest: Contest, { winners, stages }: Outcome): Pick<ContestResult, "limits" | "without_limits"> {
   if (!contest.limits) return {};
@@ -134,16 +157,18 @@ export interface Poll {
 
 /** Returns the candidates of a contest who have the name of a winner in a contest that it is linked to. */
 function winnersElsewhere({ shapes }: Poll, shape: Shape, earlier: readonly ContestResult[]): number[] {
+  if (!shape.without_winners_of) return [];
   const names = earlier.flatMap(({ id, winners }, i) =>
     shape.without_winners_of?.includes(id) ? winners.map((each) => at(shapes, i).candidates?.[each - 1]?.name) : [],
   );
   return (shape.candidates ?? []).flatMap(({ name }, i) => (names.includes(name) ? [i + 1] : []));
 }
 
+const boxesOf = ({ boxes }: Poll, index: number) => boxes.filter(({ contests }) => contests.includes(index));
+
 /** Returns each ballot's marks in a contest, whether it was cast online or on paper. A spoiled one is undefined. */
-function papersIn({ boxes }: Poll, index: number): (Paper | undefined)[] {
+function papersIn(boxes: Poll["boxes"], index: number): (Paper | undefined)[] {
   return boxes.flatMap(({ papers, piles = [], contests, weight }) => {
-    if (!contests.includes(index)) return [];
     const online = papers.map((paper) => paper && at(paper, contests.indexOf(index)));
     const onPaper = piles
       .filter(({ contest }) => contest === index)
@@ -156,8 +181,8 @@ function papersIn({ boxes }: Poll, index: number): (Paper | undefined)[] {
 export function contestIn(poll: Poll, index: number, absent: readonly number[]) {
   const shape = at(poll.shapes, index);
   const withdrawn = at(poll.withdrawn, index);
-  const boxes = poll.boxes.filter(({ contests }) => contests.includes(index));
-  const all = papersIn(poll, index);
+  const boxes = boxesOf(poll, index);
+  const all = papersIn(boxes, index);
   const readable = all.filter((paper) => paper !== undefined);
   const unspoiled = readable.filter(({ marks }) => !isShort(shape, marks, withdrawn.length));
   const passedOver = isStv(shape.rule) ? absent : [];
@@ -186,7 +211,7 @@ function countContest(poll: Poll, earlier: readonly ContestResult[]): ContestRes
   const elected_elsewhere = winnersElsewhere(poll, shape, earlier).filter((each) => !withdrawn.includes(each));
   const { blank, spoiled, short, ...contest } = contestIn(poll, index, [...withdrawn, ...elected_elsewhere]);
   const { papers, electorate } = contest;
-  const { undecided = 0, tied, too_many_ties, winners, quota, motion, stages } = RULES[rule](contest);
+  const { undecided = 0, tied, too_many_ties, winners, quota, motion, stages } = decide(contest);
   const unfilled = seats - winners.length - undecided;
   return {
     id,
@@ -198,7 +223,7 @@ function countContest(poll: Poll, earlier: readonly ContestResult[]): ContestRes
     ...(rule !== "motion" && optional({ seats, unfilled })),
     ...optional({ reopened: reopen ? unfilled : 0, undecided, tied, too_many_ties, withdrawn, elected_elsewhere }),
     winners,
-    ...limitsMet(contest, { winners, stages }),
+    ...(undecided === 0 && limitsMet(contest, { winners, stages })),
     ...optional({ quota }),
     ...(motion && { motion }),
     stages,
@@ -214,7 +239,7 @@ function countContests(poll: Poll): ContestResult[] {
 
 function describeSet(poll: Poll, index: number): SetResult {
   const shape = at(poll.shapes, index);
-  const all = papersIn(poll, index);
+  const all = papersIn(boxesOf(poll, index), index);
   const papers = all
     .filter((paper) => paper !== undefined)
     .filter(({ marks }) => !isShort(shape, marks, at(poll.withdrawn, index).length))

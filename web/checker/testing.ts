@@ -75,8 +75,9 @@ export function countVersion1(
   seed: Uint8Array,
 ): Result {
   const boxes = [{ classes: [0], weight: 1, contests: [...shapes.keys()], papers }];
+  const older = shapes.map((shape) => ({ ...shape, older: { drawsUnvoted: true } }));
   const turnout = [{ members: papers.length, claims: papers.length, ballots: papers.length }];
-  return inForm(count({ shapes, boxes, turnout, withdrawn: shapes.map(() => []), seed }), 1);
+  return inForm(count({ shapes: older, boxes, turnout, withdrawn: shapes.map(() => []), seed }), 1);
 }
 
 /** Writes files to a new folder that lasts as long as the test. */

@@ -37,7 +37,7 @@ export interface OwnRules {
   readonly chair_decides?: boolean;
 }
 
-/** The ways in which a record of version 5 or before is counted differently (versions.md). */
+/** The ways in which an older record is counted differently (versions.md). */
 export interface OlderCount {
   /** `declare_ties` stops only a lot for the last exclusion, and "Re-open nominations" may lose a tie to anyone. */
   readonly drawsTies?: boolean;
@@ -47,6 +47,8 @@ export interface OlderCount {
   readonly freshLots?: boolean;
   /** No paper that marks "Re-open nominations" is short. */
   readonly reopenExcuses?: boolean;
+  /** Lots fill the seats of a contest in which nobody has a vote. */
+  readonly drawsUnvoted?: boolean;
 }
 
 /** What packing and counting need to know of a contest. A motion has 3 or 4 options, and 1 seat. */

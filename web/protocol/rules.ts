@@ -150,6 +150,7 @@ export function rulesOf(version: number): Rules {
       surplusFirst: version < 6,
       freshLots: version < 6,
       reopenExcuses: version < 6,
+      drawsUnvoted: version < 7,
     },
 
     loggedTests: version >= 7,

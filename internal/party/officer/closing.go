@@ -109,15 +109,11 @@ func StopQuestion(ctx context.Context, id *node.Identity) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	thin := election.Exposing(status.ThinBoxes)
-	if len(thin) == 0 || status.Deadline == 0 {
+	warnings := election.ThinWarnings(status.ThinBoxes)
+	if len(warnings) == 0 || status.Deadline == 0 {
 		return "", nil
 	}
-	var question strings.Builder
-	for _, box := range thin {
-		fmt.Fprintln(&question, box.Warning())
-	}
-	return record.Printable(question.String()) + "End the poll all the same?", nil
+	return record.Printable(strings.Join(warnings, "\n")) + "\nEnd the poll all the same?", nil
 }
 
 // Ending prepares to let a poll close that an outage holds open past its closing time. A replica

@@ -65,6 +65,7 @@ func (r *Report) WriteBLT(w io.Writer, contest int) error {
 	file := count.BLT{Title: c.Title, Seats: c.Seats, Names: c.OptionNames(), Withdrawn: slices.Concat(result.Withdrawn, result.ElectedElsewhere)}
 	slices.Sort(file.Withdrawn)
 	file.Rules = r.poll.Questions[contest].BLTRules()
+	file.Rules.DrawsUnvoted = r.Manifest.Rules().OlderCount.DrawsUnvoted && result.Valid == 0
 	file.Papers, file.Blank = r.poll.Papers(contest)
 	return file.Write(w)
 }

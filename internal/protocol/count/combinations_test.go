@@ -34,7 +34,7 @@ func randomPoll(random *rand.Rand) *drawnPoll {
 	for i := range 3 {
 		q, piles := randomContest(random, []Rule{ScottishSTV, Meek, ERS97, Approval}[random.IntN(4)])
 		q.ID = fmt.Sprint("c", i)
-		q.Older = Older{DrawsTies: isOld, SurplusFirst: isOld, FreshLots: isOld, ReopenExcuses: isOld}
+		q.Older = Older{DrawsTies: isOld, SurplusFirst: isOld, FreshLots: isOld, ReopenExcuses: isOld, DrawsUnvoted: isOld}
 		for _, earlier := range p.Questions {
 			if !earlier.DeclareTies && random.IntN(4) == 0 {
 				q.WithoutWinnersOf = append(q.WithoutWinnersOf, earlier.ID)
@@ -94,7 +94,7 @@ func (p *drawnPoll) forSecondChecker(seed Seed, result *Result) any {
 		shapes = append(shapes, object{
 			"id": q.ID, "rule": q.Rule, "options": q.Options(), "seats": q.Seats, "candidates": candidates, "reopen": q.Reopen, "surveySteps": p.surveySteps,
 			"least_marks": q.LeastMarks, "declare_ties": q.DeclareTies, "limits": q.Limits, "without_winners_of": q.WithoutWinnersOf,
-			"older": object{"drawsTies": q.Older.DrawsTies, "surplusFirst": q.Older.SurplusFirst, "freshLots": q.Older.FreshLots, "reopenExcuses": q.Older.ReopenExcuses},
+			"older": object{"drawsTies": q.Older.DrawsTies, "surplusFirst": q.Older.SurplusFirst, "freshLots": q.Older.FreshLots, "reopenExcuses": q.Older.ReopenExcuses, "drawsUnvoted": q.Older.DrawsUnvoted},
 		})
 		withdrawn = append(withdrawn, append([]int{}, q.Withdrawn...))
 	}
@@ -122,6 +122,13 @@ func (p *drawnPoll) elsewhere(index int, winners [][]int, inRecount bool) (all [
 
 // compare checks a count against the naive one, and that "Re-open nominations" lost to nobody whom no paper prefers to it.
 func compare(t *testing.T, r ContestResult, start naiveStart) {
+	if !start.Older.DrawsUnvoted && !start.Reopen && slices.Max(r.Stages[0].Votes) == 0 && !start.DeclareTies && r.Undecided > 0 {
+		out := slices.Compact(slices.Sorted(slices.Values(slices.Concat(start.Withdrawn, start.absent, start.seated))))
+		if len(r.Tied) != start.Candidates-len(out) || !slices.Equal(r.Winners, slices.Sorted(slices.Values(start.seated))) {
+			t.Fatalf("%+v: nobody has a vote, and the result is %+v", start, r)
+		}
+		return
+	}
 	got, want := summarise(r), start.count()
 	if start.followsCourses() {
 		got = fmt.Sprintln(r.Winners, pick(r.Tied, func(c int) bool { return c <= start.Candidates }), slices.Max(append([]int{0}, r.Tied...)) > start.Candidates, r.Undecided)
@@ -156,10 +163,13 @@ func (p *drawnPoll) countAndRecount(t *testing.T, random *rand.Rand, seed Seed, 
 		events = append(events, Event{Contest: i, Kind: Unchanged})
 	}
 	latest, departed := slices.Clone(result.Contests), make([][]int, len(served))
+	for i, r := range latest { // Those who are tied for lack of votes may have won a later contest.
+		latest[i].Tied = pick(r.Tied, func(c int) bool { return !slices.Contains(p.elsewhere(i, served, true), c) })
+	}
 	for slices.ContainsFunc(latest, func(r ContestResult) bool { return len(r.Winners)+len(r.Tied) > 0 }) {
 		i := random.IntN(len(latest))
 		last := latest[i]
-		if last.Undecided == 1 && random.IntN(2) == 0 && !slices.Contains(p.elsewhere(i, served, true), last.Tied[0]) {
+		if last.Undecided == 1 && len(last.Tied) > 0 && random.IntN(2) == 0 && !slices.Contains(p.elsewhere(i, served, true), last.Tied[0]) {
 			events = append(events, Event{Contest: i, Kind: WonTie, Option: last.Tied[0]})
 			last.Winners = slices.Concat(last.Winners, last.Tied[:1])
 			last.Tied = nil
@@ -173,6 +183,7 @@ func (p *drawnPoll) countAndRecount(t *testing.T, random *rand.Rand, seed Seed, 
 		departed[i] = append(departed[i], leavers[0])
 		start := naiveStart{Question: p.Questions[i], seed: last.Seed, piles: p.piles[i], vacant: max(1, last.Undecided)}
 		start.Older.DrawsTies = false
+		start.Older.DrawsUnvoted = start.Older.DrawsUnvoted || slices.Max(result.Contests[i].Stages[0].Votes) > 0
 		start.absent = slices.Concat(departed[i], p.elsewhere(i, served, true))
 		start.seated = pick(last.Winners, func(c int) bool { return c != leavers[0] })
 		for seat := 1; seat <= last.Reopened && start.Rule.Ranked(); seat++ {
@@ -186,7 +197,7 @@ func (p *drawnPoll) countAndRecount(t *testing.T, random *rand.Rand, seed Seed, 
 		served[i] = slices.Concat(served[i], latest[i].Winners)
 		check(i, latest[i], start)
 		vacancy := map[string]any{"seated": start.seated, "seats": start.vacant}
-		p.recounts = append(p.recounts, map[string]any{"index": i, "absent": slices.Concat(start.absent, start.Withdrawn), "vacancy": vacancy, "result": latest[i]})
+		p.recounts = append(p.recounts, map[string]any{"index": i, "absent": slices.Concat(start.absent, start.Withdrawn), "vacancy": vacancy, "drawsUnvoted": start.Older.DrawsUnvoted, "result": latest[i]})
 	}
 	return result
 }

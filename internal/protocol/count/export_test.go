@@ -6,7 +6,7 @@ package count
 func (t *Tally) Count(seed Seed) *Result {
 	p := Poll{Form: 1, Boxes: []Box{{Weight: 1, Tally: t}}, Classes: []Turnout{{Ballots: t.papers}}}
 	for i, c := range t.layout.contests {
-		p.Questions, p.Boxes[0].Questions = append(p.Questions, Question{Contest: c}), append(p.Boxes[0].Questions, i)
+		p.Questions, p.Boxes[0].Questions = append(p.Questions, Question{Contest: c, Older: Older{DrawsUnvoted: true}}), append(p.Boxes[0].Questions, i)
 	}
 	return p.Count(seed)
 }

@@ -192,7 +192,9 @@ func (r *ContestResult) Notes(names []string) []string {
 	if r.TooManyTies {
 		notes.say("So many candidates were level that not every way of settling their ties could be tried. Only those who are certain to win are declared, and the tied are all who could not be ruled out.")
 	}
-	if r.Undecided > 0 && r.Rule.Ranked() && !r.TooManyTies {
+	if r.Undecided > 0 && r.isUnvoted() {
+		notes.say("No candidate has a vote.")
+	} else if r.Undecided > 0 && r.Rule.Ranked() && !r.TooManyTies {
 		notes.say("Which of the tied would win depends on how a tie in the count is settled.")
 	}
 	if r.Undecided > 0 {

@@ -105,19 +105,30 @@ func (p *Poll) Count(seed Seed) *Result {
 func (p *Poll) countContests(seed Seed) []ContestResult {
 	results := make([]ContestResult, len(p.Questions))
 	counts := make([]func(), len(p.Questions))
+	boxes, index := p.boxesByQuestion(), map[string]int{}
 	for i, q := range p.Questions {
+		index[q.ID] = i
 		counts[i] = sync.OnceFunc(func() {
-			for j, earlier := range p.Questions[:i] {
-				if slices.Contains(q.WithoutWinnersOf, earlier.ID) {
-					counts[j]()
-					q.electedElsewhere = union(q.electedElsewhere, q.among(earlier, results[j].Winners))
-				}
+			for _, id := range q.WithoutWinnersOf {
+				j := index[id]
+				counts[j]()
+				q.electedElsewhere = union(q.electedElsewhere, q.among(p.Questions[j], results[j].Winners))
 			}
-			results[i] = q.count(p.gather(i), seed.forContest(i), nil)
+			results[i] = q.count(p.gatherFrom(boxes[i], i), seed.forContest(i), nil)
 		})
 	}
 	parallel.Do(len(counts), 1, func(i, _ int) { counts[i]() })
 	return results
+}
+
+func (p *Poll) boxesByQuestion() [][]Box {
+	boxes := make([][]Box, len(p.Questions))
+	for _, b := range p.Boxes {
+		for _, question := range b.Questions {
+			boxes[question] = append(boxes[question], b)
+		}
+	}
+	return boxes
 }
 
 // count counts a contest. The protected candidates keep their seats.
@@ -134,8 +145,11 @@ func (q Question) count(votes *contestVotes, seed Seed, protected []int) (r Cont
 	r.Short = votes.short
 	r.Spoiled = votes.spoiled + votes.short
 	r.Blank = votes.unspoiled - votes.short - r.Valid
-	if len(q.Limits) > 0 {
+	if !q.Older.DrawsUnvoted && r.restsOnLotsAlone(protected) {
+		r.leaveUndecided(q, protected)
+	} else if len(q.Limits) > 0 {
 		q.Limits = nil
+		q.Older.DrawsUnvoted = true
 		if !q.Older.FreshLots {
 			q.realStages = r.Stages
 		}
@@ -157,10 +171,13 @@ type contestVotes struct {
 	papers                 *Papers
 }
 
-func (p *Poll) gather(question int) *contestVotes {
+func (p *Poll) gather(question int) *contestVotes { return p.gatherFrom(p.Boxes, question) }
+
+// gatherFrom looks only in some boxes, which include all that hold the contest.
+func (p *Poll) gatherFrom(boxes []Box, question int) *contestVotes {
 	q := p.Questions[question]
 	v := &contestVotes{marks: make(Totals, q.Options()), papers: new(Papers)}
-	for _, b := range p.Boxes {
+	for _, b := range boxes {
 		at := slices.Index(b.Questions, question)
 		if at < 0 {
 			continue

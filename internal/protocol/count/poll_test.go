@@ -148,7 +148,7 @@ func TestAWeightedPaperCountsAsThatManyPapers(t *testing.T) {
 			t.Fatalf("got %+v, want %+v", weighted, plain)
 		}
 		standing := q.Candidates - len(q.Withdrawn)
-		if len(plain.Winners) != min(standing, q.Seats) || plain.Unfilled != max(0, q.Seats-standing) ||
+		if len(plain.Winners)+plain.Undecided != min(standing, q.Seats) || plain.Unfilled != max(0, q.Seats-standing) ||
 			slices.ContainsFunc(plain.Winners, func(c int) bool { return slices.Contains(q.Withdrawn, c) }) {
 			t.Fatalf("got %+v", plain)
 		}

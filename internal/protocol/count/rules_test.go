@@ -72,6 +72,7 @@ func eachRandomContest(t *testing.T, check func(t *testing.T, q Question, piles 
 
 func TestTheResultGivesTheWinnersWithoutTheLimits(t *testing.T) {
 	eachRandomContest(t, func(t *testing.T, q Question, piles []pile) {
+		q.Older.DrawsUnvoted = true // as in the count without limits
 		r := countOf(q, piles...)
 		if slices.ContainsFunc(r.Stages, func(s Stage) bool { return s.Lot != nil }) {
 			q.Older.FreshLots = true // as the count below draws them

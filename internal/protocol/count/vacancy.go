@@ -98,15 +98,18 @@ type body struct {
 }
 
 func (p *Poll) newBodies(seed Seed) (bodies []*body) {
+	named := map[string]*body{}
 	for i, result := range p.countContests(seed) {
-		bodies = append(bodies, &body{q: p.Questions[i], last: result})
+		b := &body{q: p.Questions[i], last: result}
+		for _, id := range b.q.WithoutWinnersOf {
+			b.linked = append(b.linked, named[id])
+			named[id].linked = append(named[id].linked, b)
+		}
+		named[b.q.ID] = b
+		bodies = append(bodies, b)
 	}
 	for _, b := range bodies {
-		for _, other := range bodies {
-			if slices.Contains(b.q.WithoutWinnersOf, other.q.ID) || slices.Contains(other.q.WithoutWinnersOf, b.q.ID) {
-				b.linked = append(b.linked, other)
-			}
-		}
+		b.q.Older.DrawsUnvoted = b.q.Older.DrawsUnvoted || !b.last.isUnvoted()
 		b.q.electedElsewhere = b.electedElsewhere()
 		b.q.Older.DrawsTies = false // No recount is signed, so that of an older record need not keep its faults.
 	}

@@ -93,20 +93,37 @@ func (e *Election) checkTotalWeight(members []int) *Refusal {
 	return nil
 }
 
-// CheckBoxSizes refuses a roll under which some box would have too few members to keep
-// their votes secret. members holds the number of members in each class.
-func (e *Election) CheckBoxSizes(members []int) *Refusal {
+// Members is the size of a box's electorate, given the number of members in each class.
+func (b *Box) Members(inClass []int) (size int) {
+	for _, class := range b.Classes {
+		size += inClass[class]
+	}
+	return size
+}
+
+// SmallBoxes returns the boxes that have too few members to keep their votes secret, and some class that
+// has not been declared open. members holds the number of members in each class.
+func (e *Election) SmallBoxes(members []int) (small []*Box) {
+	isSecret := func(class int) bool { return !e.Classes[class].OpenVotes }
 	for _, box := range e.Boxes {
-		size, open := 0, true
-		for _, class := range box.Classes {
-			size = size + members[class]
-			open = open && e.Classes[class].OpenVotes
-		}
-		if len(e.Boxes) > 1 && size < MinBoxMembers && !open {
-			return refuse(OutOfOrder, "%s would have %d members, and fewer than %d cannot vote in secret", e.describeBox(box), size, MinBoxMembers)
+		if len(e.Boxes) > 1 && box.Members(members) < MinBoxMembers && slices.ContainsFunc(box.Classes, isSecret) {
+			small = append(small, box)
 		}
 	}
-	return nil
+	return small
+}
+
+// CheckBoxSizes refuses a roll under which there would be SmallBoxes.
+func (e *Election) CheckBoxSizes(members []int) *Refusal {
+	small := e.SmallBoxes(members)
+	if small == nil {
+		return nil
+	}
+	others := ""
+	if len(small) > 1 {
+		others = fmt.Sprintf(" (%d boxes are that small)", len(small))
+	}
+	return refuse(OutOfOrder, "%s would have %d members, and fewer than %d cannot vote in secret%s", e.describeBox(small[0]), small[0].Members(members), MinBoxMembers, others)
 }
 
 // describeBox names a box for people, by its first contest and its first few classes.

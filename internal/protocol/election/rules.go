@@ -168,6 +168,7 @@ func newRules(version int) Rules {
 			SurplusFirst:  version < 6,
 			FreshLots:     version < 6,
 			ReopenExcuses: version < 6,
+			DrawsUnvoted:  version < 7,
 		},
 
 		DefaultSlots: defaultSlots(version),

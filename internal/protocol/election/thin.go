@@ -68,12 +68,16 @@ func (e *Election) boxName(box *Box) string {
 	return fmt.Sprintf("the ballot box of %.100s for %.100s", strings.Join(classes, ", "), strings.Join(contests, ", "))
 }
 
-// Exposing returns those of some thin boxes in which a member has voted, or has begun to, and expects secrecy.
-func Exposing(thin []ThinBox) []ThinBox {
-	return slices.DeleteFunc(slices.Clone(thin), func(t ThinBox) bool { return t.OpenVotes || t.Claims == 0 })
-}
-
-// Warning tells an officer what the box would give away.
-func (t ThinBox) Warning() string {
-	return fmt.Sprintf("Few members have voted in %s: %d of %d. If the poll closes like this, the result may show how they voted.", t.Name, t.Ballots, t.Members)
+// ThinWarnings tells an officer what some thin boxes would give away. It names only the first few
+// of those in which a member has voted, or has begun to, and expects secrecy.
+func ThinWarnings(thin []ThinBox) (warnings []string) {
+	const most = 10
+	exposing := slices.DeleteFunc(slices.Clone(thin), func(t ThinBox) bool { return t.OpenVotes || t.Claims == 0 })
+	for _, t := range exposing[:min(len(exposing), most)] {
+		warnings = append(warnings, fmt.Sprintf("Few members have voted in %s: %d of %d. If the poll closes like this, the result may show how they voted.", t.Name, t.Ballots, t.Members))
+	}
+	if len(exposing) > most {
+		warnings = append(warnings, fmt.Sprintf("Other ballot boxes with fewer than %d ballots: %d.", EnoughBallots, len(exposing)-most))
+	}
+	return warnings
 }

@@ -1,6 +1,7 @@
 package election_test
 
 import (
+	"slices"
 	"strings"
 	"testing"
 
@@ -19,7 +20,7 @@ func TestABoxIsThinUntilEnoughHaveVoted(t *testing.T) {
 	})
 	p.Post(&election.Start{})
 	p.OpenStarted()
-	exposing := func() []election.ThinBox { return election.Exposing(p.State.ThinBoxes()) }
+	exposing := func() []string { return election.ThinWarnings(p.State.ThinBoxes()) }
 	if len(p.State.ThinBoxes()) != 2 || len(exposing()) != 0 {
 		t.Errorf("empty boxes are thin, and expose nobody: got %+v", p.State.ThinBoxes())
 	}
@@ -27,7 +28,7 @@ func TestABoxIsThinUntilEnoughHaveVoted(t *testing.T) {
 		p.Vote(count.Marks{{count.For}})
 	}
 	const want = "Few members have voted in the ballot box of societies for merger: 9 of 20."
-	if thin := exposing(); len(thin) != 1 || !strings.HasPrefix(thin[0].Warning(), want) {
+	if thin := exposing(); len(thin) != 1 || !strings.HasPrefix(thin[0], want) {
 		t.Errorf("got %+v", thin)
 	}
 	if people, societies := p.State.FewestBallots(0), p.State.FewestBallots(1); people != election.EnoughBallots || societies != 9 {
@@ -36,5 +37,12 @@ func TestABoxIsThinUntilEnoughHaveVoted(t *testing.T) {
 	p.Vote(count.Marks{{count.For}})
 	if thin := p.State.ThinBoxes(); thin != nil {
 		t.Errorf("got %+v", thin)
+	}
+}
+
+func TestOnlyTheFirstOfManyThinBoxesAreNamed(t *testing.T) {
+	warnings := election.ThinWarnings(slices.Repeat([]election.ThinBox{{Claims: 1}, {Claims: 1, OpenVotes: true}}, 2000))
+	if len(warnings) != 11 || !strings.HasSuffix(warnings[10], ": 1990.") {
+		t.Errorf("got %.2000q", warnings)
 	}
 }

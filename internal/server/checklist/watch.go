@@ -165,10 +165,8 @@ func (w *Watch) noteElection(found map[string]string, look Look) {
 		found["papers-due"] = "The time for the paper ballots is running out. " + waiting
 	}
 	// Every box is thin at first. Halfway through the poll there is still time to remind members, or to extend it.
-	if look.At.Unix() >= (s.Opens+s.Deadline)/2 {
-		for _, box := range election.Exposing(s.ThinBoxes) {
-			found["few-voters"] = strings.TrimSpace(found["few-voters"] + " " + box.Warning())
-		}
+	if warnings := election.ThinWarnings(s.ThinBoxes); warnings != nil && look.At.Unix() >= (s.Opens+s.Deadline)/2 {
+		found["few-voters"] = strings.Join(warnings, " ")
 	}
 	count := fmt.Sprint(s.Phase, s.Size, s.CountRests)
 	for _, m := range s.Mixers {

@@ -96,8 +96,6 @@ func askBoard(ctx context.Context, book string, e *election.Election, p *progres
 	for i, figures := range status.Classes[:min(len(status.Classes), len(e.Classes))] {
 		p.Turnout = append(p.Turnout, turnout{cmp.Or(e.Classes[i].Title, "All members"), figures})
 	}
-	for _, box := range election.Exposing(status.ThinBoxes) {
-		p.Warnings = append(p.Warnings, box.Warning())
-	}
+	p.Warnings = append(p.Warnings, election.ThinWarnings(status.ThinBoxes)...)
 	return nil
 }

@@ -343,8 +343,8 @@ func (s *Status) WriteText(w io.Writer) error {
 	for _, owed := range s.WaitingFor {
 		fmt.Fprintf(table, "  %s\n", owed)
 	}
-	for _, box := range election.Exposing(s.ThinBoxes) {
-		fmt.Fprintf(table, "\n%s\n", box.Warning())
+	for _, warning := range election.ThinWarnings(s.ThinBoxes) {
+		fmt.Fprintf(table, "\n%s\n", warning)
 	}
 	if err := table.Flush(); err != nil {
 		return err
