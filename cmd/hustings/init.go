@@ -87,7 +87,7 @@ func newPreviewCommand() *cobra.Command {
 				return err
 			}
 			m, network, incomplete := draft.WithParties(draft.WithInvited(cards))
-			if err := (officer.Preview{Manifest: m, Network: network, Zone: draft.Zone, Language: language}).Write(cmd.OutOrStdout()); err != nil {
+			if err := (officer.Preview{Manifest: m, Network: network, Zone: draft.Zone, Language: language, Members: draft.Members()}).Write(cmd.OutOrStdout()); err != nil {
 				return err
 			}
 			if err := draft.CheckExamples(); err != nil {

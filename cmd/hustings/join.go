@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"errors"
+	"fmt"
 	"os"
 	"slices"
 	"strings"
@@ -145,8 +146,13 @@ func (j *joinFlags) checkList(cmd *cobra.Command) error {
 		_, err := os.Stat(j.members)
 		return err
 	}
+	var unasked error
+	j.list.reading.Constituencies, unasked = j.ConstituencyColumns(cmd.Context())
 	if err := j.list.read(cmd, nil); err != nil {
 		return err
+	}
+	if unasked != nil && j.list.list.Questions != nil {
+		j.Warn(fmt.Errorf("the officer's server did not say which columns choose constituencies, if any: %w", unasked))
 	}
 	if err := j.list.list.Refusal(j.list.reading.Lenient); err != nil && j.list.list.Problems != nil {
 		return cli.WithHint(err, "correct the list; --skip-problems leaves out a row whose problem concerns no other")

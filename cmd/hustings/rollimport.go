@@ -110,7 +110,7 @@ func newRollCorrectCommand() *cobra.Command {
 	papers := papersFlag(cmd)
 	waitFlag(cmd, rollWait)
 	return withBook(cmd, func(book *registrar.Book, args []string) error {
-		reading.Scratch = book.Dir()
+		reading.Scratch, reading.Constituencies = book.Dir(), book.Identity().Election.ConstituencyColumns
 		list, err := members.ReadFile(args[0], reading)
 		if err != nil {
 			return err
@@ -183,11 +183,16 @@ func (im *importer) read(cmd *cobra.Command, answers []members.Answer) (err erro
 
 // into imports the list with the slot file and the approval that o gives, and says what that did. It reads the list if need be.
 func (im *importer) into(ctx context.Context, cmd *cobra.Command, book *registrar.Book, o registrar.ImportOptions) (*registrar.Difference, error) {
-	if im.list == nil {
+	if columns := book.Identity().Election.ConstituencyColumns; im.list == nil || !slices.Equal(columns, im.reading.Constituencies) {
 		answers, err := book.Answers()
 		if err != nil {
 			return nil, err
 		}
+		if im.list != nil {
+			answers = im.list.Answers()
+			im.list.Drop()
+		}
+		im.reading.Constituencies = columns
 		if err := im.read(cmd, answers); err != nil {
 			return nil, err
 		}

@@ -77,12 +77,21 @@ func newRollCheckCommand() *cobra.Command {
 		if reading.Answers, err = storedAnswers(*data, filesOfRole(files, election.Registrar)); err != nil {
 			fmt.Fprintln(cmd.ErrOrStderr(), "warning: the answers of earlier imports are not used:", record.Printable(err.Error()))
 		}
+		e, err := files.Election()
+		switch {
+		case err == nil:
+			reading.Constituencies = e.ConstituencyColumns
+		case cmd.Flags().Changed("manifest"):
+			return err
+		case !errors.Is(err, fs.ErrNotExist):
+			fmt.Fprintln(cmd.ErrOrStderr(), "warning: classes are not checked:", record.Printable(err.Error()))
+		}
 		list, err := members.ReadFile(args[0], reading)
 		if err != nil {
 			return err
 		}
 		var tooLong error
-		if e, err := files.Election(); err == nil {
+		if e != nil {
 			tooLong = registrar.CheckLimit(list.Len(), &e.Manifest)
 			unfit := registrar.FitClasses(list, &e.Manifest, true)
 			if problems, ok := errors.AsType[members.Problems](unfit); ok {
@@ -90,10 +99,6 @@ func newRollCheckCommand() *cobra.Command {
 			} else if unfit != nil {
 				return unfit
 			}
-		} else if cmd.Flags().Changed("manifest") {
-			return err
-		} else if !errors.Is(err, fs.ErrNotExist) {
-			fmt.Fprintln(cmd.ErrOrStderr(), "warning: classes are not checked:", record.Printable(err.Error()))
 		}
 		refusal := list.Err() // That sorts the problems.
 		out := bufio.NewWriter(cmd.OutOrStdout())

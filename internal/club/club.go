@@ -351,11 +351,11 @@ func (c *club) isAtPublic(e *election.Election) bool {
 
 // create checks all input before it writes, and writes the manifest last.
 func (c *club) create(ctx context.Context, manifest string) error {
-	draft, err := officer.ReadDraft(c.ElectionFile)
+	draft, err := officer.ReadUncounted(c.ElectionFile)
 	if err != nil {
 		return err
 	}
-	list, err := c.readMembers(&draft.Manifest, c.Reading)
+	list, err := c.readFirstMembers(draft)
 	if err != nil {
 		return err
 	}

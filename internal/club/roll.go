@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"hustings/internal/party/officer"
 	"hustings/internal/party/registrar"
 	"hustings/internal/party/registrar/members"
 	"hustings/internal/protocol/election"
@@ -14,11 +15,46 @@ import (
 
 // readMembers reads the member list, and fits it to the election's classes.
 func (c *club) readMembers(m *election.Manifest, reading members.Options) (*members.List, error) {
+	reading.Constituencies = m.ConstituencyColumns
 	list, err := members.ReadFile(c.MembersFile, reading)
 	if err != nil {
 		return nil, err
 	}
-	err = registrar.FitClasses(list, m, true)
+	return c.fitMembers(list, m, reading)
+}
+
+// readFirstMembers is readMembers for a new election, whose classes may follow from the list.
+func (c *club) readFirstMembers(draft *officer.Draft) (*members.List, error) {
+	reading := c.Reading
+	reading.Constituencies = draft.Manifest.ConstituencyColumns
+	list, err := members.ReadFile(c.MembersFile, reading)
+	if err != nil {
+		return nil, err
+	}
+	if reading.Constituencies != nil {
+		if err := list.Refusal(reading.Lenient); err != nil {
+			return nil, fmt.Errorf("%s: %w", c.MembersFile, err)
+		}
+		if !list.Has(members.Class) {
+			return nil, fmt.Errorf("%s needs the columns that choose constituencies: %q", c.MembersFile, reading.Constituencies)
+		}
+		census := draft.NewCensus(c.MembersFile)
+		err := list.InFileOrder(func(m members.Listed) error {
+			census.Add(m.Line, members.ConstituenciesOf(m.Class()))
+			return nil
+		})
+		if err != nil {
+			return nil, err
+		}
+		if err := census.MakeClasses(); err != nil {
+			return nil, err
+		}
+	}
+	return c.fitMembers(list, &draft.Manifest, reading)
+}
+
+func (c *club) fitMembers(list *members.List, m *election.Manifest, reading members.Options) (*members.List, error) {
+	err := registrar.FitClasses(list, m, true)
 	if !reading.Lenient || list.Partial || list.Len() == 0 || list.Questions != nil {
 		err = errors.Join(list.Refusal(reading.Lenient), err)
 	}

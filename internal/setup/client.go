@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"strings"
 	"time"
 
 	"hustings/internal/party/officer"
@@ -106,6 +107,16 @@ func (c *Client) Name(ctx context.Context) (string, error) {
 		return "", err
 	}
 	return string(name), election.CheckLine("the invitation's name", string(name))
+}
+
+// ConstituencyColumns returns those that the manifest is to have. Any key may ask, and it does not wait for a server that is away.
+func (c *Client) ConstituencyColumns(ctx context.Context) ([]string, error) {
+	const patience = 10 * time.Second
+	lines, err := c.callOnce(ctx, "/constituency-columns", nil, maxNameSize, patience)
+	if err != nil || len(lines) == 0 {
+		return nil, err
+	}
+	return strings.Split(string(lines), "\n"), nil
 }
 
 // HandIn gives the server the party's card. Until there is a manifest, a later card from the same key replaces it.

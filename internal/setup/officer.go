@@ -56,6 +56,8 @@ type Officer struct {
 
 	server *Server
 	groups []officer.Group
+	// columns are those that choose constituencies.
+	columns []string
 	// id is nil until there is a manifest.
 	id      *node.Identity
 	started bool
@@ -67,6 +69,7 @@ func (o *Officer) Run(ctx context.Context) error {
 	if errors.Is(err, fs.ErrNotExist) {
 		o.groups, err = o.readGroups()
 	} else if o.id, err = Files.Load(election.Officer); err == nil {
+		o.columns = o.id.Election.ConstituencyColumns
 		if _, err = os.Stat(InvitationsFile); err != nil {
 			err = fmt.Errorf("%s was not made by this set-up: begin each election in an empty folder", Files.Manifest)
 		}
@@ -85,7 +88,7 @@ func (o *Officer) Run(ctx context.Context) error {
 		return err
 	}
 	defer o.server.Close()
-	o.server.Warn = o.Warn
+	o.server.Warn, o.server.ConstituencyColumns = o.Warn, o.columns
 	listener, err := net.Listen("tcp", cmp.Or(o.Listen, node.ListenAddress(o.Address)))
 	if err != nil {
 		return err
@@ -109,6 +112,7 @@ func (o *Officer) readGroups() ([]officer.Group, error) {
 	if len(draft.Groups) == 0 {
 		return nil, fmt.Errorf("%s invites nobody: add a [[group]] with a name and roles for each group that takes part", o.File)
 	}
+	o.columns = draft.Manifest.ConstituencyColumns
 	_, _, err = draft.WithParties(draft.WithInvited(byHand))
 	return draft.Groups, errors.Join(draft.CheckExamples(), err)
 }

@@ -33,6 +33,8 @@ type Server struct {
 	Warn func(error)
 	// Documents, if set, makes this a charter's server. It returns what a group may fetch under a name, or nil if that is not ready.
 	Documents func(group, name string) []byte
+	// ConstituencyColumns are those of the election, for a registrar who checks its list before there is a manifest.
+	ConstituencyColumns []string
 
 	dir  string
 	key  *partykey.Key
@@ -189,6 +191,9 @@ func (s *Server) routes() http.Handler {
 			return node.Reply(w, node.BinaryType, document)
 		}
 		return remote.Problemf(remote.NotFound, "the secretary has yet to make the charter")
+	}))
+	routes.Handle("GET /constituency-columns", s.invited(func(w http.ResponseWriter, _ *http.Request, _ guest) error {
+		return node.Reply(w, node.BinaryType, []byte(strings.Join(s.ConstituencyColumns, "\n")))
 	}))
 	routes.Handle("POST /card", s.invited(s.takeCard))
 	routes.Handle("GET /manifest", s.joined(func(w http.ResponseWriter, _ *http.Request, _ guest, id *node.Identity) error {

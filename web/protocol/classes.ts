@@ -9,6 +9,7 @@ export interface ClassDescription {
   readonly title: string;
   readonly weight: number;
   readonly open_votes?: boolean;
+  readonly listed_as?: readonly (readonly string[])[];
 }
 
 /** What the division needs to know of a contest. */

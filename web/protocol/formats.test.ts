@@ -43,6 +43,14 @@ test("a manifest that uses every optional field is accepted", () => {
   }
 });
 
+test("v7/every-field.json: each manifest with bad constituencies fails M26", () => {
+  const { bad_constituencies } = readVectors("v7/every-field") as { bad_constituencies: string[] };
+  assert.ok(bad_constituencies.length > 0);
+  for (const manifest of bad_constituencies) {
+    assert.throws(() => checkTheRest(loadElection(utf8(manifest))), { check: "M26" }, manifest);
+  }
+});
+
 for (const file of ["v5/sides", "v5/code-pages"]) {
   test(`${file}.json: each bad manifest fails the check that it names`, () => {
     const { good, bad } = readVectors(file) as Record<"good" | "bad", Record<string, string>>;

@@ -96,6 +96,8 @@ export interface Rules {
 
   /** Small boxes of one width are mixed as one list. Otherwise each box is a stack of its own. */
   readonly stacks: boolean;
+  /** The manifest may name each contest's constituency, and the cells of a member list that choose each class. */
+  readonly constituencies: boolean;
 
   /** The most slots in a roll whose manifest gives no limit. */
   readonly defaultSlots: number;
@@ -157,6 +159,7 @@ export function rulesOf(version: number): Rules {
     changesEndWithPoll: version >= 7,
     fixedMotions: version >= 7,
     timeLimits: version >= 7,
+    constituencies: version >= 7,
 
     indexSize: version >= 7 ? 2 : 1,
     classBits: version >= 7 ? 13 : 8,

@@ -22,8 +22,10 @@ type draftClass struct {
 }
 
 func (d *Draft) addClasses(classes []draftClass) {
+	d.classes = map[string]int{}
 	for i, c := range classes {
 		at := fmt.Sprintf("class/%d/", i)
+		_, repeated := d.classes[c.ID]
 		switch {
 		case i == election.MaxClasses:
 			d.doc.failf(at, "an election has at most %d classes", election.MaxClasses)
@@ -31,22 +33,19 @@ func (d *Draft) addClasses(classes []draftClass) {
 		case !idForm.MatchString(c.ID):
 			d.doc.failf(at+"id", `a class needs an id of up to 40 small letters, digits and dashes, such as id = "north"`)
 			continue
-		case d.classIndex(c.ID) >= 0:
+		case repeated:
 			d.doc.failf(at+"id", "another class has the id %q: give this one its own", c.ID)
 		}
-		class := election.ClassSpec{ID: c.ID, Weight: *cmp.Or(c.Weight, new(1)), OpenVotes: c.OpenVotes}
+		class := election.ClassSpec{ID: c.ID, Weight: *cmp.Or(c.Weight, new(1)), OpenVotes: c.OpenVotes || d.openVotes}
 		class.Title = d.text(at+"title", cmp.Or(c.Title, c.ID), election.CheckLine)
 		d.doc.check(at+"weight", election.CheckWeight(class.Weight))
+		d.classes[c.ID] = len(d.Manifest.ClassList)
 		d.Manifest.ClassList = append(d.Manifest.ClassList, class)
 	}
 }
 
-func (d *Draft) classIndex(id string) int {
-	return slices.IndexFunc(d.Manifest.ClassList, func(c election.ClassSpec) bool { return c.ID == id })
-}
-
 // electorate returns a contest's classes in the manifest's order. ids is nil if the file lists none.
-func (d *Draft) electorate(path string, ids *[]string) (ordered []string) {
+func (d *Draft) electorate(path string, ids *[]string) []string {
 	if ids == nil {
 		return nil
 	}
@@ -54,23 +53,26 @@ func (d *Draft) electorate(path string, ids *[]string) (ordered []string) {
 		d.doc.failf(path, "nobody could vote in this contest: list some classes, or remove the line to let everyone")
 	}
 	for _, id := range *ids {
-		if d.classIndex(id) < 0 {
+		if _, known := d.classes[id]; !known {
 			d.doc.failf(path, "there is no class %.40q: check its spelling, or add a [[class]] with that id", id)
 		}
 	}
-	for _, class := range d.Manifest.ClassList {
-		if slices.Contains(*ids, class.ID) {
-			ordered = append(ordered, class.ID)
-		}
-	}
-	return ordered
+	return slices.Compact(slices.SortedFunc(slices.Values(*ids), func(a, b string) int { return d.classes[a] - d.classes[b] }))
 }
 
 // checkClassesVote refuses a class that no contest admits.
 func (d *Draft) checkClassesVote() {
+	admitted := map[string]bool{}
+	for _, c := range d.Manifest.Contests {
+		if c.Classes == nil {
+			return
+		}
+		for _, id := range c.Classes {
+			admitted[id] = true
+		}
+	}
 	for i, class := range d.Manifest.ClassList {
-		admits := func(c election.Contest) bool { return c.Classes == nil || slices.Contains(c.Classes, class.ID) }
-		if !slices.ContainsFunc(d.Manifest.Contests, admits) {
+		if !admitted[class.ID] {
 			d.doc.failf(fmt.Sprintf("class/%d/id", i), "the class %q has a vote in no contest: add it to a contest's classes, or remove it", class.ID)
 		}
 	}

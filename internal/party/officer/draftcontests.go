@@ -79,7 +79,8 @@ func (d *Draft) addContests(contests []draftContest) {
 	}
 	d.checkClassesVote()
 	if len(d.doc.problems) == 0 {
-		d.doc.check("contest/0", d.Manifest.CheckBallot())
+		_, err := d.Manifest.SortIntoBoxes()
+		d.doc.check("contest/0", err)
 	}
 	// These checks compare lists, whose lengths are known to be small only if all is well so far.
 	for i := 0; i < len(contests) && len(d.doc.problems) == 0; i++ {
@@ -204,6 +205,9 @@ func (d *Draft) addLimits(at string, c draftContest, contest *election.Contest) 
 }
 
 func (d *Draft) addLinks(at string, ids []string, contest *election.Contest, earlier []election.Contest) {
+	if ids == nil {
+		return
+	}
 	var known []string
 	for _, other := range earlier {
 		known = append(known, other.ID)

@@ -9,7 +9,7 @@ import (
 // This file serves an editor, which holds a text that is not saved yet.
 
 // ParseDraft is ReadDraft for a text that is to be saved at path.
-func ParseDraft(path string, text []byte) (*Draft, error) { return parseDraft(path, text) }
+func ParseDraft(path string, text []byte) (*Draft, error) { return withClasses(parseDraft(path, text)) }
 
 // Settings returns what an election file says, whether or not that makes an election.
 func Settings(text string) (map[string]any, error) {

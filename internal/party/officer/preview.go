@@ -25,8 +25,10 @@ type Preview struct {
 	Zone *time.Location
 	// Language, if set, chooses a translation of the ballot.
 	Language string
-	// Brief leaves out the candidates' statements, and the parties' keys and addresses.
+	// Brief leaves out the candidates' statements, the constituencies' contests, and the parties' keys and addresses.
 	Brief bool
+	// Members holds the number in each class, if that is known.
+	Members []int
 }
 
 // Write shows the times, the ballot, the parties and the trust placed in them.
@@ -35,6 +37,10 @@ func (p Preview) Write(w io.Writer) error {
 	languages := slices.Sorted(maps.Keys(m.Translations))
 	if p.Language != "" && p.Language != m.Language && !slices.Contains(languages, p.Language) {
 		return fmt.Errorf("the election is in %v, not in %.40q", append(languages, m.Language), p.Language)
+	}
+	e, err := m.SortIntoBoxes()
+	if err != nil {
+		return err
 	}
 	out := bufio.NewWriter(w) // It keeps its first error for Flush.
 	fmt.Fprintf(out, "%s\n\n", p.translate(m.Title))
@@ -61,12 +67,13 @@ func (p Preview) Write(w io.Writer) error {
 	}
 	p.writePresentation(out)
 	p.writeCodePages(out)
-	p.writeClasses(out)
+	p.writeClasses(out, e)
 	for _, c := range m.Contests {
-		p.writeContest(out, c)
+		if c.Constituency == "" || !p.Brief {
+			p.writeContest(out, c)
+		}
 	}
-	err := p.writeMachines(out)
-	if err != nil {
+	if err := p.writeMachines(out); err != nil {
 		return err
 	}
 	if !p.Brief {
@@ -80,18 +87,34 @@ func (p Preview) translate(text string) string {
 	return cmp.Or(p.Manifest.Translations[p.Language][text], text)
 }
 
-func (p Preview) writeClasses(out io.Writer) {
-	if len(p.Manifest.ClassList) > 0 {
-		fmt.Fprintln(out, "\n== Classes of member")
+func (p Preview) writeClasses(out io.Writer, e *election.Election) {
+	if len(e.ClassList) == 0 {
+		return
 	}
-	for _, class := range p.Manifest.ClassList {
+	if len(e.ConstituencyColumns) > 0 {
+		open := slices.DeleteFunc(slices.Clone(e.ClassList), func(c election.ClassSpec) bool { return !c.OpenVotes })
+		fmt.Fprintf(out, "\n== Constituencies\nConstituencies with a contest: %d. Members are placed by their %s, in %d classes.\n",
+			len(e.Constituencies()), strings.Join(e.ConstituencyColumns, " and "), len(e.ClassList))
+		if len(open) > 0 {
+			fmt.Fprintf(out, "Classes whose votes MAY NOT BE SECRET, and whose ballots say so: %d.\n", len(open))
+		}
+		if p.Brief {
+			return
+		}
+	}
+	fmt.Fprintln(out, "\n== Classes of member")
+	for _, class := range e.Classes {
 		var ids []string
-		for _, c := range p.Manifest.Contests {
-			if len(c.Classes) == 0 || slices.Contains(c.Classes, class.ID) {
-				ids = append(ids, c.ID)
-			}
+		for _, i := range class.Contests {
+			ids = append(ids, e.Contests[i].ID)
 		}
 		fmt.Fprintf(out, "%s (%s): %s each, in %s\n", p.translate(class.Title), class.ID, plural(class.Weight, "vote"), strings.Join(ids, ", "))
+		for _, cells := range class.ListedAs {
+			fmt.Fprintf(out, "  Listed as %q.\n", cells)
+		}
+		if p.Members != nil {
+			fmt.Fprintf(out, "  Members: %d.\n", p.Members[class.Index])
+		}
 		if class.OpenVotes {
 			fmt.Fprintln(out, "  Their votes MAY NOT BE SECRET, and their ballots say so.")
 		}
@@ -106,7 +129,7 @@ func (p Preview) writeContest(out io.Writer, c election.Contest) {
 	}
 	fmt.Fprintf(out, "\n== %s (%s)\n", p.translate(c.Title), c.ID)
 	paragraph("", c.Text)
-	if len(c.Classes) > 0 {
+	if len(c.Classes) > 0 && c.Constituency == "" {
 		fmt.Fprintf(out, "Only for: %s.\n", strings.Join(c.Classes, ", "))
 	}
 	prize := "seat"
@@ -145,11 +168,9 @@ func (p Preview) writeContest(out io.Writer, c election.Contest) {
 
 // writeLinks lists who stands in each linked contest too, so that a name which is spelt in two ways shows.
 func (p Preview) writeLinks(out io.Writer, c election.Contest) {
-	for _, other := range p.Manifest.Contests {
-		if slices.Contains(c.WithoutWinnersOf, other.ID) {
-			both := election.InOrderOf(c.ToCount(nil).Names, other.ToCount(nil).Names)
-			fmt.Fprintf(out, "Also standing in %s, by exactly the same name: %s.\n", other.ID, cmp.Or(strings.Join(both, "; "), "NOBODY"))
-		}
+	for _, other := range c.Linked(p.Manifest.Contests) {
+		both := election.InOrderOf(c.ToCount(nil).Names, other.ToCount(nil).Names)
+		fmt.Fprintf(out, "Also standing in %s, by exactly the same name: %s.\n", other.ID, cmp.Or(strings.Join(both, "; "), "NOBODY"))
 	}
 }
 

@@ -2,6 +2,7 @@ package registrar_test
 
 import (
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"hash/crc32"
 	"path/filepath"
@@ -103,5 +104,44 @@ func TestACorrectedClassGivesTheDrawANewName(t *testing.T) {
 	}
 	if first, renamed, moved := heading("1,Ann,a"), heading("1,Anne,a"), heading("1,Anne,b"); first != renamed || first == moved {
 		t.Errorf("the headings are\n%s\n%s\n%s", first, renamed, moved)
+	}
+}
+
+func TestAMembersConstituenciesChooseTheirClass(t *testing.T) {
+	m := &election.Manifest{ConstituencyColumns: []string{"Parish", "Town"}, ClassList: []election.ClassSpec{
+		{ID: "yew", Title: "Ash", Weight: 1, ListedAs: [][]string{{"Ash", "Leeds"}, {"Left Bank", "Leeds"}}},
+		{ID: "ash", Title: "Yew", Weight: 1, ListedAs: [][]string{{"Yew", "York"}}},
+	}}
+	read := func(text string, columns ...members.Column) (*members.List, error) {
+		list := must(members.Read(strings.NewReader(text), members.Options{Constituencies: m.ConstituencyColumns, Columns: columns}))
+		return list, errors.Join(registrar.FitClasses(list, m, true), registrar.FitClasses(list, m, true), list.Refusal(false))
+	}
+	const rows = "1,Ann,1 High St,leeds,ASH\n2,Bo,2 High St,York,Yew\n3,Cy,3 High St,Leeds,Left Bank\n"
+	renamed := []members.Column{{Field: members.Class, Heading: "Kirk"}, {Field: members.Class, Heading: "Burgh"}}
+	for header, columns := range map[string][]members.Column{"id,name,address,town,parish\n": nil, "id,name,address,Burgh,Kirk\n": renamed} {
+		list, err := read(header+rows, columns...)
+		check(err)
+		var got []string
+		check(list.InFileOrder(func(m members.Listed) error {
+			got = append(got, m.Class())
+			if columns == nil && !strings.Contains(m.Member().Address, "\n") {
+				t.Errorf("the address %q has lost its town", m.Member().Address)
+			}
+			return nil
+		}))
+		if !slices.Equal(got, []string{"yew", "ash", "yew"}) {
+			t.Errorf("the classes are %v", got)
+		}
+	}
+	for text, want := range map[string]string{
+		"id,name\n1,Ann\n":                               "the list needs the columns that choose constituencies",
+		"id,name,parish\n1,Ann,Ash\n":                    `no column is headed "Town"`,
+		"id,name,parish,town\n1,Ann,Oak,Leeds\n":         `line 2: "Parish" is "Oak", which is not one of`,
+		"id,name,parish,town\n1,Ann,,Leeds\n":            `line 2: "Parish" is empty`,
+		"id,name,parish,town\n1,Ann,Ash,York\n":          `line 2: no member was in all of ["Ash" "York"]`,
+		"id,name,parish,town,Parish\n1,Ann,Ash,York,Yew": `two columns are headed "Parish"`,
+	} {
+		_, err := read(text)
+		wantError(t, err, want)
 	}
 }

@@ -125,7 +125,7 @@ func TestRandomPollsMatchAnIndependentCounter(t *testing.T) {
 		n := rapid.IntRange(1, 9).Draw(t, "candidates")
 		c := Contest{Rule: ScottishSTV, Candidates: n, Seats: rapid.IntRange(1, n).Draw(t, "seats")}
 		file := &BLT{Seats: c.Seats, Names: make([]string, n), Papers: new(Papers)}
-		file.Rules.DrawsUnvoted = true // as the naive count does
+		file.Rules.DrawsUnvoted = true                                     // as the naive count does
 		heaviest := rapid.SampledFrom([]int{1, 3, 50}).Draw(t, "heaviest") // Small weights make ties.
 		for range rapid.IntRange(0, 40).Draw(t, "lines") {
 			if ranking := drawMarks(t, c); len(ranking) > 0 {

@@ -35,6 +35,8 @@ type ClassSpec struct {
 	// OpenVotes allows these members a box that is too small to keep their votes
 	// secret. Their ballots must say so.
 	OpenVotes bool `json:"open_votes,omitempty"`
+	// ListedAs holds each row of cells, under the manifest's ConstituencyColumns, that puts a member in this class.
+	ListedAs [][]string `json:"listed_as,omitempty"`
 }
 
 // Class is a set of members who have the same contests and the same weight. A manifest
@@ -204,15 +206,16 @@ func (m *Manifest) validateClasses() error {
 	return errors.Join(errs...)
 }
 
-// CheckBallot checks a manifest's contests and classes, before it has its parties.
-func (m *Manifest) CheckBallot() error {
-	if err := errors.Join(m.validateContests(), m.validateClasses()); err != nil {
-		return err
+// SortIntoBoxes checks a manifest's contests and classes, before it has its parties. The result has only those, and the boxes.
+func (m *Manifest) SortIntoBoxes() (*Election, error) {
+	if err := errors.Join(m.validateContests(), m.validateClasses(), m.validateConstituencies()); err != nil {
+		return nil, err
 	}
-	return (&Election{Manifest: *m}).sortIntoBoxes()
+	e := &Election{Manifest: *m}
+	return e, e.sortIntoBoxes()
 }
 
-// LongestCiphertext is MaxCiphertextSize for a manifest that has passed CheckBallot, and may lack its parties.
+// LongestCiphertext is MaxCiphertextSize for a manifest that has passed SortIntoBoxes, and may lack its parties.
 func (m *Manifest) LongestCiphertext() (int, error) {
 	e := &Election{Manifest: *m}
 	err := e.sortIntoBoxes()

@@ -17,6 +17,8 @@ type Contest struct {
 	Text string `json:"text,omitempty"`
 	// Classes holds the ids of those who may vote, in the manifest's order. It is empty if all may.
 	Classes []string `json:"classes,omitempty"`
+	// Constituency names those classes for readers, who look its contests up by it.
+	Constituency string `json:"constituency,omitempty"`
 	// Majority and Quorum are a motion's. Without them, it needs only more votes for it than against.
 	Majority count.Share  `json:"majority,omitempty"`
 	Quorum   count.Quorum `json:"quorum,omitempty"`
@@ -93,13 +95,21 @@ func (c Contest) OptionNames() []string {
 	return names
 }
 
+// Linked returns those of all the contests whose winners leave this one.
+func (c Contest) Linked(all []Contest) (linked []Contest) {
+	for _, id := range c.WithoutWinnersOf {
+		if i := slices.IndexFunc(all, func(other Contest) bool { return other.ID == id }); i >= 0 {
+			linked = append(linked, all[i])
+		}
+	}
+	return linked
+}
+
 // OwnRules says in plain words what the contest, which is one of all, adds to its Rule.
 func (c Contest) OwnRules(all []Contest, older count.Older) []string {
 	var linked []string
-	for _, other := range all {
-		if slices.Contains(c.WithoutWinnersOf, other.ID) {
-			linked = append(linked, other.Title)
-		}
+	for _, other := range c.Linked(all) {
+		linked = append(linked, other.Title)
 	}
 	q := c.ToCount(nil)
 	q.Older = older

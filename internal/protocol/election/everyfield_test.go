@@ -3,6 +3,7 @@ package election_test
 import (
 	"fmt"
 	"reflect"
+	"regexp"
 	"strings"
 	"testing"
 	"testing/cryptotest"
@@ -73,6 +74,11 @@ func pinEveryField(t *testing.T, version int) string {
 					Candidates: []election.Candidate{{Name: "Alder", Statement: "Tall.", Photo: election.Hash{2}}, {Name: "Birch"}}},
 				{ID: "rules", Rule: count.Motion, Title: "Rules", Text: "That we meet.", Classes: []string{"b"}, Majority: "2/3", Quorum: "10%"},
 			}
+			if m.Rules().Constituencies {
+				m.ConstituencyColumns = []string{"Parish", "Guild"}
+				m.ClassList[0].ListedAs, m.ClassList[1].ListedAs = [][]string{{"Ash", ""}, {"Oak", ""}}, [][]string{{"Yew", "Bakers"}}
+				m.Contests[0].Constituency = "Ash and Oak"
+			}
 			if m.Rules().Seals {
 				electiontest.TakePaper(m)
 				m.HeldUntil = m.Closes + 86400
@@ -108,6 +114,28 @@ func pinEveryField(t *testing.T, version int) string {
 		vector["bad_first_addresses"] = bad
 		vector["about"] = vector["about"].(string) + " It fails M1 with any bad address in place of the text of its first page address, or as version 2."
 	}
+	if e.Rules().Constituencies {
+		vector["bad_constituencies"] = badConstituencies(t, e)
+		vector["about"] = vector["about"].(string) + " Each of the bad manifests fails M26."
+	}
 	vectortest.Pin(t, fmt.Sprintf("%sv%d/every-field.json", vectorsDir, version), vector)
 	return string(e.Bytes)
+}
+
+// badConstituencies returns manifests that differ from a good one by the first match of a pattern.
+func badConstituencies(t *testing.T, e *election.Election) (bad []string) {
+	for _, pattern := range []string{
+		`"constituency_columns": \[[^]]*\],\s*`, `,\s*"Guild"`, `,\s*"listed_as": \[\s*\[\s*"Yew"[^}]*\]`, `,\s*"Bakers"`, `Yew`, `"classes": \[\s*"a"\s*\],\s*`,
+	} {
+		at, replacement := regexp.MustCompile(pattern).FindIndex(e.Bytes), ""
+		if pattern == "Yew" {
+			replacement = " "
+		}
+		manifest := string(e.Bytes[:at[0]]) + replacement + string(e.Bytes[at[1]:])
+		if _, err := election.Load([]byte(manifest), false); err == nil || !strings.Contains(err.Error(), "listed_as") && !strings.Contains(err.Error(), "constituency") {
+			t.Errorf("without %s: got %v", pattern, err)
+		}
+		bad = append(bad, manifest)
+	}
+	return bad
 }

@@ -109,6 +109,9 @@ type Rules struct {
 	// Stacks: small boxes of one width are mixed as one list. Otherwise each box is a stack of its own.
 	Stacks bool
 
+	// Constituencies: the manifest may name each contest's constituency, and the cells of a member list that choose each class.
+	Constituencies bool
+
 	// OlderCount names the ways in which the count is not today's.
 	OlderCount count.Older
 
@@ -185,6 +188,8 @@ func newRules(version int) Rules {
 		ChangesEndWithPoll: version >= 7,
 		FixedMotions:       version >= 7,
 		TimeLimits:         version >= 7,
+
+		Constituencies: version >= 7,
 
 		IndexSize:   fromVersion7(version, 1, 2),
 		ClassBits:   fromVersion7(version, 8, 13),

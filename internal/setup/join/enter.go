@@ -158,7 +158,7 @@ func (c *Config) show(e *election.Election, network *addressbook.Network) error 
 	if err := preview.Write(c.Out); err != nil {
 		return err
 	}
-	_, err := fmt.Fprintf(c.Out, "\n%s also has the candidates' statements, and each party's key and addresses.\n", path)
+	_, err := fmt.Fprintf(c.Out, "\n%s also has the candidates' statements, any constituencies' contests, and each party's key and addresses.\n", path)
 	return err
 }
 

@@ -12,6 +12,7 @@ import (
 	"hustings/internal/party/registrar"
 	"hustings/internal/protocol/election"
 	"hustings/internal/server/node"
+	"hustings/internal/server/partykey"
 	"hustings/internal/setup"
 	"hustings/internal/util/durable"
 	"hustings/internal/util/wait"
@@ -361,4 +362,17 @@ func (r *rolling) publishAgreed(ctx context.Context) error {
 	}
 	BackUp(r.book)
 	return r.noteSlots(r.book)
+}
+
+// ConstituencyColumns asks the officer's server for those, so that a member list can be checked before there is a manifest.
+func (c *Config) ConstituencyColumns(ctx context.Context) ([]string, error) {
+	at := slices.IndexFunc(c.Seats, func(s Seat) bool { return s.Role == election.Registrar && s.Invitation.Address != "" })
+	if at < 0 {
+		return nil, nil
+	}
+	client, err := setup.NewClient(c.Seats[at].Invitation, partykey.Generate(""))
+	if err != nil {
+		return nil, err
+	}
+	return client.ConstituencyColumns(ctx)
 }

@@ -49,7 +49,7 @@ func (s *Server) edit(_ context.Context, c change) (_ *draft, err error) {
 	if err == nil {
 		paths, err = tomledit.Paths(c.Text)
 	}
-	d.note(cmp.Or(mistakes, err), paths)
+	d.note(cmp.Or(mistakes, err), s.file, paths)
 	return d, nil
 }
 
@@ -65,7 +65,7 @@ func (s *Server) read(d *draft) error {
 		incomplete = nil // A club needs no parties.
 	}
 	var preview strings.Builder
-	err = officer.Preview{Manifest: m, Network: network, Zone: parsed.Zone}.Write(&preview)
+	err = officer.Preview{Manifest: m, Network: network, Zone: parsed.Zone, Members: parsed.Members()}.Write(&preview)
 	d.Manifest = &parsed.Manifest
 	d.Preview = preview.String()
 	s.mu.Lock()
@@ -76,13 +76,13 @@ func (s *Server) read(d *draft) error {
 	return errors.Join(err, unread, parsed.CheckExamples(), incomplete)
 }
 
-// note adds each of the errors that err joins.
-func (d *draft) note(err error, paths map[int]string) {
+// note adds each of the errors that err joins. paths are those of the lines of the election file.
+func (d *draft) note(err error, file string, paths map[int]string) {
 	if joined, ok := err.(interface{ Unwrap() []error }); ok {
 		for _, each := range joined.Unwrap() {
-			d.note(each, paths)
+			d.note(each, file, paths)
 		}
-	} else if mistake, ok := errors.AsType[officer.Mistake](err); ok {
+	} else if mistake, ok := errors.AsType[officer.Mistake](err); ok && mistake.File == file {
 		d.Problems = append(d.Problems, problem{mistake.Err.Error(), mistake.Line, paths[mistake.Line]})
 	} else if err != nil {
 		d.Problems = append(d.Problems, problem{Text: err.Error()})

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+
+	"hustings/internal/util/table"
 )
 
 // An Answer is what a person has decided about a column, by a flag or when asked. With only a heading, the column is ignored.
@@ -37,7 +39,7 @@ func (l *List) Answers() (answers []Answer) {
 	// The order of a field's columns is that of the name's or address's parts.
 	for _, field := range append(slices.Clone(Fields), "") {
 		for _, i := range h.fields[field] {
-			if h.columns[i].isAnswered() {
+			if h.columns[i].isAnswered() && (field != Class || h.columns[i].Field == Class) {
 				add(h.columns[i], field)
 			}
 		}
@@ -153,7 +155,9 @@ func (h *header) assignAnswers(firstRows func() [][]string) error {
 func (h *header) findStatus(statuses []string, rows [][]string) {
 	var found []int
 	for i, c := range h.columns {
-		holds := func(cells []string) bool { return isFilled(cell(cells, i)) && isAmong(statuses, trim(cell(cells, i))) }
+		holds := func(cells []string) bool {
+			return table.IsFilled(cell(cells, i)) && isAmong(statuses, trim(cell(cells, i)))
+		}
 		if c.Field == "" && !c.told && slices.ContainsFunc(rows, holds) {
 			found = append(found, i)
 		}
@@ -165,7 +169,7 @@ func (h *header) findStatus(statuses []string, rows [][]string) {
 
 // isAmong sees through case, spaces, full-width letters and a final full stop, which would otherwise cost a member their vote.
 func isAmong(values []string, written string) bool {
-	plain := func(text string) string { return string(appendFolded(nil, strings.TrimSuffix(text, "."))) }
+	plain := func(text string) string { return string(table.AppendFolded(nil, strings.TrimSuffix(text, "."))) }
 	return slices.Contains(values, written) || slices.ContainsFunc(values, func(value string) bool { return plain(value) == plain(written) })
 }
 

@@ -34,7 +34,7 @@ const (
 var Fields = []Field{ID, Name, FirstName, LastName, Email, Address, Class, Language, NoEmail, Status, Votes, Distinct}
 
 // HasParts reports whether a field can take several columns.
-func (f Field) HasParts() bool { return f == Address || f == FirstName || f == LastName }
+func (f Field) HasParts() bool { return f == Address || f == FirstName || f == LastName || f == Class }
 
 // headings gives each field's usual headings in groups, as simplify spells them.
 // Where a file has columns from several groups, the earliest group wins. An
@@ -109,6 +109,8 @@ type Column struct {
 	Field Field
 	// told says that the options named the column.
 	told bool
+	// choosesConstituency says that the manifest knows all that its cells may hold.
+	choosesConstituency bool
 	// label is the heading, or "column 5" if there is none. key is how that is compared.
 	label, key string
 	sense      sense
@@ -159,7 +161,7 @@ func (h *header) assignColumns(o *Options) (err error) {
 		}
 	}
 	for _, field := range Fields {
-		if h.has(field) {
+		if h.has(field) || field == Class && o.Constituencies != nil {
 			continue
 		}
 		for _, group := range headings[field] {
@@ -168,7 +170,7 @@ func (h *header) assignColumns(o *Options) (err error) {
 			}
 		}
 	}
-	return err
+	return cmp.Or(err, h.assignConstituencies(o.Constituencies))
 }
 
 // mayBeID reports whether a field's column can serve as the id too.

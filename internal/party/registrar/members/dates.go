@@ -200,13 +200,3 @@ func monthOf(words []string) int {
 	}
 	return anyPart
 }
-
-// storedDate spells the number in a workbook's date cell so that it is unambiguous, whatever its format shows.
-func storedDate(value string, from1904 bool) (string, error) {
-	days, err := strconv.ParseFloat(value, 64)
-	if err != nil {
-		return "", err
-	}
-	t, err := excelize.ExcelDateToTime(max(days, 0), from1904)
-	return t.Format(time.DateOnly), err
-}

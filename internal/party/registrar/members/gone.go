@@ -80,7 +80,7 @@ func (c Column) howToKeep() string {
 // standing is for a column that is read.
 func (c Column) standing(written string) standing {
 	switch {
-	case written == "" || c.Field == "" || c.Field == ID || c.Field == Status || c.told && c.Field == Class:
+	case written == "" || c.Field == "" || c.Field == ID || c.Field == Status || c.told && c.Field == Class || c.choosesConstituency:
 		return stays
 	case c.Field == Class:
 		return standingByWords(written, everyday, 0)

@@ -6,10 +6,9 @@ import (
 	"slices"
 	"strings"
 	"time"
-)
 
-// maxColumns is the most cells in a header, or in a row of a workbook.
-const maxColumns = 1000
+	"hustings/internal/util/table"
+)
 
 // header says how a file's rows are laid out.
 type header struct {
@@ -30,7 +29,7 @@ type header struct {
 
 	options *Options
 	// stored holds a workbook's numbers and unsaved formulas, by line.
-	stored map[int][]storedCell
+	stored map[int][]table.Cell
 }
 
 func (h *header) has(fields ...Field) bool {
@@ -50,10 +49,10 @@ func (h *header) cell(cells []string, f Field) string { return trim(cell(cells, 
 
 // parseHeader reads the first row of text as a header, if it can be one.
 func parseHeader(text string, separator rune, o *Options) *header {
-	rows := newCSV(strings.NewReader(text), separator)
+	rows := table.NewCSV(strings.NewReader(text), separator)
 	cells, err := rows.Read()
 	// UTF-16 without a mark has a zero byte beside each letter.
-	if err != nil || len(cells) < 2 || len(cells) > maxColumns || strings.Contains(strings.Join(cells, ""), "\x00") {
+	if err != nil || len(cells) < 2 || len(cells) > table.MaxColumns || strings.Contains(strings.Join(cells, ""), "\x00") {
 		return nil
 	}
 	h := &header{separator: separator, fields: map[Field][]int{}, today: dayOf(time.Now())}
@@ -88,11 +87,12 @@ func (h *header) lack() error {
 
 // findHeader returns the first header among a file's first lines, or notes why
 // there is none.
-func (l *List) findHeader(lines []string, o *Options) *header {
+func (l *List) findHeader(file *table.File, o *Options) *header {
+	lines := file.Head
 	rest := strings.Join(lines, "")
 	var likeliest *header
 	for above, line := range lines {
-		for _, separator := range ",;\t|" {
+		for _, separator := range table.Separators {
 			if !strings.ContainsRune(line, separator) && !strings.Contains(line, `"`) {
 				continue
 			}
@@ -114,9 +114,9 @@ func (l *List) findHeader(lines []string, o *Options) *header {
 		}
 		rest = rest[len(line):]
 	}
-	switch garbled := slices.IndexFunc(lines, isGarbled); {
-	case slices.ContainsFunc(lines, func(line string) bool { return strings.Contains(line, "\x00") }):
-		l.spoil(1, "the file is not UTF-8 text, UTF-16 with a byte-order mark, or an .xlsx workbook without a password: %s", saveAs)
+	switch garbled := slices.IndexFunc(lines, table.IsGarbled); {
+	case file.IsBinary():
+		l.spoil(1, "%v", table.ErrNotText)
 	case garbled >= 0 && (likeliest == nil || garbled <= likeliest.above):
 		l.spoil(garbled+1, "%v", errEncoding)
 	case likeliest != nil:

@@ -12,13 +12,9 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"unicode"
-	"unicode/utf8"
-
-	"golang.org/x/text/cases"
-	"golang.org/x/text/unicode/norm"
 
 	"hustings/internal/util/spill"
+	"hustings/internal/util/table"
 )
 
 // Member is one row of a list. Only ID is never empty. No field holds a control
@@ -100,40 +96,10 @@ func (r Row) Class() string {
 // that Unicode spells a character.
 type Key [16]byte
 
-var fold = cases.Fold()
-
 // KeyOf returns the key of an id.
 func KeyOf(id string) Key {
-	sum := sha256.Sum256(appendFolded(make([]byte, 0, 128), id))
+	sum := sha256.Sum256(table.AppendFolded(make([]byte, 0, 128), id))
 	return Key(sum[:])
-}
-
-func appendFolded(folded []byte, text string) []byte {
-	for i := range len(text) {
-		if text[i] > unicode.MaxASCII {
-			text = norm.NFKC.String(fold.String(norm.NFKC.String(text)))
-			break
-		}
-	}
-	for _, r := range text {
-		switch {
-		case 'A' <= r && r <= 'Z':
-			folded = append(folded, byte(r)+'a'-'A')
-		case ' ' < r && r <= unicode.MaxASCII:
-			folded = append(folded, byte(r))
-		case !isBlank(r):
-			folded = utf8.AppendRune(folded, unicode.ToLower(r))
-		}
-	}
-	return folded
-}
-
-// isBlank reports whether a character leaves no mark, like a zero-width space.
-func isBlank(r rune) bool {
-	if r <= unicode.MaxASCII {
-		return r == ' ' || '\t' <= r && r <= '\r'
-	}
-	return unicode.IsSpace(r) || unicode.Is(unicode.Cf, r)
 }
 
 // Problem is a reason why a row, or the whole file, was refused.

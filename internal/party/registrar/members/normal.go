@@ -10,6 +10,7 @@ import (
 	"golang.org/x/text/unicode/norm"
 
 	"hustings/internal/party/registrar/mailer"
+	"hustings/internal/util/table"
 )
 
 // Every comparison of two members' names or addresses goes through this file, so that none is misled by a spelling that another sees through.
@@ -37,7 +38,7 @@ var normalASCII = func() (table [unicode.MaxASCII + 1]string) {
 }()
 
 func appendAnyNormal(normal []byte, text string) []byte {
-	folded := appendFolded(make([]byte, 0, len(text)), text)
+	folded := table.AppendFolded(make([]byte, 0, len(text)), text)
 	if bytes.ContainsFunc(folded, func(r rune) bool { return r > unicode.MaxASCII }) {
 		folded = norm.NFD.Bytes(folded)
 	}

@@ -1,55 +1,41 @@
 package members
 
 import (
-	"bufio"
-	"bytes"
 	"cmp"
-	"encoding/csv"
 	"errors"
 	"fmt"
 	"io"
-	"math"
 	"os"
 	"slices"
 	"strings"
-	"unicode/utf8"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/text/encoding"
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
 
 	"hustings/internal/util/parallel"
 	"hustings/internal/util/spill"
+	"hustings/internal/util/table"
 )
 
 const (
-	// headSize is how far into a file its header may be.
-	headSize = 64 << 10
-	// maxRowSize is about the most bytes in a row.
-	maxRowSize = 1 << 20
-	// batchSize is the most rows that are parsed together. A batch also ends after maxRowSize bytes.
+	// batchSize is the most rows that are parsed together. A batch also ends after table.MaxRowSize bytes.
 	batchSize = 16384
 	// maxTroubles is the most rows with a problem, a warning or a lookalike, since those are kept in memory.
 	maxTroubles = 3_000_000
-
-	saveAs = `save it from the spreadsheet as "CSV UTF-8"`
 )
 
 var (
-	errLongRow  = fmt.Errorf("a row from here on is longer than %d MiB: look for a quotation mark that is never closed", maxRowSize>>20)
 	errNeedsIDs = fmt.Errorf("a list of more than %d rows needs ids: %s, or add a column headed id", maxDerivedIDs, nameIt(ID))
 	errTroubles = fmt.Errorf("more than %d rows have a problem, a warning or a likely duplicate, so the rest were not checked", maxTroubles)
-	errLongFile = fmt.Errorf("a list has at most %d lines", math.MaxInt32)
-	errQuote    = errors.New(`a quotation mark is out of place: put the whole cell in quotes and double each one inside, as in "Ann ""Nan"" Lee"`)
-	errEncoding = errors.New("the text is not UTF-8 or marked UTF-16, or has lost a character: give its encoding, " +
-		"as in --encoding windows-1252 for Excel's plain CSV in western Europe and the Americas, or " + saveAs)
+	errEncoding = fmt.Errorf("%w: give its encoding, as in --encoding windows-1252 for Excel's plain CSV in western Europe and the Americas, or %s", table.ErrEncoding, table.SaveAs)
 )
 
 // Options says what a file cannot say of itself. The zero value suits most files.
 type Options struct {
 	// Columns names columns by their headings. One with no Field is ignored.
 	Columns []Column
+	// Constituencies holds the headings of the columns that choose a member's constituencies. Together they take the place of the class.
+	Constituencies []string
 	// Encoding is that of a CSV file with no byte-order mark. If nil, it is UTF-8.
 	Encoding encoding.Encoding
 	// Sheet is the sheet to read from a workbook that has several.
@@ -123,50 +109,26 @@ func Read(r io.Reader, o Options) (*List, error) {
 		l.mailboxes.Drop()
 		l.mailboxes = nil
 	}()
-	file := bufio.NewReader(r)
-	if magic, err := file.Peek(len(zipMagic)); err != nil && !errors.Is(err, io.EOF) {
-		return nil, err
-	} else if string(magic) != zipMagic {
-		return l.readCSV(file, nil, &o)
-	}
-	workbook, err := io.ReadAll(io.LimitReader(file, maxWorkbookSize+1))
-	if err != nil {
-		return nil, err
-	}
-	sheet, err := readWorkbook(workbook, o.Sheet)
-	if err != nil {
-		l.spoil(1, "the workbook cannot be read: %v; or %s", err, saveAs)
+	file, err := table.Open(r, table.Options{Encoding: o.Encoding, Sheet: o.Sheet, SheetAdvice: "name one with --sheet"})
+	if errors.Is(err, table.ErrWorkbook) {
+		l.spoil(1, "%v", err)
 		return l, nil
+	} else if err != nil {
+		return nil, err
 	}
-	o.Encoding = nil
-	return l.readCSV(bytes.NewReader(sheet.text), sheet.stored, &o)
+	return l.readTable(file, &o)
 }
 
-func (l *List) readCSV(r io.Reader, stored map[int][]storedCell, o *Options) (*List, error) {
-	decoder := unicode.BOMOverride(cmp.Or(o.Encoding, encoding.Nop).NewDecoder())
-	text := bufio.NewReaderSize(transform.NewReader(r, decoder), headSize)
-	head, err := text.Peek(headSize)
-	if err != nil && !errors.Is(err, io.EOF) {
-		return nil, err
-	}
-	source := &rowSource{Reader: text, lineEnd: '\n'}
-	if bytes.Count(head, []byte("\r")) > bytes.Count(head, []byte("\n")) &&
-		!bytes.Contains(head, []byte("\r\n")) {
-		source.lineEnd = '\r'
-	}
-	lines := strings.SplitAfter(strings.ReplaceAll(string(head), string(source.lineEnd), "\n"), "\n")
-	h := l.findHeader(lines, o)
+func (l *List) readTable(file *table.File, o *Options) (*List, error) {
+	h := l.findHeader(file, o)
 	if h == nil {
 		return l, nil
 	}
 	l.header = h
 	l.Columns = h.columns
 	l.surveys, l.marks = make([]survey, len(h.columns)), make([]marks, len(h.columns))
-	h.stored = stored
-	if _, err := text.Discard(len(strings.Join(lines[:h.above], ""))); err != nil {
-		return nil, err
-	}
-	err = l.readRows(source, h)
+	h.stored = file.Stored
+	err := l.readRows(file, h)
 	if err == nil {
 		err = l.refuseRepeats()
 	}
@@ -179,7 +141,7 @@ func (l *List) readCSV(r io.Reader, stored map[int][]storedCell, o *Options) (*L
 	if err := l.refuseSharedMailboxes(); err != nil {
 		return nil, err
 	}
-	if source.last != '\n' {
+	if !file.EndsInLineEnd() {
 		l.judgeEnd()
 	}
 	l.raiseQuestions()
@@ -193,57 +155,6 @@ func (l *List) readCSV(r io.Reader, stored map[int][]storedCell, o *Options) (*L
 	}
 	slices.SortStableFunc(l.Problems, func(a, b Problem) int { return cmp.Compare(a.Line, b.Line) })
 	return l, nil
-}
-
-// rowSource feeds the CSV reader. It turns a Macintosh file's line ends into
-// line feeds, and keeps an unclosed quote from pulling a whole file into memory.
-type rowSource struct {
-	io.Reader
-	lineEnd byte
-	// used is the number of bytes read since the last row ended.
-	used int
-	// last is the last byte that was read.
-	last byte
-}
-
-func (s *rowSource) Read(p []byte) (int, error) {
-	if s.used > maxRowSize {
-		return 0, errLongRow
-	}
-	n, err := s.Reader.Read(p)
-	s.used += n
-	if s.lineEnd != '\n' {
-		copy(p, bytes.ReplaceAll(p[:n], []byte{s.lineEnd}, []byte("\n")))
-	}
-	if n > 0 {
-		s.last = p[n-1]
-	}
-	return n, err
-}
-
-// skipEmptyLines passes over the empty lines at the start of text, which reads from s, so that they are no part of the next row.
-func (s *rowSource) skipEmptyLines(text *bufio.Reader) (lines int, err error) {
-	for ; ; lines++ {
-		s.used = 0
-		next, err := text.Peek(2)
-		if err != nil && !errors.Is(err, io.EOF) {
-			return lines, err
-		}
-		end := bytes.IndexByte(next, '\n')
-		if end < 0 || end == 1 && next[0] != '\r' {
-			return lines, nil
-		}
-		_, _ = text.Discard(end + 1) // Those bytes are in the buffer.
-	}
-}
-
-func newCSV(r io.Reader, separator rune) *csv.Reader {
-	rows := csv.NewReader(r)
-	rows.Comma = separator
-	rows.FieldsPerRecord = -1
-	// This lets a quote follow a space. With tabs it would swallow empty cells.
-	rows.TrimLeadingSpace = separator != '\t'
-	return rows
 }
 
 // A parsedRow is all that one row of the file says by itself.
@@ -266,9 +177,9 @@ type parsedRow struct {
 }
 
 // readRows adds the rows to the list in the file's order. While one batch is added, the next is parsed on all cores, and a third is read.
-func (l *List) readRows(source *rowSource, h *header) error {
+func (l *List) readRows(file *table.File, h *header) error {
 	var parsing, adding errgroup.Group
-	err := h.splitRows(source, func(batch []parsedRow) error {
+	err := h.splitRows(file, func(batch []parsedRow) error {
 		if err := parsing.Wait(); err != nil {
 			return err
 		}
@@ -308,57 +219,30 @@ func (l *List) addRows(batch []parsedRow) error {
 	return nil
 }
 
-// splitRows reads the header again, and then gives the rows' cells to use, in batches.
-func (h *header) splitRows(source *rowSource, use func([]parsedRow) error) error {
-	// The CSV reader takes this buffer for its own, and counts only the lines that it reads itself.
-	text, above := bufio.NewReader(source), h.above
-	rows := newCSV(text, h.separator)
-	if _, err := rows.Read(); err != nil {
-		return err
-	}
+// splitRows gives the rows' cells to use, in batches.
+func (h *header) splitRows(file *table.File, use func([]parsedRow) error) error {
 	var batch []parsedRow
-	for line, size := above+1, 0; ; size += source.used + len(h.watched) {
-		if h.has(ID) && (len(batch) == batchSize || size > maxRowSize) {
-			if err := use(batch); err != nil {
-				return err
-			}
+	size := 0
+	err := file.Rows(h.above, h.separator, func(r table.Row) (err error) {
+		if errors.Is(r.Problem, table.ErrEncoding) {
+			r.Problem = errEncoding
+		}
+		batch = append(batch, parsedRow{line: r.Line, cells: r.Cells, problem: r.Problem, hidesRows: r.HidesRows})
+		size += r.Size + len(h.watched)
+		if h.has(ID) && (len(batch) == batchSize || size > table.MaxRowSize) {
+			err = use(batch)
 			batch = make([]parsedRow, 0, batchSize)
 			size = 0
 		} else if len(batch) > maxDerivedIDs {
-			return use([]parsedRow{{line: line, problem: errNeedsIDs, hidesRows: true}})
+			batch = []parsedRow{{line: r.Line, problem: errNeedsIDs, hidesRows: true}}
+			return errNeedsIDs
 		}
-		empty, err := source.skipEmptyLines(text)
-		if err != nil {
-			return err
-		}
-		above += empty
-		line += empty
-		cells, err := rows.Read()
-		syntax, broken := errors.AsType[*csv.ParseError](err)
-		switch {
-		case errors.Is(err, io.EOF):
-			return use(batch)
-		case errors.Is(err, errLongRow):
-			return use(append(batch, parsedRow{line: line + 1, problem: errLongRow, hidesRows: true}))
-		case broken:
-			line = above + syntax.Line
-			batch = append(batch, strayQuote(above+syntax.StartLine, line))
-			continue
-		case err != nil:
-			return err
-		}
-		line, _ = rows.FieldPos(0)
-		line += above
-		if slices.ContainsFunc(cells, isGarbled) {
-			return use(append(batch, parsedRow{line: line, problem: errEncoding, hidesRows: true}))
-		}
-		if line >= math.MaxInt32 {
-			return use(append(batch, parsedRow{line: line, problem: errLongFile, hidesRows: true}))
-		}
-		if slices.ContainsFunc(cells, isFilled) {
-			batch = append(batch, parsedRow{line: line, cells: cells})
-		}
+		return err
+	})
+	if err != nil && !errors.Is(err, errNeedsIDs) {
+		return err
 	}
+	return use(batch)
 }
 
 // parse fills in the rest of a row that has cells.
@@ -470,14 +354,3 @@ func (l *List) judgeStrayEmails() {
 		l.spoil(s.line, `%s, but no column is headed "email": %s`, where, fix)
 	}
 }
-
-// strayQuote returns the refused row for a misplaced quotation mark, which runs from line first to last.
-func strayQuote(first, last int) parsedRow {
-	if first == last {
-		return parsedRow{line: first, problem: errQuote}
-	}
-	return parsedRow{line: first, problem: fmt.Errorf("a quotation mark is not properly closed, so lines %d to %d were not read", first, last), hidesRows: true}
-}
-
-// isGarbled also finds the replacement character, which a wrong conversion leaves.
-func isGarbled(cell string) bool { return strings.ContainsRune(cell, utf8.RuneError) }

@@ -12,6 +12,8 @@ import (
 
 	"golang.org/x/text/encoding/unicode"
 	"pgregory.net/rapid"
+
+	"hustings/internal/util/table"
 )
 
 const clean = `id,name,email
@@ -187,7 +189,7 @@ func TestProblemsThatMayHideMembers(t *testing.T) {
 
 func TestReadErrorIsNotTheEndOfTheList(t *testing.T) {
 	broken := errors.New("disk error")
-	for _, rows := range []int{1, headSize} {
+	for _, rows := range []int{1, table.HeadSize} {
 		text := strings.NewReader("id,name,email\n" + strings.Repeat(",,\n", rows))
 		if _, err := Read(io.MultiReader(text, iotest.ErrReader(broken)), Options{}); !errors.Is(err, broken) {
 			t.Errorf("after %d rows: got %v", rows, err)

@@ -12,6 +12,7 @@ import (
 	"unicode/utf8"
 
 	sheetfile "hustings/internal/util/sheet"
+	"hustings/internal/util/table"
 )
 
 // Limits on a member's fields, in bytes.
@@ -39,9 +40,7 @@ func cell(cells []string, i int) string {
 	return cells[i]
 }
 
-func trim(s string) string { return strings.TrimFunc(s, isBlank) }
-
-func isFilled(cell string) bool { return trim(cell) != "" }
+func trim(s string) string { return table.Trim(s) }
 
 // splitLines returns the lines of a cell that are not empty. Any control
 // character ends a line.
@@ -68,7 +67,7 @@ func (h *header) member(cells []string, shapes []shape) (m Member, flaw, err err
 	}
 	m = Member{
 		ID: h.cell(cells, ID), Name: h.cell(cells, Name), Email: h.cell(cells, Email),
-		Class: oneLine(h.cell(cells, Class)), Language: oneLine(h.cell(cells, Language)),
+		Class: h.class(cells), Language: oneLine(h.cell(cells, Language)),
 	}
 	// Exports write ="007" to keep a spreadsheet from dropping the zeros.
 	if len(m.ID) >= 3 && strings.HasPrefix(m.ID, `="`) && strings.HasSuffix(m.ID, `"`) {
@@ -104,7 +103,7 @@ func (h *header) member(cells []string, shapes []shape) (m Member, flaw, err err
 		m.ID = h.derivedID(m)
 	}
 	switch width := len(h.columns); {
-	case len(cells) > width && slices.ContainsFunc(cells[width:], isFilled):
+	case len(cells) > width && slices.ContainsFunc(cells[width:], table.IsFilled):
 		return m, flaw, fmt.Errorf("the row has %d cells and the header has %d: put quotes around a cell that holds %q", len(cells), width, h.separator)
 	case shifted:
 		return m, flaw, errors.New("the name is an email address and the email cell is empty: the cells may have shifted")
@@ -152,8 +151,8 @@ func (m Member) check() error {
 		return fmt.Errorf("the row %.40q has no name or address, so no code could reach it", m.ID)
 	case len(m.Name) > maxText || len(m.Address) > maxText:
 		return fmt.Errorf("the name or postal address is longer than %d bytes", maxText)
-	case len(m.Class) > maxID || len(m.Language) > maxID:
-		return fmt.Errorf("the class or language is longer than %d bytes", maxID)
+	case len(m.Class) > maxText || len(m.Language) > maxID:
+		return fmt.Errorf("the class is longer than %d bytes, or the language than %d", maxText, maxID)
 	}
 	return nil
 }
@@ -166,7 +165,7 @@ const notInDomains = "[]!#$%&'*+/=?^`{|}~"
 func IsEmail(s string) bool {
 	at := strings.LastIndexByte(s, '@')
 	if at < 0 || len(s) > maxEmail || !strings.Contains(s[at:], ".") || strings.ContainsAny(s[at:], notInDomains) ||
-		strings.ContainsFunc(s, func(r rune) bool { return isBlank(r) || unicode.IsControl(r) }) {
+		strings.ContainsFunc(s, func(r rune) bool { return table.IsBlank(r) || unicode.IsControl(r) }) {
 		return false
 	}
 	parsed, err := mail.ParseAddress(s)
@@ -176,7 +175,7 @@ func IsEmail(s string) bool {
 // Readdressed returns a member with other addresses, as a person has typed them.
 func (m Member) Readdressed(email, address string) (Member, error) {
 	m.Email, m.Address = trim(email), strings.Join(splitLines(strings.ToValidUTF8(address, "")), "\n")
-	if m.Email != "" && (!IsEmail(m.Email) || isGarbled(m.Email)) {
+	if m.Email != "" && (!IsEmail(m.Email) || table.IsGarbled(m.Email)) {
 		return m, notEmail(m.Email)
 	}
 	return m, m.check()

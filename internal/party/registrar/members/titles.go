@@ -4,6 +4,8 @@ import (
 	"slices"
 	"strings"
 	"unicode"
+
+	"hustings/internal/util/table"
 )
 
 // This file tells the titles above a header from members, whom sorting a sheet can leave there.
@@ -12,11 +14,11 @@ import (
 func (l *List) checkTitles(lines []string, h *header) {
 	apart := false
 	for i, line := range slices.Backward(lines) {
-		row := newCSV(strings.NewReader(line), h.separator)
+		row := table.NewCSV(strings.NewReader(line), h.separator)
 		row.LazyQuotes = true
 		cells, err := row.Read()
 		switch {
-		case err != nil || !slices.ContainsFunc(cells, isFilled): // With lazy quotes, only an empty line fails.
+		case err != nil || !slices.ContainsFunc(cells, table.IsFilled): // With lazy quotes, only an empty line fails.
 			apart = true
 		case h.isSurelyMember(cells):
 			l.spoil(i+1, "this looks like a member, but stands above the header on line %d: move the header to the top, or delete this row if it is a title", h.above+1)

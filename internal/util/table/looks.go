@@ -1,4 +1,4 @@
-package members
+package table
 
 import (
 	"errors"
@@ -11,16 +11,20 @@ import (
 
 // People say things in a workbook by its looks alone, which a cell's text does not show.
 
+// Looks names a way in which a cell says more than its text.
+type Looks string
+
+// The looks.
 const (
-	struckThrough = "struck through, so it is not clear whether this member may vote: delete the row if not, and otherwise mend the cell"
-	mergedUpwards = "merged with the cell above: unmerge them, and give each member their own"
+	StruckThrough Looks = "struck through"
+	MergedUpwards Looks = "merged with the cell above"
 )
 
 // maxMergedCells is a full sheet's worth of couples who share four cells.
 const maxMergedCells = 2 * excelize.TotalRows
 
 func hiddenRow(number int) error {
-	return fmt.Errorf("row %d is hidden or filtered out, so it is not clear whether that member may vote: show it or delete it", number)
+	return fmt.Errorf("row %d is hidden or filtered out, so it is not clear whether it counts: show it or delete it", number)
 }
 
 // struckStyles returns the styles whose text is struck through.
@@ -65,7 +69,7 @@ func dateStyles(book *excelize.File) map[int]bool {
 }
 
 // noteMerges marks the rows of each range below its first, where the library reads an empty cell.
-func noteMerges(cells map[int][]storedCell, ranges []string, lastRow int) error {
+func noteMerges(cells map[int][]Cell, ranges []string, lastRow int) error {
 	left := maxMergedCells
 	for _, merged := range ranges {
 		first, last, isRange := strings.Cut(merged, ":")
@@ -78,7 +82,7 @@ func noteMerges(cells map[int][]storedCell, ranges []string, lastRow int) error 
 			return err
 		}
 		for row := top + 1; row <= min(bottom, lastRow); row++ {
-			cells[row] = append(cells[row], storedCell{column: column - 1, doubt: mergedUpwards})
+			cells[row] = append(cells[row], Cell{Column: column - 1, Looks: MergedUpwards})
 			left--
 		}
 		if left < 0 {

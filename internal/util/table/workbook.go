@@ -1,8 +1,9 @@
-package members
+package table
 
 import (
 	"archive/zip"
 	"bytes"
+	"cmp"
 	"encoding/csv"
 	"encoding/xml"
 	"errors"
@@ -31,11 +32,12 @@ const (
 type sheet struct {
 	// text is CSV with a line for each row, and with each cell as the spreadsheet shows it.
 	text   []byte
-	stored map[int][]storedCell
+	stored map[int][]Cell
 }
 
 // readWorkbook reads the sheet with a name, or with no name, the only one that has rows.
-func readWorkbook(file []byte, name string) (chosen *sheet, err error) {
+func readWorkbook(file []byte, o Options) (chosen *sheet, err error) {
+	name := o.Sheet
 	if len(file) > maxWorkbookSize {
 		return nil, fmt.Errorf("it is larger than %d MiB", maxWorkbookSize>>20)
 	}
@@ -47,7 +49,7 @@ func readWorkbook(file []byte, name string) (chosen *sheet, err error) {
 	if err := checkParts(archive, limit); err != nil {
 		return nil, err
 	}
-	// With both limits the same, the library keeps members out of temporary files.
+	// With both limits the same, the library keeps the rows out of temporary files.
 	book, err := excelize.OpenReader(bytes.NewReader(file), excelize.Options{UnzipSizeLimit: limit, UnzipXMLSizeLimit: limit})
 	if err != nil {
 		return nil, err
@@ -65,7 +67,7 @@ func readWorkbook(file []byte, name string) (chosen *sheet, err error) {
 		}
 		found, err := readSheet(archive, book, next, limit)
 		if filled := err == nil && len(bytes.TrimSpace(found.text)) > 0; name != "" && (filled || err != nil) {
-			return nil, fmt.Errorf("the sheets %.40q and %.40q both have rows: name one with --sheet", name, next)
+			return nil, fmt.Errorf("the sheets %.40q and %.40q both have rows: %s", name, next, cmp.Or(o.SheetAdvice, "keep only one"))
 		} else if err != nil {
 			return nil, err
 		} else if filled {
@@ -77,7 +79,7 @@ func readWorkbook(file []byte, name string) (chosen *sheet, err error) {
 }
 
 // checkParts reads each part of a workbook to its end. The library takes broken
-// XML for the end of a sheet, which would lose the members after it in silence.
+// XML for the end of a sheet, which would lose the rows after it in silence.
 func checkParts(archive *zip.Reader, limit int64) error {
 	if !slices.ContainsFunc(archive.File, func(part *zip.File) bool { return strings.HasSuffix(part.Name, "workbook.xml") }) {
 		return errors.New("it is not in the .xlsx format")
@@ -150,14 +152,14 @@ func readSheet(archive *zip.Reader, book *excelize.File, name string, limit int6
 		switch {
 		case err != nil:
 			return nil, err
-		case len(cells) > maxColumns:
-			return nil, fmt.Errorf("row %d has more than %d columns", number, maxColumns)
+		case len(cells) > MaxColumns:
+			return nil, fmt.Errorf("row %d has more than %d columns", number, MaxColumns)
 		case hidden && len(cells) > 0:
 			return nil, hiddenRow(number)
 		}
 		for _, c := range stored[number] {
-			if c.value == unsaved && c.column < len(cells) {
-				cells[c.column] = unsaved // A row of such cells must not pass for an empty one.
+			if c.Value == Unsaved && c.Column < len(cells) {
+				cells[c.Column] = Unsaved // A row of such cells must not pass for an empty one.
 			}
 		}
 		for i, cell := range cells {
