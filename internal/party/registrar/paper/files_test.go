@@ -47,7 +47,7 @@ func TestPapersAsPeopleSaveThem(t *testing.T) {
 	const want = "[{0 {0 [2 1] 2}} {0 {1 [0] 1}} {0 {1 [1 3] 1}} {0 {2 [] 1}} {0 {2 [1] 1}} {1 {0 [4] 1}} {1 {2 [4] 1}}]"
 	for _, file := range []string{
 		papersFile, wide, written.String(), strings.ReplaceAll(papersFile, "\n", "\r"), strings.ReplaceAll(papersFile, ",", "; ") + ";;;;\n\n",
-		"sep=;\n" + strings.ReplaceAll(papersFile, ",", ";"), "The \"Quay\" ballot; scanned 9 May,,\n\n" + papersFile,
+		"sep=,\n" + papersFile, "sep=;\n" + strings.ReplaceAll(papersFile, ",", ";"), "The \"Quay\" ballot; scanned 9 May,,\n\n" + papersFile,
 		strings.Replace(strings.ReplaceAll(papersFile, "\n", ",7\n"), ",7", ",Tray", 1), strings.Replace(papersFile, "3,b,4,", "3,b,4 – 1,", 1),
 	} {
 		b := paper.NewBatch(e)
