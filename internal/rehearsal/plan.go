@@ -234,6 +234,9 @@ func ballotOf(w *workload.Workload) (specs []election.ClassSpec, listed []electi
 	for _, c := range contests {
 		contest := election.Contest{ID: c.ID, Rule: c.Rule, Title: c.ID}
 		contest.Classes = slices.Compact(slices.SortedFunc(slices.Values(c.Classes), func(a, b string) int { return place[a] - place[b] }))
+		if w.Constituencies != nil && c.Classes != nil {
+			contest.Constituency = c.Classes[0]
+		}
 		if c.Rule != count.Motion {
 			contest.Seats = c.Seats
 			for i := range c.Candidates {

@@ -3,7 +3,15 @@ import { sha256 } from "@noble/hashes/sha2.js";
 import { parseJson } from "../client/nodes.ts";
 import { join, utf8 } from "../protocol/bytes.ts";
 import { at, sum } from "../protocol/lists.ts";
-import { DIGEST_LABEL, type ContestResult, type Result } from "../protocol/result.ts";
+import { treeRoot } from "../protocol/merkle.ts";
+import {
+  DIGEST_LABEL,
+  digestOfRoot,
+  FORM_IN_PARTS,
+  partHash,
+  type ContestResult,
+  type Result,
+} from "../protocol/result.ts";
 
 const [QUOTE, BACKSLASH, OPEN, CLOSE] = utf8('"\\{}');
 
@@ -58,6 +66,9 @@ export interface Pieces {
 /** Reads a result of version 2 or later. It keeps contests whole for as long as their text fits in `room` bytes. */
 export function readPieces(parts: readonly Uint8Array[], room: number): Pieces {
   const { frame, pieces } = cut(parts);
+  const outer = parseJson(join(frame)) as Record<string, unknown>;
+  const inParts = Number(outer["version"]) >= FORM_IN_PARTS;
+  const leaves: Uint8Array[] = [];
   const hash = sha256.create().update(utf8(DIGEST_LABEL));
   const write = (text: string) => hash.update(utf8(text));
   const parse = (piece: number) => parseJson(join(at(pieces, piece)));
@@ -67,8 +78,9 @@ export function readPieces(parts: readonly Uint8Array[], room: number): Pieces {
   function readItem(field: string, index: number): unknown {
     const piece = taken++;
     const item = parse(piece);
-    write(`${index > 0 ? "," : ""}${JSON.stringify(item)}`);
+    if (!inParts) write(`${index > 0 ? "," : ""}${JSON.stringify(item)}`);
     if (field !== "contests") return item;
+    if (inParts) leaves.push(partHash(item));
     const size = sum(at(pieces, piece).map(({ length }) => length));
     if (size <= room) {
       room -= size;
@@ -78,7 +90,7 @@ export function readPieces(parts: readonly Uint8Array[], room: number): Pieces {
     return abridge(item as ContestResult);
   }
 
-  const fields = Object.entries(parseJson(join(frame)) as Record<string, unknown>).map(([field, value], i) => {
+  const fields = Object.entries(outer).map(([field, value], i) => {
     write(`${i > 0 ? "," : "{"}${JSON.stringify(field)}:${Array.isArray(value) ? "[" : JSON.stringify(value)}`);
     if (!Array.isArray(value)) return [field, value];
     const items = value.map((_, index) => readItem(field, index));
@@ -86,5 +98,7 @@ export function readPieces(parts: readonly Uint8Array[], room: number): Pieces {
     return [field, items];
   });
   write("}");
-  return { result: Object.fromEntries(fields) as Result, unabridged, digest: hash.digest() };
+  const result = Object.fromEntries(fields) as Result;
+  const digest = inParts ? digestOfRoot(treeRoot([partHash({ ...result, contests: [] }), ...leaves])) : hash.digest();
+  return { result, unabridged, digest };
 }

@@ -1,23 +1,25 @@
 /** The result: its totals, and each contest with the reasons for its outcome. Every figure here is signed. */
-import { useLayoutEffect, useMemo, useState } from "preact/hooks";
+import type { ComponentChildren } from "preact";
+import { useCallback, useLayoutEffect, useMemo, useState } from "preact/hooks";
 import type { Board } from "../client/board.ts";
 import { at, sum } from "../protocol/lists.ts";
 import type { Election } from "../protocol/manifest.ts";
-import { marginOf, type Margin } from "../protocol/margin.ts";
+import { marginOf, votersIn, type Margin } from "../protocol/margin.ts";
 import { isStv } from "../protocol/marks.ts";
-import { wasInLot, orderOfElection, voted, type Result } from "../protocol/result.ts";
+import { wasInLot, orderOfElection, voted, type ContestResult, type Result, type Turnout } from "../protocol/result.ts";
 import { Bar, Busy, Disclosure, Fact, Icon, Notice } from "../ui/parts.tsx";
 import { explainRule } from "../ui/rules.ts";
 import { OptionName, Own, useText } from "../ui/text.tsx";
 import { useWatch } from "../ui/watch.ts";
 import { ContestText, Wording } from "../ui/wording.tsx";
+import { FindConstituency, sortContests, type Constituency } from "./constituencies.tsx";
 import type { ContestProps } from "./figures.ts";
 import { Panel } from "./panel.tsx";
 import { OnlineOnly, PaperNote } from "./paper.tsx";
 import { turnoutShare } from "./percent.ts";
 import type { Pieces } from "./pieces.ts";
 import { explainContest } from "./reasons.ts";
-import { readResult } from "./signed.ts";
+import { readDigest, readResult, resultParts } from "./signed.ts";
 import { Stages } from "./stages.tsx";
 import { Totals } from "./totals.tsx";
 import { Finding, type Checking } from "./verify.tsx";
@@ -25,10 +27,12 @@ import { Finding, type Checking } from "./verify.tsx";
 /** The page checks no larger record unless the reader asks, since a check takes every core. */
 const MOST_CHECKED_UNASKED = 2000;
 
-/** Counts the members who claimed a credential and cast nothing with it, among those who may vote in a contest or in any. */
-function unfinishedIn(election: Election, { classes = [] }: Result, contest?: number): number {
-  const voters = classes.filter((_, i) => contest === undefined || at(election.classes, i).contests.includes(contest));
-  return sum(voters.map(({ claims, ballots }) => claims - ballots));
+/** Counts the members who claimed a credential and cast nothing with it. */
+const unfinishedAmong = (classes: readonly Turnout[]) => sum(classes.map(({ claims, ballots }) => claims - ballots));
+
+/** Returns the classes that could vote in any of some contests, with their turnout. */
+function electorateOf(election: Election, totals: Result, contests: readonly number[]) {
+  return votersIn(election, totals).filter((voters) => voters.contests.some((each) => contests.includes(each)));
 }
 
 /** How close a contest was, and how many of its electorate began to vote and did not finish. */
@@ -117,6 +121,7 @@ function ContestPanel({ election, margin, unfinished, ...props }: ContestProps &
         {!!result.spoiled && ` ${t("contestSpoiled", { n: result.spoiled })}`}
         {!!result.short && ` ${t("contestShort", { n: result.short })}`}
         {contest.classes &&
+          !contest.constituency &&
           ` ${t("contestClasses", { names: text.list(voters.map(({ title }) => text.own(title).text)) })}`}
         {voters.some(({ weight }) => weight > 1) && ` ${t("contestWeighted")}`}
       </p>
@@ -125,28 +130,35 @@ function ContestPanel({ election, margin, unfinished, ...props }: ContestProps &
   );
 }
 
+interface ContestsProps {
+  election: Election;
+  totals: Result;
+  /** The contests' indexes in the manifest, and their results. */
+  indexes: readonly number[];
+  results: readonly ContestResult[];
+  unabridged?: Pieces["unabridged"];
+}
+
 /** Of the contests that were too large to draw at once, it shows the winners, and one whole count at a time. */
-function Contests({ election, result, unabridged }: Pieces & { election: Election }) {
+function Contests({ election, totals, indexes, results, unabridged }: ContestsProps) {
   const { t } = useText();
   const [opened, setOpened] = useState<number>();
   const panels = useMemo(
     () =>
-      election.manifest.contests.map((contest, i) => {
-        const isAbridged = unabridged.has(i) && i !== opened;
-        const own = (i === opened ? unabridged.get(i)?.() : undefined) ?? at(result.contests, i);
-        return {
-          contest,
-          result: own,
-          isAbridged,
-          margin: isAbridged ? undefined : marginOf(election, result, own, i),
-        };
+      indexes.map((i, place) => {
+        const isAbridged = !!unabridged?.has(i) && i !== opened;
+        const result = (i === opened ? unabridged?.get(i)?.() : undefined) ?? at(results, place);
+        const electorate = electorateOf(election, totals, [i]);
+        const margin = isAbridged ? undefined : marginOf(result, electorate);
+        const contest = at(election.manifest.contests, i);
+        return { i, isAbridged, contest, result, margin, unfinished: unfinishedAmong(electorate) };
       }),
-    [result, opened],
+    [results, opened],
   );
   return (
     <>
-      {panels.map(({ isAbridged, ...props }, i) =>
-        result.incomplete ? (
+      {panels.map(({ i, isAbridged, ...props }) =>
+        totals.incomplete ? (
           <OnlineOnly key={i} {...props} />
         ) : isAbridged ? (
           <Panel key={i} title={<Wording contest={props.contest} />}>
@@ -156,10 +168,60 @@ function Contests({ election, result, unabridged }: Pieces & { election: Electio
             </button>
           </Panel>
         ) : (
-          <ContestPanel key={i} election={election} unfinished={unfinishedIn(election, result, i)} {...props} />
+          <ContestPanel key={i} election={election} {...props} />
         ),
       )}
     </>
+  );
+}
+
+interface FetchedProps {
+  board: Board;
+  digest: Uint8Array;
+  totals: Result;
+  indexes: readonly number[];
+  /** Stands above the contests, once they are proved. */
+  children?: ComponentChildren;
+}
+
+/** Fetches some contests' results alone. */
+function FetchedContests({ board, digest, children, ...props }: FetchedProps) {
+  const { t } = useText();
+  const { value: results, error } = useWatch(
+    (signal) => resultParts(board, digest).contests(props.indexes, signal),
+    () => undefined,
+  );
+  if (!results) return error ? <Notice tone="warn">{t("searchFailed")}</Notice> : <Busy label="replicasAsking" />;
+  return (
+    <>
+      {children}
+      <Contests election={board.election} results={results} {...props} />
+    </>
+  );
+}
+
+function ConstituencyResult({ name, contests, ...props }: Constituency & Omit<FetchedProps, "indexes">) {
+  const { t, locale, number } = useText();
+  const heading = useCallback((element: HTMLElement | null) => element?.focus(), []);
+  const electorate = electorateOf(props.board.election, props.totals, contests);
+  const [ballots, members] = [sum(electorate.map(voted)), sum(electorate.map((each) => each.members))];
+  return (
+    <FetchedContests {...props} indexes={contests}>
+      <Panel
+        title={
+          <span ref={heading} tabIndex={-1}>
+            <Own text={name} />
+          </span>
+        }
+      >
+        <Notice tone="good">{t("searchProved")}</Notice>
+        <dl class="facts figures">
+          <Fact label="turnout">{turnoutShare(locale, ballots, members)}</Fact>
+          <Fact label="ballots">{number(ballots)}</Fact>
+          <Fact label="members">{number(members)}</Fact>
+        </dl>
+      </Panel>
+    </FetchedContests>
   );
 }
 
@@ -213,11 +275,17 @@ function MiddleLists({ ballots, checking: { news, start } }: { ballots: number; 
 export function ResultPanels({ board, checking }: { board: Board; checking: Checking }) {
   const { t, number } = useText();
   const { election } = board;
-  const { value: pieces } = useWatch(
-    (signal) => readResult(board, signal),
+  const { shown, constituencies } = useMemo(() => sortContests(election.manifest), [election]);
+  const inParts = constituencies.length > 0;
+  const { value: signed } = useWatch(
+    async (signal) => {
+      const digest = await readDigest(board, signal);
+      const pieces = inParts ? undefined : await readResult(board, digest, signal);
+      return { digest, pieces, totals: pieces?.result ?? (await resultParts(board, digest).totals(signal)) };
+    },
     () => undefined,
   );
-  const result = pieces?.result;
+  const result = signed?.totals;
   if (result?.classes?.some(({ claims, ballots }) => ballots > claims)) {
     return (
       <Notice tone="bad" title={t("forgedTitle")}>
@@ -249,16 +317,32 @@ export function ResultPanels({ board, checking }: { board: Board; checking: Chec
             {result.on_paper && <p>{t("blankBelow")}</p>}
             {result.classes && (
               <p class="muted">
-                {t("unfinished", { n: unfinishedIn(election, result) })} {t("unfinishedCaveat")}
+                {t("unfinished", { n: unfinishedAmong(result.classes) })} {t("unfinishedCaveat")}
               </p>
             )}
-            <ClassTurnout election={election} result={result} />
+            {!inParts && <ClassTurnout election={election} result={result} />}
           </>
         ) : (
           <Busy label="replicasAsking" />
         )}
       </Panel>
-      {pieces && <Contests election={election} {...pieces} />}
+      {signed?.pieces && (
+        <Contests
+          election={election}
+          indexes={shown}
+          totals={signed.totals}
+          results={signed.totals.contests}
+          unabridged={signed.pieces.unabridged}
+        />
+      )}
+      {signed && inParts && (
+        <>
+          <FindConstituency all={constituencies}>
+            {(chosen) => <ConstituencyResult key={chosen.name} board={board} {...signed} {...chosen} />}
+          </FindConstituency>
+          <FetchedContests board={board} {...signed} indexes={shown} />
+        </>
+      )}
     </>
   );
 }

@@ -3,11 +3,19 @@ import { formatTotals, formatUnits, VOTE } from "../checker/totals.ts";
 import type { Board } from "../client/board.ts";
 import { parseJson } from "../client/nodes.ts";
 import { send } from "../client/route.ts";
-import { equalBytes, join } from "../protocol/bytes.ts";
+import { equalBytes, fromHex, join } from "../protocol/bytes.ts";
 import { parseEntry, type Entry } from "../protocol/entry.ts";
 import { at, generate } from "../protocol/lists.ts";
 import { isStv, type Shape } from "../protocol/marks.ts";
-import { resultDigest, type ContestResult, type Result, type Stage } from "../protocol/result.ts";
+import { inclusionRoot } from "../protocol/merkle.ts";
+import {
+  digestOfRoot,
+  partHash,
+  resultDigest,
+  type ContestResult,
+  type Result,
+  type Stage,
+} from "../protocol/result.ts";
 import { readPieces, type Pieces } from "./pieces.ts";
 import { MAX_REPORT_SIZE } from "./status.ts";
 
@@ -115,16 +123,44 @@ function readVersion1(shapes: readonly Shape[], parts: Uint8Array[]): Pieces {
   return { result, unabridged: new Map(), digest: resultDigest(result) };
 }
 
-/** Returns the result whose digest is in the log's result entry. */
-export async function readResult(board: Board, signal: AbortSignal): Promise<Pieces> {
+/** Returns the digest in the log's result entry. */
+export function readDigest(board: Board, signal: AbortSignal): Promise<Uint8Array> {
+  const digest = (all: Uint8Array[]) => (parseEntry(board.election, at(all, 0)) as Entry<"result">).count;
+  return board.entries(["result"], digest, signal);
+}
+
+/** Returns the part of a result that an answer holds, if its path leads from that index to the signed digest. */
+export function provePart(body: Uint8Array, index: number, parts: number, digest: Uint8Array): unknown {
+  const { part, path } = parseJson(body) as { part: unknown; path: string };
+  const root = inclusionRoot(partHash(part), index, parts, (path.match(/.{1,64}/gs) ?? []).map(fromHex));
+  if (!root || !equalBytes(digestOfRoot(root), digest)) throw new RangeError("not the result that was signed");
+  return part;
+}
+
+/** Reads a result one part at a time, and proves each. */
+export function resultParts(board: Board, digest: Uint8Array) {
+  const { shapes } = board.election;
+  function read(index: number, limit: number, signal: AbortSignal) {
+    return board.get(`/result/${index}`, limit, (body) => provePart(body, index, 1 + shapes.length, digest), signal);
+  }
+  const contest = (index: number, signal: AbortSignal) =>
+    read(1 + index, largestResult([at(shapes, index)]), signal) as Promise<ContestResult>;
+  return {
+    /** Returns the result without its contests. */
+    totals: (signal: AbortSignal) => read(0, MAX_REPORT_SIZE, signal) as Promise<Result>,
+    contests: (indexes: readonly number[], signal: AbortSignal) =>
+      Promise.all(indexes.map((index) => contest(index, signal))),
+  };
+}
+
+/** Returns the whole result that has a digest. */
+export function readResult(board: Board, digest: Uint8Array, signal: AbortSignal): Promise<Pieces> {
   const { election } = board;
-  const resultEntry = (all: Uint8Array[]) => parseEntry(election, at(all, 0)) as Entry<"result">;
-  const signed = await board.entries(["result"], resultEntry, signal);
   const { resultForm } = election.rules;
   function read(parts: Uint8Array[]) {
     const pieces = resultForm === 1 ? readVersion1(election.shapes, parts) : readPieces(parts, DRAWN_AT_ONCE);
     if ((pieces.result.version ?? 1) !== resultForm) throw new RangeError("a result of another version");
-    if (!equalBytes(pieces.digest, signed.count)) throw new RangeError("not the result that was signed");
+    if (!equalBytes(pieces.digest, digest)) throw new RangeError("not the result that was signed");
     return pieces;
   }
   // The parts of a success go round `get`, which would join them.

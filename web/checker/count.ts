@@ -4,6 +4,7 @@ import type { Box } from "../protocol/classes.ts";
 import { at, generate, levels, sum } from "../protocol/lists.ts";
 import { isShort, isStv, type Marks, type Rule, type Shape } from "../protocol/marks.ts";
 import {
+  FORM_IN_PARTS,
   voted,
   wasInLot,
   type ContestResult,
@@ -164,7 +165,18 @@ function winnersElsewhere({ shapes }: Poll, shape: Shape, earlier: readonly Cont
   return (shape.candidates ?? []).flatMap(({ name }, i) => (names.includes(name) ? [i + 1] : []));
 }
 
-const boxesOf = ({ boxes }: Poll, index: number) => boxes.filter(({ contests }) => contests.includes(index));
+const boxesByContest = new WeakMap<Poll["boxes"], Poll["boxes"][number][][]>();
+
+/** Returns the boxes that hold the contest at an index. */
+function boxesOf({ boxes, shapes }: Poll, index: number): Poll["boxes"] {
+  let byContest = boxesByContest.get(boxes);
+  if (!byContest) {
+    byContest = shapes.map(() => []);
+    for (const box of boxes) for (const contest of box.contests) at(byContest, contest).push(box);
+    boxesByContest.set(boxes, byContest);
+  }
+  return at(byContest, index);
+}
 
 /** Returns each ballot's marks in a contest, whether it was cast online or on paper. A spoiled one is undefined. */
 function papersIn(boxes: Poll["boxes"], index: number): (Paper | undefined)[] {
@@ -294,7 +306,7 @@ export function count(poll: Poll): Result {
   const { incomplete } = poll;
   const contests = incomplete ? poll.shapes.map((_, index) => totalContest(poll, index)) : countBothSets(poll);
   return {
-    version: 3,
+    version: FORM_IN_PARTS,
     ...optional({ incomplete }),
     ballots: sum(poll.turnout.map(voted)),
     ...optional({ on_paper: sum(poll.turnout.map(({ on_paper = 0 }) => on_paper)) }),
@@ -322,7 +334,7 @@ function asVersion1({ ballots, blank, spoiled, contests }: Result): Result {
   return { ballots, blank, spoiled, contests: contests.map(oldContest) };
 }
 
-/** Returns a result in the form that its election has. Version 3 added only fields that older elections never fill. */
+/** Returns a result in the form that its election has. Version 3 added only fields that older elections never fill, and version 4 none. */
 export function inForm(result: Result, version: number): Result {
   return version === 1 ? asVersion1(result) : { ...result, version };
 }

@@ -44,9 +44,9 @@ test("a manifest that uses every optional field is accepted", () => {
 });
 
 test("v7/every-field.json: each manifest with bad constituencies fails M26", () => {
-  const { bad_constituencies } = readVectors("v7/every-field") as { bad_constituencies: string[] };
-  assert.ok(bad_constituencies.length > 0);
-  for (const manifest of bad_constituencies) {
+  const { bad_constituencies } = readVectors("v7/every-field") as { bad_constituencies: Record<string, string> };
+  assert.ok("M26 case 1" in bad_constituencies);
+  for (const manifest of Object.values(bad_constituencies)) {
     assert.throws(() => checkTheRest(loadElection(utf8(manifest))), { check: "M26" }, manifest);
   }
 });

@@ -145,21 +145,22 @@ function marginAmong(contest: ContestResult, electorate: readonly Voters[]): Mar
  * A published result of version 1 lacks the turnout, and so has none.
  */
 export function margins(election: Pick<Election, "classes">, result: Result): Record<string, Margin> {
+  const electorates = result.contests.map((): Voters[] => []);
+  for (const voters of votersIn(election, result))
+    for (const index of voters.contests) at(electorates, index).push(voters);
   const found = result.contests.flatMap((contest, index) => {
-    const margin = marginOf(election, result, contest, index);
+    const margin = marginOf(contest, at(electorates, index));
     return margin ? [[contest.id, margin] as const] : [];
   });
   return Object.fromEntries(found);
 }
 
-/** Returns the margin of the contest at an index, if it has one. */
-export function marginOf(
-  election: Pick<Election, "classes">,
-  { classes: turnout = [] }: Result,
-  contest: ContestResult,
-  index: number,
-): Margin | undefined {
-  const classes = turnout.map((each, i) => ({ ...at(election.classes, i), ...each }));
-  const electorate = classes.filter((each) => each.contests.includes(index));
+/** Returns each class with its turnout. */
+export function votersIn({ classes }: Pick<Election, "classes">, { classes: turnout = [] }: Result) {
+  return turnout.map((each, i) => ({ ...at(classes, i), ...each }));
+}
+
+/** Returns the margin of a contest in which some classes could vote, if it has one. */
+export function marginOf(contest: ContestResult, electorate: readonly Voters[]): Margin | undefined {
   return electorate.length > 0 && !contest.online_votes ? marginAmong(contest, electorate) : undefined;
 }

@@ -3,6 +3,7 @@ import { sha256 } from "@noble/hashes/sha2.js";
 import { join, uint, utf8 } from "./bytes.ts";
 import { levels } from "./lists.ts";
 import type { Limit, Rule } from "./marks.ts";
+import { leafHash, treeRoot } from "./merkle.ts";
 
 export interface Stage {
   readonly stage: number;
@@ -135,8 +136,18 @@ export function orderOfElection({ rule, stages, winners }: ContestResult): numbe
 
 export const DIGEST_LABEL = "hustings/v2/result";
 
+/** From this version on, the digest is that of a tree. Its first leaf is the result without its contests, which follow. */
+export const FORM_IN_PARTS = 4;
+
+export const partHash = (part: unknown) => leafHash(utf8(JSON.stringify(part)));
+
+export const digestOfRoot = (root: Uint8Array) => sha256(join([utf8("hustings/v7/result"), root]));
+
 /** Returns the digest that a result entry holds. From version 2 on it covers every field, in the order of the object's keys. */
 export function resultDigest(result: Result): Uint8Array {
+  if ((result.version ?? 1) >= FORM_IN_PARTS) {
+    return digestOfRoot(treeRoot([{ ...result, contests: [] }, ...result.contests].map(partHash)));
+  }
   if (result.version) return sha256(utf8(DIGEST_LABEL + JSON.stringify(result)));
   const { ballots, blank, spoiled, contests } = result;
   const units = (stage: Stage) => Object.values(stage.votes).map((total) => Number(total.replace(".", "")));

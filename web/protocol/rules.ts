@@ -172,6 +172,6 @@ export function rulesOf(version: number): Rules {
     mostVotes: version >= 5 ? 9e13 : 1e13,
 
     shuffleForm: version === 1 ? "one-band" : version === 2 ? "bands" : "tall-bands",
-    resultForm: version >= 5 ? 3 : Math.min(version, 2),
+    resultForm: version >= 7 ? 4 : version >= 5 ? 3 : Math.min(version, 2),
   };
 }

@@ -14,6 +14,9 @@ import (
 // is meant.
 var update = flag.Bool("update", false, "write the test vectors afresh")
 
+// IsUpdating reports whether the tests are to write their vectors afresh.
+func IsUpdating() bool { return *update }
+
 // Hex is a byte string that JSON holds in hexadecimal.
 type Hex []byte
 

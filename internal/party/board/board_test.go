@@ -98,6 +98,13 @@ func TestWholeElection(t *testing.T) {
 		if result.Digest() != c.Expected().Digest() {
 			t.Errorf("replica %d serves another result", i+1)
 		}
+		text, path := c.Expected().Parts().Part(len(c.Contests))
+		if got, err := c.get(i, fmt.Sprint("/result/", len(c.Contests))); string(got) != fmt.Sprintf(`{"path":"%x","part":%s}`, path, text) {
+			t.Errorf("replica %d serves the last contest as %s (%v)", i+1, got, err)
+		}
+		if _, err := c.get(i, fmt.Sprint("/result/", len(c.Contests)+1)); codeOf(err) != remote.NotFound {
+			t.Errorf("a part after the last: %v", err)
+		}
 	}
 	wantResult(0)
 	c.stop(0)

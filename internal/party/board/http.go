@@ -35,7 +35,7 @@ func (r *replica) addRoutes(options Options) error {
 	readers := throttle.Public(throttled, readRate)
 	reads := reading.New(reading.Replica{
 		Log: r.store, State: r.state, Election: r.e, Checkpoint: &r.checkpoint,
-		Joined: r.joined.Load, Applied: r.appliedSize, Report: r.counter.Report,
+		Joined: r.joined.Load, Applied: r.appliedSize, Report: r.counter.Report, Parts: r.counter.Parts,
 	})
 	for pattern, h := range reads.Routes() {
 		readers.HandleFunc(pattern, r.handle(h))

@@ -2,32 +2,45 @@ package checker
 
 import (
 	"fmt"
-	"slices"
 	"strings"
 
 	"hustings/internal/protocol/count"
+	"hustings/internal/protocol/election"
 )
 
 // Margin says that no fewer than its Ballots could have changed a contest's outcome. docs/specification/count.md gives the rule.
 type Margin = count.Margin
 
-// electorate returns the classes that could vote in a contest.
-func (r *Report) electorate(c Contest) (voters []count.Voters) {
+// Electorate returns the indexes of the classes that could vote in one of a verified report's contests.
+func (r *Report) Electorate(c Contest) []int { return r.electorates[r.contestIndex[c.ID]] }
+
+func (r *Report) voters(c Contest) (voters []count.Voters) {
 	if len(r.Manifest.ClassList) == 0 {
 		return []count.Voters{{Weight: 1, Turnout: r.Result.Classes[0]}}
 	}
-	for i, class := range r.Manifest.ClassList {
-		if c.Classes == nil || slices.Contains(c.Classes, class.ID) {
-			voters = append(voters, count.Voters{Class: class.ID, Weight: class.Weight, Turnout: r.Result.Classes[i]})
-		}
+	for _, i := range r.Electorate(c) {
+		class := r.Manifest.ClassList[i]
+		voters = append(voters, count.Voters{Class: class.ID, Weight: class.Weight, Turnout: r.Result.Classes[i]})
 	}
 	return voters
+}
+
+func (r *Report) noteElectorates(e *election.Election) {
+	r.contestIndex, r.electorates = map[string]int{}, make([][]int, len(e.Contests))
+	for i, c := range e.Contests {
+		r.contestIndex[c.ID] = i
+	}
+	for _, class := range e.Classes {
+		for _, i := range class.Contests {
+			r.electorates[i] = append(r.electorates[i], class.Index)
+		}
+	}
 }
 
 func (r *Report) noteMargins() {
 	r.Margins = map[string]*Margin{}
 	for i, c := range r.Manifest.Contests {
-		if margin := r.Result.Contests[i].Margin(r.electorate(c)); margin != nil {
+		if margin := r.Result.Contests[i].Margin(r.voters(c)); margin != nil {
 			r.Margins[c.ID] = margin
 		}
 	}
@@ -44,7 +57,7 @@ func (r *Report) DescribeMargin(c Contest) (sentences []string) {
 	}
 	sentences = []string{r.describeBound(c, m)}
 	unused, votes := 0, 0
-	for _, v := range r.electorate(c) {
+	for _, v := range r.voters(c) {
 		unused += v.Claims - v.Ballots
 		votes += (v.Claims - v.Ballots) * v.Weight
 	}
@@ -67,9 +80,12 @@ func tooFew(proved bool) string {
 
 func (r *Report) describeBound(c Contest, m *Margin) string {
 	var classes []string
-	for _, class := range r.Manifest.ClassList {
-		if n := m.Classes[class.ID]; n > 0 {
-			classes = append(classes, fmt.Sprintf("%d from %s, at %s each", n, class.Title, count.Plural(class.Weight, "vote")))
+	for _, i := range r.Electorate(c) {
+		if len(m.Classes) == 0 {
+			break
+		}
+		if class := r.Manifest.ClassList[i]; m.Classes[class.ID] > 0 {
+			classes = append(classes, fmt.Sprintf("%d from %s, at %s each", m.Classes[class.ID], class.Title, count.Plural(class.Weight, "vote")))
 		}
 	}
 	whose := ""
@@ -77,7 +93,7 @@ func (r *Report) describeBound(c Contest, m *Margin) string {
 		whose = " (" + strings.Join(classes, "; ") + ")"
 	}
 	bound := fmt.Sprintf("Margin: %s%s. No fewer, if marked differently, added or left out, could have changed the outcome. It may take more.", count.Plural(m.Ballots, "ballot"), whose)
-	result := r.Result.Contests[slices.IndexFunc(r.Result.Contests, func(x ContestResult) bool { return x.ID == c.ID })]
+	result := r.Result.Contests[r.contestIndex[c.ID]]
 	if m.Stage != 0 && len(result.Stages) > 1 {
 		bound += fmt.Sprintf(" The closest stage was %d.", m.Stage)
 	}

@@ -124,6 +124,9 @@ type Report struct {
 	Servers []string `json:"-"`
 
 	poll *count.Poll
+	// contestIndex finds a contest by its id, and electorates holds the indexes of each one's classes.
+	contestIndex map[string]int
+	electorates  [][]int
 	// entries is the size of the log.
 	entries int64
 }
@@ -131,6 +134,7 @@ type Report struct {
 func (r *Report) describe(e *election.Election) {
 	r.Manifest, r.Election, r.Fingerprint, r.Title = &e.Manifest, e.ID, e.Fingerprint(), e.Title
 	r.Suite, r.Groups, r.Insecure = e.Suite, []string{e.Group.Name(), e.Blind.Name()}, e.Insecure()
+	r.noteElectorates(e)
 }
 
 func (r *Report) summarise(s election.Summary, c record.Checkpoint, status verifier.Status) {

@@ -14,6 +14,9 @@ func (r *Result) Digest() [sha256.Size]byte {
 	if r.Version < 2 {
 		return r.digestOfVersion1()
 	}
+	if r.Version >= FormInParts {
+		return r.digestOfParts()
+	}
 	text, _ := r.MarshalJSON() // Every field can be marshalled.
 	h := sha256.New()
 	h.Write([]byte("hustings/v2/result"))
@@ -21,17 +24,21 @@ func (r *Result) Digest() [sha256.Size]byte {
 	return [sha256.Size]byte(h.Sum(nil))
 }
 
-// MarshalJSON implements json.Marshaler. It writes the fields of the result's version,
-// exactly as JavaScript's JSON.stringify would.
+// MarshalJSON implements json.Marshaler. It writes the fields of the result's version.
 func (r *Result) MarshalJSON() ([]byte, error) {
 	type fields Result // This type has no MarshalJSON, so the encoder does not come back here.
 	if r.Version < 2 {
 		r = r.asVersion1()
 	}
+	return stringify((*fields)(r))
+}
+
+// stringify writes a value exactly as JavaScript's JSON.stringify would.
+func stringify(value any) ([]byte, error) {
 	var out bytes.Buffer
 	encoder := json.NewEncoder(&out)
 	encoder.SetEscapeHTML(false)
-	err := encoder.Encode((*fields)(r))
+	err := encoder.Encode(value)
 	return bytes.TrimSuffix(out.Bytes(), []byte("\n")), err
 }
 

@@ -3,7 +3,7 @@ package count
 // Result is the outcome of a whole election. The order of the fields here, and of
 // those of its parts, is part of the record's format.
 type Result struct {
-	// Version is 1 for a record of version 1, whose JSON leaves it out, 2 up to version 4, and then 3.
+	// Version is 1 for a record of version 1, whose JSON leaves it out, 2 up to version 4, 3 up to version 6, and then FormInParts.
 	Version int `json:"version,omitempty"`
 	// Incomplete says that the paper ballots were given up. Each contest then has only its OnlineVotes.
 	Incomplete bool `json:"incomplete,omitempty"`

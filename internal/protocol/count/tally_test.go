@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"encoding/hex"
 	"encoding/json"
-	"flag"
 	"math/rand/v2"
 	"os"
 	"reflect"
@@ -12,13 +11,10 @@ import (
 	"strings"
 	"testing"
 
+	"hustings/internal/crypto/vectortest"
 	. "hustings/internal/protocol/count"
 	"hustings/internal/protocol/count/blt"
 )
-
-// -update saves editing by hand, and is off since a test that writes its own answers checks nothing. Turn it on after a change of format that
-// is meant.
-var update = flag.Bool("update", false, "rewrite the answers in the test vectors")
 
 // randomBallots draws n ballots of about six marks a contest, favouring low numbers.
 func randomBallots(l *Layout, n int) (payloads []Payload) {
@@ -178,7 +174,7 @@ func TestVectors(t *testing.T) {
 		lines = append(lines, must(json.Marshal(v)))
 	}
 	got := slices.Concat([]byte("[\n"), bytes.Join(lines, []byte(",\n")), []byte("\n]\n"))
-	if *update {
+	if vectortest.IsUpdating() {
 		if err := os.WriteFile(path, got, 0o600); err != nil {
 			t.Fatal(err)
 		}

@@ -123,7 +123,8 @@ func pinEveryField(t *testing.T, version int) string {
 }
 
 // badConstituencies returns manifests that differ from a good one by the first match of a pattern.
-func badConstituencies(t *testing.T, e *election.Election) (bad []string) {
+func badConstituencies(t *testing.T, e *election.Election) map[string]string {
+	bad := map[string]string{}
 	for _, pattern := range []string{
 		`"constituency_columns": \[[^]]*\],\s*`, `,\s*"Guild"`, `,\s*"listed_as": \[\s*\[\s*"Yew"[^}]*\]`, `,\s*"Bakers"`, `Yew`, `"classes": \[\s*"a"\s*\],\s*`,
 	} {
@@ -135,7 +136,7 @@ func badConstituencies(t *testing.T, e *election.Election) (bad []string) {
 		if _, err := election.Load([]byte(manifest), false); err == nil || !strings.Contains(err.Error(), "listed_as") && !strings.Contains(err.Error(), "constituency") {
 			t.Errorf("without %s: got %v", pattern, err)
 		}
-		bad = append(bad, manifest)
+		bad[fmt.Sprint("M26 case ", len(bad)+1)] = manifest
 	}
 	return bad
 }

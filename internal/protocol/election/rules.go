@@ -228,7 +228,10 @@ func maxVotes(version int) int {
 }
 
 func resultForm(version int) int {
-	if version >= 5 {
+	switch {
+	case version >= 7:
+		return count.FormInParts
+	case version >= 5:
 		return 3
 	}
 	return min(version, 2)

@@ -150,6 +150,12 @@ export const de: BoardMessages = {
   contestClasses: "Stimmberechtigt sind nur: {names}.",
   contestWeighted:
     "Das sind Zahlen von Stimmzetteln. In den Summen oben zählt jeder Stimmzettel so viele Stimmen, wie sein Mitglied hat.",
+  searchTitle: "Ergebnis eines Wahlkreises suchen",
+  searchLabel: "Name des Wahlkreises",
+  searchCount: "Gefundene Wahlkreise: {n}.",
+  searchMore: "Geben Sie mehr vom Namen ein, um die Liste einzugrenzen.",
+  searchProved: "Dieser Browser hat geprüft, dass diese Zahlen zum unterschriebenen Ergebnis gehören.",
+  searchFailed: "Noch kein Server hat dieses Ergebnis mit einem gültigen Nachweis geliefert. Diese Seite fragt weiter.",
   turnoutByClass: "Beteiligung nach Gruppen von Mitgliedern",
   classWeight: "Stimmen je Mitglied: {n}",
   classVoted: "{n} von {total}",

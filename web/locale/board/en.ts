@@ -140,6 +140,12 @@ export const en = {
   contestClasses: "Open only to: {names}.",
   contestWeighted:
     "Those are numbers of ballots. In the totals above, each ballot counts for as many votes as its member has.",
+  searchTitle: "Find a constituency’s result",
+  searchLabel: "Name of the constituency",
+  searchCount: "Constituencies found: {n}.",
+  searchMore: "Type more of the name to narrow the list.",
+  searchProved: "This browser has checked that these figures are part of the signed result.",
+  searchFailed: "No server has yet given this result with a valid proof. This page goes on asking.",
   turnoutByClass: "Turnout by group of members",
   classWeight: "Votes each: {n}",
   classVoted: "{n} of {total}",

@@ -147,6 +147,12 @@ export const es: BoardMessages = {
   contestClasses: "Solo votan: {names}.",
   contestWeighted:
     "Son números de papeletas. En los totales de arriba, cada papeleta vale tantos votos como tiene su miembro.",
+  searchTitle: "Buscar el resultado de una circunscripción",
+  searchLabel: "Nombre de la circunscripción",
+  searchCount: "Circunscripciones encontradas: {n}.",
+  searchMore: "Escriba más letras del nombre para acortar la lista.",
+  searchProved: "Este navegador ha comprobado que estas cifras forman parte del resultado firmado.",
+  searchFailed: "Ningún servidor ha dado aún este resultado con una prueba válida. Esta página sigue preguntando.",
   turnoutByClass: "Participación por grupo de miembros",
   classWeight: "Votos por miembro: {n}",
   classVoted: "{n} de {total}",

@@ -150,6 +150,13 @@ export const fr: BoardMessages = {
   contestClasses: "Réservé à : {names}.",
   contestWeighted:
     "Ce sont des nombres de bulletins. Dans les totaux ci-dessus, chaque bulletin vaut autant de voix qu’en a son membre.",
+  searchTitle: "Chercher le résultat d’une circonscription",
+  searchLabel: "Nom de la circonscription",
+  searchCount: "Circonscriptions trouvées : {n}.",
+  searchMore: "Saisissez une plus grande partie du nom pour réduire la liste.",
+  searchProved: "Ce navigateur a vérifié que ces chiffres font partie du résultat signé.",
+  searchFailed:
+    "Aucun serveur n’a encore fourni ce résultat avec une preuve valable. Cette page continue de le demander.",
   turnoutByClass: "Participation par groupe de membres",
   classWeight: "Voix par membre : {n}",
   classVoted: "{n} sur {total}",

@@ -145,6 +145,12 @@ export const pt: BoardMessages = {
   contestClasses: "Só votam: {names}.",
   contestWeighted:
     "Esses são números de cédulas. Nos totais acima, cada cédula vale tantos votos quantos tem o seu membro.",
+  searchTitle: "Procurar o resultado de uma circunscrição",
+  searchLabel: "Nome da circunscrição",
+  searchCount: "Circunscrições encontradas: {n}.",
+  searchMore: "Digite mais letras do nome para reduzir a lista.",
+  searchProved: "Este navegador verificou que estes números fazem parte do resultado assinado.",
+  searchFailed: "Nenhum servidor deu ainda este resultado com uma prova válida. Esta página continua perguntando.",
   turnoutByClass: "Participação por grupo de membros",
   classWeight: "Votos por membro: {n}",
   classVoted: "{n} de {total}",

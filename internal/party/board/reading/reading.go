@@ -6,6 +6,7 @@ package reading
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"net/http"
 	"strconv"
 	"strings"
@@ -13,6 +14,7 @@ import (
 
 	"hustings/internal/crypto/group"
 	"hustings/internal/party/board/logstore"
+	"hustings/internal/protocol/count"
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
 	"hustings/internal/server/node"
@@ -49,6 +51,8 @@ type Replica struct {
 	Applied func() int64
 	// Report gives the replica's own count as JSON, or nil until it matches the log's result.
 	Report func() []byte
+	// Parts gives the same in parts, or nil if its form has none.
+	Parts func() *count.Parts
 }
 
 // Server answers a replica's readers.
@@ -71,6 +75,7 @@ func (s *Server) Routes() map[string]node.Handler {
 		"GET /ballot/{credential}": s.serveBallot,
 		"GET /entry/{index}":       s.serveEntry,
 		"GET /result":              s.serveResult,
+		"GET /result/{part}":       s.serveResult,
 	}
 }
 
@@ -266,5 +271,17 @@ func (s *Server) serveResult(w http.ResponseWriter, req *http.Request) error {
 	if report == nil {
 		return remote.Problemf(remote.Busy, "this replica is still checking the result")
 	}
-	return node.Reply(w, node.JSONType, report)
+	if req.PathValue("part") == "" {
+		return node.Reply(w, node.JSONType, report)
+	}
+	index, err := number("the part", req.PathValue("part"), 0)
+	if err != nil {
+		return err
+	}
+	parts := s.Parts()
+	if parts == nil || index >= int64(parts.Len()) {
+		return remote.Problemf(remote.NotFound, "the result has no such part")
+	}
+	text, path := parts.Part(int(index))
+	return node.Reply(w, node.JSONType, fmt.Appendf(nil, `{"path":"%x","part":%s}`, path, text))
 }

@@ -13,7 +13,7 @@ import (
 // writeCounts writes one row for each option at each stage of each contest.
 func (s *summary) writeCounts(w io.Writer) error {
 	out := sheet.NewWriter(w, "contest", "title", "stage", "action", "option", "name", "votes", "event", "reasons")
-	for _, c := range s.Contests {
+	for _, c := range s.All {
 		for i, row := range c.OnlineRows() {
 			out.Row(sheet.Text(c.ID), sheet.Text(c.Title), "", c.Result.OnlineHeading(), strconv.Itoa(i+1), sheet.Text(row.Name), strconv.Itoa(row.Proved), "incomplete", c.Outcome())
 		}
@@ -61,7 +61,7 @@ func (s *summary) writeTurnout(w io.Writer) error {
 			number("", "class:"+c.ID+":on_paper", c.OnPaper)
 		}
 	}
-	for _, c := range s.Contests {
+	for _, c := range s.All {
 		number(c.ID, "electorate", c.Result.Electorate)
 		number(c.ID, "valid", c.Result.Valid)
 		number(c.ID, "blank", c.Result.Blank)

@@ -1,6 +1,7 @@
 package results
 
 import (
+	"bufio"
 	_ "embed" // for the template
 	"fmt"
 	"html/template"
@@ -40,7 +41,13 @@ var report = template.Must(template.New("report").Funcs(template.FuncMap{
 	},
 }).Parse(reportSource))
 
-func (s *summary) writeHTML(w io.Writer) error { return report.Execute(w, s) }
+func (s *summary) writeHTML(w io.Writer) error {
+	out := bufio.NewWriter(w)
+	if err := report.Execute(out, s); err != nil {
+		return err
+	}
+	return out.Flush()
+}
 
 // ReferenceLabel is what the page calls the election's fingerprint. The index is for members, so it has their letter's term.
 func (s *summary) ReferenceLabel() string {

@@ -8,9 +8,12 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"path"
 	"path/filepath"
 	"slices"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"hustings/audit"
 	"hustings/internal/protocol/count"
@@ -28,6 +31,9 @@ const (
 	CountsFile  = "results.csv"
 	TurnoutFile = "turnout.csv"
 	JSONFile    = "results.json"
+	// An election with constituencies also gets a spreadsheet of them all, and a folder with a declaration for each.
+	ConstituenciesFile   = "constituency-results.csv"
+	ConstituenciesFolder = "constituencies"
 )
 
 const jsonVersion = 3
@@ -44,38 +50,61 @@ func WriteIndex(dir string, r *audit.Report) error {
 	return durable.WriteStream(filepath.Join(dir, record.IndexFile), 0o644, s.writeHTML)
 }
 
-// Write puts the files into the folder dir, and returns their paths.
+// Write puts the files into the folder dir, and returns their paths. The folder of constituencies stands for all that it holds.
 func Write(dir string, r *audit.Report) (paths []string, err error) {
 	if !r.OK {
 		return nil, errUnverified
 	}
-	if err := durable.MkdirAll(dir, 0o755); err != nil {
-		return nil, err
-	}
-	write := func(name string, fill func(io.Writer) error) {
-		paths = append(paths, filepath.Join(dir, name))
-		err = errors.Join(err, durable.WriteStream(filepath.Join(dir, name), 0o644, fill))
+	type file struct {
+		name string
+		fill func(io.Writer) error
 	}
 	s := summarise(r)
-	write(ReportFile, s.writeHTML)
-	write(CountsFile, s.writeCounts)
-	write(TurnoutFile, s.writeTurnout)
-	write(JSONFile, s.writeJSON)
-	for i, c := range s.Contests {
-		if c.Rule.Ranked() && !r.Incomplete {
-			write(c.BLT, func(w io.Writer) error { return r.WriteBLT(w, i) })
+	files := []file{{ReportFile, s.writeHTML}, {CountsFile, s.writeCounts}, {TurnoutFile, s.writeTurnout}, {JSONFile, s.writeJSON}}
+	for i, c := range s.All {
+		if c.BLT != "" {
+			files = append(files, file{c.BLT, func(w io.Writer) error { return r.WriteBLT(w, i) }})
 		}
 	}
-	return paths, err
+	folder := dir
+	if s.Constituencies != nil {
+		folder = filepath.Join(dir, ConstituenciesFolder)
+		paths = append(paths, folder)
+		files = append(files, file{ConstituenciesFile, s.writeConstituencies})
+	}
+	for _, c := range s.Constituencies {
+		files = append(files, file{c.File, s.of(&c).writeHTML})
+	}
+	if err := durable.MkdirAll(folder, 0o755); err != nil {
+		return nil, err
+	}
+	const atOnce = 32 // Each waits for the disk twice.
+	var writing errgroup.Group
+	writing.SetLimit(atOnce)
+	for _, f := range files {
+		if path.Dir(f.name) == "." {
+			paths = append(paths, filepath.Join(dir, f.name))
+		}
+		writing.Go(func() error { return durable.WriteStream(filepath.Join(dir, f.name), 0o644, f.fill) })
+	}
+	return paths, writing.Wait()
 }
 
 // summary is a report with the names and sums that every format shows.
 type summary struct {
 	*audit.Report
+	// Turnout, Lines, Changes and Contests are those that one declaration shows. That of the whole election leaves out the constituencies' contests.
+	Turnout  count.Turnout
 	Lines    []line
+	Changes  []audit.Change
 	Contests []contest
+	// Constituency is set if the declaration is for that alone. The fields below are then empty.
+	Constituency *constituency
+
+	All []contest
 	// Classes is empty if the manifest lists none.
-	Classes []class
+	Classes        []class
+	Constituencies []constituency
 	// Index makes the page that of an exported record, and not the declaration.
 	Index bool
 }
@@ -109,57 +138,71 @@ type contest struct {
 	RollChange audit.RollChange
 	// Corrections lists the officer's corrections to the contest's texts.
 	Corrections []audit.Change
-	// BLT is the name of the ballot file.
+	// BLT is the path of the ballot file, if it has one.
 	BLT string
 }
 
 func summarise(r *audit.Report) *summary {
-	s := &summary{Report: r, Lines: reconcile(r)}
+	turnout := count.Turnout{Members: r.Members, Claims: r.Claims, Ballots: r.Ballots - r.OnPaper, OnPaper: r.OnPaper}
+	s := &summary{Report: r, Turnout: turnout, Lines: reconcile(r, turnout), Changes: r.Changes}
 	for i, listed := range r.Manifest.ClassList {
 		s.Classes = append(s.Classes, class{listed, r.Result.Classes[i]})
+	}
+	corrections := map[string][]audit.Change{}
+	for _, change := range r.Changes {
+		if change.Kind == election.KindCorrect.String() {
+			corrections[change.Contest] = append(corrections[change.Contest], change)
+		}
 	}
 	for i, listed := range r.Contests {
 		c := contest{
 			Contest: listed, Result: &r.Result.Contests[i], Names: r.Result.Contests[i].Labels(listed.OptionNames()),
-			RollChange: r.RollChanges[listed.ID], BLT: fmt.Sprintf("contest-%d.blt", i+1), Margin: r.DescribeMargin(listed),
+			RollChange: r.RollChanges[listed.ID], Margin: r.DescribeMargin(listed), Corrections: corrections[listed.ID],
 		}
 		if c.Rule.Ranked() && !r.Incomplete {
 			c.Rules = []string{c.Rule.Explain(len(c.Limits) > 0)}
+			c.BLT = fmt.Sprintf("contest-%d.blt", i+1)
+		}
+		if c.BLT != "" && c.Constituency != "" {
+			c.BLT = path.Join(ConstituenciesFolder, c.BLT)
 		}
 		c.Rules = append(c.Rules, listed.OwnRules(r.Contests, r.Manifest.Rules().OlderCount)...)
-		for _, class := range s.Classes {
-			if slices.Contains(c.Classes, class.ID) {
-				c.Electorate = append(c.Electorate, class.Title)
+		if c.Classes != nil {
+			for _, class := range r.Electorate(listed) {
+				c.Electorate = append(c.Electorate, s.Classes[class].Title)
 			}
 		}
-		for _, change := range r.Changes {
-			if change.Contest == c.ID && change.Kind == election.KindCorrect.String() {
-				c.Corrections = append(c.Corrections, change)
-			}
+		s.All = append(s.All, c)
+		if c.Constituency == "" {
+			s.Contests = append(s.Contests, c)
 		}
-		s.Contests = append(s.Contests, c)
 	}
+	s.gatherConstituencies()
 	return s
 }
 
-func reconcile(r *audit.Report) []line {
+// turnoutLines says what some members did, in lines from a depth on.
+func turnoutLines(r *audit.Report, t count.Turnout, depth int) []line {
 	lines := []line{
-		{0, "slots", "Places on the roll", r.Members + r.Struck},
-		{1, "struck", "Struck out", r.Struck},
-		{1, "members", "Members entitled to vote", r.Members},
-		{2, "unclaimed", "Claimed no credential", r.Members - r.Claims},
+		{depth, "members", "Members entitled to vote", t.Members},
+		{depth + 1, "unclaimed", "Claimed no credential", t.Members - t.Claims},
 	}
 	if r.Manifest.TakesPaper() && !r.Incomplete {
 		lines = append(lines,
-			line{3, "on_paper", "Voted on paper: attested, and not proved", r.OnPaper},
-			line{3, "no_ballot", "Did not vote", r.Members - r.Claims - r.OnPaper},
+			line{depth + 2, "on_paper", "Voted on paper: attested, and not proved", t.OnPaper},
+			line{depth + 2, "no_ballot", "Did not vote", t.Members - t.Claims - t.OnPaper},
 		)
 	}
-	lines = append(lines,
-		line{2, "credentials", "Credentials issued", r.Claims},
-		line{3, "unused_credentials", "Not used", r.UnusedCredentials},
-		line{3, "ballots", "Ballots cast, mixed and counted", r.Result.Ballots - r.OnPaper},
+	return append(lines,
+		line{depth + 1, "credentials", "Credentials issued", t.Claims},
+		line{depth + 2, "unused_credentials", "Not used", t.Claims - t.Ballots},
+		line{depth + 2, "ballots", "Ballots cast, mixed and counted", t.Ballots},
 	)
+}
+
+func reconcile(r *audit.Report, turnout count.Turnout) []line {
+	lines := []line{{0, "slots", "Places on the roll", r.Members + r.Struck}, {1, "struck", "Struck out", r.Struck}}
+	lines = append(lines, turnoutLines(r, turnout, 1)...)
 	// With several boxes, nobody can tell which papers came from one ballot.
 	depth, papers, blank := 4, 0, "Blank in every contest"
 	for _, box := range r.Result.Boxes {
