@@ -3,7 +3,7 @@
  * choose the seeds.
  */
 import assert from "node:assert/strict";
-import { readFileSync } from "node:fs";
+import { readdirSync, readFileSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
 import { fromUtf8, utf8 } from "../protocol/bytes.ts";
@@ -62,6 +62,10 @@ async function agreeOn({ manifest, manifests, notes, rolls, steps, records }: Wa
     assert.equal(found === "ok", refusal === "ok", `step ${i}, ${name}: ${refusal} in Go, and ${found} here`);
   }
 
+  await agreeOnRecords(records);
+}
+
+async function agreeOnRecords(records: Walk["records"]): Promise<void> {
   for (const { name, files, report } of records) {
     const source = {
       name,
@@ -82,4 +86,15 @@ test("both checkers give the same verdicts on random elections", async (t) => {
     await t.test(`seed ${seed}`, () => agreeOn(JSON.parse(readFileSync(join(folder, `${seed}.json`), "utf8")) as Walk));
   }
   assert.equal(status, 0, stdout + stderr);
+});
+
+test("both checkers count random classes alike, and refuse whatever is moved between them", async (t) => {
+  const folder = writeFolder(t, new Map());
+  const go = await run("go", "test", "./audit", "-count=1", "-run=RandomClasses", `-classed-to=${folder}`);
+  assert.equal(go.status, 0, go.stdout + go.stderr);
+  const names = readdirSync(folder);
+  assert.ok(names.length > 0);
+  for (const name of names) {
+    await t.test(name, () => agreeOnRecords(JSON.parse(readFileSync(join(folder, name), "utf8")) as Walk["records"]));
+  }
 });
