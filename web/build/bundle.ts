@@ -85,6 +85,7 @@ ${head}<title>${title}</title>
 /** A class's fields are assigned without first being declared, which is smaller. */
 const SMALL: BuildOptions = {
   inject: ["build/elements.ts"],
+  define: { VOTING_PAGE: "true" },
   tsconfigRaw: {
     compilerOptions: {
       strict: true,

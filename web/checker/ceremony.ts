@@ -1,7 +1,7 @@
 /** The making of the issuers' keys and the ballot key (L5 to L9). */
 import { sha256 } from "@noble/hashes/sha2.js";
 import { equalBytes, join, uint, utf8 } from "../protocol/bytes.ts";
-import type { Entry } from "../protocol/entry.ts";
+import { makesKeysTogether, type Entry } from "../protocol/entry.ts";
 import { demand, required } from "../protocol/failure.ts";
 import { decodeAllProper, encodeAll, type Point } from "../protocol/group.ts";
 import { ballotKey, keysAfter, mixerKeyContext, type JointKeys } from "../protocol/keys.ts";
@@ -10,13 +10,14 @@ import type { Election } from "../protocol/manifest.ts";
 import { verifyProof } from "../protocol/schnorr.ts";
 import { issuerKeys, verifyDeal } from "./deal.ts";
 import { within } from "./fault.ts";
+import { KeyTable } from "./keytable.ts";
 
 /** The issuers' key generation for one class. */
 interface Generation {
   /** Each deal's commitments. */
   readonly deals: Point[][];
-  /** The joint key and each issuer's public share, from the first confirmation on. */
-  keys?: { readonly joint: Point; readonly encoded: Uint8Array };
+  /** The joint key and each issuer's public share, encoded, from the first confirmation on. */
+  keys?: Uint8Array;
 }
 
 export class Ceremony {
@@ -24,11 +25,15 @@ export class Ceremony {
   keys?: readonly JointKeys[];
   readonly mixerKeys = new Map<number, readonly Point[]>();
   private readonly generations: Generation[];
+  readonly table: KeyTable;
+  /** Each class's joint key, as far as any issuer has confirmed it. */
+  private jointKeys: Point[] = [];
   private confirms = 0;
   private backups = 0;
 
   constructor(private readonly election: Election) {
     this.generations = election.classes.map(() => ({ deals: [] }));
+    this.table = new KeyTable(election);
   }
 
   /** Whether the keys are ready, and every mixer has a backup. */
@@ -54,10 +59,17 @@ export class Ceremony {
     demand(generation.deals.length === this.election.cards.issuer.length, "L6", "not every issuer has dealt");
     if (!generation.keys) {
       const keys = within("L6", () => issuerKeys(this.election.suite.g2, generation.deals));
-      generation.keys = { joint: at(keys, 0), encoded: encodeAll(keys) };
+      generation.keys = encodeAll(keys);
+      this.jointKeys[entry.class] = at(keys, 0);
     }
-    const agrees = equalBytes(generation.keys.encoded, join([entry.jointKey, ...entry.publicShares]));
+    const agrees = equalBytes(generation.keys, join([entry.jointKey, ...entry.publicShares]));
     demand(agrees, "L6", "these are not the keys that the deals give");
+    this.combine(this.confirms + 1, [...this.mixerKeys.values()]);
+    this.confirms++;
+  }
+
+  confirmTable(entry: Entry<"table-confirm">): void {
+    this.jointKeys = [...this.table.confirm(entry)];
     this.combine(this.confirms + 1, [...this.mixerKeys.values()]);
     this.confirms++;
   }
@@ -84,10 +96,9 @@ export class Ceremony {
 
   private combine(confirms: number, mixerKeys: readonly (readonly Point[])[]): void {
     const { issuer, mixer } = this.election.cards;
-    if (confirms < issuer.length * this.generations.length || mixerKeys.length < mixer.length) return;
+    const each = makesKeysTogether(this.election) ? 1 : this.generations.length;
+    if (confirms < issuer.length * each || mixerKeys.length < mixer.length) return;
     const ballot = ballotKey(mixerKeys);
-    this.keys = this.generations.map(({ keys }, index) => {
-      return { class: index, ballot, credential: required(keys, "L6", "a class has no key").joint };
-    });
+    this.keys = this.jointKeys.map((credential, index) => ({ class: index, ballot, credential }));
   }
 }

@@ -159,6 +159,13 @@ const RULES: { readonly [K in Kind]: Rule<Entry<K>> } = {
   start: { phases: ["unstarted"], begins: "setup" },
   deal: { phases: SETUP, uniqueKey: forClass, apply: (log, e) => log.ceremony.deal(e) },
   confirm: { phases: SETUP, uniqueKey: forClass, apply: (log, e) => log.ceremony.confirm(e) },
+  "batch-deal": { phases: SETUP, uniqueKey: (e) => [e.party, e.batch], apply: (log, e) => log.ceremony.table.deal(e) },
+  "public-shares": {
+    phases: SETUP,
+    uniqueKey: (e) => [e.party, e.batch],
+    apply: (log, e) => log.ceremony.table.publish(e),
+  },
+  "table-confirm": { phases: SETUP, apply: (log, e) => log.ceremony.confirmTable(e) },
   "mixer-key": { phases: SETUP, apply: (log, e) => log.ceremony.mixerKey(e) },
   backup: { phases: SETUP, apply: (log, e) => log.ceremony.backup(e) },
   roll: {

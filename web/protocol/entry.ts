@@ -133,6 +133,29 @@ function confirm(f: Fields) {
   return { class: f.class(), jointKey: f.take(96), publicShares: f.election.cards.issuer.map(() => f.take(96)) };
 }
 
+export const makesKeysTogether = ({ rules, classes }: Election) => rules.jointKeys && classes.length > 1;
+
+/** The number of classes in each batch of keys but the last. */
+export const keyBatchSize = ({ cards }: Election) => Math.min(64, Math.floor(320 / cards.issuer.length));
+
+function keyBatch(f: Fields) {
+  const [batch, size] = [f.uint(2), keyBatchSize(f.election)];
+  const keys = Math.min(size, f.election.classes.length - batch * size);
+  demand(keys > 0, "L1", "there is no such batch of keys");
+  return { batch, keys };
+}
+
+function batchDeal(f: Fields) {
+  const { batch, keys } = keyBatch(f);
+  const { issuers, issuer_threshold } = f.election.manifest;
+  return { batch, deal: f.take(issuers.length * (48 + 32 * keys) + 96 * issuer_threshold) };
+}
+
+function publicShares(f: Fields) {
+  const { batch, keys } = keyBatch(f);
+  return { batch, keys: generate(keys, () => f.take(96)), proof: f.take(128) };
+}
+
 function claim(f: Fields) {
   const start = {
     class: f.class(),
@@ -217,16 +240,12 @@ function postpone(f: Fields) {
 }
 
 /** Each kind's number, its author, and the fields that follow the author's index. */
-const KINDS = {
-  start: [1, "officer", nothing],
-  deal: [2, "issuer", (f) => ({ class: f.class(), deal: f.sized() })],
+type Kinds = Record<string, readonly [number, Role | "voter", (f: Fields) => object]>;
+
+/** Those that a member's device reads. */
+const DEVICE_KINDS = {
   confirm: [3, "issuer", confirm],
   "mixer-key": [4, "mixer", (f) => ({ keys: f.take(32 * f.election.width), proof: f.take(64) })],
-  backup: [5, "mixer", (f) => ({ proof: f.take(64) })],
-  roll: [6, "registrar", roll],
-  strike: [7, "registrar", slot],
-  reissue: [8, "registrar", (f) => ({ slot: f.uint(4), version: f.uint(1), key: f.take(32) })],
-  approve: [9, "officer", approve],
   open: [10, "board", nothing],
   claim: [11, "voter", claim],
   ballot: [12, "voter", ballot],
@@ -234,6 +253,22 @@ const KINDS = {
   stop: [14, "officer", nothing],
   "last-call": [15, "board", deadline],
   close: [16, "board", deadline],
+  amend: [31, "officer", (f) => ({ added: f.uint(4), struck: f.uint(4), roll: f.take(32) })],
+  withdraw: [32, "officer", withdraw],
+  correct: [33, "officer", correct],
+  "table-confirm": [42, "issuer", (f) => ({ root: f.take(32) })],
+  restore: [80, "issuer", (f) => ({ salt: f.take(16), keys: f.election.classes.map(() => f.take(96)) })],
+  postpone: [91, "board", postpone],
+} as const satisfies Kinds;
+
+const OTHER_KINDS = {
+  start: [1, "officer", nothing],
+  deal: [2, "issuer", (f) => ({ class: f.class(), deal: f.sized() })],
+  backup: [5, "mixer", (f) => ({ proof: f.take(64) })],
+  roll: [6, "registrar", roll],
+  strike: [7, "registrar", slot],
+  reissue: [8, "registrar", (f) => ({ slot: f.uint(4), version: f.uint(1), key: f.take(32) })],
+  approve: [9, "officer", approve],
   attempt: [17, "mixer", (f) => ({ ...statement(f), sealedSeed: f.sized() })],
   completion: [18, "mixer", completion],
   abandon: [19, "mixer", numbered],
@@ -248,10 +283,9 @@ const KINDS = {
   "holder-decryption": [28, "mixer", standInDecryption],
   "custodian-decryption": [29, "custodian", standInDecryption],
   removal: [30, "registrar", slot],
-  amend: [31, "officer", (f) => ({ added: f.uint(4), struck: f.uint(4), roll: f.take(32) })],
-  withdraw: [32, "officer", withdraw],
-  correct: [33, "officer", correct],
   consent: [34, "registrar", (f) => ({ change: f.take(32) })],
+  "batch-deal": [40, "issuer", batchDeal],
+  "public-shares": [41, "issuer", publicShares],
   delivery: [44, "registrar", (f) => ({ number: f.uint(2), sent: f.uint(4), unsent: f.uint(4) })],
   end: [45, "officer", deadline],
   restart: [50, "board", (f) => ({ epoch: f.uint(6) })],
@@ -266,19 +300,26 @@ const KINDS = {
   papers: [73, "officer", papers],
   direction: [74, "chair", (f) => ({ contest: f.contest(), option: f.uint(1) })],
   "registrar-papers": [75, "registrar", papers],
-  restore: [80, "issuer", (f) => ({ salt: f.take(16), keys: f.election.classes.map(() => f.take(96)) })],
   "replica-risk": [81, "board", risk],
   "issuer-risk": [82, "issuer", risk],
   report: [90, "board", report],
-  postpone: [91, "board", postpone],
   "replica-end": [92, "board", deadline],
-} as const satisfies Record<string, readonly [number, Role | "voter", (f: Fields) => object]>;
+} as const satisfies Kinds;
+
+/** The build defines it for the voting page, which then has no code for the other kinds. */
+declare const VOTING_PAGE: true | undefined;
+
+const KINDS = (
+  typeof VOTING_PAGE === "undefined" ? { ...DEVICE_KINDS, ...OTHER_KINDS } : DEVICE_KINDS
+) as typeof DEVICE_KINDS & typeof OTHER_KINDS;
 
 export type Kind = keyof typeof KINDS;
 
 export function electionHas(election: Election, kind: Kind): boolean {
   const { rules, hasSeal, manifest } = election;
   if (kind === "report" || kind === "postpone" || kind === "replica-end") return hasStamps(election);
+  if (kind === "deal" || kind === "confirm") return !makesKeysTogether(election);
+  if (kind === "batch-deal" || kind === "public-shares" || kind === "table-confirm") return makesKeysTogether(election);
   if (kind === "unseal") return hasSeal;
   if (kind === "marks" || kind === "attest" || kind === "papers") return !!manifest.return_address;
   if (kind === "registrar-papers") return rules.timeLimits && !!manifest.return_address;

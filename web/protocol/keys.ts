@@ -1,10 +1,11 @@
 import { firstFalseEquation } from "./batch.ts";
-import { equalBytes } from "./bytes.ts";
+import { equalBytes, split } from "./bytes.ts";
 import { parseEntry, verifySignatures, type Entry } from "./entry.ts";
 import { demand, required } from "./failure.ts";
 import { addVectors, decodeProper, type Point } from "./group.ts";
 import { at } from "./lists.ts";
 import { partyName, type Election, type Role } from "./manifest.ts";
+import { isLeaf } from "./merkle.ts";
 import { readProof } from "./schnorr.ts";
 import { Transcript } from "./transcript.ts";
 
@@ -53,27 +54,51 @@ function fromEach<E extends Entry>(election: Election, role: Role, entries: read
   });
 }
 
+/** Reads a class's row of the issuers' table, which is followed by its path to the root. */
+function provedRow(
+  { cards, classes }: Election,
+  classIndex: number,
+  root: Uint8Array,
+  proved: Uint8Array = new Uint8Array(),
+) {
+  const row = proved.subarray(0, 96 * (cards.issuer.length + 1));
+  const holds = isLeaf(root, classes.length, classIndex, row, proved.subarray(row.length));
+  demand(holds, "L6", "the issuers have confirmed other keys");
+  return { jointKey: row.subarray(0, 96), publicShares: split(row.subarray(96), 96) };
+}
+
 /**
  * Finds a class's keys in every issuer's confirm entry for it and every mixer's mixer-key entry, in any order.
  * It checks each author's own signature and proof, so whoever supplies the entries cannot choose a key.
+ * Keys that were made together also need the class's `row` of their table.
  */
-export function jointKeys(election: Election, classIndex: number, encoded: readonly Uint8Array[]): Keys {
+export function jointKeys(
+  election: Election,
+  classIndex: number,
+  encoded: readonly Uint8Array[],
+  row?: Uint8Array,
+): Keys {
   const { suite } = election;
   const entries = encoded.map((bytes) => parseEntry(election, bytes));
 
   const confirms = fromEach(
     election,
     "issuer",
-    entries.filter((entry) => entry.kind === "confirm").filter((entry) => entry.class === classIndex),
+    entries.filter(
+      (entry): entry is Entry<"confirm" | "table-confirm"> =>
+        entry.kind === "table-confirm" || (entry.kind === "confirm" && entry.class === classIndex),
+    ),
   );
   const posted = fromEach(
     election,
     "mixer",
     entries.filter((entry) => entry.kind === "mixer-key"),
   );
-  const { jointKey, publicShares, body } = at(confirms, 0);
-  const agreed = confirms.every((each) => equalBytes(each.body.subarray(2), body.subarray(2)));
+  const first = at(confirms, 0);
+  const agreed = confirms.every((each) => equalBytes(each.body.subarray(2), first.body.subarray(2)));
   demand(agreed, "L6", "the issuers confirm different keys");
+  const { jointKey, publicShares } =
+    first.kind === "confirm" ? first : provedRow(election, classIndex, first.root, row);
   const proofs = posted.map((entry) =>
     readProof(suite.group, mixerKeyContext(election, entry), entry.keys, entry.proof),
   );

@@ -1,6 +1,6 @@
 /** The Merkle tree of RFC 6962. */
 import { sha256 } from "@noble/hashes/sha2.js";
-import { equalBytes, join } from "./bytes.ts";
+import { equalBytes, join, split } from "./bytes.ts";
 
 export function leafHash(entry: Uint8Array): Uint8Array {
   return sha256(join([Uint8Array.of(0), entry]));
@@ -34,6 +34,12 @@ export function inclusionRoot(
   const onLeft = index < left;
   const side = onLeft ? inclusionRoot(leaf, index, left, rest) : inclusionRoot(leaf, index - left, size - left, rest);
   return side && (onLeft ? nodeHash(side, sibling) : nodeHash(sibling, side));
+}
+
+/** Tells whether a path, which is its hashes joined, proves a leaf at an index. */
+export function isLeaf(root: Uint8Array, size: number, index: number, leaf: Uint8Array, path: Uint8Array): boolean {
+  const found = inclusionRoot(leafHash(leaf), index, size, split(path, 32));
+  return path.length % 32 === 0 && index < size && !!found && equalBytes(found, root);
 }
 
 export interface Tree {

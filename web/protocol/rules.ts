@@ -87,6 +87,8 @@ export interface Rules {
   /** Any registrar may publish attested papers, and in the end the replicas give up missing papers, or end the poll. */
   readonly timeLimits: boolean;
 
+  /** The issuers make the keys of several classes together. */
+  readonly jointKeys: boolean;
   /** The number of bytes in which an entry or the roll gives the index of a class or a contest. */
   readonly indexSize: number;
   /** The number of bits that a voting code spends on its class, if the election has several. */
@@ -161,6 +163,7 @@ export function rulesOf(version: number): Rules {
     timeLimits: version >= 7,
     constituencies: version >= 7,
 
+    jointKeys: version >= 7,
     indexSize: version >= 7 ? 2 : 1,
     classBits: version >= 7 ? 13 : 8,
     mostClasses: version >= 7 ? 5000 : 256,

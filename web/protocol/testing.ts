@@ -67,6 +67,7 @@ export const LOGS = [
   "v6/restore",
   "v6/dropped",
   "v7/closing",
+  "v7/joint-keys",
   "v7/no-grace",
   "v7/overdue",
   "v7/registrar-papers",

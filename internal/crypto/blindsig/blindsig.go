@@ -19,7 +19,7 @@
 //     afresh for each batch and never shown, so that chance cannot be searched for.
 //  5. Multiplication by xᵢ, b or b⁻¹ takes constant time.
 //
-// Every operation but Finish runs on the calling goroutine, and every type but Pending is safe for
+// Every operation but Finish, and a pairing under many keys, runs on the calling goroutine, and every type but Pending is safe for
 // concurrent use: callers spread batches over cores. Batches of about BatchSize are the cheapest.
 package blindsig
 
@@ -73,6 +73,8 @@ type Suite interface {
 	RootOf(point [pointSize]byte) Root
 	// SignBatch checks each blinded message, and signs it with an issuer's secret share.
 	SignBatch(secret dkg.Scalar, blinded []Blinded, roots ...Root) ([]Share, []error)
+	// SignEach is SignBatch with a secret share for each message.
+	SignEach(secrets []dkg.Scalar, blinded []Blinded, roots ...Root) ([]Share, []error)
 	// CheckShare verifies one share under the public key of an issuer's share.
 	// It is costly, and meant for finding the liar after unblinding has failed.
 	CheckShare(key Key, blinded Blinded, share Share) error

@@ -6,11 +6,14 @@ import (
 	"sync"
 
 	circl "github.com/cloudflare/circl/ecc/bls12381"
+	"github.com/consensys/gnark-crypto/ecc"
 	bls "github.com/consensys/gnark-crypto/ecc/bls12-381"
 	"github.com/consensys/gnark-crypto/ecc/bls12-381/fp"
+	"github.com/consensys/gnark-crypto/ecc/bls12-381/fr"
 
 	"hustings/internal/crypto/blindsig/g1"
 	"hustings/internal/crypto/dkg"
+	"hustings/internal/util/parallel"
 )
 
 // hashTag is the domain separation tag of RFC 9380.
@@ -117,14 +120,29 @@ func (blsCurve) Commit(k dkg.Scalar) Key {
 	return Key(q.BytesCompressed())
 }
 
+// fewTerms are multiplied one by one. More share their doublings.
+const fewTerms = 8
+
 func (blsCurve) SumVarTime(k []dkg.Scalar, keys []Key) (Key, error) {
-	var sum bls.G2Affine
+	terms, factors := make([]bls.G2Affine, len(keys)), make([]fr.Element, len(keys))
 	for i := range keys {
-		term, err := decodeKey(&keys[i])
-		if err != nil {
+		var err error
+		if terms[i], err = decodeKey(&keys[i]); err != nil {
 			return Key{}, err
 		}
-		sum.Add(&sum, term.ScalarMultiplication(&term, new(big.Int).SetBytes(k[i][:])))
+		factors[i].SetBytes(k[i][:])
+	}
+	var sum bls.G2Affine
+	if len(terms) <= fewTerms {
+		for i, term := range terms {
+			if factors[i].LexicographicallyLargest() { // A small negative factor is then as quick as a positive one.
+				factors[i].Neg(&factors[i])
+				term.Neg(&term)
+			}
+			sum.Add(&sum, term.ScalarMultiplication(&term, factors[i].BigInt(new(big.Int))))
+		}
+	} else if _, err := sum.MultiExp(terms, factors, ecc.MultiExpConfig{NbTasks: 1}); err != nil {
+		return Key{}, err
 	}
 	if sum.IsInfinity() {
 		return Key{}, ErrIdentity
@@ -145,20 +163,32 @@ func (blsCurve) prepare(key Key) (preparedKey, error) {
 	if err != nil {
 		return nil, err
 	}
-	return new(bls.PrecomputeLines(q)), nil
+	return &blsKey{sync.OnceValue(func() *lines { return new(bls.PrecomputeLines(q)) })}, nil
 }
 
+// A blsKey works out its lines when it is first used, since they take 24 KB and most parties use no key.
+type blsKey struct{ lines func() *lines }
+
+// loopsPerStep Miller loops take about as long as the final exponentiation that they all share.
+const loopsPerStep = 4
+
 func (blsCurve) gap(sig *bls.G1Affine, bases []bls.G1Affine, keys []preparedKey) bls.GT {
-	copies := make([]lines, 1+len(keys)) // The library overwrites the lines.
-	copies[0] = *minusGeneratorLines()
-	for i, key := range keys {
-		copies[1+i] = *key.(*lines)
-	}
-	gap, err := bls.PairFixedQ(append([]bls.G1Affine{*sig}, bases...), copies)
-	if err != nil {
-		panic("blindsig: " + err.Error()) // Only lists of unequal length fail.
-	}
-	return gap
+	points := append([]bls.G1Affine{*sig}, bases...)
+	keys = append([]preparedKey{&blsKey{minusGeneratorLines}}, keys...)
+	step := min(parallel.Share(len(points), loopsPerStep), 16*loopsPerStep)
+	loops := make([]*bls.GT, (len(points)-1)/step+1)
+	parallel.Do(len(points), step, func(lo, hi int) {
+		copies := make([]lines, hi-lo) // The library overwrites the lines.
+		for i, key := range keys[lo:hi] {
+			copies[i] = *key.(*blsKey).lines()
+		}
+		loop, err := bls.MillerLoopFixedQ(points[lo:hi], copies)
+		if err != nil {
+			panic("blindsig: " + err.Error()) // Only lists of unequal length fail.
+		}
+		loops[lo/step] = &loop
+	})
+	return bls.FinalExponentiation(loops[0], loops[1:]...)
 }
 
 func (blsCurve) isOne(t *bls.GT) bool { return t.IsOne() }

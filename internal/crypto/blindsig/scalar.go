@@ -38,6 +38,12 @@ func (scalars) MulAdd(a, b, c dkg.Scalar) dkg.Scalar {
 	return encodeScalar(x)
 }
 
+func (scalars) Negate(k dkg.Scalar) dkg.Scalar {
+	x := decodeScalar(k)
+	x.Neg()
+	return encodeScalar(x)
+}
+
 func encodeScalar(k scalar) dkg.Scalar {
 	b, _ := k.MarshalBinary() // It never fails.
 	return dkg.Scalar(b)

@@ -88,9 +88,17 @@ func (s scheme[P, T]) RootOf(point [pointSize]byte) Root {
 }
 
 func (s scheme[P, T]) SignBatch(secret dkg.Scalar, blinded []Blinded, roots ...Root) ([]Share, []error) {
+	return s.SignEach(slices.Repeat([]dkg.Scalar{secret}, len(blinded)), blinded, roots...)
+}
+
+func (s scheme[P, T]) SignEach(secrets []dkg.Scalar, blinded []Blinded, roots ...Root) ([]Share, []error) {
 	b := decodeBatch(s, blinded, roots...)
 	s.dropOutsiders(b)
-	s.mulSecret(b.points, slices.Repeat([]scalar{decodeScalar(secret)}, len(b.points)))
+	factors := make([]scalar, len(b.places))
+	for i, place := range b.places {
+		factors[i] = decodeScalar(secrets[place])
+	}
+	s.mulSecret(b.points, factors)
 	shares := make([]Share, len(blinded))
 	for i, place := range b.places {
 		shares[place] = s.encode(&b.points[i])

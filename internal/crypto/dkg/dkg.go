@@ -16,6 +16,8 @@
 // A dealer who sends a bad share stops the set-up, and the holder names it. The
 // last dealer can bias the joint key, which does not help to forge BLS signatures.
 //
+// Joint makes many such keys at once, for much less work.
+//
 // Issuers are numbered from 1, and a list of deals is in that order.
 package dkg
 

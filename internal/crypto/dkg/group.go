@@ -23,6 +23,8 @@ type Group[E comparable] interface {
 	CheckScalar(k Scalar) error
 	// MulAdd returns a·b + c.
 	MulAdd(a, b, c Scalar) Scalar
+	// Negate returns −k.
+	Negate(k Scalar) Scalar
 	// Commit returns k times the group's generator.
 	Commit(k Scalar) E
 	// SumVarTime returns the sum of k[i]·elements[i]. It refuses an element that
@@ -65,6 +67,11 @@ func (ballotGroup) CheckScalar(k Scalar) error {
 func (ballotGroup) MulAdd(a, b, c Scalar) Scalar {
 	x, y, z := toBallotScalar(a), toBallotScalar(b), toBallotScalar(c)
 	return fromBallotScalar(x.MultiplyAdd(&x, &y, &z))
+}
+
+func (ballotGroup) Negate(k Scalar) Scalar {
+	x := toBallotScalar(k)
+	return fromBallotScalar(x.Negate(&x))
 }
 
 func (b ballotGroup) Commit(k Scalar) (e group.Element) {

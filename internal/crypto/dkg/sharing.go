@@ -78,7 +78,7 @@ func (s Sharing[E]) Deal(secret Scalar, recipients [][32]byte) ([]byte, error) {
 		for k := s.Threshold - 1; k >= 0; k-- {
 			share = s.Group.MulAdd(share, x, coefficients[k])
 		}
-		sealed, err := s.seal(i+1, recipient, share)
+		sealed, err := s.seal(i+1, recipient, share[:])
 		if err != nil {
 			return nil, fmt.Errorf("encrypt the share of holder %d: %w", i+1, err)
 		}
@@ -130,10 +130,11 @@ func (s Sharing[E]) Open(encoded []byte, holder int, key *ecdh.PrivateKey) (Scal
 		return Scalar{}, fmt.Errorf("there is no holder %d among %d", holder, s.Holders)
 	}
 	sealed := encoded[binary.Size(commitments)+(holder-1)*sealedSize:][:sealedSize]
-	share, err := s.unseal(holder, key, sealed)
+	plain, err := s.unseal(holder, key, sealed)
 	if err != nil {
 		return Scalar{}, fmt.Errorf("the share of holder %d does not decrypt: %w", holder, err)
 	}
+	share := Scalar(plain)
 	public, err := commitments.At(s.Group, holder)
 	if err != nil || s.Group.CheckScalar(share) != nil || s.Group.Commit(share) != public {
 		return Scalar{}, fmt.Errorf("the share of holder %d does not match the commitments", holder)
@@ -174,7 +175,8 @@ func (s Sharing[E]) decode(encoded []byte) (*deal[E], error) {
 	return d, err
 }
 
-func appendElement[E comparable](b []byte, e E) []byte {
+// appendElement appends an array of bytes, or a slice of them.
+func appendElement[E any](b []byte, e E) []byte {
 	b, err := binary.Append(b, binary.BigEndian, e)
 	if err != nil {
 		panic("dkg: an element is not an array of bytes: " + err.Error())
@@ -210,22 +212,18 @@ func (s Sharing[E]) info(holder int) []byte {
 	return digest[:]
 }
 
-func (s Sharing[E]) seal(holder int, recipient [32]byte, share Scalar) ([]byte, error) {
+func (s Sharing[E]) seal(holder int, recipient [32]byte, shares []byte) ([]byte, error) {
 	key, err := hpke.DHKEM(ecdh.X25519()).NewPublicKey(recipient[:])
 	if err != nil {
 		return nil, err
 	}
-	return hpke.Seal(key, hpke.HKDFSHA256(), hpke.ChaCha20Poly1305(), s.info(holder), share[:])
+	return hpke.Seal(key, hpke.HKDFSHA256(), hpke.ChaCha20Poly1305(), s.info(holder), shares)
 }
 
-func (s Sharing[E]) unseal(holder int, private *ecdh.PrivateKey, sealed []byte) (Scalar, error) {
+func (s Sharing[E]) unseal(holder int, private *ecdh.PrivateKey, sealed []byte) ([]byte, error) {
 	key, err := hpke.NewDHKEMPrivateKey(private)
 	if err != nil {
-		return Scalar{}, err
+		return nil, err
 	}
-	share, err := hpke.Open(key, hpke.HKDFSHA256(), hpke.ChaCha20Poly1305(), s.info(holder), sealed)
-	if err != nil {
-		return Scalar{}, err
-	}
-	return Scalar(share), nil
+	return hpke.Open(key, hpke.HKDFSHA256(), hpke.ChaCha20Poly1305(), s.info(holder), sealed)
 }

@@ -209,3 +209,22 @@ func TestOnlyAnIssuerCanAskForShares(t *testing.T) {
 		}
 	}
 }
+
+func TestKeysMadeTogetherSurviveAnEmptyDiskAndNoOtherDeals(t *testing.T) {
+	b := newLyingBoard(t, electiontest.Config{Classes: []election.ClassSpec{
+		{ID: "north", Title: "North", Weight: 1, OpenVotes: true}, {ID: "south", Title: "South", Weight: 1, OpenVotes: true},
+	}})
+	b.restart(true, func() {}, everyone...)
+	r := b.request()
+	b.show(b.after(b.claim(1, r)), everyone...)
+	if made, _ := b.credential(r, b.claim(1, r)); !made {
+		t.Error("issuers with empty disks make no credential")
+	}
+	// Issuer 5 deals again, and the replicas put that deal under the public shares and confirmations of the first.
+	again := slices.Clone(b.opened)
+	again[5] = b.Sign(must(b.NewBatchDeal(4, 0, [32]byte{1})))
+	b.restart(true, func() { b.show(again, everyone...) }, everyone...)
+	if err := b.ended[0].Load(); err == nil || !strings.Contains((*err).Error(), "other credential keys") {
+		t.Errorf("the issuer took up shares that are not those of its public keys: %v", err)
+	}
+}

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"hustings/internal/crypto/blindsig"
+	"hustings/internal/crypto/dkg"
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
 	"hustings/internal/transport/remote"
@@ -93,28 +94,26 @@ func (is *issuer) signBatch(claims []claim) []signResult {
 			results[i].err = errNoRoll
 		}
 	}
-	byClass := map[int][]int{}
+	ofClass, _ := is.shares.Wait(context.Background()) // sign has already waited for them.
+	var (
+		signed  []int
+		secrets []dkg.Scalar
+		blinded []blindsig.Blinded
+		roots   []blindsig.Root
+	)
 	for j, refusal := range refusals {
 		if refusal != nil {
 			results[places[j]].err = refusal
-		} else {
-			byClass[first[j].Class] = append(byClass[first[j].Class], places[j])
+			continue
 		}
+		signed, secrets = append(signed, places[j]), append(secrets, ofClass[first[j].Class])
+		blinded, roots = append(blinded, first[j].Blinded), append(roots, first[j].Root)
 	}
-	secrets, _ := is.shares.Wait(context.Background()) // sign has already waited for them.
-	for class, places := range byClass {
-		blinded := make([]blindsig.Blinded, len(places))
-		roots := make([]blindsig.Root, len(places))
-		for j, i := range places {
-			blinded[j] = claims[i].Blinded
-			roots[j] = claims[i].Root
-		}
-		shares, errs := is.Election.Blind.SignBatch(secrets[class], blinded, roots...)
-		for j, i := range places {
-			results[i].share = shares[j]
-			if errs[j] != nil {
-				results[i].err = &election.Refusal{Reason: election.Forged, Message: "the claim's blinded credential: " + errs[j].Error()}
-			}
+	shares, errs := is.Election.Blind.SignEach(secrets, blinded, roots...)
+	for j, i := range signed {
+		results[i].share = shares[j]
+		if errs[j] != nil {
+			results[i].err = &election.Refusal{Reason: election.Forged, Message: "the claim's blinded credential: " + errs[j].Error()}
 		}
 	}
 	return results

@@ -82,7 +82,8 @@ func (s *State) CheckIn(manner Manner, entries [][]byte) []Checked {
 	}
 	// Each class in a batch costs a pairing, so the ballots of one class stay together.
 	if len(s.e.Classes) > 1 {
-		slices.SortFunc(ballots, func(a, b *Checked) int { return bytes.Compare(a.Raw[:min(2, len(a.Raw))], b.Raw[:min(2, len(b.Raw))]) })
+		class := func(c *Checked) []byte { return c.Raw[:min(1+s.e.Rules().IndexSize, len(c.Raw))] }
+		slices.SortFunc(ballots, func(a, b *Checked) int { return bytes.Compare(class(a), class(b)) })
 	}
 	fewestBallots, fewestClaims := manner.fewest()
 	batches := slices.Concat(evenBatches(ballots, fewestBallots), evenBatches(claims, fewestClaims), evenBatches(notices, fewestNotices))
@@ -128,7 +129,7 @@ func (s *State) beginBatch(checked []*Checked) (checks []unsettled) {
 	for _, c := range checked {
 		c.Entry, c.Refusal = s.e.authenticate(c.Raw)
 		c.signed = true
-		// A deal needs nothing from the log, and an election of many classes has thousands.
+		// A deal needs nothing from the log, and an older election of many classes has hundreds.
 		if deal, ok := c.Entry.(*Deal); ok && c.Refusal == nil {
 			c.Refusal = deal.verify(s)
 			c.proved = true
@@ -142,6 +143,9 @@ func (s *State) beginBatch(checked []*Checked) (checks []unsettled) {
 	)
 	s.mu.RLock()
 	keys := s.setup.keys
+	if s.resumed { // It may lack the credential keys, and Apply refuses every claim and ballot.
+		keys = nil
+	}
 	for i := range checked {
 		switch entry := checked[i].Entry.(type) {
 		case *Claim:

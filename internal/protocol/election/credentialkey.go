@@ -9,7 +9,7 @@ import (
 	"hustings/internal/crypto/dkg"
 )
 
-// This file holds the entries by which the issuers generate a joint key for each class.
+// This file holds the entries by which the issuers generate the key of one class at a time.
 
 // Deal is an issuer's part in generating one class's credential key. Election.NewDeal makes it.
 type Deal struct {
@@ -37,12 +37,15 @@ func (e *Election) keyGeneration(class int) Hash {
 
 // NewDeal returns an issuer's deal for a class. One secret seed serves for every class.
 func (e *Election) NewDeal(issuer, class int, seed [32]byte) (*Deal, error) {
-	recipients := make([][32]byte, len(e.Issuers))
-	for i, card := range e.Issuers {
-		recipients[i] = card.BoxKey
-	}
-	deal, err := dkg.Deal(e.Blind, e.keyGeneration(class), issuer+1, e.IssuerThreshold, recipients, seed)
+	deal, err := dkg.Deal(e.Blind, e.keyGeneration(class), issuer+1, e.IssuerThreshold, e.issuersBoxKeys(), seed)
 	return &Deal{issuer, class, deal}, err
+}
+
+func (e *Election) issuersBoxKeys() (keys [][32]byte) {
+	for _, card := range e.Issuers {
+		keys = append(keys, card.BoxKey)
+	}
+	return keys
 }
 
 // OpenDeals returns an issuer's share of a class's key, and the entry that confirms it.
@@ -56,7 +59,7 @@ func (e *Election) OpenDeals(issuer, class int, deals [][]byte, box *ecdh.Privat
 	return share, &Confirm{issuer, class, joint, shares}, err
 }
 
-// Deals returns every issuer's deal for a class, or nil while one is missing.
+// Deals returns every issuer's deal for a class, or for a batch if the keys are made together, or nil while one is missing.
 func (s *State) Deals(class int) [][]byte {
 	s.mu.RLock()
 	defer s.mu.RUnlock()

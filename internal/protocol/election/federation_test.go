@@ -116,7 +116,7 @@ func (s *story) privateKeys(t *testing.T) *election.ClassKeys {
 			entries = append(entries, s.Sign(n.Entry))
 		}
 	}
-	keys, err := s.KeysFrom(entries, 0)
+	keys, err := s.ClassKeysFrom(entries, 0, nil)
 	if err != nil {
 		t.Fatal(err)
 	}

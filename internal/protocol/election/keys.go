@@ -1,12 +1,14 @@
 package election
 
 import (
+	"cmp"
 	"slices"
 
 	"hustings/internal/crypto/blindsig"
 	"hustings/internal/crypto/elgamal"
 	"hustings/internal/crypto/group"
 	"hustings/internal/crypto/transcript"
+	"hustings/internal/util/parallel"
 )
 
 // Keys are the election's joint keys, once every issuer and mixer has posted
@@ -37,37 +39,89 @@ type ClassKeys struct {
 	claimTranscript, ballotTranscript *transcript.Transcript
 }
 
-// Class returns the keys of the class at an index. It is nil if KeysFrom was given none of that class's entries.
+// Class returns the keys of the class at an index. It is nil if these are the keys of another class alone, or those of a resumed state.
 func (k *Keys) Class(index int) *ClassKeys { return k.classes[index] }
 
 // keyParts are the entries from which the joint keys follow. A missing one is nil.
 type keyParts struct {
 	confirms [][]*Confirm // by class, then by issuer
+	joint    jointParts
 	mixers   []*MixerKey
 }
 
 func newKeyParts(e *Election) keyParts {
-	return keyParts{byClassAndIssuer[*Confirm](e), make([]*MixerKey, len(e.Mixers))}
+	p := keyParts{mixers: make([]*MixerKey, len(e.Mixers))}
+	if e.MakesKeysTogether() {
+		p.joint = newJointParts(e)
+	} else {
+		p.confirms = byIssuer[*Confirm](e, len(e.Classes))
+	}
+	return p
 }
 
-func byClassAndIssuer[T any](e *Election) [][]T {
-	return slices.Collect(slices.Chunk(make([]T, len(e.Classes)*len(e.Issuers)), len(e.Issuers)))
+// byIssuer returns n lists, each with an item for each issuer.
+func byIssuer[T any](e *Election, n int) [][]T {
+	return slices.Collect(slices.Chunk(make([]T, n*len(e.Issuers)), len(e.Issuers)))
 }
 
-// add takes a Confirm or MixerKey, and skips any other entry.
+// add takes a part, and skips any other entry.
 func (p *keyParts) add(entry Entry) {
 	switch entry := entry.(type) {
 	case *Confirm:
 		p.confirms[entry.Class][entry.Issuer] = entry
+	case *PublicShares:
+		p.joint.shares[entry.Batch][entry.Issuer] = entry
+	case *TableConfirm:
+		p.joint.roots[entry.Issuer] = entry
 	case *MixerKey:
 		p.mixers[entry.Mixer] = entry
 	}
 }
 
-// KeysFrom works out the keys of the given classes as a voter does, from each issuer's
-// Confirm entries for them and each mixer's MixerKey entry, in any order. It checks
-// their signatures and proofs, and skips other entries. No classes means all of them.
-func (e *Election) KeysFrom(entries [][]byte, classes ...int) (*Keys, error) {
+// KeyKinds returns the kinds of entry that KeysFrom needs, and how many of those entries there are.
+func (e *Election) KeyKinds() (kinds []Kind, entries int) {
+	if e.MakesKeysTogether() {
+		return []Kind{KindPublicShares, KindTableConfirm, KindMixerKey}, (e.KeyBatches()+1)*len(e.Issuers) + len(e.Mixers)
+	}
+	return []Kind{KindConfirm, KindMixerKey}, len(e.Classes)*len(e.Issuers) + len(e.Mixers)
+}
+
+// KeysFrom works out the keys of every class from the entries of the KeyKinds, in any order. It checks
+// their signatures and the mixers' proofs, and skips other entries.
+func (e *Election) KeysFrom(entries [][]byte) (*Keys, error) {
+	parts, err := e.readKeyParts(entries)
+	if err != nil {
+		return nil, err
+	}
+	return orError(parts.join(e))
+}
+
+// ClassKeysFrom works out the keys of one class as a voter does, from each issuer's confirmation and each
+// mixer's key. If the keys were made together, it also needs the class's KeyTable.ProvedRow.
+func (e *Election) ClassKeysFrom(entries [][]byte, class int, provedRow []byte) (*Keys, error) {
+	parts, err := e.readKeyParts(entries)
+	if err != nil {
+		return nil, err
+	}
+	k, refusal := parts.joinMixers(e)
+	if refusal != nil {
+		return nil, refusal
+	}
+	row, refusal := parts.provenRow(e, class, provedRow)
+	if refusal == nil {
+		refusal = k.addClass(class, row)
+	}
+	return orError(k, refusal)
+}
+
+func orError(k *Keys, refusal *Refusal) (*Keys, error) {
+	if refusal != nil {
+		return nil, refusal
+	}
+	return k, nil
+}
+
+func (e *Election) readKeyParts(entries [][]byte) (*keyParts, error) {
 	parts := newKeyParts(e)
 	for _, raw := range entries {
 		entry, err := e.Authenticate(raw)
@@ -81,16 +135,11 @@ func (e *Election) KeysFrom(entries [][]byte, classes ...int) (*Keys, error) {
 		}
 		parts.add(entry)
 	}
-	keys, refusal := parts.join(e, classes...)
-	if refusal != nil {
-		return nil, refusal
-	}
-	return keys, nil
+	return &parts, nil
 }
 
-// join works out the joint keys of the given classes, or of all classes if none is
-// given. It refuses with TooEarly while a part is missing.
-func (p *keyParts) join(e *Election, classes ...int) (*Keys, *Refusal) {
+// joinMixers works out the ballot key alone.
+func (p *keyParts) joinMixers(e *Election) (*Keys, *Refusal) {
 	if i := slices.Index(p.mixers, nil); i >= 0 {
 		return nil, refuse(TooEarly, "%s has not posted its key yet", Party{Mixer, i})
 	}
@@ -102,19 +151,40 @@ func (p *keyParts) join(e *Election, classes ...int) (*Keys, *Refusal) {
 	if k.Ballot, err = elgamal.JointKey(e.Group, k.Mixers); err != nil {
 		return nil, refuse(Forged, "the mixers' joint key: %v", err)
 	}
-	for i, class := range e.Classes {
-		if len(classes) == 0 || slices.Contains(classes, i) {
-			var refusal *Refusal
-			k.classes[i], refusal = k.joinClass(class, p.confirms[i])
-			if refusal != nil {
-				return nil, refusal
-			}
+	return k, nil
+}
+
+// join works out all the joint keys. It refuses with TooEarly while a part is missing.
+func (p *keyParts) join(e *Election) (*Keys, *Refusal) {
+	k, refusal := p.joinMixers(e)
+	if refusal != nil {
+		return nil, refusal
+	}
+	rowOf := p.confirmedRow
+	if e.MakesKeysTogether() {
+		table, refusal := p.joint.confirmedTable()
+		if refusal != nil {
+			return nil, refusal
 		}
+		rowOf = func(class int) ([]blindsig.Key, *Refusal) { return readKeyRow(table.rows[class]), nil }
+	}
+	refusals := make([]*Refusal, len(e.Classes))
+	parallel.Do(len(e.Classes), 1, func(class, _ int) {
+		var row []blindsig.Key
+		row, refusals[class] = rowOf(class)
+		if refusals[class] == nil {
+			refusals[class] = k.addClass(class, row)
+		}
+	})
+	if refusal := cmp.Or(refusals...); refusal != nil {
+		return nil, refusal
 	}
 	return k, nil
 }
 
-func (k *Keys) joinClass(class *Class, confirms []*Confirm) (*ClassKeys, *Refusal) {
+// confirmedRow returns a class's joint key and then its public shares, as every issuer's Confirm has them.
+func (p *keyParts) confirmedRow(class int) ([]blindsig.Key, *Refusal) {
+	confirms := p.confirms[class]
 	if i := slices.Index(confirms, nil); i >= 0 {
 		return nil, refuse(TooEarly, "%s has not confirmed the credential key yet", Party{Issuer, i})
 	}
@@ -123,14 +193,35 @@ func (k *Keys) joinClass(class *Class, confirms []*Confirm) (*ClassKeys, *Refusa
 			return nil, refuse(Forged, "%s and %s confirm different keys", Party{Issuer, 0}, Party{Issuer, i})
 		}
 	}
-	e := k.e
+	return append([]blindsig.Key{confirms[0].Joint}, confirms[0].Shares...), nil
+}
+
+// provenRow is confirmedRow for a reader who has the confirmations, and at most one row of their table.
+func (p *keyParts) provenRow(e *Election, class int, proved []byte) ([]blindsig.Key, *Refusal) {
+	if !e.MakesKeysTogether() {
+		return p.confirmedRow(class)
+	}
+	root, refusal := p.joint.root()
+	if refusal != nil {
+		return nil, refusal
+	}
+	size := (1 + len(e.Issuers)) * keySize
+	if len(proved) < size || !isLeaf(root, len(e.Classes), class, proved[:size], proved[size:]) {
+		return nil, refuse(Forged, "the keys are not those that the issuers have confirmed for class %d", class+1)
+	}
+	return readKeyRow(proved[:size]), nil
+}
+
+// addClass takes a class's joint key, followed by its public shares.
+func (k *Keys) addClass(index int, row []blindsig.Key) *Refusal {
+	e, class := k.e, k.e.Classes[index]
 	c := &ClassKeys{
-		Class: class, Credential: confirms[0].Joint, IssuerShares: confirms[0].Shares, Ballot: k.Ballot,
+		Class: class, Credential: row[0], IssuerShares: row[1:], Ballot: k.Ballot,
 		claimTranscript: e.transcript("claim"), ballotTranscript: e.transcript("ballot"),
 	}
 	var err error
 	if c.Verifier, err = e.Blind.NewVerifier(e.ID, c.Credential); err != nil {
-		return nil, refuse(Forged, "the issuers' joint key: %v", err)
+		return refuse(Forged, "the issuers' joint key: %v", err)
 	}
 	// The proofs are bound to the issuers' key. Suppose that a forked board shows one
 	// voter a special key, in order to recognise that voter's ballot. The real log then
@@ -144,5 +235,6 @@ func (k *Keys) joinClass(class *Class, confirms []*Confirm) (*ClassKeys, *Refusa
 	for _, y := range k.Ballot {
 		c.ballotTranscript.Append("key", y[:])
 	}
-	return c, nil
+	k.classes[index] = c
+	return nil
 }

@@ -41,6 +41,9 @@ const (
 	KindWithdraw              Kind = 32
 	KindCorrect               Kind = 33
 	KindConsent               Kind = 34
+	KindBatchDeal             Kind = 40
+	KindPublicShares          Kind = 41
+	KindTableConfirm          Kind = 42
 	KindDelivery              Kind = 44
 	KindEnd                   Kind = 45
 	KindRestart               Kind = 50
@@ -107,6 +110,9 @@ var kinds = [256]struct {
 	KindWithdraw:              {"withdraw", 2, Officer, Setup, Closing, blank[Withdraw]},
 	KindCorrect:               {"correct", 2, Officer, Setup, Closing, blank[Correct]},
 	KindConsent:               {"consent", 3, Registrar, Setup, Closing, blank[Consent]},
+	KindBatchDeal:             {"batch-deal", 7, Issuer, Setup, Setup, blank[BatchDeal]},
+	KindPublicShares:          {"public-shares", 7, Issuer, Setup, Setup, blank[PublicShares]},
+	KindTableConfirm:          {"table-confirm", 7, Issuer, Setup, Setup, blank[TableConfirm]},
 	KindDelivery:              {"delivery", 2, Registrar, Setup, Voting, blank[Delivery]},
 	KindEnd:                   {"end", 2, Officer, Voting, Closing, blank[End]},
 	KindRestart:               {"restart", 2, Board, Setup, Mixing, blank[Restart]},

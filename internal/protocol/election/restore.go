@@ -21,6 +21,9 @@ type Restore struct {
 	Keys   []blindsig.Key // by class
 }
 
+// MaxRestoredClasses is the most classes whose keys fit in a Restore.
+const MaxRestoredClasses = 680
+
 // A Salt makes what a club derives after a Restore differ from all that any other copy of it has given out.
 type Salt [16]byte
 
@@ -69,9 +72,7 @@ func (k *Keys) After(x *Restore) (*Keys, *Refusal) {
 		if known == nil {
 			continue
 		}
-		var refusal *Refusal
-		next.classes[i], refusal = next.joinClass(known.Class, []*Confirm{{Joint: x.Keys[i], Shares: x.Keys[i : i+1]}})
-		if refusal != nil {
+		if refusal := next.addClass(i, []blindsig.Key{x.Keys[i], x.Keys[i]}); refusal != nil {
 			return nil, refusal
 		}
 	}

@@ -62,6 +62,9 @@ func Resume(e *Election, poll ClosedPoll) (*State, error) {
 		}
 		s.addNotice(kept.Index, entry)
 	}
+	if e.MakesKeysTogether() { // No credential is checked after the close, so their table is not saved.
+		s.setup.keys, _ = s.setup.joinMixers(e)
+	}
 	if s.setup.keys == nil || poll.Summary.Phase != Mixing {
 		return nil, errors.New("the closed poll lacks its keys or its close")
 	}

@@ -99,6 +99,9 @@ type Rules struct {
 	// TimeLimits: any registrar may publish attested papers, and in the end the replicas give up missing papers, or end the poll themselves.
 	TimeLimits bool
 
+	// JointKeys: the issuers make the keys of several classes together.
+	JointKeys bool
+
 	// IndexSize is the number of bytes in which an entry or the roll gives the index of a class or a contest.
 	IndexSize int
 	// ClassBits is the number of bits that a voting code spends on its class, if the election has several.
@@ -190,6 +193,7 @@ func newRules(version int) Rules {
 		TimeLimits:         version >= 7,
 
 		Constituencies: version >= 7,
+		JointKeys:      version >= 7,
 
 		IndexSize:   fromVersion7(version, 1, 2),
 		ClassBits:   fromVersion7(version, 8, 13),
@@ -273,6 +277,10 @@ func (m *Manifest) hasKnownVersion() bool { return m.Version >= 1 && m.Version <
 // Has reports whether the election has a kind of entry.
 func (e *Election) Has(kind Kind) bool {
 	switch kind {
+	case KindDeal, KindConfirm:
+		return !e.MakesKeysTogether()
+	case KindBatchDeal, KindPublicShares, KindTableConfirm:
+		return e.MakesKeysTogether()
 	case KindMiddleList:
 		return e.Rules().Pairs
 	case KindUnseal:

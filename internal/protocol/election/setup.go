@@ -8,27 +8,30 @@ import (
 // setup is what the issuers and mixers have posted before the poll.
 type setup struct {
 	keyParts
-	deals [][][]byte // by class, then by issuer
-	// partsOwed is the number of Confirm and MixerKey entries that keys waits for.
+	deals [][][]byte // by class or by batch, then by issuer
+	// partsOwed is the number of confirmations and MixerKey entries that keys waits for.
 	partsOwed int
 	keys      *Keys
 }
 
 func newSetup(e *Election) setup {
-	return setup{keyParts: newKeyParts(e), deals: byClassAndIssuer[[]byte](e), partsOwed: len(e.Classes)*len(e.Issuers) + len(e.Mixers)}
+	deals, confirms := len(e.Classes), len(e.Classes)
+	if e.MakesKeysTogether() {
+		deals, confirms = e.KeyBatches(), 1
+	}
+	return setup{keyParts: newKeyParts(e), deals: byIssuer[[]byte](e, deals), partsOwed: confirms*len(e.Issuers) + len(e.Mixers)}
 }
 
-// checkKeysWith refuses a Confirm or MixerKey that would complete joint keys that are unusable.
+// checkKeysWith refuses a confirmation or MixerKey that would complete joint keys that are unusable.
 func (u *setup) checkKeysWith(e *Election, entry Entry) *Refusal {
 	if u.partsOwed > 1 {
 		return nil
 	}
 	parts := keyParts{mixers: slices.Clone(u.mixers)}
-	for _, confirms := range u.confirms {
-		parts.confirms = append(parts.confirms, slices.Clone(confirms))
+	if key, ok := entry.(*MixerKey); ok {
+		parts.add(key)
 	}
-	parts.add(entry)
-	_, refusal := parts.join(e)
+	_, refusal := parts.joinMixers(e) // A confirmation's own check has found its keys usable.
 	return refusal
 }
 
@@ -51,9 +54,12 @@ func (u *setup) owedBy(issuer int) string {
 	for class := range u.deals {
 		if u.deals[class][issuer] == nil {
 			deals++
-		} else if u.confirms[class][issuer] == nil && u.undealt(class) < 0 {
+		} else if u.confirms != nil && u.confirms[class][issuer] == nil && u.undealt(class) < 0 {
 			confirms++
 		}
+	}
+	if u.confirms == nil {
+		return u.owedJointly(issuer, deals)
 	}
 	what, left := "deal its part of the credential key", deals
 	if deals == 0 {
@@ -67,6 +73,22 @@ func (u *setup) owedBy(issuer int) string {
 		return fmt.Sprintf("%s for %d of the %d classes", what, left, len(u.deals))
 	}
 	return what
+}
+
+// owedJointly is owedBy where the keys are made together.
+func (u *setup) owedJointly(issuer, deals int) string {
+	if deals > 0 {
+		return "deal its part of the credential keys"
+	}
+	for batch, shares := range u.joint.shares {
+		if shares[issuer] == nil && u.undealt(batch) < 0 {
+			return "publish its shares of the credential keys"
+		}
+	}
+	if u.joint.roots[issuer] == nil && u.joint.unpublished() == nil {
+		return "confirm the credential keys"
+	}
+	return ""
 }
 
 // Owed is one thing that a party still has to do before the election can go on.

@@ -58,7 +58,7 @@ func (e *InvalidError) Unwrap() error { return e.cause }
 
 // BringsKeys reports whether the checks on later entries may depend on this one.
 func BringsKeys(raw []byte) bool {
-	return len(raw) > 0 && slices.Contains([]election.Kind{election.KindConfirm, election.KindMixerKey, election.KindRoll, election.KindRestore}, election.Kind(raw[0]))
+	return len(raw) > 0 && slices.Contains([]election.Kind{election.KindConfirm, election.KindTableConfirm, election.KindMixerKey, election.KindRoll, election.KindRestore}, election.Kind(raw[0]))
 }
 
 // Apply applies one checked entry if the state accepts it, and loads the keys of a Roll.

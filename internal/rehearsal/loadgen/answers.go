@@ -17,6 +17,7 @@ import (
 	"hustings/internal/protocol/election"
 	"hustings/internal/rehearsal/browser"
 	"hustings/internal/transport/addressbook"
+	"hustings/internal/transport/boardapi"
 )
 
 var hashSeed = maphash.MakeSeed()
@@ -96,6 +97,11 @@ func (d *device) checkNetwork(body []byte) error {
 		return err
 	}
 	return network.Verify(d.Election)
+}
+
+func (d *device) checkKeys(body []byte) error {
+	_, err := boardapi.ReadKeys(d.Election, body, d.Class)
+	return err
 }
 
 func (d *device) checkReceipts(body []byte) error {

@@ -27,7 +27,7 @@ func (d *device) arriveAtFront() error {
 	e := d.Election
 	manifest := d.static(site.FilePath(e.ID), hasHash(e.ID))
 	network := d.static(site.NetworkPath, d.checkNetwork)
-	keys := d.static(site.KeysPath(e, d.Class), d.checkReceipts)
+	keys := d.static(site.KeysPath(e, d.Class), d.checkKeys)
 	query := fmt.Sprint("slot=", d.Slot)
 	if !slices.Contains(d.Issuers, d.home) {
 		began := time.Now()
@@ -88,7 +88,7 @@ func (d *device) checkStart(body []byte) error {
 		return check(part)
 	}
 	return errors.Join(given(start.Manifest, hasHash(d.Election.ID)), given(start.Network, d.checkNetwork),
-		given(start.Keys, d.checkReceipts), given(start.Poll, d.checkReceipts))
+		given(start.Keys, d.checkKeys), given(start.Poll, d.checkReceipts))
 }
 
 func (d *device) pollFront() error { return d.ask(d.order(&d.issuers), d.newsRequest()) }

@@ -45,6 +45,13 @@ func newFile(data []byte, contentType, cacheControl string) *file {
 	}
 }
 
+// newClassFile is for one of which an election may have thousands, so it is compressed quickly.
+func newClassFile(data []byte) *file {
+	f := newFile(data, node.JSONType, node.CacheForEver)
+	f.compressed = sync.OnceValue(func() []form { return compress(data, false) })
+	return f
+}
+
 func newPicture(data []byte) *file {
 	f := newFile(data, node.BinaryType, node.CacheForEver)
 	f.picture = true

@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"strconv"
 	"strings"
 	"time"
 
@@ -69,13 +70,11 @@ func Fetch(ctx context.Context, e *election.Election, board *boardapi.Client, pa
 
 // checkOf returns the check of the file at a path.
 func checkOf(e *election.Election, path string) (func([]byte) error, error) {
-	for class := range e.Classes {
-		if path == KeysPath(e, class) {
-			return func(data []byte) error {
-				_, err := boardapi.ReadKeys(e, data, class)
-				return err
-			}, nil
-		}
+	if class, err := strconv.Atoi(path[strings.LastIndex(path, "/")+1:]); err == nil && class >= 0 && class < len(e.Classes) && path == KeysPath(e, class) {
+		return func(data []byte) error {
+			_, err := boardapi.ReadKeys(e, data, class)
+			return err
+		}, nil
 	}
 	hash, err := election.ParseHash(strings.TrimPrefix(path, "file/"))
 	if err != nil || path != FilePath(hash) {

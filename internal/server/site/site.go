@@ -40,7 +40,7 @@ func KeysPath(e *election.Election, class int) string {
 // A Source gives the files that come from the board. For one that the board does not
 // have yet, the error is a problem with the code remote.NotFound.
 type Source interface {
-	// Keys returns the receipts for all of a class's keys, as a JSON array.
+	// Keys returns the file that boardapi.ReadKeys reads.
 	Keys(ctx context.Context, class int) ([]byte, error)
 	// Picture returns one of the manifest's images.
 	Picture(ctx context.Context, hash election.Hash) ([]byte, error)
@@ -95,7 +95,7 @@ func NewOrigin(e *election.Election, network func() *addressbook.Network, page P
 	for class := range e.Classes {
 		s.files[KeysPath(e, class)] = kept(func(ctx context.Context) (*file, error) {
 			data, err := source.Keys(ctx, class)
-			return newFile(data, node.JSONType, node.CacheForEver), err
+			return newClassFile(data), err
 		})
 	}
 	for _, hash := range e.Images() {

@@ -265,6 +265,16 @@ func (p *Poll) PostKeys() {
 func (p *Poll) PostIssuerKeys() {
 	p.t.Helper()
 	p.shares = make([][]dkg.Scalar, len(p.Classes))
+	if p.MakesKeysTogether() {
+		p.PostDeals()
+		p.PostPublicShares()
+		table, err := p.State.KeyTable()
+		p.check(err)
+		for i := range p.Issuers {
+			p.Post(&election.TableConfirm{Issuer: i, Root: table.Root()})
+		}
+		return
+	}
 	for class := range p.Classes {
 		for i := range p.Issuers {
 			deal, err := p.NewDeal(i, class, p.Key(election.Issuer, i).Secret(p.ID, "test deal"))
@@ -276,6 +286,36 @@ func (p *Poll) PostIssuerKeys() {
 			p.check(err)
 			p.shares[class] = append(p.shares[class], share)
 			p.Post(confirm)
+		}
+	}
+}
+
+// PostDeals posts every issuer's deals for keys that are made together.
+func (p *Poll) PostDeals() {
+	p.t.Helper()
+	for batch := range p.KeyBatches() {
+		for i := range p.Issuers {
+			deal, err := p.NewBatchDeal(i, batch, p.Key(election.Issuer, i).Secret(p.ID, "test deal"))
+			p.check(err)
+			p.Post(deal)
+		}
+	}
+}
+
+// PostPublicShares follows PostDeals.
+func (p *Poll) PostPublicShares() {
+	p.t.Helper()
+	p.shares = make([][]dkg.Scalar, len(p.Classes))
+	for i := range p.Issuers {
+		class := 0
+		for batch := range p.KeyBatches() {
+			shares, err := p.KeyBatch(batch).Open(i+1, p.State.Deals(batch), p.Key(election.Issuer, i).Box())
+			p.check(err)
+			p.Post(&election.PublicShares{Issuer: i, Batch: batch, PublicShares: p.KeyBatch(batch).Publish(i+1, shares)})
+			for _, share := range shares {
+				p.shares[class] = append(p.shares[class], share)
+				class++
+			}
 		}
 	}
 }

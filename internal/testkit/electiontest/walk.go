@@ -294,7 +294,7 @@ func (w *Walk) blankEntry() election.Entry {
 	}
 	return pick[election.Entry](w,
 		&election.Report{}, &election.Postpone{}, &election.Start{}, &election.Open{}, &election.Approve{}, &election.Amend{}, &election.Stop{}, &election.LastCall{}, &election.Close{}, &election.End{},
-		&election.ReplicaEnd{},
+		&election.ReplicaEnd{}, &election.TableConfirm{},
 		&election.Deal{}, &election.Backup{}, &election.Escrow{}, &election.EscrowConfirm{Holder: mixer}, &election.EscrowConfirm{Holder: custodian},
 		&election.Attempt{Number: 1}, &election.Abandon{Number: 1}, &election.Completion{Number: 1, Output: list, Proof: empty}, &election.Move{},
 		&election.StandIn{}, &election.StandInShuffle{Number: 1, Output: list, Proof: empty}, &election.MiddleList{List: list},

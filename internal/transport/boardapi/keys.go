@@ -3,6 +3,7 @@ package boardapi
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
@@ -27,7 +28,8 @@ func (c *Client) Keys(ctx context.Context) (*election.Keys, error) {
 
 // FirstKeys is Keys as they were before any restore.
 func (c *Client) FirstKeys(ctx context.Context) (*election.Keys, error) {
-	entries, err := c.keyEntries(ctx, "", len(c.e.Classes))
+	kinds, need := c.e.KeyKinds()
+	entries, err := c.keyEntries(ctx, "", kinds, need)
 	if err != nil {
 		return nil, err
 	}
@@ -64,16 +66,35 @@ func (c *Client) LastRestore(ctx context.Context) (*election.Restore, error) {
 
 // ClassKeys returns the keys of the set-up for one class, and downloads nothing of the others.
 func (c *Client) ClassKeys(ctx context.Context, class int) (*election.Keys, error) {
-	entries, err := c.keyEntries(ctx, fmt.Sprint("&class=", class), 1)
+	if c.e.MakesKeysTogether() { // No entry has the class's row.
+		return Get(ctx, c, fmt.Sprintf("/keys/%s/%d", c.e.ID, class), MaxListSize, func(file []byte) (*election.Keys, error) { return ReadKeys(c.e, file, class) })
+	}
+	kinds, _ := c.e.KeyKinds()
+	entries, err := c.keyEntries(ctx, fmt.Sprint("&class=", class), kinds, len(c.e.Issuers)+len(c.e.Mixers))
 	if err != nil {
 		return nil, err
 	}
-	return c.e.KeysFrom(entries, class)
+	return c.e.ClassKeysFrom(entries, class, nil)
+}
+
+// A KeysFile is the site's file of one class's keys, where those were made together. Otherwise the file is the Receipts alone.
+type KeysFile struct {
+	// Receipts is a JSON array, for the issuers' confirmations and the mixers' keys.
+	Receipts json.RawMessage `json:"receipts"`
+	// Row is the class's election.KeyTable.ProvedRow.
+	Row []byte `json:"row"`
 }
 
 // ReadKeys checks the site's file of one class's keys.
 func ReadKeys(e *election.Election, data []byte, class int) (*election.Keys, error) {
-	receipts, err := ReadList(record.NewVerifier(e), data, 0)
+	file := KeysFile{Receipts: data}
+	if e.MakesKeysTogether() {
+		file.Receipts = nil // Decoding would write over data.
+		if err := json.Unmarshal(data, &file); err != nil {
+			return nil, err
+		}
+	}
+	receipts, err := ReadList(record.NewVerifier(e), file.Receipts, 0)
 	if err != nil {
 		return nil, err
 	}
@@ -81,11 +102,10 @@ func ReadKeys(e *election.Election, data []byte, class int) (*election.Keys, err
 	for i, receipt := range receipts {
 		entries[i] = receipt.Entry
 	}
-	return e.KeysFrom(entries, class)
+	return e.ClassKeysFrom(entries, class, file.Row)
 }
 
-func (c *Client) keyEntries(ctx context.Context, query string, classes int) (entries [][]byte, err error) {
-	kinds, need := []election.Kind{election.KindConfirm, election.KindMixerKey}, classes*len(c.e.Issuers)+len(c.e.Mixers)
+func (c *Client) keyEntries(ctx context.Context, query string, kinds []election.Kind, need int) (entries [][]byte, err error) {
 	for from := int64(0); len(entries) < need; {
 		receipts, err := c.list(ctx, query, from, min(need-len(entries), MaxListed), kinds)
 		if err != nil {
@@ -102,7 +122,7 @@ func (c *Client) keyEntries(ctx context.Context, query string, classes int) (ent
 // Proposal returns the roll that the officer can now approve or amend. Nothing proves it,
 // but a majority must agree on it, since fewer may all lag, and the board refuses an entry that names a false one.
 func (c *Client) Proposal(ctx context.Context) (*election.Proposal, error) {
-	const maxSize = 16 << 10
+	const maxSize = 16<<10 + 12*election.MaxClasses
 	best, errs := survey[election.Proposal]{
 		ask: func(ctx context.Context, replica remote.Peer) (*election.Proposal, error) {
 			p := new(election.Proposal)

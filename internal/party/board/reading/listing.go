@@ -65,9 +65,9 @@ func (s *Server) serveEntries(w http.ResponseWriter, req *http.Request) error {
 	return cache.write(w, s.Log, indexes)
 }
 
-// Keys returns the receipts for all of a class's keys, as a JSON array.
+// Keys returns the site's file of a class's keys.
 func (s *Server) Keys(ctx context.Context, class int) ([]byte, error) {
-	indexes := firstOf(s.noticesOf([]election.Kind{election.KindConfirm, election.KindMixerKey}, 0), class)
+	indexes := firstOf(s.noticesOf([]election.Kind{s.State.Election().ConfirmKind(), election.KindMixerKey}, 0), class)
 	cache, err := s.cacheOver(ctx, indexes)
 	if err != nil {
 		return nil, err
@@ -76,8 +76,14 @@ func (s *Server) Keys(ctx context.Context, class int) ([]byte, error) {
 		return nil, remote.Problemf(remote.NotFound, "some issuers or mixers have not posted their keys yet")
 	}
 	var out bytes.Buffer
-	err = cache.write(&out, s.Log, indexes)
-	return out.Bytes(), err
+	if err := cache.write(&out, s.Log, indexes); err != nil || !s.State.Election().MakesKeysTogether() {
+		return out.Bytes(), err
+	}
+	table, err := s.State.KeyTable()
+	if err != nil {
+		return nil, err
+	}
+	return json.Marshal(boardapi.KeysFile{Receipts: out.Bytes(), Row: table.ProvedRow(class)})
 }
 
 // PollEntries counts the log's entries of the boardapi.PollKinds.
