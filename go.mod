@@ -13,7 +13,7 @@ require (
 	github.com/consensys/gnark-crypto v0.22.0 // BLS12-381 pairings and hashing to the curve
 	github.com/coreos/go-oidc/v3 v3.22.0 // checks the tokens of members who sign in at a portal
 	github.com/emersion/go-sasl v0.0.0-20241020182733-b788ff22d5a6 // tests only: logging in to the mail server
-	github.com/emersion/go-smtp v0.26.0 // tests only: the mail server
+	github.com/emersion/go-smtp v0.26.0 // the mail server of tests and rehearsals
 	github.com/go-jose/go-jose/v4 v4.1.8 // reads the tokens that a portal signs with the client's secret
 	github.com/gofrs/flock v0.13.2 // one process to a data folder
 	github.com/google/go-containerregistry v0.22.1 // the release only: the container image's format

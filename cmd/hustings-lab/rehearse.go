@@ -18,6 +18,7 @@ import (
 	"hustings/internal/rehearsal"
 	"hustings/internal/rehearsal/faultymixer"
 	"hustings/internal/rehearsal/liar"
+	"hustings/internal/rehearsal/many"
 	"hustings/internal/rehearsal/report"
 	"hustings/internal/rehearsal/workload"
 	"hustings/internal/server/node"
@@ -57,6 +58,9 @@ func newRehearseCommand() *cobra.Command {
 			}
 			options.Export = true
 			return perform(cmd, options, reportFile, func(o rehearsal.Options) (*report.Report, error) {
+				if len(w.Elections) > 0 {
+					return many.Rehearse(cmd.Context(), w, cluster, settings, o)
+				}
 				return rehearsal.Rehearse(cmd.Context(), w, cluster, settings, o)
 			})
 		},
@@ -70,7 +74,7 @@ func newRehearseCommand() *cobra.Command {
 	}
 	cmd.Flags().Uint8Var(&fronts, "fronts", 0, "the `number` of claim fronts that are processes of their own, which go to the issuers in turn")
 	cmd.Flags().Uint8Var(&ballotFronts, "ballot-fronts", 0, "the `number` of ballot fronts beside the intake nodes, which go to those in turn")
-	cmd.AddCommand(newPrepareCommand(), newPlayCommand(), newRandomCommand(), newFaultyMixerCommand(), newLiarCommand(), newFloodCommand(), newDevicesCommand())
+	cmd.AddCommand(newPrepareCommand(), newPlayCommand(), newRandomCommand(), newFaultyMixerCommand(), newLiarCommand(), newFloodCommand(), newDevicesCommand(), newProxiedGroupCommand())
 	return cmd
 }
 
@@ -308,6 +312,18 @@ func newDevicesCommand() *cobra.Command {
 				return err
 			}
 			return plan.RunDevices(cmd.Context(), args[1])
+		},
+	}
+}
+
+func newProxiedGroupCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:    many.ProxiedCommand + " PROGRAM LISTEN [PEER=PROXY...]",
+		Short:  "Run a group's server whose nodes reach their peers through a rehearsal's proxy",
+		Hidden: true,
+		Args:   cobra.MinimumNArgs(2),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			return many.RunProxied(cmd.Context(), args[0], args[1], args[2:])
 		},
 	}
 }

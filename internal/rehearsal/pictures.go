@@ -7,6 +7,7 @@ import (
 	"hustings/internal/party/officer"
 	"hustings/internal/party/officer/picture"
 	"hustings/internal/protocol/election"
+	"hustings/internal/rehearsal/workload"
 	"hustings/internal/util/durable"
 	"hustings/internal/util/parallel"
 )
@@ -47,4 +48,11 @@ func (p *Plan) addPictures(m *election.Manifest) error {
 		*places[i] = sha256.Sum256(file)
 		return durable.WriteFile(filepath.Join(p.path(officer.ImagesFolder), places[i].String()), file, 0o600)
 	})
+}
+
+// Describe returns a manifest with a workload's classes and contests alone, and keeps its pictures in a folder for officer.PostImages.
+func Describe(w *workload.Workload, dir string) (m election.Manifest, err error) {
+	m.ClassList, m.Contests = ballotOf(w)
+	err = (&Plan{dir: dir, workload: w}).addPictures(&m)
+	return m, err
 }

@@ -96,6 +96,8 @@ type Plan struct {
 func Prepare(dir string, w *workload.Workload, machines Machines, s Settings, nextPort func() (int, error)) (*Plan, error) {
 	if err := w.Fits(machines.counts()); err != nil {
 		return nil, err
+	} else if len(w.Elections) > 0 {
+		return nil, errors.New("elections: such a workload is rehearsed on one machine, by 'hustings rehearse' alone")
 	}
 	if (s.Balancer != "") != (machines.counts()[workload.Balancer] > 0) {
 		return nil, errors.New("balancers need --balancer, and that needs fronts; across machines, it also needs hosts with the part balancer")

@@ -19,6 +19,8 @@ import (
 type Spec struct {
 	// Command is the program and its arguments.
 	Command []string
+	// Dir, if set, is its working folder. The program then runs processes of its own, which every fault hits with it.
+	Dir string
 	// Data is the folder that a wipe or a rollback replaces.
 	Data string
 	// Log is the file that takes the output of every run.
@@ -65,6 +67,7 @@ func (n *Node) start() error {
 	}
 	defer log.Close()
 	cmd := exec.Command(n.spec.Command[0], n.spec.Command[1:]...)
+	cmd.Dir = n.spec.Dir
 	cmd.Stdout = log
 	cmd.Stderr = log
 	if n.spec.Converse != nil {
@@ -79,10 +82,21 @@ func (n *Node) start() error {
 	n.process = p
 	go n.watch(p)
 	if n.paused > 0 {
-		return suspend(cmd.Process)
+		return errors.Join(suspend(cmd.Process), n.tellFamily(suspend))
 	}
 	return nil
 }
+
+// tellFamily does to a node's own processes, if it runs any, what is done to it.
+func (n *Node) tellFamily(do func(signaller) error) error {
+	if n.spec.Dir == "" || n.process == nil {
+		return nil
+	}
+	return ignoreEnded(do(family(n.process.cmd.Process.Pid)))
+}
+
+// A signaller is a process or a family.
+type signaller interface{ Signal(os.Signal) error }
 
 func (n *Node) connect(cmd *exec.Cmd) error {
 	cmd.Stdout = nil
@@ -143,6 +157,7 @@ func (n *Node) Kill() (restart func()) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	n.down++
+	_ = n.tellFamily(func(s signaller) error { return s.Signal(os.Kill) }) // Otherwise they end with their standard input.
 	n.end((*Process).Kill)
 	return func() {
 		n.mu.Lock()
@@ -177,6 +192,7 @@ func (n *Node) Pause() (goOn func(), err error) {
 	if n.process != nil {
 		if err = suspend(n.process.cmd.Process); err == nil {
 			awaitStop(n.process.cmd.Process)
+			err = n.tellFamily(suspend)
 		}
 	}
 	return func() {
@@ -184,7 +200,7 @@ func (n *Node) Pause() (goOn func(), err error) {
 		defer n.mu.Unlock()
 		n.paused--
 		if n.paused == 0 && n.process != nil {
-			_ = resume(n.process.cmd.Process) // If it has ended, watch reports that.
+			_ = errors.Join(n.tellFamily(resume), resume(n.process.cmd.Process)) // If it has ended, watch reports that.
 		}
 	}, ignoreEnded(err)
 }
@@ -228,6 +244,7 @@ func (n *Node) Stop() Usage {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	n.stopped = true
+	_ = n.tellFamily(resume) // A process that cannot be resumed was not paused.
 	n.end((*Process).Stop)
 	n.usage.DiskMiB = mebibytes(folderSize(n.spec.Data))
 	n.usage.PeakDiskMiB = max(n.usage.PeakDiskMiB, n.usage.DiskMiB)

@@ -9,6 +9,10 @@ import (
 
 var errCannotPause = errors.New("this system cannot pause a process")
 
-func suspend(*os.Process) error { return errCannotPause }
+func suspend(signaller) error { return errCannotPause }
 
-func resume(*os.Process) error { return errCannotPause }
+func resume(signaller) error { return errCannotPause }
+
+type family int
+
+func (family) Signal(os.Signal) error { return errors.ErrUnsupported }

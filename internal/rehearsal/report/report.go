@@ -37,6 +37,8 @@ type Report struct {
 	ClosingTimeToVerified float64  `json:"closing_time_to_verified_s"`
 	Faults                []Fault  `json:"faults"`
 	Violations            []string `json:"violations"`
+	// Elections has a line for each of a workload's, and the counts above are then their sums.
+	Elections []Election `json:"elections,omitempty"`
 
 	// Exchange is X, the time of one X25519 exchange during the poll, on the median machine.
 	Exchange float64 `json:"x_us"`
@@ -55,6 +57,18 @@ type Report struct {
 	Rejected      []string `json:"rejected,omitempty"`
 	DownloadedMiB float64  `json:"downloaded_mib,omitempty"`
 	Timeline      []Second `json:"timeline"`
+}
+
+// Election is the outcome of one among many.
+type Election struct {
+	Name                  string      `json:"name"`
+	Members               int         `json:"members"`
+	Saved                 int         `json:"saved"`
+	Counted               int         `json:"counted"`
+	Wait                  Percentiles `json:"wait_ms"`
+	CallToOpen            float64     `json:"call_to_open_s"`
+	CloseToVerified       float64     `json:"close_to_verified_s"`
+	ClosingTimeToVerified float64     `json:"closing_time_to_verified_s"`
 }
 
 // Segment has the waits of the voters of one segment of arrivals.

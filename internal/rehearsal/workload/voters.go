@@ -60,6 +60,7 @@ const (
 	streamChoices
 	streamFaults
 	streamSizes
+	streamElections
 )
 
 func (s Seed) stream(purpose, number int) *rand.Rand {

@@ -47,6 +47,8 @@ type Workload struct {
 	Faults     []Fault   `json:"faults"`
 	// Constituencies take the place of Classes, and add their contests to those that are open to all.
 	Constituencies []Constituencies `json:"constituencies,omitempty"`
+	// Elections take the place of Contests and Arrivals, and are called under one charter.
+	Elections []Elections `json:"elections,omitempty"`
 	// ThinkSeconds is the mean time between a voter's loading the page and pressing Cast.
 	ThinkSeconds float64 `json:"think_seconds,omitempty"`
 	// GraceSeconds, if it is given, makes the poll close by the clock.
@@ -203,10 +205,12 @@ func (w *Workload) Validate() error {
 		inRange("members", w.Members, 1, maxMembers),
 		notNegative("intake_zipf", w.IntakeZipf),
 		inRange("think_seconds", w.ThinkSeconds, 0, maxSeconds),
-		w.validateContests(),
-		w.validateClasses(),
-		w.validateArrivals(),
 		w.Behaviour.validate(),
+	}
+	if len(w.Elections) > 0 {
+		problems = append(problems, w.validateElections())
+	} else {
+		problems = append(problems, w.validateContests(), w.validateClasses(), w.validateArrivals())
 	}
 	if w.ByClock() {
 		problems = append(problems, inRange("grace_seconds", *w.GraceSeconds, minGraceSeconds, maxSeconds))

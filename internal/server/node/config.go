@@ -128,7 +128,7 @@ func (c Config) Open(role election.Role) (*Node, error) {
 			return nil, err
 		}
 		if c.PeerSocket != "" {
-			n.PeerListener, err = net.Listen("unix", c.PeerSocket)
+			n.PeerListener, err = listenLocally(c.PeerSocket)
 		} else {
 			n.PeerListener, err = net.Listen("tcp", cmp.Or(c.PeerListen, ListenAddress(id.Network.Nodes[id.Self].Peer)))
 		}

@@ -5,8 +5,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"net"
 	"net/url"
+	"os"
 	"strings"
 
 	"hustings/internal/protocol/election"
@@ -45,7 +47,7 @@ func (n *Node) OpenFront(f Front) (err error) {
 	case err != nil:
 		return err
 	case f.Socket != "":
-		n.PublicListener, err = net.Listen("unix", f.Socket)
+		n.PublicListener, err = listenLocally(f.Socket)
 		return err
 	case f.Listen == "" && public.Host == "" && n.Self.Role == election.Mixer:
 		return nil
@@ -70,6 +72,19 @@ func (n *Node) OpenFront(f Front) (err error) {
 		return fmt.Errorf("%s would serve voters in plain text: give --tls-cert and --tls-key, or --acme, or --plain-http behind a proxy that adds TLS", listen)
 	}
 	return n.listenPublic(address.String())
+}
+
+// listenLocally takes a socket's path over. It leaves the file at its close, since a successor may have made another by then.
+func listenLocally(path string) (net.Listener, error) {
+	if err := os.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	listener, err := net.ListenUnix("unix", &net.UnixAddr{Name: path})
+	if err != nil {
+		return nil, err
+	}
+	listener.SetUnlinkOnClose(false)
+	return listener, nil
 }
 
 // ListenAddress returns that of the public listener for a node's URL, or nothing if there is neither.

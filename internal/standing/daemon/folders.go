@@ -150,7 +150,8 @@ func (d *daemon) clear(ctx context.Context, name string) error {
 	var err error
 	for _, role := range charter.Roles[1:] {
 		dir := Folder(d.ledger.Dir, name, role)
-		err = errors.Join(err, shredAll(setup.FilesIn(dir).KeyDir), os.RemoveAll(dir))
+		public, peer := sockets(d.ledger.Dir, name, role)
+		err = errors.Join(err, shredAll(setup.FilesIn(dir).KeyDir), os.RemoveAll(dir), os.RemoveAll(public), os.RemoveAll(peer))
 	}
 	if err = errors.Join(err, d.ledger.Erase(ctx, c.Secrets)); err != nil {
 		return err

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"log/slog"
 	"os"
 	"os/exec"
@@ -47,19 +46,17 @@ func (d *daemon) supervise(ctx context.Context, name string, role election.Role)
 	defer d.routes.Delete(groupapi.ServerName(name, role))
 	defer r.transport.CloseIdleConnections()
 	d.persist(ctx, subject, func() error {
-		if err := errors.Join(d.prepare(ctx, name, role), r.removeSockets()); err != nil {
+		if err := d.prepare(ctx, name, role); err != nil {
 			return err
 		}
 		defer time.AfterFunc(steady, func() { d.note(ctx, subject, nil) }).Stop()
 		said, err := d.runProcess(ctx, name, role)
 		exit, _ := errors.AsType[*exec.ExitError](err)
 		switch {
-		case ctx.Err() != nil:
-			return r.removeSockets()
+		case ctx.Err() != nil, role == election.Registrar && err == nil:
+			return nil
 		case role == election.Registrar && exit != nil && exit.ExitCode() == BlockedStatus:
 			return d.callOff(ctx, name, said)
-		case role == election.Registrar && err == nil:
-			return nil
 		}
 		d.metrics.restarts.WithLabelValues(string(role)).Inc()
 		return errors.Join(errors.New("its process has ended, and is started again"), err)
@@ -142,13 +139,4 @@ func showBackup(ctx context.Context, n *node.Node) {
 			return
 		}
 	}
-}
-
-func (r *route) removeSockets() (err error) {
-	for _, path := range []string{r.public, r.peer} {
-		if failure := os.Remove(path); !errors.Is(failure, fs.ErrNotExist) {
-			err = errors.Join(err, failure)
-		}
-	}
-	return err
 }
