@@ -48,7 +48,14 @@ func TestCharter(t *testing.T) {
 	c.vote("Northern Motion", 1, "for")
 	c.vote("National Motion", 1, "against")
 
+	c.checkMetrics()
+	c.write("society/alerts", "")
+	c.start("society", "hustings group watch --after 0s >alerts 2>&1 &")
 	c.run("scrutineer", "kill -9 $(cat pid); cd ..; mv scrutineer lost")
+	c.await("the alerts", func() bool {
+		alerts := c.read("society/alerts")
+		return strings.Contains(alerts, "server The Scrutineer began") && strings.Contains(alerts, north+" began") && strings.Contains(alerts, national+" began")
+	})
 	c.run("scrutineer", c.step("scrutineer", "A group's machine is lost"))
 	c.refused("lost", "hustings group calls", "restored in another folder")
 	c.serve("scrutineer")
@@ -80,6 +87,18 @@ func TestCharter(t *testing.T) {
 			t.Errorf("the commands under %q were not run", heading)
 		}
 	}
+}
+
+// groupRules begins the alert rules that are for a group's server.
+const groupRules = "# The rest are for a group's standing server"
+
+func (c *chartered) checkMetrics() {
+	rules, err := os.ReadFile("../../packaging/prometheus/alerts.yml")
+	c.check(err)
+	_, own, _ := strings.Cut(string(rules), groupRules)
+	metrics := func() string { return c.get("http://" + c.hosts["vote.society"] + metricsPort + "/metrics") }
+	c.await("an open poll's metrics", func() bool { return strings.Contains(metrics(), "hustings_call_cannot_vote") })
+	c.contains(metrics(), append(regexp.MustCompile(`hustings_\w+`).FindAllString(own, -1), "hustings_healthy 1", "hustings_disk_free_bytes")...)
 }
 
 func lastLine(text string) string {
@@ -143,7 +162,7 @@ func (c *chartered) importList(group string, edits ...string) {
 }
 
 func (c *chartered) serve(group string) {
-	c.servers[group] = c.start(group, c.step(group, "Each group runs its server")+" --rate 100 2>>../"+group+".log & echo $! >pid")
+	c.servers[group] = c.start(group, c.step(group, "Each group runs its server")+" --rate 100 --metrics-listen "+c.hosts["vote."+group]+metricsPort+" 2>>../"+group+".log & echo $! >pid")
 	c.await("the server of "+group, func() bool { return c.get(c.url(group)+"/healthz") == "ok\n" })
 }
 

@@ -36,7 +36,7 @@ func newGroupCommand() *cobra.Command {
 	mail.add(cmd)
 	letterFlags(cmd, new(letter.Options))
 	process := newProcessCommand()
-	cmd.AddCommand(process, newGroupJoinCommand(), newGroupRestoreCommand(), newGroupImportCommand(), newCallsCommand(), newConfirmCallCommand(), newRefuseCommand(), newRevokeCommand())
+	cmd.AddCommand(process, newGroupJoinCommand(), newGroupRestoreCommand(), newGroupImportCommand(), newCallsCommand(), newConfirmCallCommand(), newRefuseCommand(), newRevokeCommand(), newGroupWatchCommand())
 	return inGroup(cmd, cobra.NoArgs, func(l *ledger.Ledger, _ []string) error {
 		if _, group := l.Group(l.State().Charter()); group.Has(election.Registrar) {
 			if len(mail.URLs) == 0 {

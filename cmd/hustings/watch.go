@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"runtime"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -27,13 +28,15 @@ const lookEvery, alertTimeout = 2 * time.Second, time.Minute
 type nightWatch struct {
 	checklist.Watch
 	command, to string
-	mail        mailFlags
-	server      *mailer.Server
+	// call, if set, ends the name of each alert.
+	call   string
+	mail   mailFlags
+	server *mailer.Server
 }
 
 func (w *nightWatch) addFlags(cmd *cobra.Command) {
 	flags := cmd.Flags()
-	flags.DurationVar(&w.After, "after", 30*time.Second, "how long a trouble must have lasted, or have been over, before --watch tells of it")
+	flags.DurationVar(&w.After, "after", 30*time.Second, "how long a trouble must have lasted, or have been over, before the watch tells of it")
 	flags.StringVar(&w.command, "run", "", "a shell `command` to run for each alert, with $HUSTINGS_ALERT, $HUSTINGS_STATE and $HUSTINGS_MESSAGE")
 	flags.StringVar(&w.to, "mail-to", "", "an `address` to mail each alert to, with --smtp and --from")
 	w.mail.add(cmd)
@@ -45,7 +48,21 @@ func (w *nightWatch) addFlags(cmd *cobra.Command) {
 
 // run watches until the result is final. replicas is asked afresh for each look, since one may have moved.
 func (w *nightWatch) run(cmd *cobra.Command, replicas func() (boardView, error)) (err error) {
-	ctx := cmd.Context()
+	view, err := replicas()
+	if err != nil {
+		return err
+	}
+	following, stop := context.WithCancel(cmd.Context())
+	defer stop()
+	go view.followMoves(following, warner(cmd))
+	if err := w.begin(cmd); err != nil {
+		return err
+	}
+	return w.follow(cmd.Context(), cmd, replicas)
+}
+
+// begin sends a first alert. A mistake in the command or the mail server must show now, and not in the night.
+func (w *nightWatch) begin(cmd *cobra.Command) error {
 	if w.to != "" {
 		to, err := mail.ParseAddress(w.to)
 		if err != nil {
@@ -57,17 +74,10 @@ func (w *nightWatch) run(cmd *cobra.Command, replicas func() (boardView, error))
 			return err
 		}
 	}
-	view, err := replicas()
-	if err != nil {
-		return err
-	}
-	following, stop := context.WithCancel(ctx)
-	defer stop()
-	go view.followMoves(following, warner(cmd))
-	// A mistake in the command or the mail server must show now, and not in the night.
-	if err := w.tell(cmd, checklist.Alert{Name: "watch", Began: true, Message: "The watch has begun, and its alerts will come like this one."}); err != nil {
-		return err
-	}
+	return w.tell(cmd, checklist.Alert{Name: "watch", Began: true, Message: "The watch has begun, and its alerts will come like this one."})
+}
+
+func (w *nightWatch) follow(ctx context.Context, cmd *cobra.Command, replicas func() (boardView, error)) (err error) {
 	for again := true; again; again = wait.Sleep(ctx, lookEvery) {
 		look, undelivered := lookAtElection(ctx, replicas), false
 		if look.Free, look.Size, err = durable.Space("."); err != nil {
@@ -120,6 +130,7 @@ func lookAtElection(ctx context.Context, replicas func() (boardView, error)) (lo
 }
 
 func (w *nightWatch) tell(cmd *cobra.Command, alert checklist.Alert) error {
+	alert.Name = strings.TrimSpace(alert.Name + " " + w.call)
 	state := "ended"
 	if alert.Began {
 		state = "began"

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bytes"
 	"os"
 	"regexp"
 	"slices"
@@ -50,6 +51,7 @@ func TestTheNightWatch(t *testing.T) {
 	hears("down issuer:1 ended", "watch ended: The result is final")
 	rules, err := os.ReadFile("../../packaging/prometheus/alerts.yml")
 	g.check(err)
-	exported += "hustings_board_page_changed" // This one has a value only once a host has changed the page.
+	rules, _, _ = bytes.Cut(rules, []byte(groupRules)) // TestCharter checks those.
+	exported += "hustings_board_page_changed"          // This one has a value only once a host has changed the page.
 	g.contains(exported+g.get("http://"+g.hosts["mixer.north"]+metricsPort+"/metrics"), regexp.MustCompile(`hustings_\w+`).FindAllString(string(rules), -1)...)
 }

@@ -79,3 +79,18 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: The count has not moved for 15 minutes. 'hustings status' says whom it is waiting for.
+
+      # The rest are for a group's standing server, which also gives OwnNodeDown, DiskWillFill and OwnCertificateExpires.
+      - alert: CalledPollIsDown
+        expr: hustings_call_cannot_vote == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: No member can vote in {{ $labels.call }}. 'hustings status' at its board's URL says which nodes are missing.
+
+      - alert: CalledPollDoesNotOpen
+        expr: max by (call) (hustings_call_phase) < 3 and max by (call) (hustings_call_opening_timestamp_seconds) < time()
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: The opening time of {{ $labels.call }} has passed, and its poll is not open.

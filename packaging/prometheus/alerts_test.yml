@@ -85,3 +85,19 @@ tests:
       - {expr: *firing, eval_time: 40m}
       - {expr: *firing, eval_time: 50m, exp_samples: [{labels: '{alertname="CountStopped"}', value: 1}]}
       - {expr: *firing, eval_time: 85m}
+
+  - name: calls under a charter
+    interval: 1m
+    input_series:
+      - {series: 'hustings_call_cannot_vote{call="well"}', values: 0+0x20}
+      - {series: 'hustings_call_cannot_vote{call="down"}', values: 1+0x20}
+      - {series: 'hustings_call_phase{call="late", verdict="waiting"}', values: 0+0x20}
+      - {series: 'hustings_call_opening_timestamp_seconds{call="late"}', values: 60+0x20}
+      - {series: 'hustings_call_phase{call="early", verdict="accepted"}', values: 2+0x20}
+      - {series: 'hustings_call_opening_timestamp_seconds{call="early"}', values: 90000+0x20}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 15m
+        exp_samples:
+          - {labels: '{alertname="CalledPollIsDown"}', value: 1}
+          - {labels: '{alertname="CalledPollDoesNotOpen"}', value: 1}

@@ -2,6 +2,7 @@ package partykey
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"io/fs"
 	"os"
@@ -11,6 +12,7 @@ import (
 	"testing"
 
 	"hustings/internal/protocol/election"
+	"hustings/internal/util/journal"
 )
 
 func TestKeyIsPrivateAndNeverReplaced(t *testing.T) {
@@ -61,5 +63,38 @@ func FuzzKeyFile(f *testing.F) {
 func TestLaterKeyFileIsRefusedForItsVersion(t *testing.T) {
 	if _, err := Parse([]byte(`{"version": 3, "seed": ["of another type"]}`)); err == nil || !strings.Contains(err.Error(), "has version 3") {
 		t.Errorf("got %v", err)
+	}
+}
+
+func TestAFreshSecretChangesNoCardAndEverySecret(t *testing.T) {
+	standing := Generate("North")
+	stored, err := Parse(standing.With(election.Hash{1}).Bytes())
+	if err != nil || stored.Card() != standing.Card() {
+		t.Fatalf("the key did not come back with its card: %v", err)
+	}
+	secrets := map[[32]byte]bool{}
+	for _, key := range []*Key{standing, stored, standing.With(election.Hash{1}), standing.With(election.Hash{2})} {
+		secrets[key.Secret(election.Hash{}, "ballot key/0")] = true
+	}
+	if len(secrets) != 3 {
+		t.Errorf("a standing key and two fresh secrets give %d secrets", len(secrets))
+	}
+}
+
+func TestAPinInAJournalOutlastsItsFolder(t *testing.T) {
+	j, err := journal.Create(t.Context(), journal.Place{Folder: t.TempDir()}, "pins")
+	if err != nil {
+		t.Fatal(err)
+	}
+	errOther := errors.New("another list is pinned")
+	pin := func(file string, list byte) error {
+		dir := t.TempDir()
+		return cmp.Or(j.Locator().Write(filepath.Join(dir, PinJournal)), Pin(filepath.Join(dir, file), "list", election.Hash{list}, errOther))
+	}
+	if err := errors.Join(pin("a.pin", 1), pin("b.pin", 2), pin("a.pin", 1)); err != nil {
+		t.Fatal(err)
+	}
+	if err := pin("a.pin", 2); !errors.Is(err, errOther) {
+		t.Errorf("a new folder pins a second list: %v", err)
 	}
 }

@@ -18,7 +18,6 @@ import (
 	"hustings/internal/standing/enrol"
 	"hustings/internal/standing/groupapi"
 	"hustings/internal/standing/ledger"
-	"hustings/internal/transport/boardapi"
 	"hustings/internal/transport/remote"
 )
 
@@ -29,10 +28,10 @@ type route struct {
 	proxy        *httputil.ReverseProxy
 }
 
-var (
-	errNoCall = remote.Problemf(remote.NotFound, "this group has no such call")
-	errAway   = remote.Problemf(remote.Busy, "this election's node is not running here now")
-)
+var errNoCall = remote.Problemf(remote.NotFound, "this group has no such call")
+
+// giveNoAnswer is for a node that is down. A device then turns to the other groups at once, and keeps its stored copy of the voting page.
+func giveNoAnswer(http.ResponseWriter, *http.Request, error) { panic(http.ErrAbortHandler) }
 
 func newRoute(public, peer string) *route {
 	r := &route{public: public, peer: peer, transport: &http.Transport{
@@ -52,7 +51,7 @@ func newRoute(public, peer string) *route {
 			answer.Header.Del("X-Content-Type-Options")
 			return nil
 		},
-		ErrorHandler: func(w http.ResponseWriter, _ *http.Request, _ error) { boardapi.WriteProblem(w, errAway) },
+		ErrorHandler: giveNoAnswer,
 	}
 	return r
 }
@@ -96,7 +95,8 @@ func (d *daemon) serveRole(n *node.Node, role election.Role) {
 		case c.Phase == election.Final:
 			return remote.Problemf(remote.NotFound, "this election is over, and its record is at %s/", groupapi.Replicas(c.Called)[0].URL)
 		}
-		return errAway
+		giveNoAnswer(w, r, nil)
+		return nil
 	}))
 }
 

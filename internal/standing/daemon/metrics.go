@@ -11,6 +11,8 @@ import (
 type metrics struct {
 	ledger   *ledger.Ledger
 	restarts *prometheus.CounterVec
+	// cannotVote is 1 for each open poll in which, by a replica's last word, no member can vote.
+	cannotVote *prometheus.GaugeVec
 }
 
 var (
@@ -21,8 +23,10 @@ var (
 func (d *daemon) watch(n *node.Node) {
 	d.metrics = metrics{d.ledger, prometheus.NewCounterVec(prometheus.CounterOpts{
 		Name: "hustings_process_restarts_total", Help: "Elections' processes that ended by themselves, by role.",
-	}, []string{"role"})}
-	n.Metrics.MustRegister(d.metrics, d.metrics.restarts)
+	}, []string{"role"}), prometheus.NewGaugeVec(prometheus.GaugeOpts{
+		Name: "hustings_call_cannot_vote", Help: "For each open poll, 1 if no replica answers, or one has last said that no member can vote.",
+	}, []string{"call"})}
+	n.Metrics.MustRegister(d.metrics, d.metrics.restarts, d.metrics.cannotVote)
 }
 
 func (metrics) Describe(out chan<- *prometheus.Desc) {

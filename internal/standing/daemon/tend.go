@@ -23,7 +23,7 @@ const (
 	// A call is looked at after a tenth of the time for which nothing has changed, within these bounds.
 	soonest, latest = 200 * time.Millisecond, 20 * time.Second
 	// linger lets devices and readers that are in the middle of something finish after the result.
-	linger      = 10 * time.Second
+	linger      = 5 * time.Second
 	askPatience = 3 * time.Second
 )
 
@@ -84,6 +84,7 @@ func (d *daemon) hold(ctx context.Context, name string) {
 	}
 	if c := d.caseOf(name); c.Ended != 0 {
 		d.Log.Info("a call has ended", "election", name, "phase", c.Phase, "verdict", c.Verdict, "reason", c.Reason)
+		d.metrics.cannotVote.DeleteLabelValues(name)
 		if c.Phase == election.Final {
 			wait.Sleep(ctx, linger)
 		}
@@ -109,10 +110,23 @@ func (d *daemon) look(ctx context.Context, c ledger.Case) (due time.Time, err er
 	if c.Phase < election.Voting {
 		return d.lookBeforePoll(ctx, c, replicas)
 	}
-	status, err := boardapi.AskStatus(ctx, replicas[rand.N(len(replicas))], askPatience)
-	if err != nil || status.Phase == election.Final {
-		return time.Time{}, d.finish(ctx, c) // A replica that has stopped after the result gives no status.
-	} else if status.Deadline != 0 {
+	var status *boardapi.Status
+	for _, i := range rand.Perm(len(replicas)) {
+		if status, err = boardapi.AskStatus(ctx, replicas[i], askPatience); err == nil {
+			break
+		}
+	}
+	cannotVote := 0.0
+	if err != nil || status.Phase <= election.Closing && !status.CanVote {
+		cannotVote = 1
+	}
+	d.metrics.cannotVote.WithLabelValues(c.Name).Set(cannotVote)
+	switch {
+	case err != nil || status.Phase == election.Final:
+		return due, d.finish(ctx, c) // Replicas that have stopped after the result give no status.
+	case status.Phase == election.Mixing:
+		return time.Now().Add(time.Second), nil
+	case status.Deadline != 0:
 		due = time.Unix(status.Deadline, 0)
 	}
 	return due, nil

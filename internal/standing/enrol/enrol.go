@@ -119,7 +119,7 @@ func (job Job) makeRoll(ctx context.Context, dir string, book *registrar.Book) e
 	if err != nil {
 		return err
 	}
-	list, err := electorate(ctx, locator, job.Office, dir)
+	list, err := electorate(ctx, locator, job.Office, id.Election.ConstituencyColumns, dir)
 	if errors.As(err, new(listFault)) {
 		return &Blocked{"its member list gives this office no electorate that can be used, and its operator's log says why", err}
 	} else if err != nil {

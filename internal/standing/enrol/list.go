@@ -92,7 +92,7 @@ func Store(ctx context.Context, l *ledger.Ledger, path string, list *members.Lis
 				office.Values = slices.Concat(office.Values, other.Values)
 			}
 		}
-		part, err := electorate(ctx, j.Locator(), office, l.Dir)
+		part, err := electorate(ctx, j.Locator(), office, nil, l.Dir)
 		if err != nil {
 			return errors.Join(fmt.Errorf("the electorate of %s: %w", office.ID, err), l.Erase(ctx, sealed))
 		}
@@ -144,12 +144,12 @@ func openList(ctx context.Context, locator journal.Locator) (j *journal.Journal,
 type listFault struct{ error }
 
 // electorate reads an office's members from a stored list, without the rows that the operator chose to skip.
-func electorate(ctx context.Context, locator journal.Locator, office charter.Office, scratch string) (list *members.List, err error) {
+func electorate(ctx context.Context, locator journal.Locator, office charter.Office, constituencies []string, scratch string) (list *members.List, err error) {
 	j, r, bulk, err := openList(ctx, locator)
 	if err != nil {
 		return nil, err
 	}
-	o := members.Options{Answers: r.Answers, Sheet: r.Sheet, Shared: r.Shared, Lenient: r.Lenient, Scratch: scratch}
+	o := members.Options{Answers: r.Answers, Sheet: r.Sheet, Shared: r.Shared, Lenient: r.Lenient, Constituencies: constituencies, Scratch: scratch}
 	for _, value := range office.Values {
 		o.Eligible = append(o.Eligible, office.Column+"="+value)
 	}

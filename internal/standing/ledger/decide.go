@@ -11,6 +11,7 @@ import (
 	"hustings/internal/protocol/charter"
 	"hustings/internal/protocol/election"
 	"hustings/internal/server/partykey"
+	"hustings/internal/server/sizing"
 	"hustings/internal/standing/groupapi"
 	"hustings/internal/transport/addressbook"
 )
@@ -65,17 +66,22 @@ func (l *Ledger) allow(s *State, called *charter.Called, page election.Hash, now
 	for _, r := range s.Revoked {
 		at.Revoked = append(at.Revoked, r.Key)
 	}
+	all := called.Election.Manifest // It stands for all the elections that would share the disk.
 	for _, c := range s.Cases {
 		at.Earlier = append(at.Earlier, c.Called)
 		if c.Ended == 0 {
 			at.UnderWay++
+			all.MemberLimit = min(all.MemberLimit+c.Office.MaxMembers, election.MaxMembers)
 		}
 	}
-	switch _, group := l.Group(called.Charter); {
+	_, group := l.Group(called.Charter)
+	switch {
 	case called.Charter.ID != s.Charter().ID:
 		return &charter.Refusal{Rule: "H1", Reason: "this group has joined a later charter, " + s.Charter().Fingerprint()}
 	case group.Has(election.Registrar) && len(s.Lists) == 0:
 		return errors.New("this registrar has imported no member list")
+	case sizing.CheckDisk(&all, l.Dir, group.Roles...) != nil:
+		return errors.New("this group's disk might not hold this election beside those under way, if each had its office's max_members")
 	}
 	return called.Allow(at)
 }
