@@ -2,9 +2,11 @@ package main
 
 import (
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -38,6 +40,7 @@ func TestCharter(t *testing.T) {
 
 	c.writeElection("secretary", "Too Soon")
 	c.refused("secretary", "hustings call slow --yes", "the office's least_notice is 24h0m0s, and the poll would open sooner than that (the charter's rule H7)")
+	refused := c.callAndRefuse()
 	c.writeElection("north", "Northern Motion")
 	c.importList("scrutineer", "3,Member 3,", "33,Member 33,")
 	c.refused("north", "hustings call north --yes", "The Scrutineer refuses the call: the registrars' lists differ")
@@ -45,6 +48,7 @@ func TestCharter(t *testing.T) {
 	north := filepath.Base(lastLine(c.run("north", c.step("north", "The officer calls an election"))))
 	c.contains(c.run("north", "hustings call north --yes"), north, "The roll has 3 members")
 	national := c.callWithConfirmation()
+	c.run("outsider", "kill -9 $(grep -laP 'process.'"+north+".intake $(printf '/proc/%s/cmdline ' $(cat /proc/$(cat pid)/task/*/children)) | cut -d/ -f3)")
 	c.vote("Northern Motion", 1, "for")
 	c.vote("National Motion", 1, "against")
 
@@ -79,8 +83,17 @@ func TestCharter(t *testing.T) {
 	c.run("secretary/calls/"+national, "hustings officer stop --yes")
 	c.contains(c.run("auditor", "hustings verify --follow "+c.url("society")+"/board/"+national), "Ballots      2", "Verified")
 	c.checkErased(north)
-	if mails := len(c.mail.Messages()); mails != 2*(3+6) {
-		t.Errorf("%d mails went out, and not one from each registrar to each member of the two electorates", mails)
+	c.contains(c.run("auditor", "hustings verify "+c.url("scrutineer")+"/board/"+north), "Ballots      2", "Verified")
+	c.await("the end of the refused call", func() bool {
+		return strings.Contains(c.run("society", "hustings group calls"), "The Outsider refuses the call: Not this year")
+	})
+	c.checkErased(refused)
+	codes := map[string]bool{}
+	for _, m := range c.mail.Messages() {
+		codes[m.Code()] = true
+	}
+	if len(codes) != 2*(3+6+6) {
+		t.Errorf("%d codes went out, and not one from each registrar to each member of the three approved rolls", len(codes))
 	}
 	for heading := range c.sections("charter") {
 		if !c.followed["charter: "+heading] {
@@ -124,7 +137,7 @@ func (c *chartered) found(secretary string) {
 	for host, address := range c.hosts {
 		terms = strings.NewReplacer(host+".example:7443", address+peerPort, host+".example:8444", address+publicPort, host+".example", address+publicPort).Replace(terms)
 	}
-	c.write(secretary+"/charter.toml", terms+"\n[[office]]\nid = 'slow'\ntitle = 'An office with the defaults'\n")
+	c.write(secretary+"/charter.toml", terms+"\n[[office]]\nid = 'slow'\ntitle = 'An office with the usual notice'\nclasses = true\n")
 	c.write(secretary+"/said", "")
 	setup := c.start(secretary, c.step(secretary, "The secretary invites the groups")+" >said 2>&1 &")
 	c.await("the invitations", func() bool { return strings.Contains(c.read(secretary+"/said"), "Waiting for their cards") })
@@ -171,6 +184,19 @@ func (c *chartered) writeElection(folder, title string) {
 		"[[contest]]\nid = 'motion'\nrule = 'motion'\ntitle = 'That we meet in May'\n", title, time.Now().Add(48*time.Hour).UTC().Format(time.RFC3339)))
 }
 
+// callAndRefuse returns the name of an election of two constituencies, which a group has refused during its notice.
+func (c *chartered) callAndRefuse() string {
+	c.write("secretary/wards.csv", "constituency,rule,seats,name,open_votes\nNorth,approval,1,Ada,yes\nNorth,,,Ben,\nSouth,approval,1,Cleo,yes\nSouth,,,Dan,\n")
+	c.send("secretary", "society/members.csv")
+	day := func(n time.Duration) string { return time.Now().Add(n * 24 * time.Hour).UTC().Format(time.RFC3339) }
+	c.write("secretary/wards.toml", "version = 6\ntitle = 'Wards'\nopens = "+day(2)+"\ncloses = "+day(4)+"\n[constituencies]\nfile = 'wards.csv'\nmembers = 'members.csv'\ncolumns = ['branch']\n")
+	name := filepath.Base(lastLine(c.run("secretary", "hustings call slow wards.toml --yes")))
+	c.await("the wards' codes", func() bool { return len(c.mail.Messages()) == 2*6 })
+	c.contains(c.run("society/elections/"+name+"/registrar", "hustings roll list"), "member6@members.example")
+	c.run("outsider", "hustings group refuse "+name+" 'Not this year'")
+	return name
+}
+
 // callWithConfirmation returns the name of an election that every operator has had to confirm.
 func (c *chartered) callWithConfirmation() string {
 	c.writeElection("secretary", "National Motion")
@@ -192,19 +218,20 @@ func (c *chartered) callWithConfirmation() string {
 
 // vote casts a member's ballot with nothing but their two mails.
 func (c *chartered) vote(title string, member int, choice string) {
-	var codes, link string
-	c.await("the codes", func() bool {
-		codes = ""
+	var link, manifest string
+	codes := map[string]bool{}
+	c.await("the codes, and the host of their link", func() bool {
 		for _, m := range c.mail.Messages() {
 			if m.To == fmt.Sprintf("member%d@members.example", member) && strings.Contains(m.Body, title) {
-				codes += " --code " + m.Code()
+				codes[" --code "+m.Code()] = true
 				link = regexp.MustCompile(`(https://\S+)/#`).FindStringSubmatch(m.Body)[1]
 			}
 		}
-		return strings.Count(codes, "--code") == 2
+		manifest = c.get(link + "/manifest")
+		return len(codes) == 2 && manifest != ""
 	})
-	c.write("voter/manifest.json", c.get(link+"/manifest"))
-	c.run("voter", "hustings vote --yes --gap 0s --dir wallets --timeout 4m --manifest manifest.json --board "+link+codes+" --mark motion="+choice)
+	c.write("voter/manifest.json", manifest)
+	c.run("voter", "hustings vote --yes --gap 0s --dir wallets --timeout 4m --manifest manifest.json --board "+link+strings.Join(slices.Collect(maps.Keys(codes)), "")+" --mark motion="+choice)
 }
 
 // checkErased waits until no group has anything of an election but its record, in its folder or in its journals' place.
@@ -215,5 +242,4 @@ func (c *chartered) checkErased(name string) {
 	if kept := c.run("", "ls -d share/*-"+name+"-*"); len(strings.Fields(kept)) != 3 {
 		c.Errorf("the mixers' secrets were not in journals of their own: %s", kept)
 	}
-	c.contains(c.run("auditor", "hustings verify "+c.url("scrutineer")+"/board/"+name), "Ballots      2", "Verified")
 }
