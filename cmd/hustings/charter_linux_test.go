@@ -83,6 +83,8 @@ func TestCharter(t *testing.T) {
 	c.run("secretary/calls/"+national, "hustings officer stop --yes")
 	c.contains(c.run("auditor", "hustings verify --follow "+c.url("society")+"/board/"+national), "Ballots      2", "Verified")
 	c.checkErased(north)
+	c.contains(c.get(c.url("society")+"/board/"+north+"/board"), "The motion is carried")
+	c.run("voter", "hustings receipt $(ls -tr wallets/*eceipt* | head -1) --board "+c.url("scrutineer")+"/board/"+north)
 	c.contains(c.run("auditor", "hustings verify "+c.url("scrutineer")+"/board/"+north), "Ballots      2", "Verified")
 	c.await("the end of the refused call", func() bool {
 		return strings.Contains(c.run("society", "hustings group calls"), "The Outsider refuses the call: Not this year")
@@ -212,6 +214,7 @@ func (c *chartered) callWithConfirmation() string {
 	if err := call.wait(); err != nil {
 		c.Fatalf("%v:\n%s", err, c.read("secretary/said"))
 	}
+	c.refused("society", "hustings group abandon --yes "+named[1]+" 'Too soon'", "past its closing time")
 	c.refused("society", "hustings group refuse "+named[1]+" 'Too late'", "can no longer be refused")
 	return named[1]
 }

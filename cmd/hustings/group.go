@@ -36,7 +36,8 @@ func newGroupCommand() *cobra.Command {
 	mail.add(cmd)
 	letterFlags(cmd, new(letter.Options))
 	process := newProcessCommand()
-	cmd.AddCommand(process, newGroupJoinCommand(), newGroupRestoreCommand(), newGroupImportCommand(), newCallsCommand(), newConfirmCallCommand(), newRefuseCommand(), newRevokeCommand(), newGroupWatchCommand())
+	cmd.AddCommand(process, newGroupJoinCommand(), newGroupRestoreCommand(), newGroupImportCommand(), newGroupWatchCommand())
+	cmd.AddCommand(newCallsCommand(), newConfirmCallCommand(), newRefuseCommand(), newAbandonCommand(), newRevokeCommand())
 	return inGroup(cmd, cobra.NoArgs, func(l *ledger.Ledger, _ []string) error {
 		if _, group := l.Group(l.State().Charter()); group.Has(election.Registrar) {
 			if len(mail.URLs) == 0 {
@@ -105,7 +106,13 @@ func newProcessCommand() *cobra.Command {
 		ctx, name, role := daemon.Lifeline(cmd.Context()), args[0], election.Role(args[1])
 		log := slog.New(slog.NewJSONHandler(os.Stderr, nil)).With("call", name, "role", role)
 		go node.TuneCollector(ctx)
-		if role != election.Registrar {
+		if role == daemon.Publisher {
+			l, err := ledger.Open(ctx, ".")
+			if err != nil {
+				return err
+			}
+			return daemon.Publish(ctx, l, name, log)
+		} else if role != election.Registrar {
 			return daemon.RunNode(ctx, name, role, log)
 		}
 		id, err := daemon.Files(name, role).Load(role)

@@ -66,6 +66,21 @@ func newRefuseCommand() *cobra.Command {
 	})
 }
 
+func newAbandonCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "abandon NAME REASON",
+		Short: "Give up an election that can never have a result, and say why in public",
+		Long:  "After its closing time, this stops the group's nodes and destroys their secrets and data. Each group must do so for itself.",
+	}
+	confirm := yesFlag(cmd)
+	return inGroup(cmd, cobra.ExactArgs(2), func(l *ledger.Ledger, args []string) error {
+		if err := confirm("If this group has a mixer, NOBODY CAN EVER COUNT that election's ballots afterwards. Abandon it?"); err != nil {
+			return err
+		}
+		return l.Abandon(cmd.Context(), args[0], args[1], time.Now())
+	})
+}
+
 func newRevokeCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "revoke KEY REASON",

@@ -20,6 +20,7 @@ import (
 	"hustings/internal/transport/hedge"
 	"hustings/internal/transport/remote"
 	"hustings/internal/util/parallel"
+	"hustings/internal/util/wait"
 )
 
 // Start puts the officer's signature on the manifest as the board's first entry.
@@ -186,4 +187,16 @@ func AwaitIssuers(ctx context.Context, id *node.Identity, status *boardapi.Statu
 		})
 	}
 	asking.Wait()
+}
+
+// AwaitPhase returns the election's phase, once a replica that has joined the others has reached one.
+func AwaitPhase(ctx context.Context, id *node.Identity, phase election.Phase) (election.Phase, error) {
+	for began := time.Now(); ; {
+		if status, err := Status(ctx, id); err == nil && status.Joined && status.Phase >= phase {
+			return status.Phase, nil
+		}
+		if !wait.Sleep(ctx, min(100*time.Millisecond+time.Since(began)/20, 10*time.Second)) {
+			return 0, context.Cause(ctx)
+		}
+	}
 }

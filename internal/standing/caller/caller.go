@@ -18,6 +18,7 @@ import (
 	"hustings/internal/server/node"
 	"hustings/internal/server/partykey"
 	"hustings/internal/standing/groupapi"
+	"hustings/internal/transport/boardapi"
 	"hustings/internal/util/parallel"
 	"hustings/internal/util/wait"
 )
@@ -124,42 +125,57 @@ func refusal(c *charter.Called, decisions []charter.Decision) (err error) {
 }
 
 // Approve starts a gathered call's election, posts its images, and approves the roll on which the registrars agree.
-// It returns the number of members. The poll then opens by itself, at its time.
+// It returns the number of members. The poll opens by itself, and if its time has come Approve waits for that too.
 func (o *Officer) Approve(ctx context.Context, c *charter.Called, id *node.Identity, postImages func(context.Context) error) (members int, err error) {
 	tasks, ctx := errgroup.WithContext(ctx)
 	watching, stop := context.WithCancel(ctx)
-	tasks.Go(func() error {
-		for told, since := "", time.Now(); wait.Sleep(watching, time.Second); {
-			decisions, _ := groupapi.AskAll(watching, c) // The board's status says who is missing.
-			if err := refusal(c, decisions); err != nil {
-				return err
-			}
-			if status, err := officer.Status(watching, id); err == nil && time.Since(since) > 5*time.Second {
-				o.tell(&told, status.Waiting)
-			}
-		}
-		return nil
-	})
-	tasks.Go(func() error {
+	tasks.Go(func() error { return o.watch(watching, c, id) })
+	tasks.Go(func() (err error) {
 		defer stop()
-		status, err := officer.Status(ctx, id)
-		for (err != nil || !status.Joined) && wait.Sleep(ctx, 100*time.Millisecond) {
-			status, err = officer.Status(ctx, id)
-		}
-		if err = errors.Join(err, context.Cause(ctx)); err != nil {
-			return err
-		}
-		if status.Phase <= election.Setup {
-			if err := officer.Start(ctx, id); err != nil {
-				return err
-			}
-			if err := postImages(ctx); err != nil {
-				return err
-			}
-		}
-		members, err = officer.Open(ctx, id, 0)
+		members, err = approve(ctx, id, postImages)
 		return err
 	})
 	err = tasks.Wait()
+	return members, err
+}
+
+// watch says what an election waits for, and fails if it can never open, or is over.
+func (o *Officer) watch(ctx context.Context, c *charter.Called, id *node.Identity) error {
+	for told, since := "", time.Now(); wait.Sleep(ctx, time.Second); {
+		decisions, _ := groupapi.AskAll(ctx, c) // The board's status says who is missing.
+		if err := refusal(c, decisions); err != nil {
+			return err
+		}
+		if time.Since(since) < 5*time.Second {
+			continue
+		}
+		if status, err := officer.Status(ctx, id); err == nil {
+			o.tell(&told, status.Waiting)
+		} else if _, err := groupapi.Result(ctx, c); err == nil {
+			return errors.New("this election has been held, and has its result")
+		} else if ctx.Err() == nil {
+			o.tell(&told, "No replica answers at its peer address.")
+		}
+	}
+	return nil
+}
+
+func approve(ctx context.Context, id *node.Identity, postImages func(context.Context) error) (members int, err error) {
+	phase, err := officer.AwaitPhase(ctx, id, election.Unstarted)
+	if err == nil && phase <= election.Setup {
+		if err = officer.Start(ctx, id); err == nil {
+			err = postImages(ctx)
+		}
+	}
+	if err != nil {
+		return 0, err
+	}
+	// One replica may have the whole roll a moment before a majority do.
+	for members, err = officer.Open(ctx, id, 0); errors.Is(err, boardapi.ErrTooFew) && wait.Sleep(ctx, 100*time.Millisecond); {
+		members, err = officer.Open(ctx, id, 0)
+	}
+	if err == nil && time.Now().Unix() >= id.Election.Opens {
+		_, err = officer.AwaitPhase(ctx, id, election.Voting)
+	}
 	return members, err
 }

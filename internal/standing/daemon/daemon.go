@@ -3,7 +3,7 @@
 //
 //  1. No process runs for a call until every group has accepted it.
 //  2. A mixer's fresh secret is in the journal before its process starts, and is destroyed only once the log
-//     proves the result, or the call has been given up before its poll opened.
+//     proves the result, the call has been given up before its poll opened, or the operator has abandoned it.
 //  3. The folder's elections and records are a cache. Whatever is missing is rebuilt from the journal and the other groups.
 //  4. Each call has a goroutine and processes of its own, and none waits for another call's.
 package daemon
@@ -46,7 +46,7 @@ type Config struct {
 	BallotListen, PeerListen string
 	// Page is the hash of this release's voting page.
 	Page election.Hash
-	// Command returns the command that calls RunNode, or enrol.Run for a registrar, in the group's folder.
+	// Command returns the command that calls RunNode, Publish or a registrar's enrol.Run, in the group's folder.
 	// A registrar's exits with BlockedStatus after it has written an enrol.Blocked's public reason to its standard output.
 	Command func(name string, role election.Role) *exec.Cmd
 	Log     *slog.Logger

@@ -8,12 +8,9 @@ import (
 	"os"
 	"path/filepath"
 
-	"hustings/audit"
-	"hustings/internal/party/officer/results"
 	"hustings/internal/party/registrar"
 	"hustings/internal/protocol/charter"
 	"hustings/internal/protocol/election"
-	"hustings/internal/protocol/record"
 	"hustings/internal/server/node"
 	"hustings/internal/server/partykey"
 	"hustings/internal/setup"
@@ -110,35 +107,6 @@ func (d *daemon) prepareRoll(ctx context.Context, c ledger.Case, dir string, id 
 	job := enrol.Job{Name: c.Name, Office: c.Office, First: c.Charter.Groups[c.Charter.Holders(election.Registrar)[0]].URL}
 	return errors.Join(roll.Write(registrar.LocatorPath(keyDir, c.Election)), list.Write(filepath.Join(keyDir, enrol.ListFile)),
 		setup.WriteStored(filepath.Join(dir, enrol.JobFile), job, 0o600))
-}
-
-func (d *daemon) recordOf(name string) string {
-	return filepath.Join(d.ledger.Dir, recordsFolder, name)
-}
-
-// isPublished reports whether the group has a checked copy of a record. Its page of results is written last.
-func (d *daemon) isPublished(name string) bool {
-	_, err := os.Stat(filepath.Join(d.recordOf(name), record.IndexFile))
-	return err == nil
-}
-
-// publish gives a replica's group a checked copy of a finished election's record.
-func (d *daemon) publish(ctx context.Context, c ledger.Case) error {
-	dir := d.recordOf(c.Name)
-	if _, group := d.ledger.Group(c.Charter); !group.Has(election.Board) || d.isPublished(c.Name) {
-		return nil
-	}
-	if err := groupapi.CopyRecord(ctx, c.Called, dir); err != nil {
-		return err
-	}
-	report, err := audit.Verify(ctx, dir, audit.Options{Election: c.Election.ID.String(), AllowInsecure: true, EveryLink: true})
-	if err != nil {
-		return errors.Join(err, os.RemoveAll(dir))
-	}
-	if report.Closing, err = results.AskClosing(ctx, groupapi.Replicas(c.Called)); err != nil {
-		d.Log.Warn("the page of results lacks the time of the close", "election", c.Name, "error", err)
-	}
-	return results.WriteIndex(dir, report)
 }
 
 // clear destroys the secrets and data of an ended election's nodes.

@@ -76,28 +76,36 @@ func (d *daemon) serveRole(n *node.Node, role election.Role) {
 			return nil
 		}
 		c, found := d.ledger.State().Cases[name]
-		isPage := r.URL.Path == path+name+"/"
+		isPage, isBoardPage := r.URL.Path == path+name+"/", r.URL.Path == path+name+"/board"
 		switch {
 		case !found:
 			return errNoCall
-		case role == election.Board && c.Phase == election.Final && d.isPublished(name):
+		case role == election.Board && c.Phase == election.Final && !isBoardPage && isPublished(d.ledger, name):
 			if !isPage {
 				w.Header().Set("Content-Type", node.BinaryType)
 			}
-			http.StripPrefix(path+name, http.FileServerFS(os.DirFS(d.recordOf(name)))).ServeHTTP(w, r)
+			http.StripPrefix(path+name, http.FileServerFS(os.DirFS(recordOf(d.ledger, name)))).ServeHTTP(w, r)
 			return nil
-		case c.Phase == election.Final && (isPage || r.URL.Path == path+name+"/board"):
+		case c.Phase == election.Final && (isPage && role != election.Board || isBoardPage):
 			// The empty fragment keeps a browser from taking a member's code along.
-			http.Redirect(w, r, groupapi.Replicas(c.Called)[0].URL+"/#", http.StatusSeeOther)
+			http.Redirect(w, r, d.recordURL(c)+"#", http.StatusSeeOther)
 			return nil
 		case c.Verdict == charter.Refused:
-			return remote.Problemf(remote.NotFound, "this election was called off before its poll opened")
+			return remote.Problemf(remote.NotFound, "this group has called the election off")
 		case c.Phase == election.Final:
-			return remote.Problemf(remote.NotFound, "this election is over, and its record is at %s/", groupapi.Replicas(c.Called)[0].URL)
+			return remote.Problemf(remote.NotFound, "this election is over, and its record is at %s", d.recordURL(c))
 		}
 		giveNoAnswer(w, r, nil)
 		return nil
 	}))
+}
+
+// recordURL is where a finished election's record is: with this group if it has a copy, and otherwise with the first replica's.
+func (d *daemon) recordURL(c ledger.Case) string {
+	if _, group := d.ledger.Group(c.Charter); isPublished(d.ledger, c.Name) {
+		return group.Public(election.Board, c.Name) + "/"
+	}
+	return groupapi.Replicas(c.Called)[0].URL + "/"
 }
 
 // serveGroup adds the routes of the group's own URL.
@@ -157,6 +165,9 @@ func (d *daemon) take(ctx context.Context, body []byte) (charter.Decision, error
 	called, err := d.ledger.State().Under(call.Charter).Open(call)
 	if err != nil {
 		return charter.Decision{}, remote.Problemf(election.Forged, "%v", err)
+	}
+	if c := d.caseOf(called.Name); c.Called != nil && c.ID == called.ID { // Anyone can send a call again, and must not keep the journal busy.
+		return d.ledger.Decision(c), nil
 	}
 	c, err := d.ledger.Take(ctx, called, d.Page, time.Now())
 	if err != nil {

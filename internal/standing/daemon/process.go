@@ -138,11 +138,7 @@ func RunNode(ctx context.Context, name string, role election.Role, log *slog.Log
 // showBackup proves on the board that the key, which came from the journal, gives the mixer's part of the ballot key.
 func showBackup(ctx context.Context, n *node.Node) {
 	for wait.Sleep(ctx, soonest) {
-		status, err := officer.Status(ctx, n.Identity)
-		if err != nil || status.Phase == election.Unstarted {
-			continue
-		}
-		if status.Phase > election.Setup {
+		if phase, err := officer.AwaitPhase(ctx, n.Identity, election.Setup); err != nil || phase > election.Setup {
 			return
 		}
 		// It is refused as too early until the mixer's key is in the log.

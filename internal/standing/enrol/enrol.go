@@ -82,13 +82,13 @@ func Run(ctx context.Context, dir string, id *node.Identity, mail *mailer.Server
 			return err
 		}
 	}
-	phase, err := await(ctx, id, election.Setup)
+	phase, err := officer.AwaitPhase(ctx, id, election.Setup)
 	if err == nil && phase == election.Setup {
 		err = book.Publish(ctx)
 	}
 	// No member hears of a call that another registrar may yet block.
 	for pause := firstMailRetry; err == nil; pause = min(2*pause, lastMailRetry) {
-		if phase, err = await(ctx, id, election.Approved); err != nil || phase > election.Voting {
+		if phase, err = officer.AwaitPhase(ctx, id, election.Approved); err != nil || phase > election.Voting {
 			break
 		}
 		tally, failure := book.Send(ctx, mail, registrar.Selection{}, o)
@@ -99,18 +99,6 @@ func Run(ctx context.Context, dir string, id *node.Identity, mail *mailer.Server
 		wait.Sleep(ctx, pause)
 	}
 	return err
-}
-
-// await returns the election's phase once it has reached one.
-func await(ctx context.Context, id *node.Identity, phase election.Phase) (election.Phase, error) {
-	for {
-		if status, err := officer.Status(ctx, id); err == nil && status.Phase >= phase {
-			return status.Phase, nil
-		}
-		if !wait.Sleep(ctx, askEvery) {
-			return 0, context.Cause(ctx)
-		}
-	}
 }
 
 func (job Job) makeRoll(ctx context.Context, dir string, book *registrar.Book) error {

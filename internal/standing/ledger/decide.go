@@ -114,6 +114,20 @@ func (l *Ledger) Refuse(ctx context.Context, name, reason string, now time.Time)
 	})
 }
 
+// Abandon is an operator's end of an election that is past the manifest's closing time, and has no result.
+func (l *Ledger) Abandon(ctx context.Context, name, reason string, now time.Time) error {
+	if err := election.CheckLine("the reason", reason); err != nil {
+		return err
+	}
+	return l.Update(ctx, name, func(c *Case) error {
+		if c.Phase == election.Final || now.Unix() < c.Election.Closes {
+			return errors.New("only an election that is past its closing time, and has no result, can be abandoned")
+		}
+		c.CallOff(reason, now)
+		return nil
+	})
+}
+
 // CallOff turns the group's verdict into a refusal, unless the case has ended.
 func (p *Progress) CallOff(reason string, now time.Time) {
 	if p.Ended == 0 {

@@ -304,3 +304,20 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 		t.Run(name, func(t *testing.T) { bug.Fails(t, "-run", "^TestOnlyAllowedCallsOpen$", "-failfast", ".") })
 	}
 }
+
+func TestOnlyAnOverdueElectionIsAbandoned(t *testing.T) {
+	w := newWorld(t, 0)
+	a := w.call()
+	for a == nil || a.broken != "" {
+		a = w.call()
+	}
+	w.race(2, []*attempt{a})
+	l, closes := w.groups[2].ledgers[1], time.Unix(a.Election.Closes, 0)
+	if l.Abandon(t.Context(), a.Name, "A mixer is lost", closes.Add(-time.Second)) == nil {
+		t.Error("an election is abandoned before its closing time")
+	}
+	w.check(l.Abandon(t.Context(), a.Name, "A mixer is lost", closes))
+	if c := l.State().Cases[a.Name]; c.Ended == 0 || l.Decision(c).Reason != "A mixer is lost" {
+		t.Errorf("it goes on, or the reason is not public: %+v", c.Progress)
+	}
+}

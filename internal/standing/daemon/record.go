@@ -1,0 +1,52 @@
+package daemon
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"os"
+	"path/filepath"
+
+	"hustings/audit"
+	"hustings/internal/party/officer/results"
+	"hustings/internal/protocol/election"
+	"hustings/internal/protocol/record"
+	"hustings/internal/standing/groupapi"
+	"hustings/internal/standing/ledger"
+)
+
+// Publisher stands for a role in the process that calls Publish. A large record's check must not share the server's memory.
+const Publisher election.Role = "publisher"
+
+func recordOf(l *ledger.Ledger, name string) string { return filepath.Join(l.Dir, recordsFolder, name) }
+
+// isPublished reports whether a group has a checked copy of a record. Its page of results is written last.
+func isPublished(l *ledger.Ledger, name string) bool {
+	_, err := os.Stat(filepath.Join(recordOf(l, name), record.IndexFile))
+	return err == nil
+}
+
+// publish makes sure that a replica's group has a finished election's record.
+func (d *daemon) publish(ctx context.Context, c ledger.Case) error {
+	if _, group := d.ledger.Group(c.Charter); !group.Has(election.Board) || isPublished(d.ledger, c.Name) {
+		return nil
+	}
+	_, err := d.runProcess(ctx, c.Name, Publisher)
+	return err
+}
+
+// Publish copies a finished election's record from any replica or group that has it, checks it, and adds its page of results.
+func Publish(ctx context.Context, l *ledger.Ledger, name string, log *slog.Logger) error {
+	c, dir := l.State().Cases[name], recordOf(l, name)
+	if err := groupapi.CopyRecord(ctx, c.Called, dir); err != nil {
+		return err
+	}
+	report, err := audit.Verify(ctx, dir, audit.Options{Election: c.Election.ID.String(), AllowInsecure: true, EveryLink: true})
+	if err != nil {
+		return errors.Join(err, os.RemoveAll(dir))
+	}
+	if report.Closing, err = results.AskClosing(ctx, groupapi.Replicas(c.Called)); err != nil {
+		log.Warn("the page of results lacks the time of the close", "error", err)
+	}
+	return results.WriteIndex(dir, report)
+}
