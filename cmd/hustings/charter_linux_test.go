@@ -49,7 +49,7 @@ func TestCharter(t *testing.T) {
 	c.contains(c.run("north", "hustings call north --yes"), north, "The roll has 3 members")
 	national := c.callWithConfirmation()
 	c.run("outsider", "kill -9 $(grep -laP 'process.'"+north+".intake $(printf '/proc/%s/cmdline ' $(cat /proc/$(cat pid)/task/*/children)) | cut -d/ -f3)")
-	c.vote("Northern Motion", 1, "for")
+	receipt := c.vote("Northern Motion", 1, "for")
 	c.vote("National Motion", 1, "against")
 
 	c.checkMetrics()
@@ -84,8 +84,7 @@ func TestCharter(t *testing.T) {
 	c.contains(c.run("auditor", "hustings verify --follow "+c.url("society")+"/board/"+national), "Ballots      2", "Verified")
 	c.checkErased(north)
 	c.contains(c.get(c.url("society")+"/board/"+north+"/board"), "The motion is carried")
-	c.run("voter", "hustings receipt $(ls -tr wallets/*eceipt* | head -1) --board "+c.url("scrutineer")+"/board/"+north)
-	c.contains(c.run("auditor", "hustings verify "+c.url("scrutineer")+"/board/"+north), "Ballots      2", "Verified")
+	c.contains(c.run("voter", "hustings verify --seen "+receipt+" "+c.url("scrutineer")+"/board/"+north), "Ballots      2", "Verified")
 	c.await("the end of the refused call", func() bool {
 		return strings.Contains(c.run("society", "hustings group calls"), "The Outsider refuses the call: Not this year")
 	})
@@ -219,8 +218,8 @@ func (c *chartered) callWithConfirmation() string {
 	return named[1]
 }
 
-// vote casts a member's ballot with nothing but their two mails.
-func (c *chartered) vote(title string, member int, choice string) {
+// vote casts a member's ballot with nothing but their two mails, and returns the path of its receipt.
+func (c *chartered) vote(title string, member int, choice string) string {
 	var link, manifest string
 	codes := map[string]bool{}
 	c.await("the codes, and the host of their link", func() bool {
@@ -234,7 +233,8 @@ func (c *chartered) vote(title string, member int, choice string) {
 		return len(codes) == 2 && manifest != ""
 	})
 	c.write("voter/manifest.json", manifest)
-	c.run("voter", "hustings vote --yes --gap 0s --dir wallets --timeout 4m --manifest manifest.json --board "+link+strings.Join(slices.Collect(maps.Keys(codes)), "")+" --mark motion="+choice)
+	said := c.run("voter", "hustings vote --yes --gap 0s --dir wallets --timeout 4m --manifest manifest.json --board "+link+strings.Join(slices.Collect(maps.Keys(codes)), "")+" --mark motion="+choice)
+	return regexp.MustCompile(`Receipt: +(\S+)`).FindStringSubmatch(said)[1]
 }
 
 // checkErased waits until no group has anything of an election but its record, in its folder or in its journals' place.
