@@ -28,6 +28,7 @@ import (
 	"hustings/internal/rehearsal/fault"
 	"hustings/internal/rehearsal/host"
 	"hustings/internal/rehearsal/workload"
+	"hustings/internal/server/node"
 	"hustings/internal/server/partykey"
 	"hustings/internal/setup"
 	"hustings/internal/standing/daemon"
@@ -100,7 +101,7 @@ func (r *run) setUp(ctx context.Context, injector *fault.Injector, fail func(err
 		g := charter.Group{Name: who.String(), URL: "http://" + public, Roles: []election.Role{who.Role}}
 		if who.Role == election.Intake {
 			g.BallotURL = g.URL
-		} else if who.Role == election.Board || who.Role == election.Mixer {
+		} else if node.HasData(who.Role) {
 			g.Peer = peer
 		}
 		terms.Groups, r.keys[g.Name] = append(terms.Groups, g), partykey.Generate(g.Name)

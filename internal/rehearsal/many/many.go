@@ -79,7 +79,7 @@ func Rehearse(ctx context.Context, w *workload.Workload, counts workload.Counts,
 		Start: func(context.Context) (time.Time, error) { return r.start, nil }, Close: r.awaitFirstClose,
 	})
 	r.cluster = &cluster{servers: map[election.Party]*host.Node{}}
-	defer r.cluster.stop()
+	defer r.stop()
 	if err := r.setUp(running, injector, stop); err != nil {
 		return nil, cmp.Or(context.Cause(running), err)
 	}
@@ -103,7 +103,7 @@ func Rehearse(ctx context.Context, w *workload.Workload, counts workload.Counts,
 		r.problem(err)
 	}
 	stop(nil)
-	out.Nodes, out.Generators = r.cluster.stop(), map[string]host.Usage{loopback: host.OwnUsage()}
+	out.Nodes, out.Generators = r.stop(), map[string]host.Usage{loopback: host.OwnUsage()}
 	o.Logf("the registrars have sent %d mails", r.mails.Load())
 	out.Violations = append([]string{}, r.problems...)
 	out.OK = len(out.Violations) == 0
