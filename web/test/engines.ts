@@ -218,6 +218,12 @@ function miniBrowser(): string {
   return process.env.WEBKIT ?? found ?? program("MiniBrowser", "WEBKIT");
 }
 
+/**
+ * The pages' opener policy would move a tab to another process as it comes or goes, and WebKit's driver never answers a
+ * script that meets such a move. Chromium and Firefox keep the policy. See journal/webkit-window-with-no-page.md.
+ */
+const WEBKIT_FLAGS = ["--automation", "--features=-CrossOriginOpenerPolicy"];
+
 const WEBKIT_SETTINGS = {
   // With no graphics card WebKit paints through Mesa's software driver, which now and then crashes the page's process.
   WEBKIT_SKIA_ENABLE_CPU_RENDERING: "1",
@@ -236,7 +242,7 @@ async function startWebKit(programs: Programs): Promise<Engine> {
   // Left to start the browser itself, the driver picks a port for it that any other program may take meanwhile.
   const [port, browserPort] = [await freePort(), await freePort()];
   const target = `127.0.0.1:${browserPort}`;
-  programs.run(miniBrowser(), () => ["--automation"], { ...WEBKIT_SETTINGS, DISPLAY, WEBKIT_INSPECTOR_SERVER: target });
+  programs.run(miniBrowser(), () => WEBKIT_FLAGS, { ...WEBKIT_SETTINGS, DISPLAY, WEBKIT_INSPECTOR_SERVER: target });
   programs.run(program("WebKitWebDriver", "WEBKIT_WEBDRIVER"), () => [`--port=${port}`, `--target=${target}`]);
   async function call(method: string, path: string, body?: object) {
     const response = await fetch(`http://127.0.0.1:${port}${path}`, { method, body: JSON.stringify(body) });
@@ -250,7 +256,7 @@ async function startWebKit(programs: Programs): Promise<Engine> {
   const session = `/session/${sessionId}`;
   const send: Send = (command, parameters) => call(COMMANDS[command][0], session + COMMANDS[command][1], parameters);
   return byWebDriver(send, programs, async (load) => {
-    // The page's opener policy gives it a new process. If WebKit loses that on the way, the window never answers.
+    // If WebKit loses a new window's process as it starts, the window never answers.
     const answer = load.then(() => send("ExecuteScript", { script: "return true", args: [] }));
     return (await Promise.race([answer, sleep(PATIENCE_MS / 3, false, { ref: false })])) === true;
   });

@@ -23,10 +23,11 @@ export function readerOf(engine: Engine) {
     engine.evaluate(
       `(${KEEP_MOVING}, (__name) => (${String(work)})(...${JSON.stringify(args)}))((value) => value)`,
     ) as Promise<Awaited<R>>;
-  /** Runs a function that leaves the page. The page may be gone before its answer comes, as Chromium and Firefox then say. */
+  /** Runs a function that leaves the page. The page may be gone before its answer comes, as each engine then says. */
   const leave = <A extends unknown[], R>(work: (...args: A) => R, ...args: A) =>
     run(work, ...args).catch((error: unknown) => {
-      if (!/Execution context was destroyed|Document was unloaded/.test(String(error))) throw error;
+      if (!/Execution context was destroyed|Document was unloaded|before the unload event/.test(String(error)))
+        throw error;
     });
   /** Waits for something in the page, which may be loading meanwhile. */
   const waitFor = <A extends unknown[], R>(what: string, work: (...args: A) => R, ...args: A) =>
