@@ -8,7 +8,7 @@ GOTESTSUM := gotest.tools/gotestsum@v1.13.0
 PEBBLE := github.com/letsencrypt/pebble/v2/cmd/...@v2.10.3
 WEB_PACKAGES := web/node_modules/.package-lock.json
 
-.PHONY: judge planted model tools haproxy lemonldap seaweedfs postfix every-path emulated race fuzz second-check pages browser build demo test quick suite-packages suite-commands suite-web lint install release clean
+.PHONY: judge planted model tools haproxy lemonldap seaweedfs postfix every-path emulated race race-build fuzz second-check pages browser build demo test quick suite-packages suite-commands suite-web suite-others lint install release clean
 
 build: pages
 	$(TUNED) go build -trimpath -ldflags='$(STAMP)' -o bin/ $(PROGRAMS)
@@ -30,11 +30,13 @@ SIDE_BY_SIDE := $(shell echo $$(($(CORES) >= 16)))
 ifeq ($(SIDE_BY_SIDE),1)
 SUITES_AT_ONCE := 3
 PACKAGES_AT_ONCE := $(call eighths_of_cores,1)
-WEB_FILES_AT_ONCE := $(call eighths_of_cores,3)
+WEB_FILES_AT_ONCE := $(shell echo $$(($(CORES) * 7 / 16)))
+COMMANDS_AT_ONCE := $(call eighths_of_cores,6)
 else
 SUITES_AT_ONCE := 1
 PACKAGES_AT_ONCE := $(shell echo $$(($(CORES) < 8 ? 1 : $(CORES) / 4)))
 WEB_FILES_AT_ONCE := $(call eighths_of_cores,4)
+COMMANDS_AT_ONCE := $(call tests_at_once,12)
 endif
 SUITES := --no-print-directory --jobs=$(SUITES_AT_ONCE)
 # The summary at the end names each test that was skipped or failed as expected, and says why.
@@ -48,21 +50,27 @@ WEB_FLAGS :=
 test: build browser postfix tools seaweedfs bin/pebble bin/gotestsum
 	$(TUNED) go build ./...
 	go build ./web/test/cluster ./audit
-	$(MAKE) $(SUITES) suite-packages suite-commands suite-web
+	$(MAKE) $(SUITES) suite-packages suite-commands suite-web suite-others
 
-# Leaves out the browsers, and each package or file that takes more than half a minute.
-SLOW_PACKAGES := internal/party/board internal/party/mixer internal/party/registrar internal/rehearsal internal/server/hotstuff/simulation voter
+# These take more than half a minute. They start first, since Go starts packages in the order in which they are given.
+SLOW_PACKAGES := internal/party/board internal/rehearsal internal/party/registrar internal/party/mixer internal/party/intake voter \
+	internal/server/hotstuff/simulation
+
+# Leaves out the browsers, and each slow package or file.
 quick: build bin/pebble bin/gotestsum
 	$(MAKE) $(SUITES) suite-packages suite-web LEFT_OUT='$(SLOW_PACKAGES)' PACKAGES_AT_ONCE=$(call eighths_of_cores,4) WEB_FLAGS=--quick
 
 # The suites build nothing, so run them through one of the two goals above.
 suite-packages:
-	packages=$$($(TUNED) go list ./... | grep -Fvx $(addprefix -e hustings/,$(COMMANDS) $(LEFT_OUT))) && \
+	packages=$$($(TUNED) go list $(SLOW_PACKAGES:%=./%) ./... | grep -Fvx $(addprefix -e hustings/,$(COMMANDS) $(LEFT_OUT))) && \
 		$(GO_TEST) -p $(PACKAGES_AT_ONCE) -parallel $(call tests_at_once,8) $$packages
 
-# This suite ends first, so it also takes the portable arithmetic, and the tests of the two other Go modules.
+# A test of the commands mostly waits, and takes a sixth of a core.
 suite-commands:
-	$(GO_TEST) -parallel $(call tests_at_once,12) ./$(COMMANDS) -forgotten.planted
+	$(GO_TEST) -parallel $(COMMANDS_AT_ONCE) ./$(COMMANDS) -forgotten.planted
+
+# The portable arithmetic, and the two other Go modules. This takes the place of the suite that ends first.
+suite-others:
 	CGO_ENABLED=0 go test -p $(PACKAGES_AT_ONCE) ./internal/crypto/...
 	go test -C internal/protocol/record/tessera ./...
 	$(TUNED) go test -C judge .
@@ -70,13 +78,26 @@ suite-commands:
 suite-web:
 	cd web && npm test -- --at-once $(WEB_FILES_AT_ONCE) $(WEB_FLAGS)
 
-# The packages whose goroutines share state. The race detector needs cgo and a C compiler.
-CONCURRENT := ./internal/party/... ./internal/server/... ./internal/setup/... ./internal/util/... ./internal/protocol/chunk/... ./internal/transport/... \
-	./internal/protocol/record/... ./internal/protocol/verifier/... ./audit/... ./voter/...
-# Under the detector a cluster needs several cores, so fewer tests run at once.
-# The simulations and the model of replication are left out, since they run each case on one goroutine.
+# The packages whose goroutines share state, the slowest first. The race detector needs cgo and a C compiler.
+CONCURRENT := $(addprefix ./internal/party/,board registrar registrar/store mixer intake) ./voter/... ./audit/... \
+	./internal/party/... ./internal/server/... ./internal/setup/... ./internal/util/... ./internal/protocol/chunk/... ./internal/transport/... \
+	./internal/protocol/record/... ./internal/protocol/verifier/...
+# The simulations, the model of replication and the pictures run each case on one goroutine.
+SEQUENTIAL := simulation|model|picture
+# The detector would spend most of its time on the innermost loops of the curves and of SQLite, so they are compiled without it.
+# Their memory must then come from the general allocator, which tells the detector. See journal/a-shorter-race-run.md.
+UNWATCHED := $(addprefix hustings/internal/crypto/,group/avx2 group/avx512 group/lanes group/portable group/scalar blindsig/g1) \
+	filippo.io/edwards25519/... crypto/internal/fips140/edwards25519/... github.com/cloudflare/circl/ecc/... \
+	github.com/consensys/gnark-crypto/ecc/... github.com/ncruces/go-sqlite3-wasm/...
+RACE_TEST = $(TUNED) GOEXPERIMENT=simd,nosizespecializedmalloc CGO_ENABLED=1 go test -race $(UNWATCHED:%=-gcflags=%=-race=false)
+RACE_PACKAGES = $$($(TUNED) go list $(CONCURRENT) | grep -Ev '/($(SEQUENTIAL))$$')
+# Under the detector each test's cluster takes about a core, so few packages run at once.
 race:
-	$(TUNED) CGO_ENABLED=1 go test -race -short -parallel $(call tests_at_once,4) -timeout 60m $$($(TUNED) go list $(CONCURRENT) | grep -Ev '/(simulation|model)$$')
+	$(RACE_TEST) -short -p $(shell echo $$((($(CORES) + 5) / 6))) -parallel $(call tests_at_once,8) -timeout 60m $(RACE_PACKAGES)
+
+# Only compiles those tests.
+race-build:
+	$(RACE_TEST) -exec true $(RACE_PACKAGES) >/dev/null
 
 # Plants each of a list of bugs in the rules of replication and of closing, and fails unless their simulations catch it.
 planted:

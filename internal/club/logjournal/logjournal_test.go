@@ -168,9 +168,6 @@ func TestEveryCopyRebuildsWhatWasConfirmed(t *testing.T) {
 }
 
 func TestPlantedBugsAreCaught(t *testing.T) {
-	if testing.Short() {
-		t.Skip("it builds the package once for each bug")
-	}
 	for name, bug := range map[string]planttest.Bug{
 		"chunks are left out":        {File: "segment.go", Right: "for _, hash := range hashes {", Wrong: "for _, hash := range hashes[:0] {"},
 		"a failure counts as stored": {File: "writer.go", Right: "return context.Cause(ctx)", Wrong: "return nil"},

@@ -164,9 +164,6 @@ func TestADoorKeepsItsWord(t *testing.T) {
 }
 
 func TestPlantedBugsOfTheDoor(t *testing.T) {
-	if testing.Short() {
-		t.Skip("it builds the package several times")
-	}
 	for name, bug := range map[string]planttest.Bug{
 		"a restart forgets that it forgot": {File: "stamped.go", Right: "s.state.Summary().Phase < election.Voting", Wrong: "true"},
 		"junk takes memory":                {File: "stamped.go", Right: "slot < s.state.Election().MaxSlots()", Wrong: "slot < 1<<20"},

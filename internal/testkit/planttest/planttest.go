@@ -26,8 +26,12 @@ func (b Bug) Fails(t *testing.T, args ...string) []byte {
 }
 
 // Try is like Fails, except that it reports whether a test failed. It fails t only if the build does.
+// Both skip t under -short, as in the race run, whose detector would not be in that build.
 func (b Bug) Try(t *testing.T, args ...string) (output []byte, caught bool) {
 	t.Helper()
+	if testing.Short() {
+		t.Skip("it builds the package again")
+	}
 	path, err := filepath.Abs(b.File)
 	if err != nil {
 		t.Fatal(err)

@@ -255,9 +255,6 @@ func randomHistory(t *testing.T, seed uint64) {
 }
 
 func TestRandomHistoriesCatchPlantedBugs(t *testing.T) {
-	if testing.Short() {
-		t.Skip("it builds the package once for each bug")
-	}
 	for name, bug := range map[string]planttest.Bug{
 		"a taken number counts as success": {File: "journal.go", Right: "err == nil && !bytes.Equal(held, object)", Wrong: "len(held) < 0"},
 		"a writer ignores the tombstone":   {File: "journal.go", Right: "ended != nil {", Wrong: "ended != nil && false {"},

@@ -295,9 +295,6 @@ func TestRandomListsAskExactlyWhereLeaversMayBe(t *testing.T) {
 }
 
 func TestPlantedBugsInQuestionsAreCaught(t *testing.T) {
-	if testing.Short() {
-		t.Skip("it builds the package again for each bug")
-	}
 	for _, bug := range []planttest.Bug{
 		{File: "questions.go", Right: "case s.side() == bothSides:", Wrong: "case false:"},
 		{File: "questions.go", Right: "case s.contacts == s.filled && 2*s.dates <= s.filled,", Wrong: "case s.contacts == s.filled,"},

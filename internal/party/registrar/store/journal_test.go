@@ -213,9 +213,6 @@ func TestALargeChangeReachesAnotherCopy(t *testing.T) {
 }
 
 func TestPlantedBugs(t *testing.T) {
-	if testing.Short() {
-		t.Skip("it builds the package again for each bug")
-	}
 	t.Parallel()
 	for name, bug := range map[string]planttest.Bug{
 		"a failed append is confirmed": {File: "journal.go", Right: "data.Bytes(), bulk)\n\tif err != nil {\n\t\treturn err", Wrong: "data.Bytes(), bulk)\n\tif err != nil {\n\t\treturn nil"},
