@@ -26,9 +26,10 @@ export async function learnOfFewBallots({ board, slot, class: own }: Voter, sign
     if (!joined) throw new RangeError("the replica has not joined the others");
     return Math.min(...thin_boxes.filter(({ classes }) => classes.includes(own.index)).map(({ ballots }) => ballots));
   }
+  const path = board.election.rules.constituencies ? "/status/whole" : "/status";
   board.fewBallots.set(
     slot,
-    await within(PATIENCE_MS, signal, (signal) => board.get("/status", MAX_LIST_SIZE, read, signal)),
+    await within(PATIENCE_MS, signal, (signal) => board.get(path, MAX_LIST_SIZE, read, signal)),
   );
 }
 

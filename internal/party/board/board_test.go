@@ -438,3 +438,22 @@ func TestStatusComesFromTheReplicaThatIsFurthest(t *testing.T) {
 		t.Error("a status from no replica")
 	}
 }
+
+func TestAStatusOfManyClassesIsAbridged(t *testing.T) {
+	t.Parallel()
+	var classes []election.ClassSpec
+	for i := range 257 {
+		classes = append(classes, election.ClassSpec{ID: fmt.Sprint(i), Title: "A class", Weight: 1 + i, OpenVotes: true})
+	}
+	c := newCluster(t, electiontest.Config{Members: len(classes), Classes: classes}, Options{})
+	c.Open()
+	c.publish(0)
+	c.awaitPhase(election.Voting, c.all()...)
+	for path, want := range map[string]int{"/status": 0, boardapi.WholeStatusPath: len(classes)} {
+		var s boardapi.Status
+		c.check(json.Unmarshal(must(c.get(0, path)), &s))
+		if len(s.Classes) != want || len(s.ThinBoxes) != want || s.Abridged != (want == 0) {
+			t.Errorf("%s has %d classes and %d thin boxes", path, len(s.Classes), len(s.ThinBoxes))
+		}
+	}
+}

@@ -14,6 +14,7 @@ import (
 	"hustings/internal/server/checklist"
 	"hustings/internal/server/node"
 	"hustings/internal/server/risk"
+	"hustings/internal/transport/boardapi"
 	"hustings/internal/transport/relay"
 	"hustings/internal/transport/remote"
 )
@@ -37,7 +38,11 @@ func (r *replica) addRoutes(options Options) error {
 		Log: r.store, State: r.state, Election: r.e, Checkpoint: &r.checkpoint,
 		Joined: r.joined.Load, Applied: r.appliedSize, Report: r.counter.Report, Parts: r.counter.Parts,
 	})
-	for pattern, h := range reads.Routes() {
+	routes := reads.Routes()
+	routes["GET "+boardapi.WholeStatusPath] = func(w http.ResponseWriter, req *http.Request) error {
+		return node.ReplyJSON(w, req, r.reporter.WholeStatus())
+	}
+	for pattern, h := range routes {
 		readers.HandleFunc(pattern, r.handle(h))
 		peer.HandleFunc(pattern, r.handle(h))
 	}

@@ -56,6 +56,9 @@ func ContestIndex(contests []election.Contest, id string) (int, error) {
 	if i := slices.Index(ids, id); i >= 0 {
 		return i, nil
 	}
+	if len(ids) > election.MaxBallotContests {
+		return 0, fmt.Errorf("there is no contest %.40q: 'hustings preview' gives each contest's id", id)
+	}
 	return 0, fmt.Errorf("there is no contest %.40q: the election has %s", id, strings.Join(ids, ", "))
 }
 

@@ -79,6 +79,8 @@ type Status struct {
 	StampedClaims []int `json:"stamped_claims,omitempty"`
 	// ThinBoxes is empty outside the poll.
 	ThinBoxes []election.ThinBox `json:"thin_boxes,omitempty"`
+	// Abridged says that Classes and ThinBoxes are too long for a status that is asked for so often. WholeStatusPath has them.
+	Abridged bool `json:"abridged,omitempty"`
 
 	// Waiting is a sentence on what must happen next, and WaitingFor lists the
 	// parties, if any, who must act for that.
@@ -211,10 +213,17 @@ type SlotStatus struct {
 	Receipt string `json:"receipt,omitempty"`
 }
 
-// AskStatus returns one replica's status.
+// WholeStatusPath is where a replica gives its status, however many classes there are.
+const WholeStatusPath = "/status/whole"
+
+// AskStatus returns one replica's status, which may be abridged.
 func AskStatus(ctx context.Context, replica remote.Peer, timeout time.Duration) (*Status, error) {
+	return askStatusAt(ctx, replica, "/status", timeout)
+}
+
+func askStatusAt(ctx context.Context, replica remote.Peer, path string, timeout time.Duration) (*Status, error) {
 	s := new(Status)
-	if err := remote.CallJSON(ctx, replica, "/status", maxStatusSize, timeout, s); err != nil {
+	if err := remote.CallJSON(ctx, replica, path, maxStatusSize, timeout, s); err != nil {
 		return nil, err
 	}
 	if s.Replica.Role != election.Board {
@@ -223,12 +232,16 @@ func AskStatus(ctx context.Context, replica remote.Peer, timeout time.Duration) 
 	return s, nil
 }
 
-// BestStatus asks replicas all at once, and returns the answer of the one that
+// BestStatus asks replicas all at once, and returns the whole answer of the one that
 // has come furthest, as long as a second replica agrees with it.
 func BestStatus(ctx context.Context, replicas []remote.Peer) (*Status, error) {
 	best, errs := survey[Status]{
 		ask: func(ctx context.Context, replica remote.Peer) (*Status, error) {
-			return AskStatus(ctx, replica, statusTimeout)
+			s, err := AskStatus(ctx, replica, statusTimeout)
+			if err == nil && s.Abridged {
+				return askStatusAt(ctx, replica, WholeStatusPath, statusTimeout)
+			}
+			return s, err
 		},
 		compare: func(a, b *Status) int { return cmp.Compare(a.progress(), b.progress()) },
 		same:    (*Status).agrees,
@@ -253,7 +266,11 @@ func (c *Client) CanCast(ctx context.Context) error {
 
 // ThinBoxes returns one replica's word on which boxes are thin.
 func (c *Client) ThinBoxes(ctx context.Context) ([]election.ThinBox, error) {
-	return Get(ctx, c, "/status", maxStatusSize, func(data []byte) ([]election.ThinBox, error) {
+	path := "/status"
+	if c.e.Rules().Constituencies {
+		path = WholeStatusPath
+	}
+	return Get(ctx, c, path, maxStatusSize, func(data []byte) ([]election.ThinBox, error) {
 		var status Status
 		if err := json.Unmarshal(data, &status); err != nil {
 			return nil, err

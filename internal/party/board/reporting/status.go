@@ -38,8 +38,18 @@ type Reporter struct {
 	prober checklist.Prober
 }
 
+// mostClassesListed keeps a status, which every open board page asks for again and again, to some tens of kilobytes.
+const mostClassesListed = 256
+
 // Status returns the answer to GET /status.
 func (r *Reporter) Status() boardapi.Status {
+	return r.status(len(r.Election.Classes) > mostClassesListed)
+}
+
+// WholeStatus is never abridged.
+func (r *Reporter) WholeStatus() boardapi.Status { return r.status(false) }
+
+func (r *Reporter) status(abridged bool) boardapi.Status {
 	mix, _ := r.Counter.Verifier.Status()
 	s := boardapi.Status{
 		Election: r.Election.ID, Title: r.Election.Title, Suite: r.Election.Suite, Opens: r.Election.Opens,
@@ -78,11 +88,16 @@ func (r *Reporter) Status() boardapi.Status {
 		s.Waiting += " Unless the paper ballots are on the record by " + utc(s.PapersBy) + ", they are given up, and the result is incomplete and names no winner."
 	}
 	if s.Phase >= election.Voting {
-		s.Classes = r.State.Facts().Turnout
 		s.StampedClaims = r.State.StampedClaims()
+		s.Abridged = abridged
+	}
+	if s.Phase >= election.Voting && !abridged {
+		s.Classes = r.State.Facts().Turnout
+	}
+	if s.Phase.Polling() && !abridged {
+		s.ThinBoxes = r.State.ThinBoxes()
 	}
 	if s.Phase.Polling() {
-		s.ThinBoxes = r.State.ThinBoxes()
 		s.Outage = r.Trouble().Parts
 		s.CanVote = s.Outage == nil
 		s.StillCasting = s.Outage != nil && casting
