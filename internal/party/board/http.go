@@ -80,6 +80,7 @@ func (r *replica) addReports() {
 	r.node.HandleFunc("GET /can-vote", r.handle(r.health.ServeCanVote))
 	r.node.HandleFunc("GET /can-cast", r.handle(r.health.ServeCanCast))
 	r.outlook = &outlook.Server{State: r.state, Joined: r.health.Joined, CanCast: func() bool { return r.health.CannotCast() == nil }}
+	r.outlook.Slow = r.health.Slow
 	r.outlook.BallotsWait = r.services.Intakes.Slow
 	r.outlook.ClaimsWait = r.services.Issuers.Slow
 	r.node.SpareHandshakes(r.outlook.Wanted)

@@ -24,6 +24,7 @@ import (
 	"hustings/internal/transport/relay"
 	"hustings/internal/transport/remote"
 	"hustings/internal/util/batch"
+	"hustings/internal/util/wait"
 )
 
 const (
@@ -41,9 +42,8 @@ const (
 // Client talks to the board's replicas. It is safe for concurrent use.
 type Client struct {
 	*record.Verifier
-	// Home is the index of the replica that gets this client's claims and ballots, as
-	// long as it answers well. Different nodes should have different homes. They then
-	// spread the work, and each sends a few large batches.
+	// Home is the index of the replica that this client asks first, unless its Watch finds that one
+	// slow or far. Different nodes should have different homes, so that they spread the work.
 	Home int
 	// Majority is how many of the servers must say that something is not there. It suits replicas, unless it is changed.
 	Majority int
@@ -54,6 +54,8 @@ type Client struct {
 	// queues[i] batches the claims and ballots for which replica i is asked first.
 	queues []*batch.Queue[[]byte, reply]
 	rhythm rhythm
+	// good lists the replicas that a Watch finds worth asking first.
+	good wait.Value[[]int]
 }
 
 // reply is one replica's checked answer for one entry.
@@ -99,7 +101,7 @@ func (c *Client) Submit(ctx context.Context, raw []byte) (*record.Receipt, error
 	if err != nil {
 		return nil, err
 	}
-	first := c.Home % len(c.replicas)
+	first := c.home()
 	if entry.Kind().Author() != "" {
 		first = int(crc32.ChecksumIEEE(raw) % uint32(len(c.replicas)))
 	}
@@ -110,6 +112,7 @@ func (c *Client) Submit(ctx context.Context, raw []byte) (*record.Receipt, error
 type Try struct {
 	client *Client
 	raw    []byte
+	first  int
 	reply  reply
 }
 
@@ -118,15 +121,16 @@ func (t Try) Receipt() *record.Receipt { return t.reply.receipt }
 
 // Finish goes on as Submit would.
 func (t Try) Finish(ctx context.Context) (*record.Receipt, error) {
-	return t.client.finish(ctx, t.raw, t.client.Home, t.reply)
+	return t.client.finish(ctx, t.raw, t.first, t.reply)
 }
 
 // SubmitBatch makes Submit's first try for many claims or ballots, which the caller has parsed.
 func (c *Client) SubmitBatch(ctx context.Context, raws [][]byte) []Try {
-	replies, err := c.queues[c.Home%len(c.replicas)].DoAll(ctx, raws)
+	first := c.home()
+	replies, err := c.queues[first].DoAll(ctx, raws)
 	tries := make([]Try, len(raws))
 	for i, raw := range raws {
-		tries[i] = Try{c, raw, reply{err: err}}
+		tries[i] = Try{c, raw, first, reply{err: err}}
 		if err == nil {
 			tries[i].reply = replies[i]
 		}
@@ -335,4 +339,4 @@ func (c *Client) ChunksInto(store *chunk.Store) relay.Source {
 }
 
 // NewTail returns a reader of the replicas' log, which has handed on no entry yet.
-func (c *Client) NewTail() *remote.Tail { return remote.NewTail(c.Verifier, c.replicas, c.Home) }
+func (c *Client) NewTail() *remote.Tail { return remote.NewTail(c.Verifier, c.replicas, c.home) }

@@ -94,7 +94,7 @@ func (l *Latest) Entries() (most int) {
 // Latest puts a challenge to the replicas, through any one of them. It returns once News has the entries that they count.
 func (w *Watch) Latest(ctx context.Context, challenge []byte) (Latest, error) {
 	c := w.client
-	latest, _, err := hedge.Do(ctx, w.gatherers, c.Home, func(replica int) (latest Latest, err error) {
+	latest, _, err := hedge.Do(ctx, w.gatherers, c.home(), func(replica int) (latest Latest, err error) {
 		peer := c.replicas[replica]
 		// A call that loses the race runs on, since ending it may cost its connection.
 		data, err := remote.Call(context.WithoutCancel(ctx), peer.Client, peer.URL+LatestPath, challenge, MaxLatestSize, hedge.SubmitTime)

@@ -20,6 +20,8 @@ const (
 	maxOutlookSize = 64 << 10
 	// watchPace is the least time between two questions to one replica, whatever it answers.
 	watchPace = 20 * time.Millisecond
+	// Two of every timedEvery questions are answered at once, and show the round trip.
+	timedEvery = 6
 )
 
 // An Outlook is the answer to GET /outlook: a replica's word on what concerns all voters.
@@ -34,10 +36,13 @@ type Outlook struct {
 	FewBallots map[int]int `json:"few_ballots"`
 	// Cutback is the percentage by which claims should slow down, while the intake nodes cannot keep up with their ballots.
 	Cutback int `json:"cutback"`
+	// Slow lists the replicas that it finds much slower than most.
+	Slow []int `json:"slow,omitempty"`
 	// ClockMS is the replica's time as it answers. It changes no Serial.
 	ClockMS int64 `json:"clock_ms"`
 
-	heard time.Time
+	heard     time.Time
+	roundTrip time.Duration
 }
 
 // News is what a Watch has heard.
@@ -104,15 +109,26 @@ func (w *Watch) Run(ctx context.Context) error {
 // follow counts a replica as unheard for as long as it fails, whatever the cause.
 func (w *Watch) follow(ctx context.Context, replica int) {
 	var serial uint64
-	for failures := 0; wait.Sleep(ctx, watchPace); {
+	var trips [2]time.Duration
+	for answers, failures := 0, 0; wait.Sleep(ctx, watchPace); {
+		timed := answers%timedEvery < len(trips)
+		if timed {
+			serial = 0
+		}
 		outlook, err := w.ask(ctx, replica, serial)
-		w.note(replica, outlook)
 		if err == nil {
+			if timed {
+				trips[answers%timedEvery] = outlook.roundTrip
+			}
+			outlook.roundTrip = slices.Min(trips[:min(answers+1, len(trips))])
+			w.note(replica, outlook)
 			serial = outlook.Serial
+			answers++
 			failures = 0
 			continue
 		}
-		serial = 0
+		w.note(replica, nil)
+		answers = 0
 		failures++
 		if hedge.Pause(ctx, failures) != nil {
 			return
@@ -127,7 +143,8 @@ func (w *Watch) ask(ctx context.Context, replica int, serial uint64) (*Outlook, 
 	if err != nil {
 		return nil, err
 	}
-	outlook.heard = asked.Add(min(time.Since(asked), hedge.Heartbeat)) // The answer may have waited while this process stood still.
+	outlook.roundTrip = time.Since(asked)
+	outlook.heard = asked.Add(min(outlook.roundTrip, hedge.Heartbeat)) // The answer may have waited while this process stood still.
 	count := 0
 	for _, kind := range w.kinds {
 		count += outlook.Entries[kind.String()]
@@ -180,6 +197,7 @@ func writeList(receipts []*record.Receipt) ([]byte, error) {
 func (w *Watch) note(replica int, outlook *Outlook) {
 	w.News.Update(func(news News) News {
 		w.outlooks[replica] = outlook
+		w.client.good.Set(goodReplicas(w.outlooks))
 		heard := slices.DeleteFunc(slices.Clone(w.outlooks), func(o *Outlook) bool { return o == nil || !o.Joined })
 		news.Heard = len(heard)
 		if outlook != nil && outlook.heard.After(news.Latest) {

@@ -42,7 +42,7 @@ type Log struct {
 	// grow, so their duration says nothing about a server's speed.
 	pool, polls *hedge.Pool
 	workload    workload
-	first       int
+	first       func() int
 	fetchers    int
 }
 
@@ -50,11 +50,12 @@ type Log struct {
 func NewLog(e *election.Election, servers []Peer) *Log { return newLog(record.NewVerifier(e), servers) }
 
 func newLog(v *record.Verifier, servers []Peer) *Log {
+	first := rand.IntN(len(servers))
 	l := &Log{
 		pool:     hedge.NewPool(len(servers), 500*time.Millisecond, 3*time.Second),
 		polls:    hedge.NewPool(len(servers), 200*time.Millisecond, 200*time.Millisecond),
 		workload: workload{tries: make([]int, len(servers))},
-		first:    rand.IntN(len(servers)),
+		first:    func() int { return first },
 		fetchers: defaultFetchers,
 	}
 	for _, server := range servers {
@@ -102,7 +103,7 @@ func (l *Log) Ask(ctx context.Context, q record.Question, try func(record.Getter
 	}
 	once := func() (any, error) {
 		var behind atomic.Uint64 // a bit for each copy
-		value, err := race(ctx, l, pool, (l.first+q.Turn)%len(l.copies), func(i int) (any, error) {
+		value, err := race(ctx, l, pool, (l.first()+q.Turn)%len(l.copies), func(i int) (any, error) {
 			value, err := fromCopy(l, i, try)
 			if errors.Is(err, record.ErrBehind) {
 				behind.Or(1 << i)

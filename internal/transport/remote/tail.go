@@ -37,10 +37,10 @@ type Tail struct {
 }
 
 // NewTail returns a reader of the replicas' log, which has handed on no entry yet. It asks the
-// replica at the index home first.
-func NewTail(v *record.Verifier, replicas []Peer, home int) *Tail {
+// replica that home names first.
+func NewTail(v *record.Verifier, replicas []Peer, home func() int) *Tail {
 	log := newLog(v, replicas)
-	log.first = home % len(replicas)
+	log.first = home
 	log.fetchers = catchUpFetchers
 	return &Tail{log: log, verifier: v, steps: hedge.NewPool(len(replicas), 100*time.Millisecond, time.Second)}
 }
@@ -84,7 +84,7 @@ func (t *Tail) Advance(ctx context.Context, c record.Checkpoint, use func(entrie
 		// If no replica's entries give the signed root, the slower read below uses the
 		// tiles, and finds out whether the log has forked.
 		try := t.edge.step(ctx, c.Tree)
-		if s, err := race(ctx, t.log, t.steps, t.log.first, func(i int) (step, error) { return fromCopy(t.log, i, try) }); err == nil {
+		if s, err := race(ctx, t.log, t.steps, t.log.first(), func(i int) (step, error) { return fromCopy(t.log, i, try) }); err == nil {
 			t.log.Recall(c)
 			t.edge = s.edge
 			return use(s.entries)

@@ -31,6 +31,8 @@ type Server struct {
 	State   *election.State
 	Joined  func() bool
 	CanCast func() bool
+	// Slow lists the replicas that are much slower than most.
+	Slow func() []int
 	// BallotsWait reports whether no intake node answers promptly.
 	BallotsWait func() bool
 	// ClaimsWait reports whether no issuer does.
@@ -56,7 +58,7 @@ func (s *Server) Run(ctx context.Context) error {
 		}
 		now := boardapi.Outlook{Serial: last.Serial}
 		if s.Joined() {
-			now = boardapi.Outlook{Serial: last.Serial, Joined: true, CanCast: s.CanCast(), Entries: maps.Clone(entries), FewBallots: s.fewBallots()}
+			now = boardapi.Outlook{Serial: last.Serial, Joined: true, CanCast: s.CanCast(), Entries: maps.Clone(entries), FewBallots: s.fewBallots(), Slow: s.Slow()}
 		}
 		cutback := s.flow.cutback(s.State.Summary())
 		if now.CanCast && s.BallotsWait() {

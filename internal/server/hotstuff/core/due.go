@@ -31,7 +31,7 @@ func (n *Node) expectsBatch() bool {
 	}
 	for author, waiting := range n.waiting[:n.Replicas] {
 		sent := len(waiting) > 0 && !slices.Contains(n.mem.High.Block.Batches, waiting[len(waiting)-1].Ref)
-		if !sent && n.present(&n.peers[author]) {
+		if !sent && n.countsOn(author) {
 			return true
 		}
 	}

@@ -86,6 +86,7 @@ type Node struct {
 	leave       Leave
 
 	pacemaker
+	stopwatch
 	rejoiner
 	pool
 	ledger
@@ -150,6 +151,7 @@ func (n *Node) stepReplica() *Task {
 		n.propose()
 		n.vote()
 		n.timeOut()
+		n.timeReplicas()
 		n.measure()
 		n.chase()
 	}

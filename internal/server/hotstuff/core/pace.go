@@ -79,7 +79,8 @@ func (n *Node) timeOut() {
 	wait := viewTime<<n.doublings() + 6*n.lag
 	// A view cannot succeed without its leader, or with too few replicas that may vote. Those who are rejoining need it to pass.
 	voters := n.count(func(p *peer) bool { return p.Joined && n.hears(p) })
-	if n.proposal == nil && !n.present(&n.peers[n.Leader(n.mem.View)]) || voters.Replicas < n.Signers {
+	leader := n.Leader(n.mem.View)
+	if n.proposal == nil && !n.present(&n.peers[leader]) || n.passesOver(leader) || voters.Replicas < n.Signers {
 		wait = heartbeat * time.Duration(min(n.doublings(), 1))
 	}
 	if n.now-n.enteredAt >= wait {
@@ -116,7 +117,13 @@ func (n *Node) measure() {
 		n.shortSince = n.now
 	}
 	stalled := n.shortSince != 0 && n.now-n.shortSince > overdue+3*n.lag
-	if !n.fetching() && (stalled || !n.joined || !n.adopted() || n.count(n.present).Replicas < n.alone()) {
+	prompt := 0
+	for i, slow := range n.slowReplicas() {
+		if i < n.Replicas && !slow && n.present(&n.peers[i]) {
+			prompt++
+		}
+	}
+	if !n.fetching() && (stalled || !n.joined || !n.adopted() || prompt < n.alone()) {
 		n.urgentUntil = n.now + mixerBeat
 	}
 }
@@ -163,7 +170,7 @@ func (n *Node) mayPropose() bool {
 	// Someone may be locked on a view that the leader has no certificate of, unless that view's leader was away.
 	// A liar can seem away, so a leader whose last proposal failed waits in any case.
 	for view := m.High.Number + 1; view < m.View; view++ {
-		if n.present(&n.peers[n.Leader(view)]) || n.failures > 0 {
+		if n.countsOn(n.Leader(view)) || n.failures > 0 {
 			return false
 		}
 	}

@@ -20,6 +20,8 @@ type State struct {
 	Forked bool
 	// Standing is the longest standing checkpoint within the replica's synced log, or nil. Longest is the longest that it knows.
 	Standing, Longest *Cert
+	// Slow marks the replicas that a replica finds much slower than most.
+	Slow [MaxOldReplicas]bool
 	// Head is a mixer's synced head, or zero.
 	Head tlog.Tree
 }
@@ -31,7 +33,9 @@ func (n *Node) State() State {
 		Lost: n.isReplica() && n.lost(), Standing: n.covered, Longest: n.mem.Standing, Head: n.stored.Head,
 		Forked: n.isReplica() && !n.leaving() && n.adopted() && n.covered != n.mem.Standing && n.mem.Standing.Tree().N <= n.applied().Tree.N,
 	}
-	if !n.isReplica() {
+	if n.isReplica() {
+		s.Slow = n.slowReplicas()
+	} else {
 		s.Certified = n.mem.High.Number
 	}
 	return s

@@ -76,7 +76,7 @@ func (n *Node) vote() {
 		return
 	}
 	p := n.proposal
-	if p != nil && !m.Votes[First].Cast && p.Block.ParentView >= m.Lock && (!n.isReplica() || n.valid(p)) {
+	if p != nil && !m.Votes[First].Cast && p.Block.ParentView >= m.Lock && (!n.isReplica() || !n.awaitsTimeouts() && n.valid(p)) {
 		n.cast(First, p.Block.ID())
 		m.Lock = p.Block.ParentView
 		n.pin()

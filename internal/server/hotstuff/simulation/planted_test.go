@@ -43,6 +43,7 @@ var bugs = []struct {
 	{name: "timers do not grow", file: "pace.go", right: "n.lag = min(", wrong: "n.lag = min(0, ", scenario: "Waits/slow_disks"},
 	{name: "mixers are always needed", file: "tell.go", right: "s.Urgent = n.now < n.urgentUntil", wrong: "s.Urgent = true", scenario: "ThinStatuses"},
 	{name: "mixers are needed only for the silent", file: "pace.go", right: "(stalled ||", wrong: "(stalled && false ||", scenario: "Waits/four_vote"},
+	{name: "no replica is slow", file: "slow.go", right: "slow[i] = true", wrong: "prompt.Replicas++", scenario: "SlowReplicas"},
 	{name: "no issuers beside two joined replicas", file: "rejoin.go", right: "(sure > n.Replicas-n.Signers ||", wrong: "(joined >= 2 ||", scenario: "IssuersGuard"},
 	{name: "a lone replica begins no epoch", file: "epoch.go", right: "n.Replicas == 1 &&", wrong: "false &&", scenario: "LostBatches"},
 }
