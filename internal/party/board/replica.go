@@ -266,11 +266,11 @@ func (r *replica) openRest(options Options) error {
 		return err
 	}
 	r.health = &health.Monitor{
-		Election: r.e, Quorum: hotstuff.QuorumOf(r.e), Log: r.log, State: r.state, Member: r.member, Mesh: r.mesh, Services: r.services,
+		Election: r.e, Quorum: hotstuff.QuorumOf(r.e), Log: r.log, State: r.state, Member: r.member, Mesh: r.mesh, Services: r.services, Rest: &r.node.Rest,
 		Unstored: r.unstored, Joined: r.joined.Load, Applied: r.appliedSize, Signed: r.signedSize, Fetched: func() int64 { return r.fetched.Load() + r.blobs.Progress() },
 	}
 	r.keeper = &timetable.Keeper{
-		Election: r.e, Self: r.self, Key: r.key, Log: r.log, State: r.state, Now: r.now, Agreed: r.mesh.Agreed,
+		Election: r.e, Self: r.self, Key: r.key, Log: r.log, State: r.state, Now: r.now, Agreed: r.mesh.Agreed, Rest: &r.node.Rest,
 		BoardWorks: func() bool { return r.health.Works() || r.health.Vouched() }, TestVote: r.services.TestVote, Submit: r.pending.Submit,
 	}
 	r.health.TestFailure = r.keeper.Failure
@@ -311,7 +311,7 @@ func (r *replica) run(ctx context.Context) error {
 			return err
 		}
 		start(r.member.Run, r.surveyIssuers, r.abandonIfLost, r.runPublisher, r.runCheckpointSaver, r.pending.Run, r.runChecker)
-		start(r.runSaver, r.store.Scrub)
+		start(r.runSaver, r.store.Scrub, r.followRest, r.keepAwake)
 		start(r.thinEvidence, r.health.Run, r.keeper.Run, r.endorser.Run, r.services.RunMixers,
 			func(ctx context.Context) error { return r.blobs.Run(ctx, r.applied.Watch) },
 			func(ctx context.Context) error { return r.counter.Run(ctx, r.endorser.Wake) },

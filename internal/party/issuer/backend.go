@@ -15,6 +15,7 @@ import (
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
 	"hustings/internal/server/front"
+	"hustings/internal/server/node"
 	"hustings/internal/server/site"
 	"hustings/internal/transport/boardapi"
 	"hustings/internal/transport/hedge"
@@ -122,7 +123,7 @@ func (b *backend) publish(ctx context.Context) error {
 		case <-changed:
 		case <-ready:
 			ready = nil
-		case <-wait.Beat(lookEvery):
+		case <-b.is.Rest.Beat(lookEvery, node.RestLook):
 		case <-ctx.Done():
 			return nil
 		}

@@ -14,6 +14,7 @@ import (
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
 	"hustings/internal/protocol/replay"
+	"hustings/internal/server/node"
 	"hustings/internal/server/node/savedlog"
 	"hustings/internal/transport/hedge"
 	"hustings/internal/transport/remote"
@@ -37,6 +38,7 @@ const (
 // proofs of millions of members who have already voted.
 type follower struct {
 	tail *remote.Tail
+	rest *wait.Rest
 	// chunks gives the roll.
 	chunks chunk.Source
 	saved  *savedlog.Log
@@ -203,11 +205,15 @@ func (f *follower) run(ctx context.Context, known []record.Checkpoint, caughtUp 
 // nextCheckpoint waits for a checkpoint that is longer than the head. After storeAgain, it returns the head.
 func (f *follower) nextCheckpoint(ctx context.Context, head record.Checkpoint) (record.Checkpoint, error) {
 	for began := time.Now(); ctx.Err() == nil && time.Since(began) < storeAgain; {
-		idle, cancel := context.WithTimeout(ctx, idlePoll)
-		c, ok := f.wanted.Until(idle, func(c record.Checkpoint) bool { return c.N > head.N })
-		cancel()
-		if ok {
+		c, wanted := f.wanted.Watch()
+		if c.N > head.N {
 			return c, nil
+		}
+		select {
+		case <-wanted:
+			continue
+		case <-f.rest.After(idlePoll, node.RestAsk):
+		case <-ctx.Done():
 		}
 		// The timeout is short because a voter's request that arrives now must wait for this call.
 		asking, cancel := context.WithTimeout(ctx, 2*idlePoll)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"hustings/internal/protocol/record"
+	"hustings/internal/server/node"
 	"hustings/internal/util/wait"
 )
 
@@ -18,7 +19,7 @@ func (is *issuer) keepInTouch(ctx context.Context) error {
 	var asking sync.WaitGroup
 	for other := range is.channels {
 		asking.Go(func() {
-			for again := true; again && !is.follower.closed(); again = wait.Sleep(ctx, touchEvery) {
+			for again := true; again && !is.follower.closed(); again = is.untilNextTouch(ctx, other) {
 				err := is.touch(ctx, other)
 				if was := is.reached[other].Swap(err == nil); was && err != nil && ctx.Err() == nil {
 					is.Log.Warn("cannot reach another issuer", "peer", issuerParty(other).String(), "error", err)
@@ -28,6 +29,14 @@ func (is *issuer) keepInTouch(ctx context.Context) error {
 	}
 	asking.Wait()
 	return nil
+}
+
+// untilNextTouch waits longer during a rest, unless the other issuer is out of reach.
+func (is *issuer) untilNextTouch(ctx context.Context, other int) bool {
+	if !is.reached[other].Load() {
+		return wait.Sleep(ctx, touchEvery)
+	}
+	return is.Rest.ForBeat(ctx, touchEvery, node.RestAsk)
 }
 
 func (is *issuer) touch(ctx context.Context, other int) error {

@@ -10,6 +10,7 @@ import (
 	"hustings/internal/protocol/record"
 	"hustings/internal/server/node"
 	"hustings/internal/testkit/sizetest"
+	"hustings/internal/util/wait"
 )
 
 // BenchmarkSize takes an issuer through a large log, and restarts it as far as it can go without the other nodes.
@@ -22,7 +23,7 @@ func BenchmarkSize(b *testing.B) {
 	)
 	start := func() error {
 		n := node.New(p.Identity(election.Issuer), slog.New(slog.DiscardHandler))
-		f = &follower{tail: n.Board.NewTail(), state: election.NewState(p.Election)}
+		f = &follower{tail: n.Board.NewTail(), rest: new(wait.Rest), state: election.NewState(p.Election)}
 		is := &issuer{Node: n, follower: f, storedHead: head}
 		return is.resume(ctx, dir)
 	}

@@ -98,6 +98,8 @@ type Rules struct {
 	FixedMotions bool
 	// TimeLimits: any registrar may publish attested papers, and in the end the replicas give up missing papers, or end the poll themselves.
 	TimeLimits bool
+	// Rests: an idle board slows down. A poll without this may have nodes of release 6, which would take that for a failure.
+	Rests bool
 
 	// JointKeys: the issuers make the keys of several classes together.
 	JointKeys bool
@@ -191,6 +193,7 @@ func newRules(version int) Rules {
 		ChangesEndWithPoll: version >= 7,
 		FixedMotions:       version >= 7,
 		TimeLimits:         version >= 7,
+		Rests:              version >= 7,
 
 		Constituencies: version >= 7,
 		JointKeys:      version >= 7,

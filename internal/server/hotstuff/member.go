@@ -86,6 +86,7 @@ type Member struct {
 	state         wait.Value[core.State]
 	candidates    wait.Value[[core.MaxOldReplicas + 1]tlog.Tree]
 	finishedPeers wait.Signal
+	rest          wait.Rest
 
 	mu     sync.Mutex
 	node   *core.Node
@@ -141,6 +142,7 @@ func (m *Member) Load() {
 	config := core.Config{
 		Quorum: m.quorum, Self: cfg.Self, Crypto: remember(Keys(cfg.Election, cfg.Key, cfg.Self), cfg.Self),
 		Nonce: rand.Uint64() | 1, Without: cfg.Without, AcceptRisk: cfg.AcceptRisk,
+		MayRest: cfg.Election.Rules().Rests && !cfg.Election.IsClub(),
 	}
 	if cfg.Board != nil {
 		config.Log = cfg.Board
@@ -223,6 +225,7 @@ func (m *Member) step(call func(), statusesMayWait bool) {
 		m.proposeAt = due
 		m.pace.Reset(due - m.now())
 	}
+	m.rest.Set(state.Resting)
 	setIfNew(&m.state, state)
 	setIfNew(&m.candidates, m.node.Candidates())
 }
@@ -241,7 +244,7 @@ func (m *Member) tick(ctx context.Context) error {
 	for {
 		m.change(func() {})
 		select {
-		case <-wait.Beat(every):
+		case <-m.rest.Beat(every, core.RestTick):
 		case <-m.pace.C:
 		case <-ctx.Done():
 			return nil
@@ -328,6 +331,9 @@ func (m *Member) Show(note []byte) error {
 
 // IssuersAnswered is [core.Node.IssuersAnswered].
 func (m *Member) IssuersAnswered() { m.change(m.node.IssuersAnswered) }
+
+// Rouse is [core.Node.Rouse].
+func (m *Member) Rouse() { m.change(func() { m.node.Rouse(m.now()) }) }
 
 // Abandon is [core.Node.Abandon].
 func (m *Member) Abandon() { m.change(m.node.Abandon) }

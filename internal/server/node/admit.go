@@ -51,6 +51,7 @@ func (n *Node) guardFronts() {
 		return remote.Problemf(election.Forged, "a front's key does not admit this request")
 	}))
 	n.Fronts.Handle("GET "+workingPath, n.Private)
+	n.Fronts.Handle("GET "+restingPath, n.Private)
 	n.Fronts.Handle("GET "+ConditionPath, n.Private)
 	if n.Self.Role != election.Board {
 		n.Fronts.HandleFunc("GET "+bookPath, n.Answer(n.servePublicBook))

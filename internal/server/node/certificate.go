@@ -165,12 +165,12 @@ func (n *Node) watchCertificate(every time.Duration, get func() (*tls.Certificat
 	n.tasks = append(n.tasks, func(ctx context.Context) error {
 		// An authority may take minutes to answer, and a stop does not wait for it.
 		go func() {
-			for tick := time.Tick(every); ; {
+			for {
 				refresh()
 				select {
 				case <-ctx.Done():
 					return
-				case <-tick:
+				case <-n.Rest.Beat(every, max(every, RestAsk)):
 				}
 			}
 		}()

@@ -2,15 +2,12 @@ package node
 
 import (
 	"cmp"
-	"context"
 	"errors"
 	"net/http"
 	"time"
 
 	"hustings/internal/protocol/election"
-	"hustings/internal/transport/boardapi"
 	"hustings/internal/transport/hedge"
-	"hustings/internal/util/wait"
 )
 
 // ConditionPath is where a node answers with its Condition.
@@ -93,21 +90,4 @@ var errNoBoard = errors.New("no healthy replica answers this node")
 // needsBoard is false for a claim front, which hears of the board from its issuer.
 func (n *Node) needsBoard() bool {
 	return n.Self.Role != election.Board && n.Key != nil && !n.isClaimFront()
-}
-
-// watchBoard keeps boardUp true to the last second. Asking only when the node is asked would make its answer wait for a silent replica.
-func (n *Node) watchBoard(ctx context.Context) error {
-	for failures := 0; ctx.Err() == nil; {
-		asking, cancel := context.WithTimeout(ctx, hedge.Linger)
-		_, err := boardapi.Get(asking, n.Board, workingPath, maxHealthSize, func(answer []byte) ([]byte, error) { return answer, nil })
-		cancel()
-		n.boardUp.Store(err == nil)
-		if err == nil {
-			failures = 0
-			wait.Sleep(ctx, time.Second)
-		} else if hedge.Pause(ctx, failures) == nil {
-			failures++
-		}
-	}
-	return nil
 }

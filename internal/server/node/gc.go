@@ -7,6 +7,8 @@ import (
 	"runtime/debug"
 	"runtime/metrics"
 	"time"
+
+	"hustings/internal/util/wait"
 )
 
 const (
@@ -18,6 +20,8 @@ const (
 	// Each goroutine adds goroutineHeadroom. A collection scans every connection, which would
 	// otherwise take a quarter of a front's time while members think.
 	goroutineHeadroom = 32 << 10
+	// No more may gather than the process makes in garbageSeconds, so an idle one stays small.
+	garbageSeconds = 8
 )
 
 // TuneCollector keeps the garbage collector's pace in step with the heap until
@@ -25,21 +29,20 @@ const (
 // second under load, and lets a large one double, though tables without
 // pointers cost almost nothing to collect.
 func TuneCollector(ctx context.Context) {
-	ticker := time.NewTicker(250 * time.Millisecond)
-	defer ticker.Stop()
-	held := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/stack:bytes"}}
-	for last := 0; os.Getenv("GOGC") == "" && ctx.Err() == nil; <-ticker.C {
-		metrics.Read(held)
-		percent := gcPercent(held[0].Value.Uint64()+held[1].Value.Uint64(), runtime.NumGoroutine())
+	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/stack:bytes"}, {Name: "/gc/heap/allocs:bytes"}}
+	var allocated uint64
+	perSecond := uint64(heapHeadroom) // The recent peak of allocations. A start is busy.
+	for last := 0; os.Getenv("GOGC") == "" && ctx.Err() == nil; wait.ForBeat(ctx, time.Second) {
+		metrics.Read(samples)
+		perSecond = max(perSecond/2, samples[2].Value.Uint64()-allocated)
+		allocated = samples[2].Value.Uint64()
+		headroom := min(heapHeadroom+goroutineHeadroom*uint64(runtime.NumGoroutine()), garbageSeconds*perSecond)
+		live := samples[0].Value.Uint64() + samples[1].Value.Uint64()
+		percent := int(min(max(100*headroom/max(live, 1), minGCPercent), maxGCPercent))
 		// Each change stops the world for a moment, so small ones are not made.
 		if 4*percent < 3*last || 3*percent > 4*last {
 			debug.SetGCPercent(percent)
 			last = percent
 		}
 	}
-}
-
-func gcPercent(live uint64, goroutines int) int {
-	headroom := heapHeadroom + goroutineHeadroom*uint64(goroutines)
-	return int(min(max(100*headroom/max(live, 1), minGCPercent), maxGCPercent))
 }

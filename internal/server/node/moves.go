@@ -29,7 +29,9 @@ import (
 const (
 	movesPath, bookPath = "/moves", "/network"
 	swapEvery           = 2 * time.Second
-	swapTimeout         = 3 * time.Second
+	// A replica that hears of a move ends the board's rest, so restingSwapEvery delays no news.
+	restingSwapEvery = time.Minute
+	swapTimeout      = 3 * time.Second
 )
 
 // addressBook is an Identity's address book as it changes.
@@ -175,7 +177,7 @@ func (n *Node) followMoves(ctx context.Context) error {
 			}
 		}
 		last = now
-		if !wait.Sleep(ctx, swapEvery) {
+		if !n.Rest.Sleep(ctx, swapEvery, restingSwapEvery) {
 			return nil
 		}
 	}

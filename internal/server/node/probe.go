@@ -12,8 +12,8 @@ import (
 	"hustings/internal/transport/hedge"
 )
 
-// renewEvery is how long a connection may carry the questions about a node's condition.
-const renewEvery = 2 * time.Second
+// renewEvery is how long a connection may carry the questions about a node's condition. A handshake costs as much as ten of those.
+const renewEvery, restingRenewEvery = 2 * time.Second, 30 * time.Second
 
 // A probe is the connection on which one node is asked for its condition. It is replaced again and again, since
 // members come on new connections. An expired certificate, a firewall or a balancer can fail those, and spare an old one.
@@ -30,13 +30,17 @@ type probe struct {
 
 // AskCondition returns a node's condition, as it is at the node's public URL.
 func (id *Identity) AskCondition(ctx context.Context, of election.Party) (c Condition, err error) {
+	life := renewEvery
+	if id.Rest.Resting() {
+		life = restingRenewEvery
+	}
 	held, _ := id.probes.LoadOrStore(of, new(probe))
 	p := held.(*probe)
 	peer := id.PublicPeer(of)
 	transport := peer.Client.Transport.(*http.Transport)
 
 	p.mu.Lock()
-	if !p.renewing && (p.failure != nil || time.Since(p.renewed) >= renewEvery) {
+	if !p.renewing && (p.failure != nil || time.Since(p.renewed) >= life) {
 		p.renewing = true
 		go id.renew(context.WithoutCancel(ctx), p, of, peer.URL, transport.Clone())
 	}
@@ -46,14 +50,17 @@ func (id *Identity) AskCondition(ctx context.Context, of election.Party) (c Cond
 	p.mu.Unlock()
 
 	answer, err := id.askNode(ctx, of, transport, ConditionPath)
+	p.mu.Lock()
+	defer p.mu.Unlock()
 	if err != nil {
+		if life == restingRenewEvery {
+			p.renewed = time.Time{}
+		}
 		return c, err
 	}
 	if err := json.Unmarshal(answer, &c); err != nil {
 		return c, err
 	}
-	p.mu.Lock()
-	defer p.mu.Unlock()
 	if p.failure != nil && !c.Overloaded { // An overloaded node takes some new connections, and turns others away.
 		return c, fmt.Errorf("it takes no new connection: %w", p.failure)
 	}
@@ -64,6 +71,7 @@ func (id *Identity) AskCondition(ctx context.Context, of election.Party) (c Cond
 func (id *Identity) renew(ctx context.Context, p *probe, of election.Party, url string, next *http.Transport) {
 	ctx, cancel := context.WithTimeout(ctx, hedge.RoundTime)
 	defer cancel()
+	next.HTTP2 = nil // It needs no pings, since it is soon replaced if a question fails.
 	_, err := id.askNode(ctx, of, next, ConditionPath)
 	p.mu.Lock()
 	defer p.mu.Unlock()

@@ -143,7 +143,7 @@ func (id *Identity) swapRostersWith(ctx context.Context, peer remote.Peer, known
 // followRosters keeps a node's rosters up to date, and stops a front that has been removed.
 func (n *Node) followRosters(ctx context.Context) error {
 	informed := false
-	for again := true; again; again = wait.Sleep(ctx, swapEvery) {
+	for again := true; again; again = wait.ForBeat(ctx, swapEvery) {
 		err := n.syncRoster()
 		// A restored node must ask whether it has fronts. After that, an election without any sends nothing.
 		if !informed || len(n.allRosters()) > 0 {

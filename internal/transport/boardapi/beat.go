@@ -26,6 +26,7 @@ const (
 	roundEntries = 100
 	// growthTime is the time over which the log's growth is measured.
 	growthTime = 250 * time.Millisecond
+	activeTime = 10 * time.Second
 	// forgetAfter is about how many answers it takes to forget that the board was once quicker.
 	forgetAfter = 1024
 )
@@ -80,6 +81,13 @@ func (r *rhythm) untilBeat() time.Duration {
 		return 0
 	}
 	return wait.UntilBeat(r.beat())
+}
+
+// active reports whether the log has lately been seen to grow.
+func (r *rhythm) active() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return time.Since(r.latest.at) < activeTime
 }
 
 // answered notes how long a batch took.

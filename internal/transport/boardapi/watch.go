@@ -20,8 +20,8 @@ const (
 	maxOutlookSize = 64 << 10
 	// watchPace is the least time between two questions to one replica, whatever it answers.
 	watchPace = 20 * time.Millisecond
-	// Two of every timedEvery questions are answered at once, and show the round trip.
-	timedEvery = 6
+	// Two of every timedEvery questions are answered at once, and show the round trip. An idle client needs only the first two.
+	timedEvery = 4
 )
 
 // An Outlook is the answer to GET /outlook: a replica's word on what concerns all voters.
@@ -111,7 +111,7 @@ func (w *Watch) follow(ctx context.Context, replica int) {
 	var serial uint64
 	var trips [2]time.Duration
 	for answers, failures := 0, 0; wait.Sleep(ctx, watchPace); {
-		timed := answers%timedEvery < len(trips)
+		timed := answers < len(trips) || answers%timedEvery < len(trips) && w.client.rhythm.active()
 		if timed {
 			serial = 0
 		}

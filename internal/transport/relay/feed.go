@@ -17,7 +17,7 @@ import (
 // This file is how nodes learn which chunks their peers hold, and follow their hints.
 
 const (
-	// feedWait is how long a request for the feed waits for news.
+	// feedWait is the longest that a request for the feed waits for news. All end on one beat, and share a waking.
 	feedWait = 5 * time.Second
 	// feedPause is the least wait between two reads of a feed, so that each read brings
 	// many items. A read is taken to cost readCost bytes, and on a narrow link the wait

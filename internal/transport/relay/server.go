@@ -235,7 +235,7 @@ func (s *Server) serveFeed(w http.ResponseWriter, r *http.Request, party bool) {
 	// A cursor that is absent or unreadable starts the feed from its beginning.
 	epoch, _ := strconv.ParseUint(r.URL.Query().Get("epoch"), 10, 64)
 	from, _ := strconv.ParseUint(r.URL.Query().Get("from"), 10, 32)
-	ctx, cancel := context.WithTimeout(r.Context(), feedWait)
+	ctx, cancel := context.WithTimeout(r.Context(), wait.UntilBeat(feedWait))
 	defer cancel()
 	w.Header().Set("Content-Type", "application/octet-stream")
 	w.Header().Set("Cache-Control", "no-store")

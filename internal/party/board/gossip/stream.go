@@ -12,7 +12,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"hustings/internal/server/hotstuff/stream"
-	"hustings/internal/util/wait"
+	"hustings/internal/server/node"
 )
 
 const (
@@ -66,7 +66,7 @@ func (m *Mesh) feed(ctx context.Context, replica int, conn net.Conn) error {
 			out.Send(message)
 			select {
 			case <-changed:
-			case <-wait.Beat(heartbeat):
+			case <-m.Node.Rest.Beat(heartbeat, node.RestLook):
 			case <-ctx.Done():
 			}
 		}

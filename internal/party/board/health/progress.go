@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// commitTimeout is the longest that a board which works commits no block. An idle one commits five a second.
+	// commitTimeout is the longest that a board which works commits no block. An idle one commits five a second, until it is calm.
 	commitTimeout = 2 * time.Second
 	// behindAfter is how long a replica lacks what the board has ordered before it counts as catching up. Every replica does so for moments.
 	behindAfter = time.Second
@@ -51,7 +51,7 @@ type sighting struct {
 }
 
 func (p progress) after(s sighting) progress {
-	if s.Committed != p.Committed {
+	if s.Committed != p.Committed || s.Calm {
 		p.committedAt = s.at
 	}
 	if !s.Lost || p.whole.IsZero() {

@@ -29,6 +29,7 @@ const leastWanted = 16
 // A Server reads the other parts of a replica, and changes none.
 type Server struct {
 	State   *election.State
+	Rest    *wait.Rest
 	Joined  func() bool
 	CanCast func() bool
 	// Slow lists the replicas that are much slower than most.
@@ -49,7 +50,7 @@ func (s *Server) Run(ctx context.Context) error {
 	// A replica that has restarted must not repeat a serial.
 	last := boardapi.Outlook{Serial: uint64(rand.Uint32()) << 20}
 	entries := map[string]int{}
-	for next := int64(0); wait.ForBeat(ctx, lookEvery); {
+	for next := int64(0); s.Rest.ForBeat(ctx, lookEvery, node.RestLook); {
 		for _, notice := range s.State.Notices(next) {
 			next = notice.Index + 1
 			if slices.Contains(boardapi.PollKinds(s.State.Election()), notice.Entry.Kind()) {
@@ -121,7 +122,7 @@ func (s *Server) fewBallots() map[int]int {
 
 // Serve answers GET /outlook.
 func (s *Server) Serve(w http.ResponseWriter, req *http.Request) error {
-	ctx, cancel := context.WithTimeout(req.Context(), hedge.Heartbeat)
+	ctx, cancel := context.WithTimeout(req.Context(), wait.UntilBeat(hedge.Heartbeat))
 	defer cancel()
 	known := req.URL.Query().Get("after")
 	outlook, _ := s.current.Until(ctx, func(o boardapi.Outlook) bool { return strconv.FormatUint(o.Serial, 10) != known })

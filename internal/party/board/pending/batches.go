@@ -12,6 +12,7 @@ import (
 	"hustings/internal/party/board/ledger"
 	"hustings/internal/protocol/election"
 	"hustings/internal/server/hotstuff/core"
+	"hustings/internal/server/node"
 	"hustings/internal/util/wait"
 )
 
@@ -61,7 +62,7 @@ func (q *Queue) Run(ctx context.Context) error {
 // sweep gives up the tickets that have expired, and looks up those that have waited since the last sweep. Another replica's copy
 // may have overtaken one, which then gets no certificate for its blobs. And once the log has its result, no batch is decided any more.
 func (q *Queue) sweep(ctx context.Context) error {
-	for wait.ForBeat(ctx, sweepGap) {
+	for q.Rest.ForBeat(ctx, sweepGap, node.RestLook) {
 		q.dropDecided(q.tickets.age(time.Now()))
 	}
 	return nil

@@ -10,14 +10,13 @@ import (
 	"hustings/internal/server/site"
 	"hustings/internal/transport/remote"
 	"hustings/internal/util/parallel"
-	"hustings/internal/util/wait"
 )
 
 // The entrance is what a member needs before they reach the nodes: a host of the page, and perhaps sign-in.
 // One party can shut it, so its outages put off the close only for a limited time.
 
 // entrancePoll is the pause between two looks at the entrance.
-const entrancePoll = 3 * time.Second
+const entrancePoll, restingEntrancePoll = 3 * time.Second, 15 * time.Second
 
 // An entrance is what the last look found.
 type entrance struct {
@@ -34,7 +33,7 @@ func (w *Watch) portals() []election.CodePage {
 
 func (w *Watch) watchEntrance(ctx context.Context) {
 	portals := w.portals()
-	for again := true; again && w.state.Summary().Phase < election.Mixing; again = wait.Sleep(ctx, entrancePoll) {
+	for again := true; again && w.state.Summary().Phase < election.Mixing; again = w.node.Rest.Sleep(ctx, entrancePoll, restingEntrancePoll) {
 		found := new(entrance)
 		found.hostsDown, _ = parallel.Map(w.e.PageAddresses, func(address string) (bool, error) {
 			return checklist.AskHost(ctx, remote.Onlooker, address, w.e.Page) != nil, nil

@@ -30,8 +30,8 @@ type serviceNode struct {
 }
 
 type answer struct {
-	asked time.Time
-	took  time.Duration
+	asked      time.Time
+	life, took time.Duration
 	node.Condition
 	err error
 }
@@ -59,7 +59,7 @@ func (n *serviceNode) silence() string {
 		return "the address book has no public URL for it"
 	case answer.err != nil:
 		return answer.err.Error()
-	case time.Since(answer.asked) > answerLife+2*answer.took:
+	case time.Since(answer.asked) > answer.life+2*answer.took:
 		return "it does not answer in time"
 	}
 	return ""

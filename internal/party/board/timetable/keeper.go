@@ -19,6 +19,7 @@ import (
 
 	"hustings/internal/party/board/services"
 	"hustings/internal/protocol/election"
+	"hustings/internal/server/node"
 	"hustings/internal/transport/testvote"
 	"hustings/internal/util/wait"
 )
@@ -33,6 +34,7 @@ type Keeper struct {
 	Key      ed25519.PrivateKey
 	Log      *slog.Logger
 	State    *election.State
+	Rest     *wait.Rest
 	// Now is this replica's clock. Agreed is the time that a majority's clocks have reached, if so many are heard.
 	Now    func() time.Time
 	Agreed func() (time.Time, bool)
@@ -149,7 +151,7 @@ func (k *Keeper) Run(ctx context.Context) error {
 	running.Go(func() { k.report(ctx, tests) })
 	var last time.Time
 	var dates dating
-	for wait.ForBeat(ctx, lookEvery) && k.State.Summary().Phase < election.Mixing {
+	for k.Rest.ForBeat(ctx, lookEvery, node.RestLook) && k.State.Summary().Phase < election.Mixing {
 		schedule := k.Schedule()
 		now, known := k.clock()
 		if !known || !schedule.Testing(now.Unix()) || stepOf(now, schedule) == stepOf(last, schedule) {

@@ -88,7 +88,7 @@ func (c *Chart) Run(ctx context.Context, state *election.State, joined func() bo
 	watched := election.Unstarted
 	var saved time.Time
 	for s := state.Summary(); s.Phase < election.Mixing; {
-		running := wait.Sleep(ctx, turnoutGap)
+		running := wait.ForBeat(ctx, turnoutGap)
 		s = state.Summary()
 		now := c.now().Unix()
 		if joined() && s.Phase >= election.Voting {

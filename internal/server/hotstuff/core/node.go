@@ -20,6 +20,8 @@ type Config struct {
 	Without []int
 	// AcceptRisk ends the wait for mixers and issuers that guards against three lost disks. Only an operator sets it.
 	AcceptRisk bool
+	// MayRest lets an idle board slow down. Release 6 cannot read the status of a calm replica.
+	MayRest bool
 }
 
 // Log answers questions about the logs that a replica holds: its own, and any that it holds apart for [Node.Candidates].
@@ -87,6 +89,7 @@ type Node struct {
 
 	pacemaker
 	stopwatch
+	rester
 	rejoiner
 	pool
 	ledger
@@ -101,6 +104,7 @@ func New(cfg Config, disk Disk, now time.Duration) *Node {
 	n := &Node{Config: cfg, now: now, peers: make([]peer, cfg.Members()), mem: disk.Memory, epoch: disk.Epoch, serial: disk.Serial, synced: disk.Serial}
 	n.startedAt = now
 	n.enteredAt = now
+	n.busyAt = now
 	n.publish(disk.Memory)
 	if n.isReplica() {
 		n.nonces[n.Self] = n.Nonce
@@ -144,6 +148,7 @@ func (n *Node) Step(now time.Duration) (out Output) {
 
 func (n *Node) stepReplica() *Task {
 	n.notarize()
+	n.settle()
 	n.hearSelf()
 	if !n.finished() {
 		n.tally()

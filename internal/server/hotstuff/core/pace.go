@@ -66,7 +66,18 @@ func (n *Node) doublings() uint64 {
 
 func (n *Node) patience() time.Duration { return silence + 3*n.lag }
 
-func (n *Node) hears(p *peer) bool { return p.heard && n.now-p.heardAt <= n.patience() }
+// silentFor returns the time since a member was heard. Its silence while the replica was calm counts only if that was too long.
+func (n *Node) silentFor(p *peer) time.Duration {
+	if n.calmAt > p.heardAt && n.calmAt-p.heardAt <= restSilence {
+		return n.now - n.calmAt
+	}
+	return n.now - p.heardAt
+}
+
+func (n *Node) hears(p *peer) bool { return p.heard && n.silentFor(p) <= n.patience() }
+
+// hearsSeldom is hears for a member that may be a mixer.
+func (n *Node) hearsSeldom(p *peer) bool { return p.heard && n.silentFor(p) <= mixerBeat+n.patience() }
 
 func (n *Node) present(p *peer) bool { return p.Ready && p.Epoch == n.mem.Epoch && n.hears(p) }
 
@@ -83,7 +94,7 @@ func (n *Node) timeOut() {
 	if n.proposal == nil && !n.present(&n.peers[leader]) || n.passesOver(leader) || voters.Replicas < n.Signers {
 		wait = heartbeat * time.Duration(min(n.doublings(), 1))
 	}
-	if n.now-n.enteredAt >= wait {
+	if n.now-max(n.enteredAt, n.calmAt) >= wait {
 		n.cast(Timeout, tlog.Hash{})
 	}
 }
@@ -199,7 +210,7 @@ func (n *Node) propose() {
 		b.Batches = n.choose(b.Batches, n.failures == 0)
 	}
 	settled := m.High.Number == m.Commit.Number && n.goal != nil
-	if b.End() == parent.End() && settled && n.now-n.enteredAt < idle {
+	if b.End() == parent.End() && settled && (n.now-n.enteredAt < idle || n.resting() && n.now-n.enteredAt < restBeat) {
 		return
 	}
 	block := b.Seal()

@@ -49,6 +49,10 @@ func (n *Node) Show(c *Cert) error {
 	return nil
 }
 
+func (n *Node) unvouched() bool {
+	return n.joined && n.AcceptRisk && n.phase == Poll && !n.issuersAnswered
+}
+
 // whole reports whether the log extends all that was known to stand when the replica joined, or that it has been shown since.
 func (n *Node) whole() bool { return n.covered.reach() >= n.owed.reach() }
 

@@ -54,7 +54,7 @@ func (n *Node) slowReplicas() (slow [MaxOldReplicas]bool) {
 	var prompt Tally
 	for i := range n.peers {
 		switch p := &n.peers[i]; {
-		case i >= n.Replicas && p.heard && n.now-p.heardAt <= mixerBeat+n.patience():
+		case i >= n.Replicas && n.hearsSeldom(p):
 			prompt.Mixers++
 		case i < n.Replicas && n.strikes[i] >= slowStrikes:
 			slow[i] = true

@@ -20,6 +20,8 @@ type State struct {
 	Forked bool
 	// Standing is the longest standing checkpoint within the replica's synced log, or nil. Longest is the longest that it knows.
 	Standing, Longest *Cert
+	// Calm says that the replica has had nothing to do for a while, and that the board commits. Resting says so of all the replicas that are heard.
+	Calm, Resting bool
 	// Slow marks the replicas that a replica finds much slower than most.
 	Slow [MaxOldReplicas]bool
 	// Head is a mixer's synced head, or zero.
@@ -30,7 +32,7 @@ type State struct {
 func (n *Node) State() State {
 	s := State{
 		Epoch: n.mem.Epoch, View: n.mem.View, Committed: n.mem.Commit.Number, Joined: n.joined, Serving: n.serving(), IssuersAnswered: n.issuersAnswered,
-		Lost: n.isReplica() && n.lost(), Standing: n.covered, Longest: n.mem.Standing, Head: n.stored.Head,
+		Lost: n.isReplica() && n.lost(), Standing: n.covered, Longest: n.mem.Standing, Head: n.stored.Head, Calm: n.calm, Resting: n.resting(),
 		Forked: n.isReplica() && !n.leaving() && n.adopted() && n.covered != n.mem.Standing && n.mem.Standing.Tree().N <= n.applied().Tree.N,
 	}
 	if n.isReplica() {
@@ -70,7 +72,7 @@ func (n *Node) Awaited() (a Awaited) {
 	for i := range n.peers {
 		a.Unvouched = a.Unvouched || n.peers[i].Unvouched
 		switch p := &n.peers[i]; {
-		case !p.heard || n.now-p.heardAt > mixerBeat+n.patience() || p.Epoch != n.mem.Epoch || p.Nonces[n.Self] != n.Nonce:
+		case !n.hearsSeldom(p) || p.Epoch != n.mem.Epoch || p.Nonces[n.Self] != n.Nonce:
 			a.Members = append(a.Members, i)
 		case n.adopting() && !n.Log.Extends(n.applied().Tree, p.Log):
 			a.Differing = append(a.Differing, i)

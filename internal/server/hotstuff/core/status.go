@@ -36,6 +36,8 @@ type Summary struct {
 	Joined, Ready, Fetching, Urgent, Finished bool
 	// An Unvouched replica has joined a poll on its operator's word, and has yet to hear the issuers. No other joins on its word.
 	Unvouched bool
+	// A Calm replica is not Unvouched, and has had nothing to do for a while.
+	Calm bool
 	// Log is a replica's synced log until an epoch has adopted one, or a mixer's head.
 	Log tlog.Tree
 	// Ask is a checkpoint that the sender wants signed. From is the head that it last heard from a mixer.

@@ -37,7 +37,8 @@ func (n *Node) summary() Summary {
 	}
 	if n.isReplica() {
 		s.Ready = n.ready()
-		s.Unvouched = n.joined && n.AcceptRisk && n.phase == Poll && !n.issuersAnswered
+		s.Unvouched = n.unvouched()
+		s.Calm = n.calm
 		s.Fetching = n.fetching()
 		s.Finished = n.finished()
 		s.Urgent = n.now < n.urgentUntil
@@ -63,6 +64,9 @@ func (n *Node) StatusFor(to int) *Status {
 		beat, eager = mixerBeat, n.peers[n.Self].Urgent
 	case p.Fetching || n.peers[n.Self].Fetching:
 		beat, eager = fetchingBeat, false
+	}
+	if n.calm && to >= n.Replicas || p.Calm && (n.calm || !n.isReplica()) {
+		beat = restBeat
 	}
 	due := !p.spoken || n.now-p.toldAt >= beat
 	if !due && !eager {

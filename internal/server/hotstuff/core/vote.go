@@ -16,6 +16,7 @@ func (n *Node) learn(c *Cert) {
 		n.certified(c)
 	case c.Kind == Second:
 		m.Commit = c
+		n.committedAt = n.now
 		m.Lock = max(m.Lock, c.Number)
 		n.enter(c.Number+1, nil)
 		n.committed(c.Block)

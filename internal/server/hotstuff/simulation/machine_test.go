@@ -109,10 +109,18 @@ func (m *machine) later(d time.Duration, do func()) {
 	})
 }
 
+// every runs do and then a step, again and again. A machine that rests, and has no voters, steps only at the ticks of its rest.
 func (m *machine) every(d time.Duration, do func()) {
-	m.later(d, func() {
+	node := m.node
+	m.w.after(d, func() {
+		if m.node != node {
+			return
+		}
 		do()
 		m.every(d, do)
+		if !m.w.closed || m.w.now%core.RestTick < d || !node.State().Resting {
+			m.step()
+		}
 	})
 }
 
@@ -136,7 +144,7 @@ func (m *machine) start() {
 	for _, s := range m.disk.saves {
 		stored.Batches = append(stored.Batches, s.Batches...)
 	}
-	m.node = core.New(core.Config{Quorum: w.q, Self: m.id, Crypto: keys{m}, Log: m, Nonce: w.rand.Uint64() | 1, Without: w.without}, stored, w.now)
+	m.node = core.New(core.Config{Quorum: w.q, Self: m.id, Crypto: keys{m}, Log: m, Nonce: w.rand.Uint64() | 1, Without: w.without, MayRest: true}, stored, w.now)
 	m.serves = false
 	m.owes = w.receipted
 	m.tasks = nil

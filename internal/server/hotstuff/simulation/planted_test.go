@@ -44,6 +44,9 @@ var bugs = []struct {
 	{name: "mixers are always needed", file: "tell.go", right: "s.Urgent = n.now < n.urgentUntil", wrong: "s.Urgent = true", scenario: "ThinStatuses"},
 	{name: "mixers are needed only for the silent", file: "pace.go", right: "(stalled ||", wrong: "(stalled && false ||", scenario: "Waits/four_vote"},
 	{name: "no replica is slow", file: "slow.go", right: "slow[i] = true", wrong: "prompt.Replicas++", scenario: "SlowReplicas"},
+	{name: "a batch does not end the calm", file: "rest.go", right: "|| waits ||", wrong: "|| waits && false ||", scenario: "Rest"},
+	{name: "calm without commits", file: "rest.go", right: "n.now-n.committedAt > restSilence", wrong: "false", scenario: "AHaltEndsTheRest"},
+	{name: "a calm replica is impatient", file: "rest.go", right: "n.calmAt = n.now", wrong: "n.calmAt = 0", scenario: "Rest"},
 	{name: "no issuers beside two joined replicas", file: "rejoin.go", right: "(sure > n.Replicas-n.Signers ||", wrong: "(joined >= 2 ||", scenario: "IssuersGuard"},
 	{name: "a lone replica begins no epoch", file: "epoch.go", right: "n.Replicas == 1 &&", wrong: "false &&", scenario: "LostBatches"},
 }

@@ -28,9 +28,10 @@ import (
 const greeting = "hustings agreement 1\n"
 
 const (
-	pingEvery  = 500 * time.Millisecond
-	deadAfter  = 3 * time.Second
-	bufferSize = 64 << 10
+	// At each pingEvery, a sender pings unless it has just sent something. A receiver answers what comes answerAfter or more after its last answer.
+	pingEvery, answerAfter = time.Second, 250 * time.Millisecond
+	deadAfter              = 3 * time.Second
+	bufferSize             = 64 << 10
 )
 
 // What the receiver sends.
@@ -96,6 +97,7 @@ func (s *Sender) Run(ctx context.Context, conn net.Conn, lane byte, arrived func
 		ping := wait.Beat(pingEvery)
 		w := bufio.NewWriterSize(conn, bufferSize) // It keeps its first error for Flush.
 		_, _ = w.Write(append([]byte(greeting), lane))
+		var sent time.Time
 		for messages := [][]byte(nil); ; {
 			for _, message := range messages {
 				written.Add(int64(min(len(message), 1)))
@@ -109,9 +111,13 @@ func (s *Sender) Run(ctx context.Context, conn net.Conn, lane byte, arrived func
 			select {
 			case <-s.queued:
 				messages = s.take()
+				sent = time.Now()
 			case <-ping:
 				ping = wait.Beat(pingEvery)
-				messages = [][]byte{nil}
+				messages = s.take()
+				if len(messages) == 0 && time.Since(sent) >= answerAfter {
+					messages = [][]byte{nil}
+				}
 			case <-ctx.Done():
 				return ctx.Err()
 			}
@@ -138,7 +144,7 @@ type amount struct{ messages, bytes int }
 
 func (s *source) Read(b []byte) (int, error) {
 	now := time.Now()
-	if s.owed.messages > s.patience.messages || s.owed.bytes > s.patience.bytes || now.Sub(s.answered) >= pingEvery/2 {
+	if s.owed.messages > s.patience.messages || s.owed.bytes > s.patience.bytes || now.Sub(s.answered) >= answerAfter {
 		answers := append(bytes.Repeat([]byte{taken}, s.owed.messages), reading)
 		s.owed = amount{}
 		s.answered = now

@@ -2,6 +2,7 @@ package wire
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"hustings/internal/server/hotstuff/core"
 )
@@ -83,18 +84,13 @@ func (c *codec) summary(s *core.Summary) {
 	c.tree(&s.From)
 }
 
-// joining takes Joined and Unvouched as one number, since the second implies the first.
+// joining takes Joined, Unvouched and Calm as one number, since they come only in some combinations. A finished replica need not have joined.
 func (c *codec) joining(s *core.Summary) {
-	const joined, unvouched = 1, 2
-	var state byte
-	if s.Unvouched {
-		state = unvouched
-	} else if s.Joined {
-		state = joined
-	}
-	number(c, &state, unvouched)
+	type standing struct{ joined, unvouched, calm bool }
+	states := []standing{{}, {joined: true}, {joined: true, unvouched: true}, {joined: true, calm: true}, {calm: true}}
+	state := slices.Index(states, standing{s.Joined, s.Unvouched, s.Calm})
+	number(c, &state, uint64(len(states)-1))
 	if c.reading {
-		s.Joined = state >= joined
-		s.Unvouched = state == unvouched
+		s.Joined, s.Unvouched, s.Calm = states[state].joined, states[state].unvouched, states[state].calm
 	}
 }
