@@ -83,6 +83,13 @@ func (r *rhythm) untilBeat() time.Duration {
 	return wait.UntilBeat(r.beat())
 }
 
+// busy reports whether the log grows fast enough for the busy beat.
+func (r *rhythm) busy() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.beat() == busyBeat
+}
+
 // active reports whether the log has lately been seen to grow.
 func (r *rhythm) active() bool {
 	r.mu.Lock()

@@ -101,7 +101,7 @@ func (c *Client) Submit(ctx context.Context, raw []byte) (*record.Receipt, error
 	if err != nil {
 		return nil, err
 	}
-	first := c.home()
+	first := c.author()
 	if entry.Kind().Author() != "" {
 		first = int(crc32.ChecksumIEEE(raw) % uint32(len(c.replicas)))
 	}
@@ -126,7 +126,7 @@ func (t Try) Finish(ctx context.Context) (*record.Receipt, error) {
 
 // SubmitBatch makes Submit's first try for many claims or ballots, which the caller has parsed.
 func (c *Client) SubmitBatch(ctx context.Context, raws [][]byte) []Try {
-	first := c.home()
+	first := c.author()
 	replies, err := c.queues[first].DoAll(ctx, raws)
 	tries := make([]Try, len(raws))
 	for i, raw := range raws {

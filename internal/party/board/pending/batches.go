@@ -19,8 +19,10 @@ import (
 const (
 	// batchPace is the least time between two batches of voters' entries.
 	batchPace = 10 * time.Millisecond
-	// linger is how long a batch waits for the other clients that have sent on the same beat.
-	linger = 2 * time.Millisecond
+	// A batch waits for the other clients that have sent on the same beat, until none has come for linger, or for lingers times that.
+	linger, lingers = 2 * time.Millisecond, 5
+	// quietAfter is longer than any beat. An entry that comes later than that after the last claim or ballot waits for nothing.
+	quietAfter = 250 * time.Millisecond
 	// sweepGap is how often tickets are looked at for their age.
 	sweepGap = 200 * time.Millisecond
 )
@@ -37,9 +39,11 @@ func (f flight) all() []*ticket { return slices.Concat(f.entries, f.barriers) }
 func (q *Queue) Run(ctx context.Context) error {
 	g, ctx := errgroup.WithContext(ctx)
 	g.Go(func() error { return q.sweep(ctx) })
-	for wait.For(ctx, q.tickets.news) {
+	for crowded := (time.Time{}); wait.For(ctx, q.tickets.news); {
 		started := time.Now()
-		wait.Sleep(ctx, linger)
+		if started.Sub(crowded) < quietAfter {
+			q.gather(ctx)
+		}
 		var voters flight
 		var notices []*ticket
 		for _, t := range q.dropDecided(q.tickets.take(ledger.MaxEntries)) {
@@ -54,9 +58,26 @@ func (q *Queue) Run(ctx context.Context) error {
 		}
 		q.sendVoters(ctx, voters)
 		q.sendNotices(ctx, g, notices)
-		wait.Sleep(ctx, q.Pace(batchPace)-time.Since(started))
+		if len(voters.entries) > 0 {
+			crowded = started
+		}
+		if len(voters.entries)+len(voters.barriers) > 0 {
+			wait.Sleep(ctx, q.Pace(batchPace)-time.Since(started))
+		}
 	}
 	return g.Wait()
+}
+
+// gather waits while more entries keep coming.
+func (q *Queue) gather(ctx context.Context) {
+	for range lingers {
+		wait.Sleep(ctx, linger)
+		select {
+		case <-q.tickets.news:
+		default:
+			return
+		}
+	}
 }
 
 // sweep gives up the tickets that have expired, and looks up those that have waited since the last sweep. Another replica's copy

@@ -14,14 +14,13 @@ func (n *Node) ProposeAt() time.Duration {
 	return n.due()
 }
 
-// due returns the earliest time for the next proposal. The board's clients send on one beat, so the replicas'
+// due returns the earliest time for the next proposal. A busy board's clients send on one beat, so the replicas'
 // batches come at nearly one time, and a short wait for the last of them saves a view.
 func (n *Node) due() time.Duration {
-	due := n.proposalAt + pace
 	if n.expectsBatch() {
-		return max(due, n.offeredAt) + gather
+		return max(n.proposalAt+pace, n.offeredAt) + gather
 	}
-	return due
+	return n.pacedUntil
 }
 
 // expectsBatch reports whether the board is busy, and some replica has sent no batch since the last block.

@@ -12,18 +12,26 @@ const (
 	silence  = 250 * time.Millisecond // after which a leader is passed over
 	viewTime = 500 * time.Millisecond
 	lockWait = 100 * time.Millisecond // for the others' locks after a failed view
-	pace     = 15 * time.Millisecond  // the least time between two proposals
+	pace     = 15 * time.Millisecond  // the least time between two proposals, on average
 	gather   = 15 * time.Millisecond  // the longest further wait for batches which are expected
 	idle     = 200 * time.Millisecond // after which a leader proposes an empty block
 	overdue  = 100 * time.Millisecond // after which the replicas alone seem not to be enough
 	maxLag   = 2 * time.Second
 )
 
+const (
+	// burst is how many proposals may come sooner than the pace allows, so that none waits on a quiet board.
+	burst = 2
+	// crowdBytes of several authors in one block show that clients spread their entries over the replicas.
+	crowdBytes = 16 << 10
+)
+
 // A pacemaker says when to propose, and when to give a view up.
 type pacemaker struct {
 	enteredAt, proposalAt time.Duration
+	pacedUntil            time.Duration
 	offeredAt             time.Duration // of the first new batch since the last proposal
-	busyUntil             time.Duration // is put off by each block that adds several batches
+	busyUntil             time.Duration // is put off by each block that adds a crowd's batches
 	proposal              *Proposal     // the first of this view
 
 	// unproven is the view of its own last proposal, and failures counts its proposals since one was certified.
@@ -53,7 +61,9 @@ func (n *Node) setProposal(p *Proposal) {
 	if p != nil && n.isReplica() {
 		n.proposalAt = n.now
 		n.proposed = n.name(p.Block.Batches)
-		if p.Block.End() > p.Parent.Block.End()+1 {
+		n.pacedUntil = max(n.pacedUntil, n.now-burst*pace) + pace
+		added := p.Block.after(p.Parent.Block.End())
+		if loadOf(added).bytes >= crowdBytes && added[0].Author != added[len(added)-1].Author {
 			n.busyUntil = n.now + idle
 		}
 	}
