@@ -51,7 +51,7 @@ func NodeCommand(role election.Role, short string, run func(context.Context, *no
 					return err
 				}
 			}
-			go node.TuneCollector(cmd.Context())
+			node.TuneServer(cmd.Context())
 			return runNode(cmd, config, role, run)
 		},
 	}

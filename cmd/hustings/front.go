@@ -40,7 +40,7 @@ func newFrontCommand() *cobra.Command {
 			if readMiB < 1 || readMiB > 1<<12 {
 				return cli.Usagef("--read-rate must be from 1 to 4096")
 			}
-			go node.TuneCollector(cmd.Context())
+			node.TuneServer(cmd.Context())
 			return runFront(cmd.Context(), config, issuer, readMiB<<20)
 		},
 	}

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"log/slog"
 	"os"
 	"runtime"
 	"runtime/debug"
@@ -23,6 +24,14 @@ const (
 	// No more may gather than the process makes in garbageSeconds, so an idle one stays small.
 	garbageSeconds = 8
 )
+
+// TuneServer suits the process to a node's work, until ctx ends.
+func TuneServer(ctx context.Context) {
+	if err := spareWakings(); err != nil {
+		slog.Debug("cannot lengthen the timers' slack, and will wake more often", "error", err)
+	}
+	go TuneCollector(ctx)
+}
 
 // TuneCollector keeps the garbage collector's pace in step with the heap until
 // ctx ends, unless GOGC is set. Go's default collects a small heap many times a

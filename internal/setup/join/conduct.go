@@ -97,7 +97,7 @@ func (c *Config) serve(ctx context.Context, nodes, steps []task) error {
 		size++
 	}
 	running, ctx := c.newFleet(ctx, size)
-	go node.TuneCollector(ctx)
+	node.TuneServer(ctx)
 	started := running.start(ctx, nodes)
 	if c.Front != nil {
 		running.Go(func() error { return running.outlast(ctx, c.Front.Run(ctx, setup.FilesIn(FrontFolder))) })
