@@ -90,7 +90,9 @@ func (is *issuer) gather(ctx context.Context, c record.Checkpoint, claims []clai
 	for _, claim := range claims {
 		message = record.AppendBundle(message, claim.raw)
 	}
-	shares, failures := hedge.Gather(ctx, is.others, is.gatherPlan(), func(other int) ([]byte, error) {
+	plan := is.gatherPlan()
+	plan.Choosy = true
+	shares, failures := hedge.Gather(ctx, is.others, plan, func(other int) ([]byte, error) {
 		// A call is not cancelled when a faster issuer has answered, since that may close its connection.
 		shares, err := is.ask(context.Background(), other, "/shares", message, len(claims)*shareSize, gatherTimeout)
 		if err != nil {

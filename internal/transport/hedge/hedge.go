@@ -38,6 +38,7 @@ type Pool struct {
 
 	mu      sync.Mutex
 	shunned []time.Time
+	paces   []pace
 	// usual is a moving average of the time that good answers take.
 	usual time.Duration
 }
@@ -46,7 +47,7 @@ type Pool struct {
 // before it asks another node, but no less than least. Beyond most, it waits only for twice the usual answer, up to twice most.
 // With a fixed bound, nodes that a crowd had slowed past it would get every request twice.
 func NewPool(n int, least, most time.Duration) *Pool {
-	return &Pool{least: least, most: most, hedging: make(chan struct{}, maxHedging), shuffle: rand.Shuffle, shunned: make([]time.Time, n)}
+	return &Pool{least: least, most: most, hedging: make(chan struct{}, maxHedging), shuffle: rand.Shuffle, shunned: make([]time.Time, n), paces: make([]pace, n)}
 }
 
 // Expect makes a new pool wait for delay before it asks another node, until answers teach it better.
@@ -76,6 +77,8 @@ type Plan struct {
 	// has failed, and the pool's longest delay has passed. The caller can then try
 	// the failed ones again.
 	Impatient bool
+	// Choosy asks those last whose answers have lately taken much longer than the others'.
+	Choosy bool
 	// insistent asks the failed nodes again at that point, and goes on waiting for the silent ones too.
 	insistent bool
 }
@@ -117,6 +120,9 @@ func (p *Pool) order(plan Plan) (order []int, delay time.Duration) {
 		default:
 			last = append(last, node)
 		}
+	}
+	if plan.Choosy {
+		order = p.laggardsLast(order, plan.Need)
 	}
 	return append(order, last...), max(min(3*p.usual, p.most), 2*p.usual, p.least)
 }
@@ -167,6 +173,9 @@ func Gather[T any](ctx context.Context, p *Pool, plan Plan, try func(node int) (
 		go func() {
 			start := time.Now()
 			value, err := try(node)
+			if err == nil && plan.Choosy {
+				p.notePace(node, time.Since(start))
+			}
 			answers <- answer{value, node, time.Since(start), err}
 		}()
 	}
