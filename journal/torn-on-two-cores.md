@@ -45,3 +45,13 @@ Spare threads should let the kernel run a new request at once, but answers were 
 
 **Fix.** Still none. It needs a voter to cost less in small batches, or a quicker climb to the best rate. An answer of `ok` from a node that turns members away would be no fix.
 Stamps add a request for each voter, and the sixth release held in two runs of three. The two releases were not run side by side, so we do not know how much worse this one is.
+
+## The slow answers were the judge's own
+
+The sections above are wrong to blame the nodes for the late answers. Nobody had asked them from outside the judge, whose one process also runs thousands of voters on the same two cores.
+
+Two runs each had a small separate program beside them, on their two cores, which asked the twenty nodes in turn every 2 s. Both runs missed the 40 s, and were not healthy for about 90 s by the judge's account. Every failure was its own timeout of 1 s.
+In the same time, from some seconds after the last start, the separate program got `ok` from all twenty in every round, and a whole round took 0.1 to 0.7 s. So the answers lay unread, behind the judge's own goroutines.
+
+**Fix.** The judge asks for health from a child process, on the same cores. The rounds, the 1 s and the 40 s are unchanged. It is a little stricter, since each wait begins with new connections, and the next cut comes sooner.
+In two runs `torn` then held, with 18 waits of 1 to 12.4 s. Those runs also had [a fix to the gate](the-sag-under-a-crowd.md#a-proxys-connection-stayed-crowded-ours), as had the two that failed.
