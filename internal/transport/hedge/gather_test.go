@@ -31,6 +31,7 @@ func TestGather(t *testing.T) {
 		"two at most": {Plan{Need: 1, Most: 2}, []time.Duration{silent, silent, quick}, []int{0}, silent, silent},
 		"one skipped": {Plan{Need: 1, Skip: func(n int) bool { return n == 0 }}, []time.Duration{quick, quick}, []int{1}, quick, quick},
 		"too few":     {Plan{Need: 2}, []time.Duration{quick, fails}, []int{0}, quick, quick},
+		"enough":      {Plan{Need: 1, Enough: func(failed map[int]error) bool { return len(failed) == 2 }}, []time.Duration{fails, fails, quick}, nil, 0, 0},
 		"patient":     {Plan{Need: 2}, []time.Duration{silent, fails}, []int{0}, silent, silent},
 		"impatient":   {Plan{Need: 2, Impatient: true}, []time.Duration{silent, fails}, nil, most, most},
 	} {

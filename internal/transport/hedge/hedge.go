@@ -73,6 +73,8 @@ type Plan struct {
 	Most int
 	// Skip, if set, leaves nodes out.
 	Skip func(node int) bool
+	// Enough, if set, reports whether some failures settle the matter, so that no further node is asked or awaited.
+	Enough func(failed map[int]error) bool
 	// Impatient stops waiting for silent nodes once every node has been asked, one
 	// has failed, and the pool's longest delay has passed. The caller can then try
 	// the failed ones again.
@@ -227,6 +229,9 @@ func Gather[T any](ctx context.Context, p *Pool, plan Plan, try func(node int) (
 			asking[a.node] = false
 			if a.err != nil {
 				failed[a.node] = a.err
+				if plan.Enough != nil && plan.Enough(failed) {
+					return good, failed
+				}
 			} else {
 				good[a.node] = a.value
 				if len(good) == plan.Need {
