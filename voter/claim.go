@@ -193,11 +193,15 @@ func (c *Client) provesOfClaim(terms election.ClaimTerms) func(context.Context, 
 
 // logHas reports whether a node proves an entry of one of some kinds about the poll.
 func (c *connection) logHas(ctx context.Context, kinds ...election.Kind) bool {
+	isOne := func(entry election.Entry) bool { return slices.Contains(kinds, entry.Kind()) }
+	if slices.ContainsFunc(c.news.Load().entries, isOne) {
+		return true
+	}
 	if _, unproved := c.board.Entries(ctx, 0, 1, kinds...); unproved == nil {
 		return true
 	}
 	known, err := c.askAnyone(ctx)
-	return err == nil && slices.ContainsFunc(known.entries, func(entry election.Entry) bool { return slices.Contains(kinds, entry.Kind()) })
+	return err == nil && slices.ContainsFunc(known.entries, isOne)
 }
 
 // obtain is Obtain for one signing of the claim.

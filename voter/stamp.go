@@ -46,13 +46,13 @@ func (c *Client) GetStamp(ctx context.Context, codes []Code, first int) (*Stamp,
 	var last error
 	for rounds := new(hedge.Rounds); ctx.Err() == nil; {
 		next := time.After(rounds.Gap())
-		failure := r.round(ctx, first)
+		failed := r.round(ctx, first)
 		if ctx.Err() != nil {
-			last = cmp.Or(last, failure)
+			last = cmp.Or(last, c.issuers.explain(failed))
 			break
 		}
-		last = failure
-		if _, unheard := c.askForNews(ctx); unheard == nil && (c.schedule().Stopped || c.schedule().Phase != election.Voting) {
+		last = c.issuers.explain(failed)
+		if c.provesNoStamps(ctx, failed) {
 			return r.lastAnswers(), nil
 		}
 		wait.For(ctx, next)
@@ -77,12 +77,38 @@ type stampRequests struct {
 
 var errStillAsking = errors.New("it has not answered yet")
 
-// round ends only with a stamp or once every front has been asked, since two of them may lie. It returns their failures.
-func (r *stampRequests) round(ctx context.Context, first int) error {
+// round asks one front after another, and returns their failures. Since two may lie, only a majority's refusal as too late ends it early.
+func (r *stampRequests) round(ctx context.Context, first int) map[int]error {
 	doors := r.client.issuers
-	plan := hedge.Plan{First: first, Need: 1, Impatient: true, Skip: func(issuer int) bool { return doors.urls[issuer] == "" }}
+	plan := hedge.Plan{
+		First: first, Need: 1, Impatient: true, Skip: func(issuer int) bool { return doors.urls[issuer] == "" },
+		Enough: func(failed map[int]error) bool { return len(sayTooLate(failed)) >= doors.lateBelief },
+	}
 	_, failed := hedge.Gather(ctx, doors.pool, plan, func(issuer int) (*Stamp, error) { return r.ask(ctx, issuer) })
-	return doors.explain(failed)
+	return failed
+}
+
+func sayTooLate(failed map[int]error) (issuers []int) {
+	for issuer, err := range failed {
+		if problem, ok := errors.AsType[*remote.Problem](err); ok && problem.Code == TooLate {
+			issuers = append(issuers, issuer)
+		}
+	}
+	return issuers
+}
+
+// provesNoStamps looks for news after a round that has failed, and reports whether the poll gives no stamps now.
+//
+// A latecomer needs only the proof of the stop or the last call, which a front has in its memory. If a crowd of them
+// asked for the replicas' words, they would take the board from the members who were in time.
+func (c *Client) provesNoStamps(ctx context.Context, failed map[int]error) bool {
+	if late := sayTooLate(failed); len(late) >= c.issuers.lateBelief {
+		if _, err := c.askReady(ctx, late[rand.IntN(len(late))]); err == nil || errors.Is(err, errShut) {
+			return c.schedule().Stopped || c.schedule().Phase > election.Voting
+		}
+	}
+	_, unheard := c.askForNews(ctx)
+	return unheard == nil && (c.schedule().Stopped || c.schedule().Phase != election.Voting)
 }
 
 func (r *stampRequests) ask(ctx context.Context, issuer int) (*Stamp, error) {

@@ -2,11 +2,13 @@ package voter_test
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"net/http"
 	"net/http/httptest"
 	"path/filepath"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -161,7 +163,7 @@ func TestAStampThatIsSlowToComeIsNotGivenUp(t *testing.T) {
 			must(answer.Write(given.Bytes()))
 			return answer.Result(), nil
 		}
-		if r.URL.Path == boardapi.LatestPath {
+		if r.URL.Path == boardapi.LatestPath || r.URL.Path == "/ready" {
 			notice()
 		}
 		return http.DefaultTransport.RoundTrip(r)
@@ -170,6 +172,39 @@ func TestAStampThatIsSlowToComeIsNotGivenUp(t *testing.T) {
 	c.Await(1, election.KindLastCall)
 	if stamp, err := client.GetStamp(b.ctx, codes, 0); stamp == nil {
 		t.Errorf("the member has no stamp (%v), although a front gave one", err)
+	}
+}
+
+func TestALatecomerCostsTheBoardNothing(t *testing.T) {
+	t.Parallel()
+	b := newSession(t, votertest.Start(t, election.TestSmall, graceOf(600)).Open())
+	var mu sync.Mutex
+	asked := map[string]int{}
+	client := b.through(roundTripper(func(r *http.Request) (*http.Response, error) {
+		mu.Lock()
+		defer mu.Unlock()
+		asked[r.URL.Path]++
+		answer := httptest.NewRecorder()
+		switch r.URL.Path {
+		case frontapi.StampPath:
+			answer.WriteHeader(http.StatusForbidden)
+			must(answer.WriteString(`{"code": "too-late", "message": "no"}`))
+		case "/ready":
+			poll := must(remote.Call(b.ctx, http.DefaultClient, b.URL(election.Board, 0)+"/entries?kind=open,stop", nil, boardapi.MaxListSize, time.Minute))
+			must(0, json.NewEncoder(answer).Encode(frontapi.Ready{Turn: frontapi.Go, Poll: poll}))
+		default:
+			return http.DefaultTransport.RoundTrip(r)
+		}
+		return answer.Result(), nil
+	}))
+	c := b.Cluster()
+	c.Submit(c.Sign(&election.Stop{}))
+	clear(asked)
+	stamp := must(client.GetStamp(b.ctx, b.NextMember(), 0))
+	mu.Lock()
+	defer mu.Unlock()
+	if stamp != nil || len(asked) != 2 || asked["/ready"] == 0 {
+		t.Errorf("the latecomer has the stamp %v, after the requests %v", stamp, asked)
 	}
 }
 

@@ -30,10 +30,33 @@ function stampFor(arrival: Uint8Array): Uint8Array {
   return join([signed.subarray(4), ed25519.sign(join([utf8("hustings/v1/stamp\0"), election.id, signed]), secretKey)]);
 }
 
+/** Its fronts are asked in the given order. */
+function boardOf(urls: string[]): Board {
+  urls.forEach(demote);
+  return { election, nodes: () => ({ urls: new Map(urls.entries()), belief: 3 }) } as unknown as Board;
+}
+
+test("two fronts cannot call a member late, and a latecomer troubles only three", async (t) => {
+  const urls = ["a", "b", "c", "d", "e"].map((name) => `https://${name}.example`);
+  for (const refusing of [2, 5]) {
+    let asked = 0;
+    t.mock.method(globalThis, "fetch", (_url: string, { body }: { body: Uint8Array }) =>
+      Promise.resolve(
+        asked++ < refusing
+          ? Response.json({ code: "too-late" }, { status: 403 })
+          : new Response(stampFor(body).slice()),
+      ),
+    );
+    const poll = { phase: "open", stopped: false, deadline } as Poll;
+    const source = { known: () => poll, ask: () => Promise.resolve({ ...poll, stopped: true }) };
+    const stamp = await obtainStamp(boardOf(urls), codes, source, new AbortController().signal);
+    assert.deepEqual([!!stamp, asked], [refusing === 2, 3]);
+  }
+});
+
 test("a stamp that comes after the page has read the stop is kept", async (t) => {
   t.mock.timers.enable({ apis: ["setTimeout"] });
   const urls = ["https://recovering.example", "https://silent.example"];
-  urls.forEach(demote);
   let tries = 0;
   // The first front refuses once, and then answers slowly. Meanwhile the second fails, which ends the round.
   t.mock.method(
@@ -48,8 +71,7 @@ test("a stamp that comes after the page has read the stop is kept", async (t) =>
   );
   let poll = { phase: "open", stopped: false, deadline } as Poll;
   const source = { known: () => poll, ask: () => Promise.resolve((poll = { ...poll, stopped: true })) };
-  const board = { election, urls: () => new Map(urls.entries()) } as unknown as Board;
-  const stamp = obtainStamp(board, codes, source, new AbortController().signal);
+  const stamp = obtainStamp(boardOf(urls), codes, source, new AbortController().signal);
   for (let ticks = 0; ticks < 80; ticks++) {
     await settle();
     t.mock.timers.tick(250);

@@ -3,7 +3,18 @@ import { hex } from "../protocol/bytes.ts";
 import type { Code } from "../protocol/code.ts";
 import { hasStamps, isTimely, makeArrival, parseStamp, type Stamp } from "../protocol/stamp.ts";
 import type { Board } from "./board.ts";
-import { call, first, MAX_RECEIPT_SIZE, NoAnswer, parseJson, persist, scoped, within } from "./nodes.ts";
+import {
+  call,
+  first,
+  MAX_RECEIPT_SIZE,
+  NoAnswer,
+  parseJson,
+  persist,
+  Proven,
+  Refusal,
+  scoped,
+  within,
+} from "./nodes.ts";
 import type { Poll } from "./poll.ts";
 import { ANSWER_MS } from "./timings.ts";
 
@@ -15,7 +26,21 @@ export interface PollSource {
 
 const givesStamps = ({ phase, stopped }: Poll) => phase === "open" && !stopped;
 
-/** Asks until it has a timely stamp, or the poll is proved to give none. A round passes over no front, since two may lie. */
+/** Asks one front after another. Since two may lie, only a majority's refusal as too late ends the round early. */
+async function askDoors(board: Board, askDoor: (url: string) => Promise<Stamp>, signal: AbortSignal): Promise<Stamp> {
+  const { urls, belief } = board.nodes("issuer");
+  const late = new Set<string>();
+  const ask = (url: string) =>
+    askDoor(url).catch((error: unknown) => {
+      if (error instanceof Refusal && error.reason === "too-late") late.add(url);
+      throw late.size >= belief ? new Proven() : error;
+    });
+  return first({ urls, ask, belief: Infinity }, signal).catch((error: unknown) => {
+    throw error instanceof Proven ? new NoAnswer("most fronts say that the member is late") : error;
+  });
+}
+
+/** Asks until it has a timely stamp, or the poll is proved to give none. */
 export async function obtainStamp(board: Board, codes: readonly Code[], source: PollSource, signal: AbortSignal) {
   const { election } = board;
   if (!hasStamps(election)) return undefined;
@@ -40,7 +65,7 @@ export async function obtainStamp(board: Board, codes: readonly Code[], source: 
     return persist(async (signal) => {
       if (!givesStamps(source.known())) return lastAnswers();
       try {
-        return await first({ urls: board.urls("issuer"), ask, belief: Infinity }, signal);
+        return await askDoors(board, ask, signal);
       } catch (error) {
         if (error instanceof NoAnswer && !givesStamps(await source.ask(signal))) return lastAnswers();
         throw error;

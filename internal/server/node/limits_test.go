@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -234,6 +235,33 @@ func TestAConnectionWhoseManyRequestsStallGivesWayLongBeforeMemoryRunsOut(t *tes
 		open(1)
 		if browser.dropped || !flood[0].dropped || flood[0].crowding.Load() != nil || l.crowd.Len() > maxCrowd {
 			t.Errorf("the wrong connections were dropped, and %d requests of crowded ones are left", l.crowd.Len())
+		}
+	})
+}
+
+// A proxy's connection is crowded by any burst. If its requests waited at the gate, they would keep it so.
+func TestRequestsThatHaveBeenReadDoNotWaitAtTheGate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const burst = 100
+		l, answer := newLimiter(publicMemory, 1), make(chan bool)
+		l.gate.room = func(int) int { return 0 }
+		var begun atomic.Int64
+		server := &http.Server{Handler: http.HandlerFunc(func(http.ResponseWriter, *http.Request) { begun.Add(1); <-answer })}
+		l.limit(server)
+		conn, _ := net.Pipe()
+		ctx := l.accept(t.Context(), conn)
+		for range burst {
+			go server.Handler.ServeHTTP(httptest.NewRecorder(), httptest.NewRequestWithContext(ctx, http.MethodGet, "https://node/", nil))
+		}
+		synctest.Wait()
+		proxy := ctx.Value(connectionKey{}).(*connection)
+		if begun.Load() != burst || proxy.crowding.Load() == nil {
+			t.Errorf("%d of %d requests have begun; crowded: %v", begun.Load(), burst, proxy.crowding.Load() != nil)
+		}
+		close(answer)
+		synctest.Wait()
+		if proxy.crowding.Load() != nil {
+			t.Error("the connection is still crowded after its burst")
 		}
 	})
 }

@@ -1,0 +1,50 @@
+# The sag under a crowd: ours at the close, and the host's in the rest
+
+For three releases, service sagged under a standing crowd, and nobody knew whose fault that was. There were three separate things.
+
+## Method
+
+The judge now samples the speed of the very cores that set the limit, five times a second, as signatures in a millisecond of a thread's own time. It had taken one sample in 5 s, on any core.
+A quiet machine of 32 virtual cores ran `tenfold`, `tenfold-issuers` and four copies of `crowded-close` side by side, each cut off after 112 s. It did so three times before the changes below and three times after, in turn. No run reached a verdict.
+
+## Ten times the limit: mostly the host
+
+These are the five-second windows from 10 s after the crowd began until it stopped coming. A share is of the limit that the run had measured. *At equal speed* divides it by the cores' speed, relative to their speed at that measurement.
+
+| scenario | limits | served: mean, least | speed: mean, least | at equal speed: mean, least |
+| --- | --- | --- | --- | --- |
+| `tenfold-issuers`, before | 220 to 253 | 91%, 80% | 96%, 93% | 94%, 86% |
+| `tenfold-issuers`, after | 252 to 267 | 98%, 83% | 98%, 83% | 100%, 89% |
+| `tenfold`, before | 102 to 180 | 98%, 78% | 91%, 81% | 107%, 96% |
+| `tenfold`, after | 174 to 201 | 95%, 82% | 88%, 77% | 108%, 93% |
+
+The cores ran up to 23% slower under the crowd, while the generators filled the cores beside them. With that taken out, the mean is near the limit, and the changes below make no difference to it.
+The judge's own slowest 10 s, which may begin at any moment, were 71% to 100% of the limit. So 90% in every 10 s is not shown, and a few windows of `tenfold-issuers` fall just below it even at equal speed.
+
+## A proxy's connection stayed crowded: ours
+
+A connection with over 16 open requests is *crowded*, and [passes the gate](floods.md#two-cores-again) while the processors have a queue. Both its reads and its requests waited there, and waiting requests counted as open.
+So one burst, such as the answers to a batch, made a proxy's or a shared client's connection crowded for good. The gate lets one through for each tick, and a starved process ticks rarely. Stamps, which need nothing but a signature, took 3 to 9 s, and most requests were given up before their turn.
+
+| option | outcome |
+| --- | --- |
+| No connection is ever crowded | In one run, 44 to 65 voters a second where an earlier one had 5 to 49. But nothing would pace a flood of stalled requests. |
+| That, with 64 spare places for claims in place of 16 | No better: ballots were crowded out, and failed. |
+| Few streams on a connection, in place of the whole mechanism | Not built. Every proxy and shared client would need hundreds of connections. |
+| Only reads wait | Chosen. A request that has been read has its goroutine already, so holding it saved little. Connections without TLS were always treated so. A stamp's p90 fell from a median of 4.7 s to 1.8 s, and `crowd-out` held before and after, on four cores. |
+
+## Latecomers took the board: ours
+
+From the cutoff, every newcomer asked all five issuers for a stamp, and then for the replicas' signed words on the poll, in every round. If a front was slow, they asked the replicas themselves. Each refused claim also asked a replica for the last call.
+Ballots then failed at the board for lack of time.
+
+A majority's `too-late` now ends a round, on the page too, since three include an honest issuer. The Go client then reads the news from one of those fronts' memory, and asks nobody for a proof that it already has.
+
+These are voters a second in `crowded-close`, as medians of twelve runs. The two changes were measured together, and with a choice of the least busy issuers for shares, which was not kept.
+
+| | the 30 s before the cutoff | the 30 s after it |
+| --- | --- | --- |
+| before | 28 | 7 |
+| after | 41 | 20 |
+
+So service still halves there.
