@@ -102,8 +102,8 @@ type Group interface {
 	// cost is in proportion to the length of the longest scalar.
 	MultiMulVarTime(dst Points, k []Scalar, p Points)
 	// WindowSumsVarTime sets each dst[w] to the sum of p[i] times digit w of k[i]. The digits are those of
-	// scalar.Window, and of the width scalar.SumWidth. For long vectors, all the windows cost as much as MultiMulVarTime.
-	WindowSumsVarTime(dst Points, k []Scalar, p Points)
+	// scalar.Window. For long vectors, all the windows cost as much as MultiMulVarTime.
+	WindowSumsVarTime(dst Points, k []Scalar, p Points, width int)
 
 	// Embed returns the first element that carries payload. It is never the
 	// identity. The number of candidates that it tries depends on payload.
@@ -137,13 +137,13 @@ func translateSingly(g Group, dst, src, roots []byte, table Table, k []Scalar) e
 }
 
 // sumWindowsSingly is WindowSumsVarTime, by one short sum for each window.
-func sumWindowsSingly(g Group, dst Points, k []Scalar, p Points) {
+func sumWindowsSingly(g Group, dst Points, k []Scalar, p Points, width int) {
 	// Every digit is raised, since a negative one would be a long scalar.
-	const raise = 1 << (scalar.SumWidth - 1)
-	digits, excess := slices.Repeat([]Scalar{ScalarFromUint64(raise)}, len(k)), g.NewPoints(1)
+	raise := int64(1) << (width - 1)
+	digits, excess := slices.Repeat([]Scalar{scalar.FromInt64(raise)}, len(k)), g.NewPoints(1)
 	g.MultiMulVarTime(excess, digits, p)
 	for w := range dst.Len() {
-		window, sum := scalar.NewWindow(w, scalar.SumWidth), dst.Slice(w, w+1)
+		window, sum := scalar.NewWindow(w, width), dst.Slice(w, w+1)
 		for i := range k {
 			digits[i] = ScalarFromUint64(uint64(window.Digit(&k[i]) + raise))
 		}

@@ -374,7 +374,7 @@ func TestRunAgreesWithSingleSteps(t *testing.T) {
 // Each window's sum is compared with the digits themselves. Folding those gives integers of either sign.
 func TestWindowSums(t *testing.T) {
 	forEachGroup(t, func(t *testing.T, g Group) {
-		const n, windows, foldedWindows = 300, 26, 8
+		const n, windows, foldedWindows, foldedWidth = 300, 24, 8, 10
 		logs, k := randomScalars(seeded(1), n, 64), rapid.SliceOfN(anyScalar, n, n).Example(1)
 		points, want := timesG(g, logs...), make([]Scalar, windows)
 		for w := range want {
@@ -384,7 +384,7 @@ func TestWindowSums(t *testing.T) {
 			}
 		}
 		sums := g.NewPoints(windows)
-		g.WindowSumsVarTime(sums, k, points)
+		g.WindowSumsVarTime(sums, k, points, scalar.SumWidth)
 		wantLogs(t, g, "WindowSumsVarTime", sums, want...)
 
 		for _, factors := range [][]int64{slices.Repeat([]int64{math.MinInt64}, windows), rapid.SliceOfN(rapid.Int64(), windows, windows).Example(2)} {
@@ -397,10 +397,10 @@ func TestWindowSums(t *testing.T) {
 			scalar.FoldDigitsVarTime(folds, k, factors)
 			places[0] = ScalarFromUint64(1)
 			for w := 1; w < len(places); w++ {
-				places[w].Multiply(&places[w-1], new(ScalarFromUint64(1<<scalar.SumWidth)))
+				places[w].Multiply(&places[w-1], new(ScalarFromUint64(1<<foldedWidth)))
 			}
 			short, total := g.NewPoints(foldedWindows), g.NewPoints(1)
-			g.WindowSumsVarTime(short, folds, points)
+			g.WindowSumsVarTime(short, folds, points, foldedWidth)
 			g.MultiMulVarTime(total, places, short)
 			wantLogs(t, g, "the sum of the folds", total, *folded.Add(&folded, &folded))
 		}

@@ -164,15 +164,15 @@ func (g *ristretto) MultiMulVarTime(dst Points, k []Scalar, p Points) {
 	g.arithmetic.MultiMulVarTime(dst.(curvePoints), k, p.(curvePoints))
 }
 
-func (g *ristretto) WindowSumsVarTime(dst Points, k []Scalar, p Points) {
+func (g *ristretto) WindowSumsVarTime(dst Points, k []Scalar, p Points, width int) {
 	sameLength(len(k), p.Len())
 	fused, ok := g.arithmetic.(interface {
-		WindowSumsVarTime(dst []portable.Point, k []Scalar, p []portable.Point)
+		WindowSumsVarTime(dst []portable.Point, k []Scalar, p []portable.Point, width int)
 	})
 	if ok {
-		fused.WindowSumsVarTime(dst.(curvePoints), k, p.(curvePoints))
+		fused.WindowSumsVarTime(dst.(curvePoints), k, p.(curvePoints), width)
 	} else {
-		sumWindowsSingly(g, dst, k, p)
+		sumWindowsSingly(g, dst, k, p, width)
 	}
 }
 

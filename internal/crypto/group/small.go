@@ -104,7 +104,9 @@ func (small) MultiMulVarTime(dst Points, k []Scalar, p Points) {
 	dst.(smallPoints)[0] = InnerProduct(k, p.(smallPoints))
 }
 
-func (g small) WindowSumsVarTime(dst Points, k []Scalar, p Points) { sumWindowsSingly(g, dst, k, p) }
+func (g small) WindowSumsVarTime(dst Points, k []Scalar, p Points, width int) {
+	sumWindowsSingly(g, dst, k, p, width)
+}
 
 func (small) Embed(payload *[PayloadSize]byte) Element {
 	return embed(payload, func(*Element) bool { return true })

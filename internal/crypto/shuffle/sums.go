@@ -26,8 +26,9 @@ const (
 	// shortWindows and fullWindows are the digits in a weight of 128 bits, and in any scalar.
 	shortWindows = 128/scalar.SumWidth + 1
 	fullWindows  = scalar.Bits/scalar.SumWidth + 1
-	// foldedWindows holds the digits of two scalars, each times a factor of 64 bits, added up.
-	foldedWindows = 8
+	// So many windows of that width hold the digits of two scalars, each times a factor of 64 bits, added
+	// up. Those are at most 48·2¹⁰·2⁶³, which is below 2⁷⁹.
+	foldedWindows, foldedWidth = 8, 10
 	// MaxQuestions is how many questions one pass can check.
 	MaxQuestions = 2
 )
@@ -80,7 +81,7 @@ func (p *Params) WeighAloud(ctx context.Context, list lists.List, work lists.Wor
 	if !ok {
 		return nil, false, nil
 	}
-	made, err := p.windowSums(work.Start(ctx), list, w.count, w.windows, w.of)
+	made, err := p.windowSums(work.Start(ctx), list, w.count, w.windows, scalar.SumWidth, w.of)
 	if err != nil {
 		return nil, false, unlessVerdict(err)
 	}
@@ -137,7 +138,7 @@ func (p *Params) checkFolds(ctx context.Context, list lists.List, work lists.Wor
 	for i := range folds {
 		folds[i].factors = randomFactors(folds[i].windows)
 	}
-	made, err := p.windowSums(work.Start(ctx), list, folds[0].count, foldedWindows, func(lo, hi int) vector {
+	made, err := p.windowSums(work.Start(ctx), list, folds[0].count, foldedWindows, foldedWidth, func(lo, hi int) vector {
 		folded := scalar.NewFolds(hi - lo)
 		for _, f := range folds {
 			scalar.FoldDigitsVarTime(folded, f.of(lo, hi), f.factors)
@@ -148,7 +149,7 @@ func (p *Params) checkFolds(ctx context.Context, list lists.List, work lists.Wor
 		return false, unlessVerdict(err)
 	}
 	for c := range p.components {
-		if p.joinWindows(made, c) != p.foldSums(folds, c) {
+		if p.joinWindows(made, c, foldedWidth) != p.foldSums(folds, c) {
 			return false, nil
 		}
 	}
@@ -195,19 +196,19 @@ func (p *Params) meets(w publicWeights, sums []group.Element) bool {
 	var residue vec.Terms
 	residue.Plus(w.rest.K, w.rest.Elements...)
 	for c, component := range p.components {
-		residue.Plus(vector{component}, p.joinWindows(sums, c))
+		residue.Plus(vector{component}, p.joinWindows(sums, c, scalar.SumWidth))
 	}
 	return residue.Sum(p.Group) == group.Element{}
 }
 
 // joinWindows returns the weighted sum of component c, from the window sums of every component in turn.
-func (p *Params) joinWindows(sums []group.Element, c int) group.Element {
+func (p *Params) joinWindows(sums []group.Element, c, width int) group.Element {
 	windows := len(sums) / len(p.components)
-	return vec.Weighted(p.Group, vec.Powers(vec.Signed(1<<scalar.SumWidth), windows), sums[c*windows:][:windows]...)
+	return vec.Weighted(p.Group, vec.Powers(vec.Signed(1<<width), windows), sums[c*windows:][:windows]...)
 }
 
 // windowSums returns so many window sums of each component of a list in turn. weights gives those of rows lo to hi-1.
-func (p *Params) windowSums(j *lists.Job, list lists.List, count, windows int, weights func(lo, hi int) vector) ([]group.Element, error) {
+func (p *Params) windowSums(j *lists.Job, list lists.List, count, windows, width int, weights func(lo, hi int) vector) ([]group.Element, error) {
 	r, err := p.Ciphertexts(list, count, "S4", "list")
 	if err != nil {
 		return nil, err
@@ -225,7 +226,7 @@ func (p *Params) windowSums(j *lists.Job, list lists.List, count, windows int, w
 				return err
 			}
 			part, sums := p.Group.NewPoints(windows), total.Slice(c*windows, (c+1)*windows)
-			p.Group.WindowSumsVarTime(part, k, points)
+			p.Group.WindowSumsVarTime(part, k, points, width)
 			mu.Lock()
 			defer mu.Unlock()
 			p.Group.Add(sums, sums, part)

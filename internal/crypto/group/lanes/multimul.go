@@ -17,8 +17,8 @@ import (
 // cost no more than random ones. Windows left over take passes of four, two or
 // one, in which each window has several sets.
 
-// maxBucketWidth gives 660 kB of buckets. Wider ones leave the core's own cache, and are slower.
-const maxBucketWidth = 10
+// maxBucketWidth gives 1.3 MB of buckets, and three whole passes for a full scalar. Wider ones miss the cache too often.
+const maxBucketWidth = 11
 
 // stagedTerms is how many terms are copied into the workspace at a time. The
 // intrinsics have no prefetch, and one copy waits for memory less than many loads.
@@ -71,11 +71,11 @@ func (w *workspace[E]) pippenger(sum *Point[E], k []scalar.Scalar, p []portable.
 }
 
 // WindowSumsVarTime sets each dst[window] to the sum of p[i] times that digit of k[i].
-func (m *Arithmetic[E]) WindowSumsVarTime(dst []portable.Point, k []scalar.Scalar, p []portable.Point) {
+func (m *Arithmetic[E]) WindowSumsVarTime(dst []portable.Point, k []scalar.Scalar, p []portable.Point, width int) {
 	w := m.acquire()
 	defer m.release(w)
 	batch := w.batch[:len(dst)]
-	w.sumWindows(k, p, len(dst), scalar.SumWidth, func(window int, parts *Point[E]) { w.keep(&batch[window], All, parts) })
+	w.sumWindows(k, p, len(dst), width, func(window int, parts *Point[E]) { w.keep(&batch[window], All, parts) })
 	for window := range batch {
 		w.sumLanes(&batch[window])
 	}

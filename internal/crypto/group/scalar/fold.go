@@ -6,7 +6,7 @@ import (
 )
 
 // SumWidth is the width of the digits in a window sum.
-const SumWidth = 10
+const SumWidth = 11
 
 // FromInt64 returns v as a scalar.
 func FromInt64(v int64) Scalar {

@@ -97,9 +97,9 @@ type watched struct {
 	first *atomic.Value
 }
 
-func (g watched) WindowSumsVarTime(dst group.Points, k []group.Scalar, p group.Points) {
+func (g watched) WindowSumsVarTime(dst group.Points, k []group.Scalar, p group.Points, width int) {
 	g.first.Store(k[0])
-	g.Group.WindowSumsVarTime(dst, k, p)
+	g.Group.WindowSumsVarTime(dst, k, p, width)
 }
 
 // The factors meet code whose time depends on them, so what one try shows must be of no use in the next.
