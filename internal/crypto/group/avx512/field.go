@@ -68,23 +68,27 @@ func (*field) Mul(v, a, b *element) {
 	i19 := archsimd.LoadInt64x8Array(&nineteens)
 	a0, a1, a2, a3, a4 := a[0], a[1], a[2], a[3], a[4]
 	b0, b1, b2, b3, b4 := b[0], b[1], b[2], b[3], b[4]
+	scale, f19 := archsimd.LoadFloat64x8Array(&scales), archsimd.LoadFloat64x8Array(&floatNineteens)
+	x0, x1, x2 := a0.ConvertToFloat64().Mul(scale), a1.ConvertToFloat64().Mul(scale), a2.ConvertToFloat64().Mul(scale)
+	x3, x4 := a3.ConvertToFloat64().Mul(scale), a4.ConvertToFloat64().Mul(scale)
+	y0, y1, y2, y3, y4 := b0.ConvertToFloat64(), b1.ConvertToFloat64(), b2.ConvertToFloat64(), b3.ConvertToFloat64(), b4.ConvertToFloat64()
+	z1, z2, z3, z4 := y1.Mul(f19), y2.Mul(f19), y3.Mul(f19), y4.Mul(f19)
+	// An FMA overwrites its first factor, so each is that factor's last use.
+	s4, s3 := x1.Mul(y3).Add(x2.Mul(y2)).Add(x3.Mul(y1)), x1.Mul(y2).Add(x2.Mul(y1))
+	s2, s1 := x1.Mul(y1).Add(x3.Mul(z4)), x2.Mul(z4).Add(x3.Mul(z3))
+	s0 := x1.Mul(z4).Add(x2.Mul(z3)).Add(x3.Mul(z2))
+	q3 := z4.MulAdd(x4, y3.MulAdd(x0, x3.MulAdd(y0, s3))).ConvertToInt64()
+	q2 := z3.MulAdd(x4, y2.MulAdd(x0, x2.MulAdd(y0, s2))).ConvertToInt64()
+	q1 := z2.MulAdd(x4, y1.MulAdd(x0, x1.MulAdd(y0, s1))).ConvertToInt64()
+	s4, s0 = y4.MulAdd(x0, s4), z1.MulAdd(x4, s0)
+	q4, q0 := x4.MulAdd(y0, s4).ConvertToInt64(), x0.MulAdd(y0, s0).ConvertToInt64()
+
 	c1, c2, c3, c4 := b1.Mul(i19), b2.Mul(i19), b3.Mul(i19), b4.Mul(i19)
 	t4 := a0.Mul(b4).Add(a1.Mul(b3)).Add(a2.Mul(b2)).Add(a3.Mul(b1)).Add(a4.Mul(b0))
 	t3 := a0.Mul(b3).Add(a1.Mul(b2)).Add(a2.Mul(b1)).Add(a3.Mul(b0)).Add(a4.Mul(c4))
 	t2 := a0.Mul(b2).Add(a1.Mul(b1)).Add(a2.Mul(b0)).Add(a3.Mul(c4)).Add(a4.Mul(c3))
 	t1 := a0.Mul(b1).Add(a1.Mul(b0)).Add(a2.Mul(c4)).Add(a3.Mul(c3)).Add(a4.Mul(c2))
 	t0 := a0.Mul(b0).Add(a1.Mul(c4)).Add(a2.Mul(c3)).Add(a3.Mul(c2)).Add(a4.Mul(c1))
-
-	scale, f19 := archsimd.LoadFloat64x8Array(&scales), archsimd.LoadFloat64x8Array(&floatNineteens)
-	x0, x1, x2 := a0.ConvertToFloat64().Mul(scale), a1.ConvertToFloat64().Mul(scale), a2.ConvertToFloat64().Mul(scale)
-	x3, x4 := a3.ConvertToFloat64().Mul(scale), a4.ConvertToFloat64().Mul(scale)
-	y0, y1, y2, y3, y4 := b0.ConvertToFloat64(), b1.ConvertToFloat64(), b2.ConvertToFloat64(), b3.ConvertToFloat64(), b4.ConvertToFloat64()
-	z1, z2, z3, z4 := y1.Mul(f19), y2.Mul(f19), y3.Mul(f19), y4.Mul(f19)
-	q4 := y4.MulAdd(x0, x1.Mul(y3)).Add(x2.Mul(y2)).Add(x3.Mul(y1).Add(x4.Mul(y0))).ConvertToInt64()
-	q3 := y3.MulAdd(x0, x1.Mul(y2)).Add(x2.Mul(y1)).Add(x3.Mul(y0).Add(x4.Mul(z4))).ConvertToInt64()
-	q2 := y2.MulAdd(x0, x1.Mul(y1)).Add(x2.Mul(y0)).Add(x3.Mul(z4).Add(x4.Mul(z3))).ConvertToInt64()
-	q1 := y1.MulAdd(x0, x1.Mul(y0)).Add(x2.Mul(z4)).Add(x3.Mul(z3).Add(x4.Mul(z2))).ConvertToInt64()
-	q0 := x4.MulAdd(z1, x3.MulAdd(z2, x2.MulAdd(z3, x1.MulAdd(z4, x0.Mul(y0))))).ConvertToInt64()
 
 	t4, t3 = t4.Add(q3).Sub(q4.ShiftAllLeft(limbBits)), t3.Add(q2).Sub(q3.ShiftAllLeft(limbBits))
 	t2, t1 = t2.Add(q1).Sub(q2.ShiftAllLeft(limbBits)), t1.Add(q0).Sub(q1.ShiftAllLeft(limbBits))
