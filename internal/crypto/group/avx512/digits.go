@@ -8,32 +8,43 @@ import (
 	"hustings/internal/crypto/group/lanes"
 )
 
+var ones, twos, fours, wordBits = repeat[int64](1), repeat[int64](2), repeat[int64](4), repeat[int64](64)
+
 // Cut shifts each word so that the digit's top bit lands on bit 63. Of a shift
 // by n and one by −n, the one whose count is out of range gives 0.
 func (*field) Cut(d *lanes.Digits, k *lanes.Scalars, first int, offsets *[lanes.Count]int64, width int) {
-	var top archsimd.Uint64x8
-	one, word := splat(1), splat(64)
-	left := splat(int64(64 - (first+1)*width)).Sub(archsimd.LoadInt64x8Array(offsets).Mul(splat(int64(width))))
-	for i := range k {
-		w := archsimd.LoadUint64x8Array(&k[i])
-		top = top.Or(w.ShiftLeft(left.ToBits())).Or(w.ShiftRight(left.Neg().ToBits()))
-		left = left.Add(word)
-	}
-	digit := top.BitsToInt64().ShiftRight(splat(int64(63 - width)).ToBits()).Add(one).ShiftAllRight(1)
+	one, word := archsimd.LoadInt64x8Array(&ones), archsimd.LoadInt64x8Array(&wordBits)
+	widths := splat(int64(width))
+	s0 := splat(int64(64 - (first+1)*width)).Sub(archsimd.LoadInt64x8Array(offsets).Mul(widths))
+	s1 := s0.Add(word)
+	s2 := s1.Add(word)
+	s3 := s2.Add(word)
+	w0, w1 := archsimd.LoadUint64x8Array(&k[0]), archsimd.LoadUint64x8Array(&k[1])
+	w2, w3 := archsimd.LoadUint64x8Array(&k[2]), archsimd.LoadUint64x8Array(&k[3])
+	top := w0.ShiftLeft(s0.ToBits()).Or(w1.ShiftLeft(s1.ToBits())).Or(w2.ShiftLeft(s2.ToBits())).Or(w3.ShiftLeft(s3.ToBits()))
+	top = top.Or(w0.ShiftRight(s0.Neg().ToBits())).Or(w1.ShiftRight(s1.Neg().ToBits())).
+		Or(w2.ShiftRight(s2.Neg().ToBits())).Or(w3.ShiftRight(s3.Neg().ToBits()))
+	digit := top.BitsToInt64().ShiftRight(word.Sub(one).Sub(widths).ToBits()).Add(one).ShiftAllRight(1)
 	digit.Abs().StoreArray(&d.Magnitude)
 	d.Negative, d.Zero = digit.Less(vec{}).ToBits(), digit.Equal(vec{}).ToBits()
 }
 
-func (*field) Scan(v *element, entries *[lanes.ScanEntries]element, d *lanes.Digits, forZero *element) {
-	l0, l1, l2, l3, l4 := forZero[0], forZero[1], forZero[2], forZero[3], forZero[4]
-	left, one := archsimd.LoadInt64x8Array(&d.Magnitude), splat(1)
-	for j := range entries {
-		e, found := &entries[j], left.Equal(one)
-		l0, l1, l2 = e[0].IfElse(found, l0), e[1].IfElse(found, l1), e[2].IfElse(found, l2)
-		l3, l4 = e[3].IfElse(found, l3), e[4].IfElse(found, l4)
-		left = left.Sub(one)
-	}
-	v[0], v[1], v[2], v[3], v[4] = l0, l1, l2, l3, l4
+// Scan halves the entries three times, by the bits of an index. Written out, it has no addresses to compute.
+func (*field) Scan(v *element, e *[lanes.ScanEntries]element, d *lanes.Digits, forZero *element) {
+	magnitude, one := archsimd.LoadInt64x8Array(&d.Magnitude), archsimd.LoadInt64x8Array(&ones)
+	index, zero := magnitude.Sub(one), magnitude.Equal(vec{})
+	b0, b1 := index.And(one).Equal(vec{}), index.And(archsimd.LoadInt64x8Array(&twos)).Equal(vec{})
+	b2 := index.Less(archsimd.LoadInt64x8Array(&fours))
+	v[0] = forZero[0].IfElse(zero, e[0][0].IfElse(b0, e[1][0]).IfElse(b1, e[2][0].IfElse(b0, e[3][0])).
+		IfElse(b2, e[4][0].IfElse(b0, e[5][0]).IfElse(b1, e[6][0].IfElse(b0, e[7][0]))))
+	v[1] = forZero[1].IfElse(zero, e[0][1].IfElse(b0, e[1][1]).IfElse(b1, e[2][1].IfElse(b0, e[3][1])).
+		IfElse(b2, e[4][1].IfElse(b0, e[5][1]).IfElse(b1, e[6][1].IfElse(b0, e[7][1]))))
+	v[2] = forZero[2].IfElse(zero, e[0][2].IfElse(b0, e[1][2]).IfElse(b1, e[2][2].IfElse(b0, e[3][2])).
+		IfElse(b2, e[4][2].IfElse(b0, e[5][2]).IfElse(b1, e[6][2].IfElse(b0, e[7][2]))))
+	v[3] = forZero[3].IfElse(zero, e[0][3].IfElse(b0, e[1][3]).IfElse(b1, e[2][3].IfElse(b0, e[3][3])).
+		IfElse(b2, e[4][3].IfElse(b0, e[5][3]).IfElse(b1, e[6][3].IfElse(b0, e[7][3]))))
+	v[4] = forZero[4].IfElse(zero, e[0][4].IfElse(b0, e[1][4]).IfElse(b1, e[2][4].IfElse(b0, e[3][4])).
+		IfElse(b2, e[4][4].IfElse(b0, e[5][4]).IfElse(b1, e[6][4].IfElse(b0, e[7][4]))))
 }
 
 // LookUp picks from 16 entries at a time with a permutation of two registers.
