@@ -21,7 +21,7 @@ type Work struct {
 
 // Store is a cache of sealed steps, safe for concurrent use. It need not be
 // durable, private or free of damage. Shuffle and Shares put about 1 MiB for
-// each chunk; Prove puts some thousands of values of under 3 KB. A name holds
+// each chunk; Prove puts some hundreds of values of under 3 KB. A name holds
 // lower-case letters, digits and dashes.
 type Store interface {
 	// Get returns the last data put under name, or nil.
@@ -41,11 +41,12 @@ type Job struct {
 // Start begins an operation.
 func (w Work) Start(ctx context.Context) *Job {
 	j := &Job{Work: w, Ctx: ctx}
-	j.advance(0)
+	j.Advance(0)
 	return j
 }
 
-func (j *Job) advance(share float64) {
+// Advance reports that a share of the job is done.
+func (j *Job) Advance(share float64) {
 	if j.Progress == nil {
 		return
 	}
@@ -56,7 +57,7 @@ func (j *Job) advance(share float64) {
 }
 
 // Finish reports that all is done.
-func (j *Job) Finish() { j.advance(1) }
+func (j *Job) Finish() { j.Advance(1) }
 
 // Each runs n tasks on every core. Together they are the given share of the job.
 func (j *Job) Each(share float64, n int, task func(i int) error) error {
@@ -67,7 +68,7 @@ func (j *Job) Each(share float64, n int, task func(i int) error) error {
 		if err := task(i); err != nil {
 			return err
 		}
-		j.advance(share / float64(n))
+		j.Advance(share / float64(n))
 		return nil
 	})
 }
@@ -97,7 +98,7 @@ func (j *Job) Stream(count, rowSize int, emit Sink, produce func(lo, hi int) ([]
 			emitted[lo/per+1] <- due && err == nil
 		}
 		if err == nil {
-			j.advance(1 / float64(chunks))
+			j.Advance(1 / float64(chunks))
 		}
 		return err
 	})
