@@ -74,7 +74,7 @@ func (p *Params) Generators(n int) group.Points {
 // Commit returns com(v; blind) = blind·H + Σ v[j]·G_{j+1}.
 func (p *Params) Commit(v vector, blind group.Scalar) group.Element {
 	k, generators := append(vector{blind}, v...), p.Generators(len(v))
-	parts := make([]group.Element, vec.Blocks(len(k), vec.TermBlock, 1))
+	parts := make([]group.Element, vec.CommitmentBlocks(len(k), 1))
 	parallel.Do(len(parts), 1, func(i, _ int) {
 		lo, hi := vec.Split(len(k), len(parts), i)
 		parts[i] = vec.MultiMul(p.Group, k[lo:hi], generators.Slice(lo, hi))

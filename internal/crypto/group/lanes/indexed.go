@@ -3,8 +3,6 @@ package lanes
 import (
 	"hustings/internal/crypto/group/portable"
 	"hustings/internal/crypto/group/scalar"
-	"hustings/internal/util/pages"
-	"hustings/internal/util/parallel"
 )
 
 const (
@@ -33,14 +31,7 @@ func indexedWidth(uses int) int {
 }
 
 func (m *Arithmetic[E]) newIndexed(base *portable.Point, width int) *indexedTable {
-	// Every core of a shuffle waits for this table, so they all help to build it.
-	multiples := portable.Multiples(base, width, func(dst, a, b []portable.Point, subtract bool) {
-		parallel.Do(len(dst), batchVectors*Count, func(lo, hi int) { m.Add(dst[lo:hi], a[lo:hi], b[lo:hi], subtract) })
-	})
-	t := &indexedTable{width: width, windows: scalar.Windows(scalar.Bits, width)}
-	t.entries = pages.Make[portable.Point](t.windows + len(multiples))
-	copy(t.entries[t.windows:], multiples)
-	return t
+	return &indexedTable{width, scalar.Windows(scalar.Bits, width), portable.Multiples(base, width, m.Add)}
 }
 
 // MulVarTime reads the table at addresses that depend on k.

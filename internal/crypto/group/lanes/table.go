@@ -44,7 +44,7 @@ func (m *Arithmetic[E]) newWindows(base *portable.Point) *[tableWindows]tableWin
 		for j := range TableVectors {
 			var eight [Count]portable.Point
 			for l := range eight {
-				eight[l] = points[(j*Count+l)*tableWindows+i]
+				eight[l] = points[(j*Count+l+1)*tableWindows+i]
 			}
 			w.loadAddend(&w.addend, eight[:])
 			w.Set(&windows[i].sum[j], &w.addend.sum)

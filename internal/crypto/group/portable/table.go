@@ -8,6 +8,8 @@ import (
 	"filippo.io/edwards25519/field"
 
 	"hustings/internal/crypto/group/scalar"
+	"hustings/internal/util/pages"
+	"hustings/internal/util/parallel"
 )
 
 // Table multiplies one base by many scalars.
@@ -18,20 +20,22 @@ type Table interface {
 	MulVarTime(dst []Point, k []scalar.Scalar)
 }
 
-// Multiples returns the table for signed digits of the given width, built with
-// add. With n windows, entry j·n + i is (j+1)·2^(width·i)·base.
+// Multiples returns the table for signed digits of the given width, built with add on every core.
+// With n windows, entry j·n + i is j·2^(width·i)·base.
 func Multiples(base *Point, width int, add func(dst, a, b []Point, subtract bool)) []Point {
+	const sharers = 64 // so many multiples share an inversion
 	n := scalar.Windows(scalar.Bits, width)
-	table := make([]Point, n<<(width-1))
-	power := new(extended).load(base)
+	withZero := pages.Make[Point](n + n<<(width-1))
+	table, power := withZero[n:], new(extended).load(base)
 	produce(table[:n], func(p *extended, _ int) {
 		*p = *power
 		power.shift(width)
 	})
 	for done := n; done < len(table); done *= 2 {
-		add(table[done:2*done], table[:done], slices.Repeat(table[done-n:done], done/n), false)
+		step := slices.Repeat(table[done-n:done], min(done/n, sharers))
+		parallel.Do(done, len(step), func(lo, hi int) { add(table[done+lo:done+hi], table[lo:hi], step, false) })
 	}
-	return table
+	return withZero
 }
 
 // scanWidth is the digit width of the constant-time table, which reads every multiple for each digit.
@@ -65,7 +69,7 @@ func newWindows(base *Point, width int) []window {
 	for i := range windows {
 		windows[i] = window{scalar.NewWindow(i, width), make([]addend, 1<<(width-1))}
 		for j := range windows[i].multiples {
-			windows[i].multiples[j].load(&points[j*len(windows)+i])
+			windows[i].multiples[j].load(&points[(j+1)*len(windows)+i])
 		}
 	}
 	return windows

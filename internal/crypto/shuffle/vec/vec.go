@@ -24,6 +24,13 @@ func Blocks(n, most, tasks int) int {
 	return max(CeilDiv(n, most), min(n/least, CeilDiv(parallel.Cores(), max(1, tasks))))
 }
 
+// CommitmentBlocks is Blocks for so many commitments of n terms. They are a small part of a proof, and all
+// the rest waits for them, so it allows shorter parts.
+func CommitmentBlocks(n, commitments int) int {
+	const unit = 1 << 12
+	return CeilDiv(n, min(TermBlock, parallel.Share(n*commitments, unit)))
+}
+
 type vector = []group.Scalar
 
 // One is the scalar 1.
