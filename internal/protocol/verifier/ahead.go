@@ -47,18 +47,18 @@ func (v *Verifier) decodeAhead(ctx context.Context, src chunk.Source) error {
 	if err != nil {
 		return err
 	}
-	// A mixer falls behind while it proves, and keeps the memory for its hop. Others keep up, and need their disks for the record.
-	lists, memory, limit := 2, int64(rootsInMemory), int64(0)
-	if v.config.Scope == ScopeChain {
-		lists = len(v.election.Mixers)
-		memory = 0
-	}
+	var size int64
 	for _, input := range status.Inputs() {
-		limit += int64(lists) * input.Size()
+		size += input.Size()
+	}
+	// A mixer falls behind while it proves, and keeps memory for the two lists of its hop. Others keep up, and need their disks for the record.
+	memory, limit := int64(rootsInMemory), 2*size
+	if v.config.Scope == ScopeChain {
+		memory, limit = rootsInMemory/2-2*size, int64(len(v.election.Mixers))*size
 	}
 	ahead, stop := context.WithCancel(ctx)
 	var taking errgroup.Group
-	taking.SetLimit(1 + max(1, parallel.Cores()/2)) // Half the cores are left to the network.
+	taking.SetLimit(1 + max(1, parallel.Cores()-1)) // One core is left to the network.
 	arrivals := v.config.Store.Arrivals(ahead)
 	taking.Go(func() error {
 		for h := range arrivals {
