@@ -21,12 +21,3 @@ func Make[T any](n int) []T {
 	}
 	return s
 }
-
-// MakeInOne is make for a slice of at most a huge page, which is read at random. It asks for one huge page to hold it all.
-func MakeInOne[T any](n int) []T {
-	var element T
-	size := int(unsafe.Sizeof(element))
-	s := Make[T](2*hugePage/size + 2)
-	toNextPage := -uintptr(unsafe.Pointer(unsafe.SliceData(s))) % hugePage
-	return s[(int(toNextPage)+size-1)/size:][:n]
-}

@@ -5,7 +5,6 @@ import (
 
 	"hustings/internal/crypto/group/portable"
 	"hustings/internal/crypto/group/scalar"
-	"hustings/internal/util/pages"
 )
 
 // Count is the number of lanes.
@@ -141,14 +140,8 @@ func SetPointRows(x, y *Rows, p []portable.Point) {
 	}
 }
 
-// hugeBuckets is the number of buckets from which a huge page repays its size.
-const hugeBuckets = Count << (maxBucketWidth - 2)
-
-// Refill returns n buckets that hold value, in the memory of s if they fit there.
+// Refill returns n copies of value, in the memory of s if they fit there.
 func Refill[T any](s []T, n int, value T) []T {
-	if n > cap(s) && n >= hugeBuckets {
-		s = pages.MakeInOne[T](n)
-	}
 	s = slices.Grow(s[:0], n)[:n]
 	s[0] = value
 	for done := 1; done < n; done *= 2 {
