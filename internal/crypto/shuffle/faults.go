@@ -31,9 +31,11 @@ var doubleAndAdd = []group.Step{{Dst: 2, A: 0, B: 1}, {Dst: 2, A: 2, B: 0}}
 
 // weighJoined returns the one sum of k[i]·2ᶜ·(element c of row first+i), over each c below components.
 func (p *Params) weighJoined(ctx context.Context, list *lists.Reader, first int, k vector, components int) ([]group.Element, error) {
-	room, giveBack := p.Borrow(2 * len(k))
+	sum, giveBack := p.Borrow(len(k))
 	defer giveBack()
-	rows, sum, next := list.Spans(ctx, first, first+len(k)), room.Slice(0, len(k)), room.Slice(len(k), 2*len(k))
+	next, giveBackNext := p.Borrow(len(k))
+	defer giveBackNext()
+	rows := list.Spans(ctx, first, first+len(k))
 	if err := rows.Component(p.Group, sum, components-1); err != nil {
 		return nil, err
 	}
