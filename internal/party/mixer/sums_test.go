@@ -20,7 +20,7 @@ func TestAReplicaServesSums(t *testing.T) {
 	c.StopPoll()
 	wantOrder(t, c.Verify(), "mixer:1", "mixer:2")
 	first := c.Await(2, election.KindCompletion)[0].(*election.Completion)
-	const sidesLeft, windows = 2, 13
+	const sidesLeft, windows = 2, 12
 	sides := []election.Hash{sha256.Sum256(slices.Concat([]byte{sidesLeft}, c.Encode(first), c.Stacks()[0].Partition.Digest()))}
 	ask := keyholder.AskReplicas(c.Identity(mixtest.Mixer(0)).Peers(election.Board))
 	answerTo := func(box int, sides []election.Hash) (first []byte) {

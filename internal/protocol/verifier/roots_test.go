@@ -117,7 +117,11 @@ func TestAMixerTakesEachRootOnce(t *testing.T) {
 		p.Weigh(ctx, open(output), lists.Work{}, obligation.Output()),
 		decryption.Params{Box: p.Box}.Shares(ctx, secrets[0], schnorr.Publics(p.Group, secrets[0]), open(output), count, nil, lists.Work{}),
 	)
-	if err != nil || g.taken.Load() != 2*count*(width+1)+count*width {
+	want := int64(2 * count * (width + 1))
+	if group.Arithmetic() == "portable" { // It finds no roots as it encodes the shares.
+		want += count * width
+	}
+	if err != nil || g.taken.Load() != want {
 		t.Errorf("it took %d roots: %v", g.taken.Load(), err)
 	}
 }
