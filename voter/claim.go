@@ -73,7 +73,7 @@ func (c *Client) NewClaim(ctx context.Context, secret Secret, codes []Code) (*Cl
 		return nil, err
 	}
 	claim.codes = slices.Clone(codes)
-	claim.terms = c.news.Load().terms
+	claim.terms = c.terms(c.news.Load())
 	claim.Entry, err = c.signClaim(claim, claim.terms)
 	if err != nil {
 		return nil, err
@@ -129,10 +129,10 @@ func (c *Client) Obtain(ctx context.Context, claim *Claim, first int) (Credentia
 	since := c.issuers.useTurn()
 	for late := false; ; {
 		known := c.news.Load()
-		if claim.shown.differs(c.e, known.entries) {
+		if claim.shown.differs(c, known.entries) {
 			return Credential{}, ErrChanged
 		}
-		entry, terms := claim.Entry, known.terms
+		entry, terms := claim.Entry, c.terms(known)
 		if claim.stamp != nil && (late || c.mayNeedStamp()) {
 			terms.Stamp = claim.stamp
 		}
@@ -181,11 +181,11 @@ func (c *Client) provesOfClaim(terms election.ClaimTerms) func(context.Context, 
 			return err == nil && slices.ContainsFunc(known.entries, over)
 		case asksForNewTerms(reason):
 			// Voters who share a client need not each ask for what one of them has heard.
-			if c.news.Load().terms != terms {
+			if c.terms(c.news.Load()) != terms {
 				return true
 			}
 			known, err := c.askForNews(ctx)
-			return err == nil && known.terms != terms
+			return err == nil && c.terms(known) != terms
 		}
 		return true
 	}

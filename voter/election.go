@@ -4,8 +4,11 @@ import "hustings/internal/protocol/election"
 
 // Election is what a voter needs of a checked manifest. LoadElection and FetchElection make
 // one. It is safe for concurrent use, and must not be changed.
+//
+// In an election of more than 16 classes, Start loads only the manifest's head. Every contest and class is then blank
+// until Connect, whose Client.Election has those of its own class.
 type Election struct {
-	// ID is the election's identity: the SHA-256 of its manifest.
+	// ID is the election's identity: the SHA-256 of its manifest, or of that one's head.
 	ID election.Hash
 	// Title and Contests are as first published. Client.Wording has the officer's later changes.
 	Title    string
@@ -28,7 +31,11 @@ func LoadElection(manifest []byte, allowInsecure bool) (*Election, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Election{e.ID, e.Title, e.Contests, e.Classes, e.Registrars, e.Opens, e.Closes, e.GraceSeconds, e}, nil
+	return newElection(e), nil
+}
+
+func newElection(e *election.Election) *Election {
+	return &Election{e.ID, e.Title, e.Contests, e.Classes, e.Registrars, e.Opens, e.Closes, e.GraceSeconds, e}
 }
 
 // Fingerprint is the start of the identity, in groups that people can read aloud.

@@ -34,7 +34,7 @@ func (c *connection) askForWords(ctx context.Context) (*news, error) {
 	}
 	nonce := make([]byte, boardapi.NonceSize)
 	rand.Read(nonce)
-	path := fmt.Sprintf("%s?nonce=%x&known=%d&%s=%s", boardapi.LatestPath, nonce, len(c.news.Load().entries), remote.ElectionQuery, c.e.ID)
+	path := fmt.Sprintf("%s?nonce=%x&known=%d%s&%s=%s", boardapi.LatestPath, nonce, len(c.news.Load().entries), c.classQuery(), remote.ElectionQuery, c.e.ID)
 	return askClaimSide(ctx, c, func(side *boardapi.Client) (*news, error) {
 		return boardapi.AskAny(ctx, side, func(node *boardapi.Client) (*news, error) {
 			return boardapi.Get(ctx, node, path, boardapi.MaxListSize, func(answer []byte) (*news, error) { return c.noteLatest(ctx, node, nonce, answer) })
@@ -59,7 +59,7 @@ func (c *connection) noteLatest(ctx context.Context, node *boardapi.Client, nonc
 			return nil, err
 		}
 	}
-	count := latest.Entries()
+	count := latest.EntriesFor(c.audience)
 	if len(c.news.Load().entries) < count {
 		entries, err := node.AnyEntries(ctx, boardapi.PollKinds(c.e)...)
 		if err != nil {

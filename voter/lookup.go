@@ -26,6 +26,22 @@ const fetchTimeout = 30 * time.Second
 // election's hash or fingerprint, as a voter's letter gives it. It is all that
 // the voter trusts, so it must not come from that server.
 func FetchElection(ctx context.Context, url, identity string, allowInsecure bool) (*Election, error) {
+	e, err := fetchHead(ctx, url, identity, allowInsecure)
+	if err != nil || !e.checked.IsPartial() {
+		return e, err
+	}
+	manifest, err := fetch(ctx, url, "file/"+e.checked.ManifestHash().String(), election.MaxManifestSize)
+	if err != nil {
+		return nil, err
+	}
+	if e, err = loadNamed(manifest, e.ID.String(), allowInsecure); err == nil && e.checked.IsPartial() {
+		return nil, errors.New("the host gives the manifest's head for the whole")
+	}
+	return e, err
+}
+
+// fetchHead is FetchElection for a caller that can do with the head, which members' hosts give for the manifest.
+func fetchHead(ctx context.Context, url, identity string, allowInsecure bool) (*Election, error) {
 	manifest, err := fetch(ctx, url, record.ManifestFile, election.MaxManifestSize)
 	if err != nil {
 		return nil, err
@@ -33,15 +49,15 @@ func FetchElection(ctx context.Context, url, identity string, allowInsecure bool
 	return loadNamed(manifest, identity, allowInsecure)
 }
 
-func loadNamed(manifest []byte, identity string, allowInsecure bool) (*Election, error) {
-	e, err := LoadElection(manifest, allowInsecure)
+func loadNamed(head []byte, identity string, allowInsecure bool) (*Election, error) {
+	e, err := election.LoadHead(head, allowInsecure)
 	if err == nil {
 		err = e.CheckIdentity(identity)
 	}
 	if err != nil {
 		return nil, err
 	}
-	return e, nil
+	return newElection(e), nil
 }
 
 // FetchNetwork gets the address book from a host's URL. If Election.CheckNetwork refuses
@@ -57,25 +73,25 @@ func FetchNetwork(ctx context.Context, url string) (*Network, error) {
 // Wording returns what the ballot paper now says, after the officer's withdrawals and
 // corrections. An empty language is the manifest's own. The first call after Start goes by that answer.
 func (c *Client) Wording(ctx context.Context, language string) (*Wording, error) {
-	if !c.start.shown.Swap(true) {
+	if !c.start.shown.Swap(true) && !c.e.HasSheets() { // That answer has no class's own changes.
 		known, err := c.noteList(c.start.Poll)
 		if err == nil {
-			return c.e.Wording(known.entries, language), nil
+			return c.wording(known.entries, language), nil
 		}
 	}
 	known, err := c.askForNews(ctx)
 	if err != nil {
 		return nil, fmt.Errorf("fetch the changes to the ballot paper: %w", err)
 	}
-	return c.e.Wording(known.entries, language), nil
+	return c.wording(known.entries, language), nil
 }
 
 // FewBallots returns the number of ballots in the emptiest box of the client's class, and whether that is so few that the
-// result may show how its members voted. It is one node's word. The request names neither a slot nor a class.
+// result may show how its members voted. It is one node's word. The request does not name the slot.
 func (c *Client) FewBallots(ctx context.Context) (ballots int, few bool, err error) {
 	byClass, given := fewBallotsIn(&c.start.Start)
 	if !given {
-		brief, err := boardapi.Get(ctx, c.fronts, fmt.Sprintf("/start?%s=%s", remote.ElectionQuery, c.e.ID), frontapi.MaxStartSize, frontapi.ParseStart)
+		brief, err := boardapi.Get(ctx, c.fronts, fmt.Sprintf("/start?%s=%s%s", remote.ElectionQuery, c.e.ID, c.classQuery()), frontapi.MaxStartSize, frontapi.ParseStart)
 		if err == nil { // Otherwise the replicas are asked.
 			byClass, given = fewBallotsIn(brief)
 		}

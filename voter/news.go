@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"reflect"
 	"slices"
+	"strings"
 
 	"hustings/internal/protocol/election"
 	"hustings/internal/transport/boardapi"
@@ -17,22 +18,25 @@ import (
 // ErrChanged stops a vote whose ballot paper is no longer the one that the member saw.
 var ErrChanged = errors.New("your ballot has changed since you began: a candidate has withdrawn, or a text was corrected")
 
-// news is the longest list of entries about the poll that the nodes have proved, and the terms that it gives a claim.
+// news is the longest list of entries about the poll that the nodes have proved.
 type news struct {
 	entries []election.Entry
-	terms   election.ClaimTerms
 	// history is the salt of the club's restore after which they were read, if there is one.
 	history election.Salt
 }
 
+// terms returns those that some news give a claim of the client's class.
+func (c *Client) terms(known *news) election.ClaimTerms { return c.Class().ClaimTerms(known.entries) }
+
 // note keeps a proved list unless a longer one is known, so that a node which lags cannot take the poll back.
 func (c *connection) note(entries []election.Entry) *news {
+	entries = concerning(c.audience, entries)
 	for {
 		known := c.news.Load()
 		if len(entries) < len(known.entries) {
 			return known
 		}
-		heard := &news{entries, c.e.ClaimTerms(entries), known.history}
+		heard := &news{entries, known.history}
 		if c.news.CompareAndSwap(known, heard) {
 			return heard
 		}
@@ -65,8 +69,18 @@ type shownPaper struct {
 }
 
 // differs reports whether the entries about a poll make a paper other than the one that was shown.
-func (s shownPaper) differs(e *election.Election, entries []election.Entry) bool {
-	return s.wording != nil && !reflect.DeepEqual(e.Wording(entries, s.language), s.wording)
+func (s shownPaper) differs(c *Client, entries []election.Entry) bool {
+	return s.wording != nil && !reflect.DeepEqual(c.wording(entries, s.language), s.wording)
+}
+
+// wording applies those of some entries that concern the client's class.
+func (c *Client) wording(entries []election.Entry, language string) *Wording {
+	return c.e.Wording(concerning(c.Class(), entries), language)
+}
+
+// concerning returns the entries that concern a class, or all if it is nil.
+func concerning(class *Class, entries []election.Entry) []election.Entry {
+	return slices.DeleteFunc(slices.Clone(entries), func(entry election.Entry) bool { return class != nil && !class.IsConcernedBy(entry) })
 }
 
 // WordingAtCast returns what the ballot paper says, as far as an intake node knows. Call it after Cast, to tell the member of
@@ -79,15 +93,15 @@ func (c *Client) WordingAtCast(ctx context.Context, language string) (*Wording, 
 	if err != nil {
 		return nil, fmt.Errorf("ask for changes to the ballot paper: %w", quoted{err})
 	}
-	if c.e.ClaimTerms(changes).Changes <= known.terms.Changes {
+	if c.Class().ClaimTerms(changes).Changes <= c.terms(known).Changes {
 		changes = known.entries
 	}
-	return c.e.Wording(changes, language), nil
+	return c.wording(changes, language), nil
 }
 
 // changesAt returns the withdrawals and corrections that an intake node proves.
 func (c *connection) changesAt(ctx context.Context, url string) ([]election.Entry, error) {
-	body, err := remote.Call(ctx, c.intakes.http, url+"/changes", nil, boardapi.MaxListSize, hedge.SilenceTime)
+	body, err := remote.Call(ctx, c.intakes.http, url+"/changes"+strings.Replace(c.classQuery(), "&", "?", 1), nil, boardapi.MaxListSize, hedge.SilenceTime)
 	if err != nil {
 		return nil, err
 	}

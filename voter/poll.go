@@ -50,7 +50,7 @@ func (w *Wallet) awaitPoll(ctx context.Context, claiming, sure bool) (phase elec
 			switch phase := phaseAfter(entries); {
 			case phase < election.Voting:
 				return phase, issuer, &Refusal{Reason: TooEarly, Message: "the poll is not open yet"}
-			case w.shown.differs(w.client.e, entries):
+			case w.shown.differs(w.client, entries):
 				return phase, issuer, ErrChanged
 			case outage == nil || phase > election.Closing: // After the close, the nodes say what became of the vote.
 				return phase, issuer, nil

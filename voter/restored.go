@@ -100,7 +100,7 @@ func (c *connection) followRestore(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		c.news.CompareAndSwap(known, &news{entries, c.e.ClaimTerms(entries), history})
+		c.news.CompareAndSwap(known, &news{concerning(c.audience, entries), history})
 	}
 	return nil
 }

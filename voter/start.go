@@ -42,7 +42,7 @@ func (s *start) read(ctx context.Context, identity string, allowInsecure bool) (
 	if len(s.Manifest) > 0 {
 		config.Election, err = loadNamed(s.Manifest, identity, allowInsecure)
 	} else {
-		config.Election, err = FetchElection(ctx, s.url, identity, allowInsecure)
+		config.Election, err = fetchHead(ctx, s.url, identity, allowInsecure)
 	}
 	if err != nil {
 		return Config{}, err

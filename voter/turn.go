@@ -111,7 +111,7 @@ func (c *Client) askReady(ctx context.Context, issuer int) (frontapi.Ready, erro
 // readReady returns an answer that says to go or to wait, and notes any news in it.
 func (c *Client) readReady(ctx context.Context, issuer int, query string) (ready frontapi.Ready, err error) {
 	front := remote.Peer{URL: c.issuers.urls[issuer], Client: c.issuers.http}
-	path := fmt.Sprintf("/ready?known=%d%s&%s=%s", len(c.news.Load().entries), query, remote.ElectionQuery, c.e.ID)
+	path := fmt.Sprintf("/ready?known=%d%s&%s=%s", len(c.news.Load().entries), query+c.classQuery(), remote.ElectionQuery, c.e.ID)
 	if err := remote.CallJSON(ctx, front, path, frontapi.MaxStartSize, hedge.SilenceTime, &ready); err != nil {
 		return ready, err
 	}

@@ -76,7 +76,9 @@ type connection struct {
 	start            *start
 	issuers, intakes *nodes
 	blinding         *batch.Queue[Secret, *Claim]
-	news             *atomic.Pointer[news]
+	// news has only the entries that concern audience, unless that is nil.
+	news     *atomic.Pointer[news]
+	audience *election.Class
 }
 
 // Connect fetches the keys of one class, unless Start has them, and checks them against
@@ -116,6 +118,9 @@ func newKeylessClient(config Config) (*Client, error) {
 	c := &Client{connection: &connection{public: config.Election, e: e, board: boardapi.NewClient(e, replicas), news: new(atomic.Pointer[news])}}
 	c.boardHTTP = boardHTTP
 	c.news.Store(new(news))
+	if e.HasSheets() {
+		c.audience = e.Everyone()
+	}
 	c.start = cmp.Or(config.start, new(start))
 	var err error
 	if c.issuers, err = newNodes(config, election.Issuer, e.IssuerThreshold, cmp.Or(config.HTTP, c.start.http, NewHTTPClient())); err != nil {
@@ -139,7 +144,11 @@ func (c *Client) ForClass(ctx context.Context, class int) (*Client, error) {
 	if class < 0 || class >= len(c.e.Classes) {
 		return nil, fmt.Errorf("the election has no class with the index %d", class)
 	}
-	keys, err := c.classKeys(ctx, class)
+	conn, err := c.withSheet(ctx, class)
+	if err != nil {
+		return nil, fmt.Errorf("fetch the member's contests: %w", err)
+	}
+	keys, err := conn.classKeys(ctx, class)
 	if err == nil {
 		keys, err = c.board.KeysInForce(ctx, keys)
 	}
@@ -147,22 +156,55 @@ func (c *Client) ForClass(ctx context.Context, class int) (*Client, error) {
 		return nil, fmt.Errorf("fetch the election's keys: %w", err)
 	}
 	// A claim only counts the changes, so news from before a restore could pass under the new key.
-	if err := c.followRestore(ctx); err != nil {
+	if err := conn.followRestore(ctx); err != nil {
 		return nil, fmt.Errorf("fetch the changes to the ballot paper: %w", err)
 	}
-	other := &Client{connection: c.connection, keys: keys.Class(class), checkBallots: keys.CheckBallots}
+	other := &Client{connection: conn, keys: keys.Class(class), checkBallots: keys.CheckBallots}
 	// The issuers answer in bursts, and each batch has the fixed cost of a pairing check.
 	other.unblinding = batch.New(batch.Options{Size: 128, Pace: 2 * time.Millisecond}, other.unblindBatch)
 	return other, nil
 }
 
+// withSheet returns a connection that shares this one's nodes, and has a class's contests and news.
+func (c *connection) withSheet(ctx context.Context, class int) (*connection, error) {
+	if c.audience == nil || c.audience.Index == class {
+		return c, nil
+	}
+	next := *c
+	if c.e.LacksSheet(class) {
+		read := func(sheet []byte) (*election.Election, error) { return c.e.WithSheet(class, sheet) }
+		e, err := askClaimSide(ctx, c, func(side *boardapi.Client) (*election.Election, error) {
+			return boardapi.Get(ctx, side, fmt.Sprintf("/sheet/%s/%d", c.e.ID, class), 2*election.MaxManifestSize, read)
+		})
+		if err != nil {
+			return nil, err
+		}
+		next.e, next.public = e, newElection(e)
+	}
+	next.audience, next.news = next.e.Classes[class], new(atomic.Pointer[news])
+	next.news.Store(new(news))
+	next.board, next.fronts = c.board.WithQuery(next.classQuery()), c.fronts.WithQuery(next.classQuery())
+	return &next, nil
+}
+
+// classQuery is what a question about the poll adds, so that the answer has only the audience's entries.
+func (c *connection) classQuery() string {
+	if c.audience == nil || c.audience.Index < 0 {
+		return ""
+	}
+	return fmt.Sprintf("&%s=%d", boardapi.ClassQuery, c.audience.Index)
+}
+
 func (c *connection) classKeys(ctx context.Context, class int) (*election.Keys, error) {
 	read := func(file []byte) (*election.Keys, error) { return boardapi.ReadKeys(c.e, file, class) }
+	path := fmt.Sprintf("/keys/%s/%d", c.e.ID, class)
 	keys, err := read(c.start.Keys)
 	if err != nil {
-		keys, err = boardapi.Get(ctx, c.fronts, fmt.Sprintf("/keys/%s/%d", c.e.ID, class), boardapi.MaxListSize, read)
+		keys, err = boardapi.Get(ctx, c.fronts, path, boardapi.MaxListSize, read)
 	}
-	if err != nil {
+	if err != nil && c.e.MakesKeysTogether() { // No entry has the class's row.
+		return boardapi.Get(ctx, c.board, path, boardapi.MaxListSize, read)
+	} else if err != nil {
 		return c.board.ClassKeys(ctx, class)
 	}
 	return keys, nil

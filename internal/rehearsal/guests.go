@@ -82,7 +82,9 @@ func (c *coordinator) pause(ctx context.Context, moment Moment) error {
 	v := Cluster{Election: c.election, Network: c.network, Codes: make([][]string, c.Guests.Members), runner: c.runner}
 	for guest := range v.Codes {
 		for _, codes := range registrars {
-			v.Codes[guest] = append(v.Codes[guest], c.election.FormatCode(codes.Code(c.workload.Members+guest, 0)))
+			code := codes.Code(c.workload.Members+guest, 0)
+			code.Class = len(c.election.Classes) - 1 // The last class has every slot beyond the workload's.
+			v.Codes[guest] = append(v.Codes[guest], c.election.FormatCode(code))
 		}
 	}
 	return c.Guests.Pause(ctx, moment, v)

@@ -8,7 +8,7 @@ import { sha256 } from "@noble/hashes/sha2.js";
 import { equalBytes, hex, join, split } from "../protocol/bytes.ts";
 import { readSpelling, spell, SpellingError } from "../protocol/code.ts";
 import { at } from "../protocol/lists.ts";
-import { checkTheRest, loadElection, partyName, type Election } from "../protocol/manifest.ts";
+import { checkTheRest, partyName, type Election } from "../protocol/manifest.ts";
 import { margins } from "../protocol/margin.ts";
 import { resultDigest, type Result } from "../protocol/result.ts";
 import { checkEveryLink, checkShuffles, open } from "./audit.ts";
@@ -26,6 +26,7 @@ import type { Extension, Progress, Report } from "./report.ts";
 import { Generators } from "./shuffle.ts";
 import { Unfinished, type Source } from "./sources.ts";
 import { Workers, type Thread } from "./workers.ts";
+import { loadWhole } from "./sheets.ts";
 
 export type { Progress, Report, Source };
 
@@ -57,7 +58,7 @@ function isNamed({ id }: Election, name: string): boolean {
 
 /** Makes checks A1 to A3 on a manifest. */
 function checkManifest(bytes: Uint8Array, options: Options, report: Report): Election {
-  const election = within("A1", () => loadElection(bytes), "publisher");
+  const election = within("A1", () => loadWhole(bytes), "publisher");
   within("A1", () => checkTheRest(election), "publisher");
   const { id, manifest, suite } = election;
   const [insecure, fingerprint] = [suite.name !== "production", spell(id)];

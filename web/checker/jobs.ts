@@ -1,10 +1,11 @@
 /** The work that runs on other threads. */
 import { zip } from "../protocol/batch.ts";
-import { split } from "../protocol/bytes.ts";
+import { equalBytes, split } from "../protocol/bytes.ts";
 import { decodeAll, encodeAll } from "../protocol/group.ts";
 import { at, generate } from "../protocol/lists.ts";
-import { loadElection } from "../protocol/manifest.ts";
+import type { Election } from "../protocol/manifest.ts";
 import { suites, type SuiteName } from "../protocol/suite.ts";
+import { loadWhole } from "./sheets.ts";
 import { firstFalseVote, type Votes } from "./votes.ts";
 
 /** Returns the encoding of Σ scalarᵢ·elementᵢ, or undefined if an element does not decode. */
@@ -40,8 +41,12 @@ function open({ suite, width, ciphertexts, parts }: Rows): Uint8Array {
   );
 }
 
-function votes(input: Votes & { manifest: Uint8Array }) {
-  return firstFalseVote(loadElection(input.manifest), input);
+/** Each class has jobs of its own, and a manifest of thousands takes seconds to read. */
+let last: { readonly manifest: Uint8Array; readonly election: Election } | undefined;
+
+function votes({ manifest, ...input }: Votes & { manifest: Uint8Array }) {
+  if (!last || !equalBytes(last.manifest, manifest)) last = { manifest, election: loadWhole(manifest) };
+  return firstFalseVote(last.election, input);
 }
 
 export const JOBS = { sum, open, votes };

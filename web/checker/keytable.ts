@@ -1,4 +1,4 @@
-/** The table of keys that the issuers make together (classes.md, C9 to C11). */
+/** The table of keys that the issuers make together (classes.md, C10, C11 and C13). */
 import { equalBytes, join } from "../protocol/bytes.ts";
 import { keyBatchSize, type Entry } from "../protocol/entry.ts";
 import { demand, required } from "../protocol/failure.ts";
@@ -29,7 +29,7 @@ export class KeyTable {
 
   publish({ party, batch, keys }: Entry<"public-shares">): void {
     const held = at(this.batches, batch);
-    demand(held.deals === this.election.cards.issuer.length, "C9", "not every issuer has dealt");
+    demand(held.deals === this.election.cards.issuer.length, "C13", "not every issuer has dealt");
     held.shares[party] = keys.map((key) => key.slice());
     held.published++;
   }

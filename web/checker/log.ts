@@ -72,7 +72,7 @@ function claim(log: Log, entry: Logged<Entry<"claim">>): void {
   const { stamp } = entry;
   demand(!late || hasStamps(log.election), "L3", "no claim may stand in the phase closing");
   demand(!late || (stamp && isTimely(stamp, log.timetable.closingTime)), "W1", "the claim has no timely stamp");
-  log.poll.claim(entry, log.wording.changeCount);
+  log.poll.claim(entry, log.wording.changesFor(log.election, entry.class));
   if (late && stamp) log.stampedClaims[stamp.issuer] = at(log.stampedClaims, stamp.issuer) + 1;
 }
 

@@ -1,10 +1,11 @@
 /** The rules on what members are shown and sent: withdrawals, corrections, images and deliveries (O7 to O12, G1 to G3). */
 import { sha256 } from "@noble/hashes/sha2.js";
 import { fromHex, hex, join, uint, utf8 } from "../protocol/bytes.ts";
-import { Changes } from "../protocol/changes.ts";
+import { Changes, heeds } from "../protocol/changes.ts";
 import type { Entry } from "../protocol/entry.ts";
 import { demand } from "../protocol/failure.ts";
-import { imagesOf, isLine, isText, type Manifest } from "../protocol/manifest.ts";
+import { at } from "../protocol/lists.ts";
+import { imagesOf, isLine, isText, type Election, type Manifest } from "../protocol/manifest.ts";
 
 /** Lowers the letters A to Z, and drops the rest of ASCII apart from digits. */
 function fold(name: string): string {
@@ -27,8 +28,12 @@ export class Wording {
     return new Changes([...this.withdrawals, ...this.corrections]);
   }
 
-  get changeCount(): number {
-    return this.withdrawals.length + this.corrections.length;
+  /** Counts the withdrawals and corrections that a class's claims must name. */
+  changesFor(election: Election, index: number): number {
+    const own = at(election.classes, index);
+    const count = (changes: readonly { contest: number }[]) =>
+      changes.filter(({ contest }) => heeds(election, own, contest)).length;
+    return count(this.withdrawals) + count(this.corrections);
   }
 
   consent({ party, change }: Entry<"consent">): void {

@@ -49,7 +49,7 @@ export async function checkVote(board: Board, member: Member, code: CheckCode, s
   const ballot = receipt && parseEntry(election, receipt.entry);
   // A ballot of another class may have the same choices, and count for less.
   if (ballot?.kind !== "ballot" || ballot.class !== member.class) throw new CheckFailed("no ballot of this class");
-  const keys = await board.keys(member.class, signal);
+  const [keys] = await Promise.all([board.keys(member.class, signal), board.loadSheet(member.class, signal)]);
   const r = randomnessOf(election, member.slot, at(election.classes, member.class), code.seed);
   try {
     return openEncryption(election, keys, { ciphertext: ballot.ciphertext, r });

@@ -1,27 +1,26 @@
 /** The marks that a member has made so far. */
+import type { Class } from "../protocol/classes.ts";
+import { at } from "../protocol/lists.ts";
 import type { Election } from "../protocol/manifest.ts";
 import { Layout, type Marks } from "../protocol/marks.ts";
 import { Presence } from "./presence.ts";
 import type { Wallet } from "./wallet.ts";
 
 export class Draft {
-  /** It packs the marks of every contest as one number, so that their size tells nothing. */
-  readonly layout: Layout;
   /** Whether the next person at this browser could open the wallet. The marks then last only while the member stays. */
   exposed = false;
   private loaded = false;
   private readonly blank: Marks;
-  private readonly plainSize: number;
+  private packing?: { readonly contests: readonly number[]; readonly layout: Layout };
   readonly presence: Presence;
 
   constructor(
-    { shapes }: Election,
+    private readonly election: Election,
+    private readonly own: () => Class,
     private readonly wallet: Wallet,
     signal: AbortSignal,
   ) {
-    this.layout = new Layout(shapes);
-    this.blank = shapes.map(() => []);
-    this.plainSize = this.layout.pack(this.blank).length;
+    this.blank = election.shapes.map(() => []);
     this.presence = new Presence(wallet.tag(), signal);
   }
 
@@ -45,11 +44,29 @@ export class Draft {
 
   marks(): Marks {
     const packed = this.packed();
-    return (packed && this.layout.unpack(packed)) ?? this.blank;
+    const { contests, layout } = this.packer();
+    const marks = [...this.blank];
+    if (packed) layout.unpack(packed)?.forEach((marked, i) => (marks[at(contests, i)] = marked));
+    return marks;
+  }
+
+  /** Packs marks as one number, so that their size tells nothing. */
+  pack(marks: Marks): Uint8Array {
+    const { contests, layout } = this.packer();
+    return layout.pack(contests.map((contest) => at(marks, contest)));
+  }
+
+  /** It covers every contest, or the member's own if the page has only those. */
+  private packer() {
+    const { sheets, shapes } = this.election;
+    const contests = sheets ? this.own().contests : [...shapes.keys()];
+    if (this.packing?.contests.length !== contests.length)
+      this.packing = { contests, layout: new Layout(contests.map((contest) => at(shapes, contest))) };
+    return this.packing;
   }
 
   keep(marks: Marks): Promise<void> {
-    const packed = this.layout.pack(marks);
+    const packed = this.pack(marks);
     return this.wallet.put(["draft", this.exposed ? this.presence.seal(packed) : packed]);
   }
 
@@ -60,6 +77,7 @@ export class Draft {
 
   /** Seals the stored marks if the wallet is exposed, and unseals them if it is not. */
   private async storeAsDue(): Promise<void> {
+    if (this.own().elements === 0) return; // Nothing can be read without the sheet.
     if (this.packed() && this.exposed !== !!this.sealed()) await this.keep(this.marks());
   }
 
@@ -70,6 +88,6 @@ export class Draft {
 
   private sealed(): Uint8Array | undefined {
     const stored = this.wallet.get("draft");
-    return stored?.length === this.plainSize ? undefined : stored;
+    return stored?.length === this.pack(this.blank).length ? undefined : stored;
   }
 }

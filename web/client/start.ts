@@ -29,7 +29,11 @@ export interface Start {
 }
 
 /** Asks the front at a URL. A page that names the `election` has the site's files already, and is not sent them. */
-export async function readStart(url: string, query: { slot?: number; election?: string }, signal: AbortSignal) {
+export async function readStart(
+  url: string,
+  query: { slot?: number; election?: string; class?: number },
+  signal: AbortSignal,
+) {
   const given = Object.entries<unknown>(query).filter(([, value]) => value !== undefined);
   const search = given.map((field) => field.join("=")).join("&");
   const request = { url: `${url}/start${search && "?"}${search}`, limit: MAX_START_SIZE };

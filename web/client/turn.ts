@@ -56,7 +56,7 @@ async function askFronts<T>(board: Board, askOne: Question<T>["ask"], hedgeMs: n
  */
 export async function awaitTurn(
   board: Board,
-  news: { readonly known: () => number; readonly onNews: (list: Uint8Array) => void },
+  news: { readonly known: () => string | number; readonly onNews: (list: Uint8Array) => void },
   place: Place | undefined,
   signal: AbortSignal,
 ): Promise<boolean> {

@@ -54,6 +54,10 @@ export class Cursor {
     private readonly check: string,
   ) {}
 
+  get left(): number {
+    return this.bytes.length - this.offset;
+  }
+
   get done(): boolean {
     return this.offset === this.bytes.length;
   }

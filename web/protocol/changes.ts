@@ -1,5 +1,7 @@
 /** The changes to the roll, withdrawals and corrections that an election's log holds (changes.md). */
+import type { Class } from "./classes.ts";
 import { NO_CONTEST, type Entry } from "./entry.ts";
+import type { Election } from "./manifest.ts";
 
 /** A text that can be corrected. Without a contest it is the election's title, and without a candidate a contest's. */
 export interface Place {
@@ -10,6 +12,10 @@ export interface Place {
   /** Whether it is a contest's text or a candidate's statement, and not a title or a name. */
   readonly long?: boolean;
 }
+
+/** Tells whether a class's claims must count a change to the contest at an index, or to NO_CONTEST. */
+export const heeds = ({ rules }: Election, own: Pick<Class, "contests">, contest: number) =>
+  !rules.ownChanges || contest === NO_CONTEST || own.contests.includes(contest);
 
 export class Changes {
   /** Each time that the officer agreed to change the roll: how many members were `added` and `struck`. */

@@ -61,6 +61,16 @@ function electorate(indexOf: ReadonlyMap<string, number>, { id, classes }: Conte
   return indexes;
 }
 
+export function newClass(
+  { id, title, weight, open_votes = false }: ClassDescription,
+  index: number,
+  boxes: Box[],
+): Class {
+  const contests = boxes.flatMap((box) => box.contests).sort((a, b) => a - b);
+  const elements = sum(boxes.map(({ layout }) => layout.width + 1));
+  return { index, id, title, weight, openVotes: open_votes, contests, boxes, elements };
+}
+
 /** Works out the classes and boxes, and makes checks C1 to C4. */
 export function divide(
   manifest: { readonly classes?: readonly ClassDescription[]; readonly contests: readonly Contest[] },
@@ -72,11 +82,11 @@ export function divide(
   const weightOf = (index: number) => at(described, index).weight;
 
   const groups = new Map<string, { classes: number[]; weight: number; contests: number[] }>();
-  const held = described.map(() => ({ contests: new Array<number>(), boxes: new Array<Box>() }));
+  const held = described.map(() => ({ contests: 0, boxes: new Array<Box>() }));
   for (const [index, contest] of manifest.contests.entries()) {
     const byWeight = new Map<number, number[]>();
     for (const voter of electorate(indexOf, contest)) {
-      demand(at(held, voter).contests.push(index) <= 100, "C3", "a class has more than 100 contests");
+      demand(++at(held, voter).contests <= 100, "C3", "a class has more than 100 contests");
       const classes = byWeight.get(weightOf(voter)) ?? [];
       byWeight.set(weightOf(voter), classes);
       classes.push(voter);
@@ -93,12 +103,8 @@ export function divide(
   });
   for (const box of boxes) for (const voter of box.classes) at(held, voter).boxes.push(box);
 
-  const classes = described.map(({ id, title, weight, open_votes = false }, index): Class => {
-    const own = at(held, index);
-    demand(own.boxes.length > 0, "C3", `the class ${id} has no contest`);
-    const elements = sum(own.boxes.map(({ layout }) => layout.width + 1));
-    return { index, id, title, weight, openVotes: open_votes, ...own, elements };
-  });
+  const classes = described.map((each, index) => newClass(each, index, at(held, index).boxes));
+  for (const { id, elements } of classes) demand(elements > 0, "C3", `the class ${id} has no contest`);
   const width = boxes.reduce((widest, { layout }) => Math.max(widest, layout.width), 0);
   demand(width <= 256 && classes.every(({ elements }) => elements <= 512), "C4", "a ballot would be too wide");
   return { classes, boxes, width };

@@ -177,7 +177,8 @@ function claim(f: Fields) {
 function ballot(f: Fields) {
   const { index, elements } = at(f.election.classes, f.class());
   const [credential, signature, root] = [f.take(32), f.take(48), f.root()];
-  return { class: index, credential, signature, root, ciphertext: f.take(32 * elements), proof: f.take(64) };
+  const size = 32 * elements || f.left - 64; // A device may check a receipt of a class whose sheet it lacks.
+  return { class: index, credential, signature, root, ciphertext: f.take(size), proof: f.take(64) };
 }
 
 function escrow(f: Fields) {
@@ -188,14 +189,15 @@ function escrow(f: Fields) {
 
 function withdraw(f: Fields) {
   const [contest, candidate] = [f.contest(), f.uint(2)];
-  demand(f.election.manifest.contests[contest]?.candidates?.[candidate - 1], "O5", "there is no such candidate");
+  const { sheets, manifest } = f.election;
+  demand(sheets ?? manifest.contests[contest]?.candidates?.[candidate - 1], "O5", "there is no such candidate");
   return { contest, candidate };
 }
 
 function correct(f: Fields) {
   const [number, contest, candidate, long] = [f.uint(2), f.contest(), f.uint(2), f.uint(1)];
   const named = f.election.manifest.contests[contest];
-  const inContest = named && long <= 1 && candidate <= (named.candidates?.length ?? 0);
+  const inContest = f.election.sheets ?? (named && long <= 1 && candidate <= (named.candidates?.length ?? 0));
   demand(contest === NO_CONTEST ? candidate === 0 && long === 0 : inContest, "O6", "there is no such text");
   return { number, contest, candidate, long: long === 1, language: fromUtf8(f.sized()), text: fromUtf8(f.sized()) };
 }

@@ -89,6 +89,10 @@ export interface Rules {
 
   /** The issuers make the keys of several classes together. */
   readonly jointKeys: boolean;
+  /** The identity of an election of many classes is the hash of a head, under which a device loads only its own contests. */
+  readonly sheets: boolean;
+  /** A claim counts only the withdrawals and corrections that concern its class. */
+  readonly ownChanges: boolean;
   /** The number of bytes in which an entry or the roll gives the index of a class or a contest. */
   readonly indexSize: number;
   /** The number of bits that a voting code spends on its class, if the election has several. */
@@ -164,6 +168,8 @@ export function rulesOf(version: number): Rules {
     constituencies: version >= 7,
 
     jointKeys: version >= 7,
+    sheets: version >= 7,
+    ownChanges: version >= 7,
     indexSize: version >= 7 ? 2 : 1,
     classBits: version >= 7 ? 13 : 8,
     mostClasses: version >= 7 ? 5000 : 256,

@@ -38,8 +38,9 @@ export interface LivePoll {
   readonly replaced: boolean;
   /** Asks at once, and shows the answer on the page. See `PollReader.read`. */
   readonly ask: PollReader["read"];
-  /** See `PollReader`. These two also show the answer. */
+  /** See `PollReader`. These three also show the answer. */
   readonly catchUp: PollReader["catchUp"];
+  readonly follow: PollReader["follow"];
   readonly hearIntake: PollReader["hearIntake"];
   readonly awaitTurn: PollReader["awaitTurn"];
   /** Returns what has been proved so far, even if the page has not drawn it yet, and has the page draw it. */
@@ -71,6 +72,10 @@ export function usePoll(board?: Board): LivePoll {
     replaced: isReplaced(error),
     ask,
     catchUp: async (stale, issuer, signal) => show(await theReader().catchUp(stale, issuer, signal)),
+    follow: (member, signal) =>
+      theReader()
+        .follow(member, signal)
+        .then((poll) => poll && show(poll)),
     hearIntake: async (url, count, signal) => show(await theReader().hearIntake(url, count, signal)),
     awaitTurn: (place, signal) => theReader().awaitTurn(place, signal),
     known: () => show(theReader().known()),

@@ -43,17 +43,19 @@ export interface Question {
 
 /** Returns the member's contests, and the marks to encrypt, which are indexed as the manifest's contests are. */
 export function ballotOf(voter: Marker, { changes }: Sheet["poll"]): { questions: Question[]; marks: Marks } {
-  const all = voter.marks().map((stored, index): Question => {
+  const marks = [...voter.marks()];
+  const questions = voter.class.contests.map((index): Question => {
     const withdrawn = changes.withdrawn(index);
+    const marked = (marks[index] = at(marks, index).filter((option) => !withdrawn.includes(option)));
     return {
       contest: at(voter.election.manifest.contests, index),
       shape: at(voter.election.shapes, index),
       index,
-      marked: stored.filter((option) => !withdrawn.includes(option)),
+      marked,
       withdrawn,
     };
   });
-  return { questions: voter.class.contests.map((index) => at(all, index)), marks: all.map(({ marked }) => marked) };
+  return { questions, marks };
 }
 
 /** Returns the options that are still on offer, in the order to show them. "Re-open nominations" is always last. */

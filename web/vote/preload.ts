@@ -20,5 +20,5 @@ export function usePreload(voter: Voter, phase: Poll["phase"] | undefined): void
     if (!phase || phase === "closed") return;
     const candidates = voter.class.contests.flatMap((index) => at(contests, index).candidates ?? []);
     fetchImages(board, [logo, ...candidates.map(({ photo }) => photo)]);
-  }, [phase]);
+  }, [phase, voter.class]);
 }

@@ -71,7 +71,11 @@ func (w *words) own(ctx context.Context, challenge []byte) (boardapi.Word, error
 	if !w.pending.CurrentWithin(ctx, maxWordAge) {
 		return boardapi.Word{}, errMayLag
 	}
-	return boardapi.NewWord(w.e, w.self, w.key, challenge, w.reads.PollEntries()), nil
+	var changed []byte
+	if w.e.HasSheets() { // They are read first, so that the count has them all.
+		changed = w.reads.State.ChangedContests()
+	}
+	return boardapi.NewWord(w.e, w.self, w.key, challenge, w.reads.PollEntries(), changed...), nil
 }
 
 func (w *words) gather(ctx context.Context, challenge []byte) (boardapi.Latest, error) {

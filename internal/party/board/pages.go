@@ -9,7 +9,6 @@ import (
 	"hustings/internal/party/board/reading"
 	"hustings/internal/protocol/chunk"
 	"hustings/internal/protocol/election"
-	"hustings/internal/protocol/record"
 	"hustings/internal/server/node"
 	"hustings/internal/server/site"
 	"hustings/internal/transport/remote"
@@ -29,8 +28,8 @@ func (r *replica) addSite(source site.Source, readRate int) error {
 		return site.NewOrigin(r.e, r.node.Addresses, page, source).Handler(readRate)
 	}
 	files := r.handle(func(w http.ResponseWriter, req *http.Request) error { return r.site.files.Load()(w, req) })
-	for _, pattern := range []string{"GET /" + record.ManifestFile, "GET /" + site.NetworkPath, "GET /file/", "GET /keys/"} {
-		r.node.HandleFunc(pattern, files)
+	for _, pattern := range site.Patterns {
+		r.node.HandleFunc("GET /"+pattern, files)
 	}
 	r.node.Public.HandleFunc("GET /board", r.handle(site.ServeBoardPage))
 	page, _ := site.FindPage(r.e.Page, r.path(site.PageFile)) // If it is missing, lacksPage says so.

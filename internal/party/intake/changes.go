@@ -5,6 +5,7 @@ import (
 	"strconv"
 
 	"hustings/internal/server/node"
+	"hustings/internal/transport/boardapi"
 )
 
 // A withdrawal or correction can come between a member's claim and their ballot. The ballot counts, and the member is
@@ -25,6 +26,15 @@ func (in *intake) withChanges(next http.Handler) http.Handler {
 	})
 }
 
-func (in *intake) serveChanges(w http.ResponseWriter, _ *http.Request) error {
-	return node.Reply(w, node.JSONType, in.changes.News.Load().Receipts)
+func (in *intake) serveChanges(w http.ResponseWriter, r *http.Request) error {
+	class, err := boardapi.Audience(in.Election, r.FormValue(boardapi.ClassQuery))
+	if err != nil {
+		return err
+	}
+	news := in.changes.News.Load()
+	list, err := in.sieve.Sift(news.Receipts, news.Count, class, -1)
+	if err != nil {
+		return err
+	}
+	return node.Reply(w, node.JSONType, list)
 }

@@ -31,6 +31,7 @@ type intake struct {
 	checking *admission.Awaited[*batch.Queue[*election.Ballot, *election.Refusal]]
 	precheck precheck
 	changes  *boardapi.Watch
+	sieve    *boardapi.Sieve
 	lookups  *semaphore.Weighted
 }
 
@@ -40,6 +41,7 @@ func Run(ctx context.Context, n *node.Node) error {
 	handler := admission.New(n, election.KindBallot, n.Election.MaxVoterEntrySize(), "text/plain; charset=utf-8", in.answer)
 	n.HoldHandshakes(handler.Full)
 	in.changes = n.Board.NewWatch(election.KindWithdraw, election.KindCorrect)
+	in.sieve = boardapi.NewSieve(n.Election)
 	in.lookups = semaphore.NewWeighted(maxLookups)
 	n.Public.Handle("POST /ballot", in.withChanges(handler))
 	n.Public.HandleFunc("GET /changes", n.Answer(in.serveChanges))

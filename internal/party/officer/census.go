@@ -166,7 +166,7 @@ func (c *Census) MakeClasses() error {
 	if err := all.doc.err(); err != nil {
 		return err
 	}
-	e, err := d.Manifest.SortIntoBoxes()
+	e, err := election.SortIntoBoxes(&d.Manifest)
 	if err != nil {
 		return d.errorAt("constituencies", err)
 	}

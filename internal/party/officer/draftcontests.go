@@ -79,7 +79,7 @@ func (d *Draft) addContests(contests []draftContest) {
 	}
 	d.checkClassesVote()
 	if len(d.doc.problems) == 0 {
-		_, err := d.Manifest.SortIntoBoxes()
+		_, err := election.SortIntoBoxes(&d.Manifest)
 		d.doc.check("contest/0", err)
 	}
 	// These checks compare lists, whose lengths are known to be small only if all is well so far.

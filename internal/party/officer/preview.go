@@ -38,7 +38,7 @@ func (p Preview) Write(w io.Writer) error {
 	if p.Language != "" && p.Language != m.Language && !slices.Contains(languages, p.Language) {
 		return fmt.Errorf("the election is in %v, not in %.40q", append(languages, m.Language), p.Language)
 	}
-	e, err := m.SortIntoBoxes()
+	e, err := election.SortIntoBoxes(m)
 	if err != nil {
 		return err
 	}

@@ -28,7 +28,11 @@ func (x *Ballot) fields(c *codec) {
 	c.fixed(x.Credential[:])
 	c.fixed(x.Signature[:])
 	c.root(&x.Root)
-	c.bytes(&x.Ciphertext, c.e.Classes[x.Class].CiphertextSize())
+	size := c.e.Classes[x.Class].CiphertextSize()
+	if c.e.LacksSheet(x.Class) { // A device may check anyone's receipt.
+		size = max(len(c.data)-len(x.Proof), 0)
+	}
+	c.bytes(&x.Ciphertext, size)
 	c.fixed(x.Proof[:])
 }
 

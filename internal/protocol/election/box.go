@@ -207,7 +207,7 @@ func (m *Manifest) validateClasses() error {
 }
 
 // SortIntoBoxes checks a manifest's contests and classes, before it has its parties. The result has only those, and the boxes.
-func (m *Manifest) SortIntoBoxes() (*Election, error) {
+func SortIntoBoxes(m *Manifest) (*Election, error) {
 	if err := errors.Join(m.validateContests(), m.validateClasses(), m.validateConstituencies()); err != nil {
 		return nil, err
 	}
@@ -297,11 +297,7 @@ func (e *Election) layOutBoxes() error {
 	for _, box := range e.Boxes {
 		name := fmt.Sprint(box.Contests)
 		if layouts[name] == nil {
-			var contests []count.Contest
-			for _, i := range box.Contests {
-				contests = append(contests, e.Contests[i].Counting())
-			}
-			layout, err := count.NewLayout(contests)
+			layout, err := e.newLayout(box.Contests)
 			if err != nil {
 				return err
 			}
@@ -314,6 +310,14 @@ func (e *Election) layOutBoxes() error {
 		}
 	}
 	return nil
+}
+
+func (e *Election) newLayout(indexes []int) (*count.Layout, error) {
+	var contests []count.Contest
+	for _, i := range indexes {
+		contests = append(contests, e.Contests[i].Counting())
+	}
+	return count.NewLayout(contests)
 }
 
 func (e *Election) checkClassSizes() error {

@@ -2,6 +2,7 @@ package election
 
 import (
 	"cmp"
+	"encoding/binary"
 	"fmt"
 	"slices"
 	"strings"
@@ -19,6 +20,10 @@ type changes struct {
 	withdrawals []*Withdraw
 	corrections []Entry
 	consents    [MaxRegistrars][]Hash
+	// heeded counts those that each class heeds.
+	heeded []int
+	// contests holds the index of each one's contest, in two bytes.
+	contests []byte
 }
 
 // Withdraw takes a candidate, numbered from 1, out of the contest at an index. It cannot
@@ -50,7 +55,7 @@ func (s *State) checkTakesChanges() *Refusal {
 
 func (x *Withdraw) apply(s *State) {
 	s.changes.withdrawals = append(s.changes.withdrawals, x)
-	s.summary.Changes++
+	s.noteChange(x.Contest)
 }
 
 func withdrawn(entries []*Withdraw) map[int][]int {
@@ -77,8 +82,43 @@ type Place struct {
 	Long bool `json:"long"`
 }
 
-func (m *Manifest) hasPlace(p Place) bool {
-	return p == Place{Contest: WholeElection} || p.Contest < len(m.Contests) && p.Candidate <= len(m.Contests[p.Contest].Candidates)
+// hasPlace allows any place in a contest that a partial election lacks.
+func (e *Election) hasPlace(p Place) bool {
+	return p == Place{Contest: WholeElection} || p.Contest < len(e.Contests) && (e.Contests[p.Contest].ID == "" || p.Candidate <= len(e.Contests[p.Contest].Candidates))
+}
+
+// changedContest returns the contest that an entry changes, which may be WholeElection. It is false for any entry but a Withdraw or a Correct.
+func changedContest(entry Entry) (int, bool) {
+	switch x := entry.(type) {
+	case *Withdraw:
+		return x.Contest, true
+	case *Correct:
+		return x.Contest, true
+	}
+	return 0, false
+}
+
+// Heeds reports whether the class's claims must count a change to the contest at an index, or to WholeElection.
+func (c *Class) Heeds(contest int) bool {
+	return !c.e.Rules().OwnChanges || contest == WholeElection || slices.Contains(c.Contests, contest)
+}
+
+// ChangedContests returns two bytes for each withdrawal and correction, in the log's order: the index of its contest.
+func (s *State) ChangedContests() []byte {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return slices.Clip(s.changes.contests)
+}
+
+// noteChange counts a change for each class that heeds it.
+func (s *State) noteChange(contest int) {
+	s.summary.Changes++
+	s.changes.contests = binary.BigEndian.AppendUint16(s.changes.contests, uint16(contest))
+	for _, class := range s.e.Classes {
+		if class.Heeds(contest) {
+			s.changes.heeded[class.Index]++
+		}
+	}
 }
 
 // DescribePlace names a place for people, at the start of a sentence.
@@ -234,7 +274,7 @@ func foldName(name string) string {
 
 func (x *Correct) apply(s *State) {
 	s.changes.corrections = append(s.changes.corrections, x)
-	s.summary.Changes++
+	s.noteChange(x.Contest)
 }
 
 // Wording is what the ballot paper says in one language, after the officer's changes.

@@ -23,7 +23,7 @@ type Claim struct {
 
 // ClaimTerms is what a claim says of the poll. Two claims that differ only in their terms and proofs are the same claim.
 type ClaimTerms struct {
-	// Changes is the number of withdrawals and corrections that the device has seen. Nothing proves that a list
+	// Changes is the number of withdrawals and corrections that the device has seen, and its class heeds. Nothing proves that a list
 	// of them is whole, but the log takes the claim only if it is. It is not there before version 5.
 	Changes int
 	// Deadline is 0 until a poll has been extended after a last call. From then on it is a closing time later
@@ -94,8 +94,8 @@ func (e *Election) AppendRequest(to, claim []byte) []byte {
 }
 
 // ClaimTerms returns the terms for a claim that is to follow these entries about a poll, which are in the log's order.
-func (e *Election) ClaimTerms(entries []Entry) (terms ClaimTerms) {
-	called := false
+func (c *Class) ClaimTerms(entries []Entry) (terms ClaimTerms) {
+	e, called := c.e, false
 	for _, entry := range entries {
 		switch entry := entry.(type) {
 		case *LastCall:
@@ -104,8 +104,8 @@ func (e *Election) ClaimTerms(entries []Entry) (terms ClaimTerms) {
 			if called && e.Rules().DatedClaims {
 				terms.Deadline = entry.Deadline
 			}
-		case *Withdraw, *Correct:
-			if e.Rules().ClaimsNameChanges {
+		default:
+			if contest, ok := changedContest(entry); ok && e.Rules().ClaimsNameChanges && c.Heeds(contest) {
 				terms.Changes++
 			}
 		}
@@ -143,8 +143,8 @@ func (x *Claim) check(s *State) *Refusal {
 	if s.e.Rules().DatedClaims && s.reopened != 0 && x.Deadline <= s.reopened {
 		return refuse(OutOfOrder, "the claim was made before the poll was extended: make it again for the new closing time")
 	}
-	if s.e.Rules().ClaimsNameChanges && x.Changes != s.summary.Changes {
-		return refuse(Changed, "the claim names %d withdrawals and corrections, and the log has %d", x.Changes, s.summary.Changes)
+	if heeded := s.changes.heeded[x.Class]; s.e.Rules().ClaimsNameChanges && x.Changes != heeded {
+		return refuse(Changed, "the claim names %d withdrawals and corrections, and the log has %d for its class", x.Changes, heeded)
 	}
 	return nil
 }
@@ -180,7 +180,7 @@ func (e *Election) OrderCodes(codes []Code) ([]Code, error) {
 }
 
 // NewClaim signs a blinded credential under a member's codes, one from each
-// registrar, in any order. Election.ClaimTerms gives the terms. Equal arguments give equal bytes.
+// registrar, in any order. Class.ClaimTerms gives the terms. Equal arguments give equal bytes.
 func (k *ClassKeys) NewClaim(codes []Code, blinded blindsig.Blinded, terms ClaimTerms) (*Claim, error) {
 	e := k.Class.e
 	codes, err := e.OrderCodes(codes)

@@ -69,16 +69,17 @@ func (s *State) Deals(class int) [][]byte {
 	return s.setup.deals[class]
 }
 
-// ForClass reports whether an entry concerns the members of a class. All entries do,
-// except the deals and confirmations of other classes.
-func ForClass(entry Entry, class int) bool {
+// IsConcernedBy reports whether an entry concerns the class's members. All entries do, except
+// the deals and confirmations of other classes, and the changes that it does not heed.
+func (c *Class) IsConcernedBy(entry Entry) bool {
 	switch entry := entry.(type) {
 	case *Deal:
-		return entry.Class == class
+		return entry.Class == c.Index
 	case *Confirm:
-		return entry.Class == class
+		return entry.Class == c.Index
 	}
-	return true
+	contest, isChange := changedContest(entry)
+	return !isChange || c.Heeds(contest)
 }
 
 // Kind implements Entry.

@@ -35,10 +35,12 @@ var ErrInsecure = errors.New("this election uses the INSECURE suite test-small, 
 // changed, and is safe for concurrent use.
 type Election struct {
 	Manifest
-	// ID is the election's identity: the SHA-256 of Bytes.
+	// ID is the election's identity: the SHA-256 of Head.
 	ID Hash
 	// Bytes is the manifest's one valid encoding.
 	Bytes []byte
+	// Head is the same, unless the election HasSheets.
+	Head []byte
 	// Group holds ballots, codes and the mix.
 	Group group.Group
 	// Blind is the signature scheme of credentials.
@@ -47,17 +49,26 @@ type Election struct {
 	Classes []*Class
 	Boxes   []*Box
 
-	width int
+	width  int
+	sheets *sheets
 }
 
-// New checks a manifest and encodes it.
-func New(m Manifest) (*Election, error) {
+func newElection(m Manifest) (*Election, error) {
 	e := &Election{Manifest: m, Group: group.Ristretto255(), Blind: blindsig.BLS12381()}
 	if e.Insecure() {
 		e.Group, e.Blind = group.TestSmall(), blindsig.TestSmall()
 	}
 	if !m.hasKnownVersion() {
 		return nil, fmt.Errorf("manifest: version %d is not known: this release reads versions 1 to %d", m.Version, Version)
+	}
+	return e, nil
+}
+
+// New checks a manifest and encodes it.
+func New(m Manifest) (*Election, error) {
+	e, err := newElection(m)
+	if err != nil {
+		return nil, err
 	}
 	if err := m.validate(); err != nil {
 		return nil, fmt.Errorf("manifest: %w", err)
@@ -76,7 +87,9 @@ func New(m Manifest) (*Election, error) {
 	if out.Len() > MaxManifestSize {
 		return nil, errManifestSize
 	}
-	e.Bytes, e.ID = out.Bytes(), sha256.Sum256(out.Bytes())
+	e.Bytes = out.Bytes()
+	e.makeSheets()
+	e.ID = sha256.Sum256(e.Head)
 	return e, nil
 }
 
@@ -90,6 +103,9 @@ func Load(data []byte, allowInsecure bool) (*Election, error) {
 	}
 	if err := checkListItems(data); err != nil {
 		return nil, err
+	}
+	if bytes.HasPrefix(data, []byte(headPrefix)) {
+		return nil, errors.New("manifest: this is only its head, which members' devices load: a replica has the whole")
 	}
 	var m Manifest
 	if err := json.Unmarshal(data, &m); err != nil {

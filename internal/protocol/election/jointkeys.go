@@ -6,6 +6,7 @@ import (
 
 	"hustings/internal/crypto/blindsig"
 	"hustings/internal/crypto/dkg"
+	"hustings/internal/crypto/hashtree"
 	"hustings/internal/util/parallel"
 )
 
@@ -184,7 +185,7 @@ func (p *jointParts) confirmedTable() (*KeyTable, *Refusal) {
 // A KeyTable has a row for each class: its joint key, and then each issuer's public share.
 type KeyTable struct {
 	rows [][]byte
-	tree *hashTree
+	tree *hashtree.Tree
 }
 
 const keySize = len(blindsig.Key{})
@@ -205,15 +206,15 @@ func newKeyTable(e *Election, shares [][]*PublicShares) (*KeyTable, *Refusal) {
 	if err != nil {
 		return nil, refuse(Forged, "the issuers' public shares give some class no key: %v", err)
 	}
-	return &KeyTable{rows, newHashTree(rows)}, nil
+	return &KeyTable{rows, hashtree.New(len(rows), func(i int) []byte { return rows[i] })}, nil
 }
 
 // Root is that of the Merkle tree over the rows.
-func (t *KeyTable) Root() Hash { return t.tree.root }
+func (t *KeyTable) Root() Hash { return t.tree.Root }
 
 // ProvedRow returns a class's row, followed by its path to the root.
 func (t *KeyTable) ProvedRow(class int) []byte {
-	return slices.Concat(t.rows[class], t.tree.path(class))
+	return slices.Concat(t.rows[class], t.tree.Path(class))
 }
 
 func readKeyRow(row []byte) (keys []blindsig.Key) {

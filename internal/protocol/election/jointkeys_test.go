@@ -20,7 +20,7 @@ func tellJointKeys(t *testing.T, suite string) *story {
 	blank := &election.PublicShares{}
 	blank.Keys = make([]blindsig.Key, 3)
 	s.refuse("L1 a deal for one class", election.Malformed, &election.Deal{})
-	s.refuse("C9 public shares before the deals", election.TooEarly, blank)
+	s.refuse("C13 public shares before the deals", election.TooEarly, blank)
 	raw := s.Sign(blank)
 	s.refuseRaw("L1 no such batch", election.Malformed, slices.Concat(raw[:3], []byte{1}, raw[4:]))
 	s.PostDeals()
@@ -38,9 +38,10 @@ func tellJointKeys(t *testing.T, suite string) *story {
 	}
 	s.Post(s.State.Proposal().Approve(), &election.Open{})
 	voters := s.NewVoters(3)
-	for _, v := range voters {
-		s.Post(v.Claim)
-	}
+	s.Post(voters[2].Claim)
+	s.Post(s.Agreed(&election.Withdraw{Contest: 1, Candidate: 1})...)
+	s.refuse("L32 a claim without its class's withdrawal", election.Changed, voters[0].Claim)
+	s.Post(voters[1].Claim, must(s.NewClaim(s.Codes(0), voters[0].Claim.Blinded)))
 	moved := voters[0]
 	moved.Claim = voters[1].Claim
 	s.refuse("L20 a credential of another class", election.Forged, s.ballot(moved))

@@ -7,6 +7,7 @@ import (
 	"hustings/internal/crypto/blindsig"
 	"hustings/internal/crypto/elgamal"
 	"hustings/internal/crypto/group"
+	"hustings/internal/crypto/hashtree"
 	"hustings/internal/crypto/transcript"
 	"hustings/internal/util/parallel"
 )
@@ -206,7 +207,7 @@ func (p *keyParts) provenRow(e *Election, class int, proved []byte) ([]blindsig.
 		return nil, refusal
 	}
 	size := (1 + len(e.Issuers)) * keySize
-	if len(proved) < size || !isLeaf(root, len(e.Classes), class, proved[:size], proved[size:]) {
+	if len(proved) < size || !hashtree.IsLeaf(root, len(e.Classes), class, proved[:size], proved[size:]) {
 		return nil, refuse(Forged, "the keys are not those that the issuers have confirmed for class %d", class+1)
 	}
 	return readKeyRow(proved[:size]), nil

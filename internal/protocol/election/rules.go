@@ -103,6 +103,10 @@ type Rules struct {
 
 	// JointKeys: the issuers make the keys of several classes together.
 	JointKeys bool
+	// Sheets: the identity of an election of many classes is the hash of a head, under which a device loads only its own contests.
+	Sheets bool
+	// OwnChanges: a claim counts only the withdrawals and corrections that concern its class.
+	OwnChanges bool
 
 	// IndexSize is the number of bytes in which an entry or the roll gives the index of a class or a contest.
 	IndexSize int
@@ -197,6 +201,8 @@ func newRules(version int) Rules {
 
 		Constituencies: version >= 7,
 		JointKeys:      version >= 7,
+		Sheets:         version >= 7,
+		OwnChanges:     version >= 7,
 
 		IndexSize:   fromVersion7(version, 1, 2),
 		ClassBits:   fromVersion7(version, 8, 13),

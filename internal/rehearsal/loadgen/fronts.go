@@ -3,6 +3,7 @@ package loadgen
 import (
 	"bytes"
 	"context"
+	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -13,6 +14,7 @@ import (
 
 	"hustings/internal/protocol/election"
 	"hustings/internal/server/site"
+	"hustings/internal/transport/boardapi"
 	"hustings/internal/transport/frontapi"
 	"hustings/internal/transport/hedge"
 	"hustings/internal/util/wait"
@@ -24,6 +26,22 @@ var errShut = errors.New("no ballot could be saved now")
 
 // arriveAtFront does what the page does once it has loaded.
 func (d *device) arriveAtFront() error {
+	e := d.Election
+	if err := d.loadElection(); err != nil || !e.HasSheets() {
+		return err
+	}
+	isOwn := func(body []byte) error { return hasHash(sha256.Sum256(e.Sheet(d.Class)))(body) }
+	return d.together(d.static(site.SheetPath(e, d.Class), isOwn), d.start(fmt.Sprintf("election=%s%s", e.ID, d.classQuery()), hedge.FirstHedge))
+}
+
+func (d *device) classQuery() string {
+	if !d.Election.HasSheets() {
+		return ""
+	}
+	return fmt.Sprintf("&%s=%d", boardapi.ClassQuery, d.Class)
+}
+
+func (d *device) loadElection() error {
 	e := d.Election
 	manifest := d.static(site.FilePath(e.ID), hasHash(e.ID))
 	network := d.static(site.NetworkPath, d.checkNetwork)
@@ -164,7 +182,7 @@ func (d *device) standInLine(ctx context.Context, front string, since, queued ti
 // ready asks a front whether to claim. It succeeds if the answer is go or wait.
 func (d *device) ready(ctx context.Context, front, waited string) error {
 	d.mu.Lock()
-	url := fmt.Sprintf("%s/ready?known=%d%s&election=%s", front, d.known, waited, d.Election.ID)
+	url := fmt.Sprintf("%s/ready?known=%d%s&election=%s", front, d.known, waited+d.classQuery(), d.Election.ID)
 	d.mu.Unlock()
 	body, err := d.get(ctx, url, nil)
 	if err != nil {

@@ -9,7 +9,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"hustings/internal/protocol/election"
-	"hustings/internal/protocol/record"
 	"hustings/internal/server/admission"
 	"hustings/internal/server/node"
 	"hustings/internal/server/site"
@@ -34,6 +33,7 @@ type Front struct {
 	claims     *admission.Handler[*election.Claim]
 	room       *admission.Room
 	challenger *boardapi.Challenger
+	sieve      *boardapi.Sieve
 	// view is nil while the backend does not answer. latest is then the last one that it gave.
 	view, latest wait.Value[*view]
 	files        wait.Value[*files]
@@ -55,6 +55,7 @@ type files struct {
 // New adds a front's routes to a node. They answer once Run has begun.
 func New(n *node.Node, backend Backend) *Front {
 	f := &Front{ReadRate: site.DefaultRate, node: n, e: n.Election, backend: backend, challenger: boardapi.NewChallenger(backend.Latest)}
+	f.sieve = boardapi.NewSieve(f.e)
 	_, claimSize := f.e.ClaimSizes()
 	f.claims = admission.New(n, election.KindClaim, claimSize, node.BinaryType, func(ctx context.Context, _ *election.Claim, raw []byte) ([]byte, error) {
 		return backend.Claim(ctx, raw)
@@ -74,7 +75,7 @@ func New(n *node.Node, backend Backend) *Front {
 	f.handle("GET /entries", f.serveEntries)
 	f.handle("GET "+boardapi.LatestPath, f.serveLatest)
 	f.handle("GET /slot/{slot}", f.serveSlot)
-	for _, path := range []string{"{$}", record.ManifestFile, site.NetworkPath, "file/", "keys/"} {
+	for _, path := range append([]string{"{$}"}, site.Patterns...) {
 		f.handle("GET /"+path, func(w http.ResponseWriter, r *http.Request) error { return f.files.Load().serve(w, r) })
 	}
 	return f
@@ -144,7 +145,7 @@ func (f *Front) nextView(ctx context.Context, last *view) (*view, error) {
 		return last, nil
 	}
 	next := &view{Snapshot: snapshot, network: last.network, starts: last.starts}
-	if !sameStart(snapshot, last.Snapshot) {
+	if !f.sameStart(snapshot, last.Snapshot) {
 		next.starts = new(starts)
 	}
 	if !bytes.Equal(snapshot.Network, last.Network) {

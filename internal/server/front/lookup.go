@@ -37,7 +37,11 @@ func (f *Front) serveEntries(w http.ResponseWriter, r *http.Request) error {
 	if !current {
 		return remote.Problemf(remote.Busy, "no replica proves the entries that this front's issuer has read")
 	}
-	return node.Reply(w, node.JSONType, v.Poll)
+	list, err := f.newsFor(r, v, -1)
+	if err != nil {
+		return err
+	}
+	return node.Reply(w, node.JSONType, list)
 }
 
 // serveLatest answers GET /latest, with the entries that the device lacks.
@@ -54,8 +58,8 @@ func (f *Front) serveLatest(w http.ResponseWriter, r *http.Request) error {
 	}
 	// If this view does not come in time, the device asks for the entries by their own path.
 	v, _ := f.latest.Until(ctx, func(v *view) bool { return v.PollCount >= min(latest.Entries(), boardapi.MaxListed) })
-	if v.PollCount > known {
-		latest.Poll = v.Poll
+	if latest.Poll, err = f.newsFor(r, v, known); err != nil {
+		return err
 	}
 	return node.ReplyJSON(w, r, latest)
 }
@@ -77,4 +81,13 @@ func (f *Front) serveSlot(w http.ResponseWriter, r *http.Request) error {
 		status.FewBallots = &few
 	}
 	return node.ReplyJSON(w, r, status)
+}
+
+// newsFor returns the receipts about the poll that concern a request's class, or nil unless they are more than known.
+func (f *Front) newsFor(r *http.Request, v *view, known int) ([]byte, error) {
+	class, err := boardapi.Audience(f.e, r.URL.Query().Get(boardapi.ClassQuery))
+	if err != nil {
+		return nil, err
+	}
+	return f.sieve.Sift(v.Poll, v.PollCount, class, known)
 }

@@ -84,8 +84,12 @@ func (f *Front) serveReady(w http.ResponseWriter, r *http.Request) error {
 	case !admitted:
 		ready.Turn = frontapi.Wait
 	}
-	if v.PollCount > known && len(v.Poll) <= frontapi.MaxPartSize {
-		ready.Poll = v.Poll
+	news, err := f.newsFor(r, v, known)
+	if err != nil {
+		return err
+	}
+	if len(news) <= frontapi.MaxPartSize {
+		ready.Poll = news
 	}
 	return node.ReplyJSON(w, r, ready)
 }

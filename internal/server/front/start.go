@@ -10,6 +10,7 @@ import (
 
 	"hustings/internal/server/node"
 	"hustings/internal/server/site"
+	"hustings/internal/transport/boardapi"
 	"hustings/internal/transport/frontapi"
 	"hustings/internal/transport/hedge"
 	"hustings/internal/transport/remote"
@@ -32,13 +33,16 @@ type starts struct {
 }
 
 // sameStart reports whether two snapshots give the same answers.
-func sameStart(a, b *Snapshot) bool {
-	return bytes.Equal(a.Network, b.Network) && a.PollCount == b.PollCount && a.Behind == b.Behind && maps.Equal(a.FewBallots, b.FewBallots)
+func (f *Front) sameStart(a, b *Snapshot) bool {
+	return bytes.Equal(a.Network, b.Network) && a.PollCount == b.PollCount && a.Behind == b.Behind && (f.e.HasSheets() || maps.Equal(a.FewBallots, b.FewBallots))
 }
 
 // serveStart answers GET /start. It leaves out what the issuer does not supply in time, and the device then asks for that by itself.
 func (f *Front) serveStart(w http.ResponseWriter, r *http.Request) error {
 	query := r.URL.Query()
+	if f.e.HasSheets() && query.Has(boardapi.ClassQuery) {
+		return f.serveClassStart(w, r)
+	}
 	ctx, cancel := context.WithTimeout(r.Context(), hedge.FirstHedge)
 	defer cancel()
 	wanted := keyless
@@ -94,15 +98,40 @@ func (f *Front) start(ctx context.Context, wanted form) (node.Handler, error) {
 func (f *Front) makeStart(v *view, wanted form, keys []byte) (node.Handler, error) {
 	var start frontapi.Start
 	if wanted != brief {
-		start = frontapi.Start{Manifest: f.e.Bytes, Network: v.Network, Keys: keys}
+		start = frontapi.Start{Manifest: f.e.Head, Network: v.Network, Keys: keys}
 	}
-	if v.Behind == "" {
-		few, err := json.Marshal(v.FewBallots)
-		if err != nil {
-			return nil, err
-		}
-		start.Poll = v.Poll
-		start.FewBallots = few
+	if v.Behind != "" {
+		return site.Prepare(start.Bytes()), nil
 	}
-	return site.Prepare(start.Bytes()), nil
+	everyone, err := boardapi.Audience(f.e, "")
+	if err == nil {
+		start.Poll, err = f.sieve.Sift(v.Poll, v.PollCount, everyone, -1)
+	}
+	if err == nil && !f.e.HasSheets() { // Among many classes some figure changes all the time.
+		start.FewBallots, err = json.Marshal(v.FewBallots)
+	}
+	return site.Prepare(start.Bytes()), err
+}
+
+// serveClassStart answers a start that names a class, with that class's own news and figure alone.
+func (f *Front) serveClassStart(w http.ResponseWriter, r *http.Request) error {
+	class, err := boardapi.Audience(f.e, r.URL.Query().Get(boardapi.ClassQuery))
+	if err != nil {
+		return err
+	}
+	v, own := f.latest.Load(), map[int]int{}
+	if v.Behind != "" {
+		return remote.Problemf(remote.Busy, "%s", v.Behind)
+	}
+	if few, thin := v.FewBallots[class.Index]; thin {
+		own[class.Index] = few
+	}
+	var start frontapi.Start
+	if start.Poll, err = f.sieve.Sift(v.Poll, v.PollCount, class, -1); err != nil {
+		return err
+	}
+	if start.FewBallots, err = json.Marshal(own); err != nil {
+		return err
+	}
+	return node.Reply(w, node.BinaryType, start.Bytes())
 }

@@ -46,8 +46,8 @@ func newFile(data []byte, contentType, cacheControl string) *file {
 }
 
 // newClassFile is for one of which an election may have thousands, so it is compressed quickly.
-func newClassFile(data []byte) *file {
-	f := newFile(data, node.JSONType, node.CacheForEver)
+func newClassFile(data []byte, contentType string) *file {
+	f := newFile(data, contentType, node.CacheForEver)
 	f.compressed = sync.OnceValue(func() []form { return compress(data, false) })
 	return f
 }

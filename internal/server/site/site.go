@@ -37,6 +37,17 @@ func KeysPath(e *election.Election, class int) string {
 	return "keys/" + e.ID.String() + "/" + strconv.Itoa(class)
 }
 
+// HeadPath is that of the head of an election that has sheets.
+const HeadPath = "head"
+
+// SheetPath is that of the sheet of the class with an index.
+func SheetPath(e *election.Election, class int) string {
+	return "sheet/" + e.ID.String() + "/" + strconv.Itoa(class)
+}
+
+// Patterns are the paths of the files, and the folders that hold more, as a ServeMux takes them.
+var Patterns = []string{record.ManifestFile, HeadPath, NetworkPath, "file/", "keys/", "sheet/"}
+
 // A Source gives the files that come from the board. For one that the board does not
 // have yet, the error is a problem with the code remote.NotFound.
 type Source interface {
@@ -65,6 +76,9 @@ type loader func(context.Context) (*file, error)
 // New returns an election's site. It has no page if page is zero.
 func New(e *election.Election, network func() *addressbook.Network, page Page, source Source) *Site {
 	s := NewOrigin(e, network, page, source)
+	if e.HasSheets() { // A page that is opened without a link asks for the manifest, and needs no more than this.
+		s.files[record.ManifestFile] = s.files[HeadPath]
+	}
 	if page.HTML != nil {
 		s.page = newFile(page.HTML, htmlType, cachePage)
 		s.add("", s.page)
@@ -76,6 +90,15 @@ func (s *Site) add(path string, f *file) {
 	s.files[path] = func(context.Context) (*file, error) { return f, nil }
 }
 
+// addTwice adds a file under its hash, and under a path at which a later election has another.
+func (s *Site) addTwice(path string, hash election.Hash, data []byte) {
+	named := newFile(data, node.JSONType, node.CacheForEver)
+	unnamed := *named
+	unnamed.cacheControl = "no-store"
+	s.add(FilePath(hash), named)
+	s.add(path, &unnamed)
+}
+
 // NewOrigin returns the site as a replica has it for the hosts to copy. The page is there only under its hash, as bytes that no browser runs.
 func NewOrigin(e *election.Election, network func() *addressbook.Network, page Page, source Source) *Site {
 	s := &Site{files: map[string]loader{}}
@@ -85,17 +108,18 @@ func NewOrigin(e *election.Election, network func() *addressbook.Network, page P
 	for hash, data := range page.languages {
 		s.add(FilePath(hash), newFile(data, node.JSONType, node.CacheForEver))
 	}
-	// A later election at the same address has another manifest at the same path.
-	manifest := newFile(e.Bytes, node.JSONType, node.CacheForEver)
-	unnamed := *manifest
-	unnamed.cacheControl = "no-store"
-	s.add(FilePath(e.ID), manifest)
-	s.add(record.ManifestFile, &unnamed)
+	s.addTwice(record.ManifestFile, e.ManifestHash(), e.Bytes)
+	if e.HasSheets() {
+		s.addTwice(HeadPath, e.ID, e.Head)
+		for class := range e.Classes {
+			s.files[SheetPath(e, class)] = kept(func(context.Context) (*file, error) { return newClassFile(e.Sheet(class), node.BinaryType), nil })
+		}
+	}
 	s.files[NetworkPath] = addressBook(network)
 	for class := range e.Classes {
 		s.files[KeysPath(e, class)] = kept(func(ctx context.Context) (*file, error) {
 			data, err := source.Keys(ctx, class)
-			return newClassFile(data), err
+			return newClassFile(data, node.JSONType), err
 		})
 	}
 	for _, hash := range e.Images() {

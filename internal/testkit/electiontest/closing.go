@@ -20,7 +20,7 @@ func (p *Poll) Stamp(slot, issuer int, second int64) *election.Stamp {
 // Stamped returns a voter's claim with a stamp. It posts nothing.
 func (p *Poll) Stamped(v Voter, stamp *election.Stamp) *election.Claim {
 	p.t.Helper()
-	terms := p.claimTerms()
+	terms := p.ClaimTerms(v.Claim.Class)
 	terms.Stamp = stamp
 	claim, err := p.State.Keys().Class(v.Claim.Class).NewClaim(p.Codes(v.Claim.Slot), v.Claim.Blinded, terms)
 	p.check(err)

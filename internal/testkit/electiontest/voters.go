@@ -127,7 +127,7 @@ func (p *Poll) issueWith(slots []int, secrets []group.Scalar, blinds [][32]byte)
 
 // NewClaim makes a claim under the keys of the codes' class. It posts nothing.
 func (p *Poll) NewClaim(codes []election.Code, blinded blindsig.Blinded) (*election.Claim, error) {
-	return p.State.Keys().Class(codes[0].Class).NewClaim(codes, blinded, p.claimTerms())
+	return p.State.Keys().Class(codes[0].Class).NewClaim(codes, blinded, p.ClaimTerms(codes[0].Class))
 }
 
 // Pack returns the payloads of valid marks, for the first class.
@@ -227,12 +227,13 @@ func (p *Poll) PostBallot(v Voter, payloads []count.Payload, r group.Scalar) {
 	p.cast = append(p.cast, vote{v.Claim.Class, payloads})
 }
 
-func (p *Poll) claimTerms() election.ClaimTerms {
+// ClaimTerms returns those of a class's next claim.
+func (p *Poll) ClaimTerms(class int) election.ClaimTerms {
 	var entries []election.Entry
 	for _, n := range p.State.Notices(0) {
 		entries = append(entries, n.Entry)
 	}
-	return p.ClaimTerms(entries)
+	return p.Classes[class].ClaimTerms(entries)
 }
 
 // Agreed returns a withdrawal, or the first correction of a text, after every registrar's consent to it.

@@ -149,7 +149,7 @@ func (w *Walk) voter(slot int) Voter {
 func (w *Walk) claim(slot int) {
 	var terms election.ClaimTerms
 	if w.Rules().ClaimsNameChanges {
-		terms.Changes = max(0, w.State.Summary().Changes+pick(w, 0, 0, 0, 0, 0, 0, -1, 1))
+		terms.Changes = max(0, w.ClaimTerms(w.ClassOf(slot).Index).Changes+pick(w, 0, 0, 0, 0, 0, 0, -1, 1))
 	}
 	if w.Rules().DatedClaims && w.oneIn(2) {
 		terms.Deadline = pick(w, w.Closes, w.State.Summary().Deadline, w.State.Summary().Deadline)

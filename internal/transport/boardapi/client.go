@@ -56,6 +56,8 @@ type Client struct {
 	rhythm rhythm
 	// good lists the replicas that a Watch finds worth asking first.
 	good wait.Value[[]int]
+	// classQuery is part of each request for a list.
+	classQuery string
 }
 
 // reply is one replica's checked answer for one entry.
@@ -273,7 +275,7 @@ var ErrNone = errors.New("most replicas have none")
 // given kinds, from an index on. A replica may leave entries out, so the caller
 // says how many it needs: one that lists fewer is passed over.
 func (c *Client) Entries(ctx context.Context, from int64, need int, kinds ...election.Kind) ([]*record.Receipt, error) {
-	return c.list(ctx, "", from, need, kinds)
+	return c.list(ctx, c.classQuery, from, need, kinds)
 }
 
 // PollKinds returns the kinds of entry that say how far a poll has come and what the officer has changed,

@@ -64,11 +64,8 @@ func (c *Client) LastRestore(ctx context.Context) (*election.Restore, error) {
 	return restores[len(restores)-1].(*election.Restore), nil
 }
 
-// ClassKeys returns the keys of the set-up for one class, and downloads nothing of the others.
+// ClassKeys returns the keys of the set-up for one class, and downloads nothing of the others. They must not have been made together.
 func (c *Client) ClassKeys(ctx context.Context, class int) (*election.Keys, error) {
-	if c.e.MakesKeysTogether() { // No entry has the class's row.
-		return Get(ctx, c, fmt.Sprintf("/keys/%s/%d", c.e.ID, class), MaxListSize, func(file []byte) (*election.Keys, error) { return ReadKeys(c.e, file, class) })
-	}
 	kinds, _ := c.e.KeyKinds()
 	entries, err := c.keyEntries(ctx, fmt.Sprint("&class=", class), kinds, len(c.e.Issuers)+len(c.e.Mixers))
 	if err != nil {

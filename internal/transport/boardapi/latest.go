@@ -33,31 +33,35 @@ const (
 	// MaxChallengeSize bounds a challenge, which is the nonces of the devices that ask at one time.
 	MaxChallengeSize = 256 * NonceSize
 	// MaxLatestSize is above the size of a Latest without its Poll.
-	MaxLatestSize = 16 << 10
+	MaxLatestSize = 2 << 20
 )
 
 // A Word is one replica's answer to a challenge.
 type Word struct {
 	Replica int `json:"replica"`
 	// Entries counts those of the PollKinds in the replica's log.
-	Entries   uint32 `json:"entries"`
+	Entries uint32 `json:"entries"`
+	// Changed is the log's State.ChangedContests if the election has sheets, so that a device can leave out other classes' entries.
+	Changed   []byte `json:"changed,omitempty"`
 	Signature []byte `json:"signature"`
 }
 
-func wordStatement(e *election.Election, challenge []byte, entries uint32) []byte {
+func (w Word) statement(e *election.Election, challenge []byte) []byte {
 	digest := sha256.Sum256(challenge)
-	return binary.BigEndian.AppendUint32(slices.Concat([]byte("hustings/v6/latest\x00"), e.ID[:], digest[:]), entries)
+	return slices.Concat([]byte("hustings/v6/latest\x00"), e.ID[:], digest[:], binary.BigEndian.AppendUint32(nil, w.Entries), w.Changed)
 }
 
 // NewWord signs a replica's word.
-func NewWord(e *election.Election, replica int, key ed25519.PrivateKey, challenge []byte, entries uint32) Word {
-	return Word{Replica: replica, Entries: entries, Signature: ed25519.Sign(key, wordStatement(e, challenge, entries))}
+func NewWord(e *election.Election, replica int, key ed25519.PrivateKey, challenge []byte, entries uint32, changed ...byte) Word {
+	w := Word{Replica: replica, Entries: entries, Changed: changed}
+	w.Signature = ed25519.Sign(key, w.statement(e, challenge))
+	return w
 }
 
 // Answers reports whether a word's replica has signed it for a challenge.
 func (w Word) Answers(e *election.Election, challenge []byte) bool {
 	return w.Replica >= 0 && w.Replica < len(e.Replicas) &&
-		knownkey.Verify(e.Replicas[w.Replica].SigningKey, wordStatement(e, challenge, w.Entries), w.Signature)
+		knownkey.Verify(e.Replicas[w.Replica].SigningKey, w.statement(e, challenge), w.Signature)
 }
 
 // Latest is the words of a majority of the replicas, in their order.
@@ -84,9 +88,18 @@ func (l *Latest) Check(e *election.Election) error {
 }
 
 // Entries returns the most that any word counts.
-func (l *Latest) Entries() (most int) {
+func (l *Latest) Entries() int { return l.EntriesFor(nil) }
+
+// EntriesFor is Entries without those that do not concern an Audience.
+func (l *Latest) EntriesFor(class *election.Class) (most int) {
 	for _, word := range l.Words {
-		most = max(most, int(word.Entries))
+		count := int(word.Entries)
+		for rest := word.Changed; class != nil && len(rest) >= 2; rest = rest[2:] {
+			if !class.Heeds(int(binary.BigEndian.Uint16(rest))) {
+				count--
+			}
+		}
+		most = max(most, count)
 	}
 	return most
 }

@@ -84,10 +84,15 @@ func (c *Client) longest(ctx context.Context, least int, kinds []election.Kind) 
 	return longest, nil
 }
 
+// WithQuery returns a client that only reads, and adds to each request for a list some fields, each after an ampersand.
+func (c *Client) WithQuery(query string) *Client {
+	return &Client{Verifier: c.Verifier, Home: c.Home, Majority: c.Majority, e: c.e, replicas: c.replicas, pool: c.pool, classQuery: query}
+}
+
 // only returns a client that reads from one replica alone.
 func (c *Client) only(replica int) *Client {
 	return &Client{
-		Verifier: c.Verifier, Majority: c.Majority, e: c.e,
+		Verifier: c.Verifier, Majority: c.Majority, e: c.e, classQuery: c.classQuery,
 		replicas: c.replicas[replica : replica+1], pool: hedge.NewPool(1, time.Second, time.Second),
 	}
 }

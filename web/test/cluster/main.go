@@ -1,6 +1,6 @@
 // Command cluster holds an election of real nodes for the browser tests.
 //
-//	cluster [-grace SECONDS] [-closes DURATION] [-https] [-photos] PROGRAM DIR
+//	cluster [-grace SECONDS] [-closes DURATION] [-https] [-photos] [-constituencies N] PROGRAM DIR
 //
 // At each moment of the rehearsal it prints one line of JSON, and waits for the
 // line "next". From the first moment on it obeys "kill PARTY", "restart PARTY" and "trace GUEST",
@@ -34,18 +34,26 @@ var (
 	// -photos exercises the pictures, and is off since most tests need none. Turn it on for those that do. See
 	// journal/images.md.
 	photos = flag.Bool("photos", false, "give the election a logo, and the audit committee's candidates photographs")
+	// -constituencies makes devices load sheets, and is off since most tests need none. Turn it on, above 16, for those that do. See
+	// journal/class-sheets.md.
+	constituencies = flag.Int("constituencies", 0, "give each of so many constituencies a contest of its own")
 )
 
 func main() {
 	flag.Parse()
 	if flag.NArg() != 2 {
-		log.Fatal("usage: cluster [-grace SECONDS] [-closes DURATION] [-https] [-photos] PROGRAM DIR")
+		log.Fatal("usage: cluster [-grace SECONDS] [-closes DURATION] [-https] [-photos] [-constituencies N] PROGRAM DIR")
 	}
 	w := &workload.Workload{Name: "browser", Members: 1, Contests: []workload.Contest{
 		{ID: "board", Rule: count.ScottishSTV, Seats: 3, Candidates: 24},
 		{ID: "audit", Rule: count.Approval, Seats: 2, Candidates: 4, Photos: *photos},
 		{ID: "ferry", Rule: count.Motion},
 	}}
+	if *constituencies > 0 {
+		w.Members = 30 * *constituencies
+		local := workload.Contest{ID: "council", Rule: count.Approval, Seats: 1, Candidates: 3}
+		w.Constituencies = []workload.Constituencies{{Count: *constituencies, Members: []int{30, 30}, Contests: []workload.Contest{local}}}
+	}
 	counts := workload.Counts{election.Board: 5, election.Issuer: 5, election.Intake: 3, election.Mixer: 2}
 	ctx, stop := context.WithCancel(context.Background())
 	next := make(chan struct{})

@@ -67,7 +67,7 @@ func (s *Server) serveEntries(w http.ResponseWriter, req *http.Request) error {
 
 // Keys returns the site's file of a class's keys.
 func (s *Server) Keys(ctx context.Context, class int) ([]byte, error) {
-	indexes := firstOf(s.noticesOf([]election.Kind{s.State.Election().ConfirmKind(), election.KindMixerKey}, 0), class)
+	indexes := s.firstOf(s.noticesOf([]election.Kind{s.State.Election().ConfirmKind(), election.KindMixerKey}, 0), class)
 	cache, err := s.cacheOver(ctx, indexes)
 	if err != nil {
 		return nil, err
@@ -104,6 +104,9 @@ func (s *Server) selected(req *http.Request) (indexes []int64, err error) {
 	if err != nil {
 		return nil, err
 	}
+	if class >= int64(len(s.State.Election().Classes)) {
+		return nil, remote.Problemf(election.Malformed, "the election has no class %d", class)
+	}
 	known, err := number("known", req.FormValue("known"), 0)
 	if err != nil {
 		return nil, err
@@ -126,7 +129,7 @@ func (s *Server) selected(req *http.Request) (indexes []int64, err error) {
 	if int64(most) <= known {
 		return nil, nil
 	}
-	indexes = firstOf(lists, int(class))
+	indexes = s.firstOf(lists, int(class))
 	if len(indexes) < boardapi.MaxListed && int64(len(indexes)) <= known {
 		return nil, nil // The others are of other classes.
 	}
@@ -134,10 +137,10 @@ func (s *Server) selected(req *http.Request) (indexes []int64, err error) {
 }
 
 // firstOf returns the indexes of the first notices in some lists that concern a class, or any if it is negative.
-func firstOf(lists [][]election.Notice, class int) (indexes []int64) {
+func (s *Server) firstOf(lists [][]election.Notice, class int) (indexes []int64) {
 	for _, notices := range lists {
 		for end := len(indexes) + boardapi.MaxListed; len(notices) > 0 && len(indexes) < end; notices = notices[1:] {
-			if class < 0 || election.ForClass(notices[0].Entry, class) {
+			if class < 0 || s.State.Election().Classes[class].IsConcernedBy(notices[0].Entry) {
 				indexes = append(indexes, notices[0].Index)
 			}
 		}
