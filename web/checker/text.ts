@@ -120,10 +120,9 @@ export function describe({
       `${result.ballots} ballots: ${(result.boxes?.length ?? 1) > 1 ? "of their papers in all boxes, " : ""}${result.blank} blank, ${result.spoiled} spoiled`,
     );
     if (result.on_paper) lines.push(`${result.on_paper} of those were on paper, and are attested and NOT verified`);
-    lines.push(
-      ...result.contests.flatMap((each) => describeContest(each, new Map(Object.entries(margins)).get(each.id))),
-      "",
-    );
+    const marginsById = new Map(Object.entries(margins));
+    for (const contest of result.contests) lines.push(...describeContest(contest, marginsById.get(contest.id)));
+    lines.push("");
   }
   const why = failure ? `check ${failure.check}, at fault ${failure.party}: ${failure.message}` : error;
   if (verdict === "wrong") lines.push(`FAILED ${why}`);

@@ -2,6 +2,7 @@ package officer
 
 import (
 	"cmp"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -167,6 +168,9 @@ func (c *Census) MakeClasses() error {
 		return err
 	}
 	e, err := election.SortIntoBoxes(&d.Manifest)
+	if err == nil {
+		err = checkRoomForParties(&d.Manifest)
+	}
 	if err != nil {
 		return d.errorAt("constituencies", err)
 	}
@@ -185,6 +189,16 @@ func (c *Census) MakeClasses() error {
 		}
 	}
 	return all.doc.err()
+}
+
+// checkRoomForParties refuses now a ballot that would make the manifest too large once every card is in.
+func checkRoomForParties(m *election.Manifest) error {
+	const forParties = 256 << 10
+	text, err := json.MarshalIndent(m, "", " ")
+	if over := len(text) + forParties - election.MaxManifestSize; over > 0 {
+		return fmt.Errorf("an election holds at most %d MiB, and this one is %d KiB over: shorten the statements", election.MaxManifestSize>>20, over>>10+1)
+	}
+	return err
 }
 
 // listClasses puts the classes in the manifest, and returns the ids of each constituency's. Their order does not depend on the member list's.

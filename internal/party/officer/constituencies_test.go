@@ -218,6 +218,17 @@ func TestConstituenciesPastTheLimitsAreRefused(t *testing.T) {
 	}
 }
 
+func TestStatementsThatNoManifestCouldHoldAreRefused(t *testing.T) {
+	var rows strings.Builder
+	for i := range 900 {
+		fmt.Fprintf(&rows, "Parish,York,,Council,,,%d,%s,,\n", i, strings.Repeat("a", 20_000))
+	}
+	c := newChurch().with("constituencies.csv", "Diocese,", rows.String()+"Diocese,")
+	if _, err := ReadDraft(c.save(t, t.TempDir())); err == nil || !strings.Contains(err.Error(), "shorten the statements") {
+		t.Errorf("got %.300v", err)
+	}
+}
+
 // Whatever is accepted makes a valid ballot, in which each listed member has a class.
 func FuzzConstituencies(f *testing.F) {
 	f.Add(churchSheet, churchMembers(1, 1, 1))

@@ -3,17 +3,17 @@
 package results
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"path"
 	"path/filepath"
 	"slices"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"hustings/audit"
 	"hustings/internal/protocol/count"
@@ -22,6 +22,7 @@ import (
 	"hustings/internal/transport/boardapi"
 	"hustings/internal/transport/remote"
 	"hustings/internal/util/durable"
+	"hustings/internal/util/parallel"
 	"hustings/internal/util/wait"
 )
 
@@ -78,16 +79,23 @@ func Write(dir string, r *audit.Report) (paths []string, err error) {
 	if err := durable.MkdirAll(folder, 0o755); err != nil {
 		return nil, err
 	}
-	const atOnce = 32 // Each waits for the disk twice.
-	var writing errgroup.Group
-	writing.SetLimit(atOnce)
 	for _, f := range files {
 		if path.Dir(f.name) == "." {
 			paths = append(paths, filepath.Join(dir, f.name))
 		}
-		writing.Go(func() error { return durable.WriteStream(filepath.Join(dir, f.name), 0o644, f.fill) })
 	}
-	return paths, writing.Wait()
+	return paths, parallel.Ranges(len(files), 1, func(i, _ int) error {
+		f := files[i]
+		if path.Dir(f.name) == "." {
+			return durable.WriteStream(filepath.Join(dir, f.name), 0o644, f.fill)
+		}
+		// These can be made again from the record, and thousands of syncs would take many seconds.
+		var content bytes.Buffer
+		if err := f.fill(&content); err != nil {
+			return err
+		}
+		return os.WriteFile(filepath.Join(dir, f.name), content.Bytes(), 0o644)
+	})
 }
 
 // summary is a report with the names and sums that every format shows.
