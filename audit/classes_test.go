@@ -16,11 +16,14 @@ import (
 	"hustings/internal/protocol/count"
 	"hustings/internal/protocol/election"
 	"hustings/internal/testkit/electiontest"
+	"hustings/internal/testkit/planttest"
 )
 
 var (
 	classedPolls = flag.Uint64("classed-polls", 6, "the number of elections with random classes")
-	classedTo    = flag.String("classed-to", "", "a folder for those elections, for the second checker to read")
+	// -planted builds the tests again for each bug, which takes minutes. `make planted` turns it on.
+	planted   = flag.Bool("planted", false, "try the elections with random classes on planted bugs")
+	classedTo = flag.String("classed-to", "", "a folder for those elections, for the second checker to read")
 )
 
 // A classedPoll has random classes, weights, contests and withdrawals. Each class has classSize members, and so tiny boxes.
@@ -224,6 +227,30 @@ func (c *classedPoll) moves() []recordCase {
 	}
 }
 
+// wantOwnSheetsOnly offers each sheet to a device of each class, and returns the sheets.
+func (c *classedPoll) wantOwnSheetsOnly(t *testing.T) [][]byte {
+	sheets := [][]byte{}
+	if !c.HasSheets() {
+		return sheets
+	}
+	head := must(election.LoadHead(c.Head, true))
+	for own := range c.Classes {
+		sheets = append(sheets, c.Sheet(own))
+		for class := range c.Classes {
+			device, err := head.WithSheet(class, sheets[own])
+			if (err == nil) != (class == own) {
+				t.Fatalf("the sheet of class %d in class %d: got %v", own, class, err)
+			}
+			for i := 0; err == nil && i < len(c.Contests); i++ {
+				if slices.Contains(device.Classes[class].Contests, i) != c.votesIn(class, i) {
+					t.Errorf("the sheet of class %d is wrong about contest %d", class, i)
+				}
+			}
+		}
+	}
+	return sheets
+}
+
 // web/checker/walks.test.ts runs this test too, and holds the second checker to the same verdicts.
 func TestRandomClassesCountAloneAndStayApart(t *testing.T) {
 	t.Parallel()
@@ -243,11 +270,32 @@ func TestRandomClassesCountAloneAndStayApart(t *testing.T) {
 				}
 				records = append(records, recordVerdict{each.name, f, r})
 			}
+			vectors := map[string]any{"records": records, "head": c.Head, "sheets": c.wantOwnSheetsOnly(t)}
 			if *classedTo != "" {
-				if err := os.WriteFile(filepath.Join(*classedTo, fmt.Sprint(seed, ".json")), must(json.Marshal(records)), 0o600); err != nil {
+				if err := os.WriteFile(filepath.Join(*classedTo, fmt.Sprint(seed, ".json")), must(json.Marshal(vectors)), 0o600); err != nil {
 					t.Fatal(err)
 				}
 			}
+		})
+	}
+}
+
+func TestPlantedBugsInClassesAreCaught(t *testing.T) {
+	if !*planted {
+		t.Skip("needs -planted")
+	}
+	const rules, counting = "../internal/protocol/election/", "../internal/protocol/count/"
+	for name, bug := range map[string]planttest.Bug{
+		"weights are ignored":          {File: rules + "facts.go", Right: "Weight: box.Weight", Wrong: "Weight: 1"},
+		"a contest has only one box":   {File: counting + "poll.go", Right: "append(boxes[question], b)", Wrong: "[]Box{b}"},
+		"a withdrawal is ignored":      {File: rules + "facts.go", Right: "facts.Withdrawn[i]", Wrong: "nil"},
+		"a lot fills an empty contest": {File: counting + "poll.go", Right: "!q.Older.DrawsUnvoted &&", Wrong: "false &&"},
+		"a claim may name any class":   {File: rules + "claim.go", Right: "x.Class != s.roll.class(x.Slot)", Wrong: "false"},
+		"proofs ignore the boxes":      {File: "../internal/protocol/verifier/mix.go", Right: "Partition: m.Stack.Partition", Wrong: "Partition: nil"},
+		"any sheet will do":            {File: rules + "sheets.go", Right: "|| !hashtree.IsLeaf(", Wrong: "|| false && !hashtree.IsLeaf("},
+	} {
+		t.Run(name, func(t *testing.T) {
+			bug.Fails(t, "-run", "^TestRandomClassesCountAloneAndStayApart$", "-failfast", ".")
 		})
 	}
 }

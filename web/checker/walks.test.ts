@@ -9,6 +9,7 @@ import { test } from "node:test";
 import { fromUtf8, utf8 } from "../protocol/bytes.ts";
 import { verifyCheckpoint } from "../protocol/checkpoint.ts";
 import { checkTheRest, loadElection } from "../protocol/manifest.ts";
+import { addSheet, loadHead } from "../protocol/sheets.ts";
 import { bytes64, verdict, type LogVectors } from "../protocol/testing.ts";
 import { checkRecord, type Report } from "./check.ts";
 import { OfferedLog, run, writeFolder } from "./testing.ts";
@@ -22,6 +23,8 @@ interface Walk extends Pick<LogVectors, "manifest" | "rolls" | "steps"> {
   notes: Texts;
   records: { name: string; files: Record<string, string>; report: FirstReport }[];
 }
+
+type ClassedPoll = Pick<Walk, "records"> & { head: string; sheets: string[] };
 
 const [first, walks] = [Number(process.env["FIRST_WALK"] ?? 0), Number(process.env["WALKS"] ?? 24)];
 
@@ -95,6 +98,18 @@ test("both checkers count random classes alike, and refuse whatever is moved bet
   const names = readdirSync(folder);
   assert.ok(names.length > 0);
   for (const name of names) {
-    await t.test(name, () => agreeOnRecords(JSON.parse(readFileSync(join(folder, name), "utf8")) as Walk["records"]));
+    const { records, head, sheets } = JSON.parse(readFileSync(join(folder, name), "utf8")) as ClassedPoll;
+    await t.test(name, async () => {
+      await agreeOnRecords(records);
+      const device = loadHead(bytes64(head));
+      for (const [own, sheet] of sheets.entries()) {
+        for (const index of sheets.keys()) {
+          assert.equal(
+            verdict(() => addSheet(device, index, bytes64(sheet))),
+            index === own ? "ok" : "C12",
+          );
+        }
+      }
+    });
   }
 });
