@@ -136,11 +136,11 @@ func (r reader) digest(text []byte) (election.Hash, error) {
 }
 
 func (r reader) readReleases(ctx context.Context) {
-	seen := map[mixerapi.Release]bool{}
+	seen := map[string]bool{}
 	mixerapi.Watch(ctx, r.Peer, func(status mixerapi.Report) {
 		for _, release := range status.Released {
-			if !seen[release] {
-				seen[release] = true
+			if name := fmt.Sprint(release); !seen[name] {
+				seen[name] = true
 				r.note(history.Observation{Released: release})
 			}
 		}

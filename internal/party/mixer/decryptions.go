@@ -85,7 +85,7 @@ func (b *stack) decryptAhead(ctx context.Context) (snapshot, error) {
 // or the zero hash if it has none.
 func (s snapshot) likelyLast() election.Hash {
 	last := s.Order[len(s.Order)-1]
-	attempts := s.attempts[last]
+	attempts := s.begun(last)
 	if len(attempts) == 0 || attempts[len(attempts)-1].Position != len(s.Order)-1 {
 		return election.Hash{}
 	}

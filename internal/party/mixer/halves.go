@@ -16,7 +16,7 @@ import (
 // its input is still arriving, and the next mixer fetches that half before the list has a name.
 //
 // That early half only fills the store. No seed exists for it, and no shuffle is handed it: a shuffle
-// finds its chunks there if the whole list's name, to which the seed is sealed, names them too.
+// finds its chunks there if the whole list's name, from which the seed derives, names them too.
 
 // A handover takes one attempt's output to whoever is next.
 type handover struct {
@@ -82,15 +82,15 @@ type offer struct {
 	from election.Party
 }
 
-// offer returns the half that a mixer should fetch, or the zero offer. The half must be of the open attempt of the mixer before.
+// offer returns the half that a mixer should fetch, or the zero offer. The half must be of the open or next attempt of the mixer before.
 func (s snapshot) offer(mixer election.Party) offer {
 	position := slices.Index(s.Order, mixer)
-	if position < 1 || !s.due(mixer) || s.openAttempt(mixer) != nil || len(s.attempts[mixer]) > maxGuesses {
+	if position < 1 || !s.due(mixer) || s.openAttempt(mixer) != nil || s.outOfGuesses(mixer) {
 		return offer{}
 	}
 	from := s.Order[position-1]
 	half, open := s.heard[from].half, s.openAttempt(from)
-	if open == nil || open.Number != half.Attempt || open.Position != position-1 {
+	if !s.mayBegin(from, half.Attempt) && (open == nil || open.Number != half.Attempt || open.Position != position-1) {
 		return offer{}
 	}
 	return offer{half, from}

@@ -4,8 +4,6 @@ import (
 	"bytes"
 	"context"
 	"crypto/sha256"
-	"errors"
-	"net/http"
 	"os"
 	"slices"
 	"sync"
@@ -18,11 +16,8 @@ import (
 	"hustings/internal/protocol/chunk"
 	"hustings/internal/protocol/election"
 	"hustings/internal/server/keyholder/shuffling"
-	"hustings/internal/server/node"
 	"hustings/internal/testkit/mixtest"
-	"hustings/internal/transport/boardapi"
 	"hustings/internal/transport/mixerapi"
-	"hustings/internal/util/wait"
 )
 
 // endTagged returns a list that nobody else holds either half of. Lists for two rows differ only in their last column.
@@ -105,55 +100,10 @@ func TestHarmBetweenTheHalves(t *testing.T) {
 	}
 }
 
-// heldTransport sends nothing until its channel is closed.
-type heldTransport struct {
-	http.RoundTripper
-	until chan struct{}
-}
-
-func (h heldTransport) RoundTrip(r *http.Request) (*http.Response, error) {
-	wait.For(r.Context(), h.until)
-	return h.RoundTripper.RoundTrip(r)
-}
-
-// The mixer holds its whole input, and its attempt is kept from the board. Anyone may ask for what
-// its store holds, so that must be nothing of its own. A busy machine can only hide a fault.
-func TestNoHalfBeforeTheAttempt(t *testing.T) {
-	t.Parallel()
-	h := newHop(t)
-	logging := make(chan struct{})
-	h.c.Stop(taker)
-	h.c.StartNode(mixtest.Mixer(taker), func(ctx context.Context, n *node.Node) error {
-		replicas := n.Peers(election.Board)
-		replicas[0].Client = &http.Client{Transport: heldTransport{replicas[0].Client.Transport, logging}}
-		n.Board = boardapi.NewClient(n.Election, replicas)
-		return mixer.Run(ctx, n)
-	})
-	input := h.endTagged(0)
-	h.awaitHeld(taker, h.offerHalf(input))
-	before := h.files()
-	whole := h.keep(input, h.list)
-	_, data := h.c.Folders(mixtest.Mixer(taker))
-	names, err := chunk.Named(h.c.Ctx, h.store, []election.Blob{whole})
-	h.c.Check(err)
-	lacking := slices.DeleteFunc(names, func(name election.Hash) bool {
-		_, err := os.Stat(chunk.Folder(data).Path(name))
-		return !errors.Is(err, os.ErrNotExist)
-	})
-	h.name(input)
-	h.awaitHeld(taker, whole)
-	half, _ := shuffling.FirstHalf(h.list)
-	if eventually(h.c, time.Second, func() bool { return h.files() >= before+len(lacking)+half.Chunks() }) {
-		t.Error("it stored a half of an attempt that no log holds")
-	}
-	close(logging)
-	h.awaitHalf()
-}
-
-// From one snapshot of its memory and disk, and on two branches of the log, the mixer is named two lists with
+// From one snapshot of its disk, and on two branches of the log, the mixer is named two lists with
 // the same first half. Neither is ever completed. If one seed served both, the last halves would expose a row.
 func TestOneHalfUnderTwoNames(t *testing.T) {
-	defer snapshot.armed.Store(false)
+	t.Parallel()
 	h := newHop(t)
 	replica := election.Party{Role: election.Board}
 	h.awaitHeld(taker, h.offerHalf(h.endTagged(0)))
@@ -167,12 +117,8 @@ func TestOneHalfUnderTwoNames(t *testing.T) {
 		restore()
 		h.c.StartBoard()
 		h.name(h.endTagged(branch))
-		snapshot.armed.Store(true)
 		h.c.Start(taker, mixer.Options{})
 		half := h.awaitHalf()
-		if attempts := entriesBy(h.c, taker, election.KindAttempt); len(attempts) != 1 || snapshot.armed.Load() {
-			t.Fatalf("the branch has %d attempts, or the mixer did not draw the snapshot's bytes", len(attempts))
-		}
 		for row := range slices.Chunk(h.awaitHeld(taker, half), half.RowSize) {
 			if seen[string(row)] {
 				t.Fatal("the halves of two inputs share a row")

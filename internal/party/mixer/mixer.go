@@ -12,17 +12,16 @@
 // board's log: see package witness.
 //
 // Whatever happens to its data folder, and whatever the board tells it:
-//  1. The secret seed of a shuffle is stored only in an Attempt entry. It is sealed
-//     there: encrypted, and bound to the statement of which list is shuffled.
-//  2. A seed is drawn only once its input is known, and is a hash of that statement too. So a
-//     seed meets one input, even if the mixer is resumed from a snapshot of its memory and
-//     shown a forked log. It shuffles only once its own view of the log holds the entry.
+//  1. The secret seed of a shuffle is stored nowhere. It derives from the sealing key, and the Attempt entry only names it.
+//  2. It derives from the attempt's whole statement too. So a seed meets one input, even if the mixer is
+//     resumed from a snapshot of its memory and shown a forked log, and no shuffle waits for the log.
 //  3. The output and the proof depend on nothing but the seed and the statement,
 //     so an attempt that is resumed gives the same bytes.
 //  4. It ends an attempt on the record before it starts another.
+//  5. After a fault of its machine, it never uses that seed again.
 //
-// The only state that the mix adds to the party's key is the key that seals the seeds,
-// and the pins of package keyholder. The mixer works out what to do next from the log,
+// The only state that the mix adds to the party's key is the sealing key, the names of spent
+// seeds, and the pins of package keyholder. The mixer works out what to do next from the log,
 // and from what the other mixers have announced.
 package mixer
 
@@ -104,8 +103,6 @@ type stack struct {
 	// index is that of its first box.
 	index  int
 	checks *verifier.Stack
-	// begun is the sealed seed of the last attempt that this run began. Only shuffles uses it.
-	begun []byte
 	// tables is nil unless they have been prepared.
 	tables atomic.Pointer[shuffler.Tables]
 	// sorted lets all the stack's tasks share one sorting of its entries into attempts.

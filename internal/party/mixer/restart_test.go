@@ -31,7 +31,6 @@ import (
 type watcher struct {
 	mixer.Prover
 	t       *testing.T
-	cluster func() *mixtest.Cluster
 	reached chan struct{}
 
 	mu      sync.Mutex
@@ -84,9 +83,6 @@ func (w *watcher) Shuffle(ctx context.Context, t shuffling.Task, work lists.Work
 // Prove is called just after the output is released, and its proof is released next.
 func (w *watcher) Prove(ctx context.Context, t shuffling.Task, output *shuffling.Output, work lists.Work) (*chunk.Memory, error) {
 	w.note(w.outputs, t.Number, output.Blob)
-	if !onBoard(w.cluster(), t) {
-		w.t.Errorf("the output of attempt %d left before the attempt was on the board", t.Number)
-	}
 	if err := w.pass(ctx, "released"); err != nil {
 		return nil, err
 	}
@@ -105,24 +101,9 @@ func (w *watcher) Decrypt(ctx context.Context, t keyholder.DecryptionTask, sink 
 
 const watched = 1
 
-func onBoard(c *mixtest.Cluster, t shuffling.Task) bool {
-	for _, entry := range c.Await(0, election.KindAttempt) {
-		if a := entry.(*election.Attempt); a.Mixer == watched && a.Number == t.Number && a.Shuffling == t.Shuffling {
-			return true
-		}
-	}
-	return false
-}
-
 func watchedCluster(t *testing.T, stopAt string) (*mixtest.Cluster, *watcher) {
-	var c *mixtest.Cluster
-	ready := make(chan struct{})
-	w := &watcher{
-		t: t, reached: make(chan struct{}, 1), outputs: map[int]map[election.Hash]bool{}, proofs: map[int]map[election.Hash]bool{},
-		cluster: func() *mixtest.Cluster { <-ready; return c },
-	}
-	c = mixtest.New(t, mixtest.Config{Ballots: 11, Options: map[int]mixer.Options{watched: w.options(stopAt)}})
-	close(ready)
+	w := &watcher{t: t, reached: make(chan struct{}, 1), outputs: map[int]map[election.Hash]bool{}, proofs: map[int]map[election.Hash]bool{}}
+	c := mixtest.New(t, mixtest.Config{Ballots: 11, Options: map[int]mixer.Options{watched: w.options(stopAt)}})
 	return c, w
 }
 
@@ -190,6 +171,7 @@ func TestLostSealingKeyMeansAFreshSeed(t *testing.T) {
 	t.Parallel()
 	c, w := watchedCluster(t, "proving")
 	c.StopPoll()
+	c.Await(watched+2, election.KindAttempt)
 	w.stopMixer(c)
 	keys, _ := c.Folders(mixtest.Mixer(watched))
 	c.Check(os.RemoveAll(keys))

@@ -1,28 +1,35 @@
 package mixer
 
 import (
-	"crypto/cipher"
+	"crypto/hmac"
 	"crypto/rand"
 	"crypto/sha256"
+	"encoding/binary"
 	"encoding/json"
+	"errors"
 	"fmt"
+	"io/fs"
+	"os"
 	"path/filepath"
 	"slices"
-
-	"golang.org/x/crypto/chacha20poly1305"
+	"strings"
 
 	"hustings/internal/crypto/group"
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/verifier"
+	"hustings/internal/server/keyholder/shuffling"
 	"hustings/internal/server/partykey"
 )
 
-// sealedVersion is the first byte of every sealed value. A seed of version 1 may have proved its
-// shuffle as half of a pair, and must give no second proof, so it is not opened.
-const sealedVersion = 2
+// nameVersion is the first byte of a seed's name. Earlier releases logged the seed itself, sealed under a
+// first byte of 1 or 2. Their open attempts are abandoned.
+const nameVersion = 3
 
-// sealer hides and authenticates values under the sealing key.
-type sealer struct{ aead cipher.AEAD }
+// A sealer derives a mixer's seeds from its sealing key, which lies in a key folder.
+type sealer struct {
+	key  election.Hash
+	path string
+}
 
 type sealingFile struct {
 	Version int           `json:"version"`
@@ -37,7 +44,7 @@ func sealingPath(keys string, id election.Hash) string {
 
 // openSealer reads the election's sealing key from a key folder, and draws one
 // if there is none. Unlike every other secret it does not derive from the
-// party's key, so a stolen backup opens no sealed seed.
+// party's key, so a stolen backup gives no seed.
 func openSealer(keys string, id election.Hash) (sealer, error) {
 	path := sealingPath(keys, id)
 	data, err := partykey.Once(path, func() ([]byte, error) {
@@ -52,33 +59,47 @@ func openSealer(keys string, id election.Hash) (sealer, error) {
 	if json.Unmarshal(data, &stored) != nil || stored.Version != partykey.OnceVersion || stored.Key == (election.Hash{}) {
 		return sealer{}, fmt.Errorf("%s is damaged: delete it, and the mixer will abandon any open attempt and start afresh", path)
 	}
-	aead, err := chacha20poly1305.NewX(stored.Key[:])
-	return sealer{aead}, err
+	return sealer{stored.Key, path}, nil
 }
 
-// seal returns version ‖ nonce ‖ ciphertext, which opens only under the same context.
-func (s sealer) seal(value, context []byte) []byte {
-	// A generator that is restored from a snapshot repeats itself, and the nonce must not.
-	nonce := sha256.Sum256(slices.Concat([]byte(rand.Text()), value, context))
-	head := append([]byte{sealedVersion}, nonce[:s.aead.NonceSize()]...)
-	return s.aead.Seal(head, head[1:], value, context)
+func mac(key []byte, label string, data ...[]byte) election.Hash {
+	h := hmac.New(sha256.New, key)
+	h.Write(slices.Concat(append([][]byte{[]byte(label), {0}}, data...)...))
+	return election.Hash(h.Sum(nil))
 }
 
-func (s sealer) open(sealed, context []byte) ([]byte, bool) {
-	head := 1 + s.aead.NonceSize()
-	if len(sealed) < head || sealed[0] != sealedVersion {
-		return nil, false
-	}
-	value, err := s.aead.Open(nil, sealed[1:head], sealed[head:], context)
-	return value, err == nil
+// A seed is the secret of one attempt.
+type seed [shuffling.SeedSize]byte
+
+// name tells a seed from all others, and shows nothing of it.
+func (s seed) name() []byte {
+	digest := mac(s[:], "name")
+	return append([]byte{nameVersion}, digest[:]...)
 }
 
-// seedContext returns the data to which a sealed seed is bound: the attempt's whole
-// statement, and the joint key. The key is needed because the election's identity does
-// not fix it: on a forked log, a dishonest mixer could have posted another key. The
-// outputs of one seed under two keys would show that mixer the permutation.
-// A fork could also part the same rows into other boxes.
-func seedContext(mix *verifier.Mix, a election.Attempt) []byte {
+// seed returns the first seed of an attempt that no fault has spent.
+//
+// It covers the attempt's whole statement, and all that a forked log could change beside that. A dishonest mixer could have posted
+// another key there, or the same rows could lie in other boxes. Two outputs of one seed would then show the permutation.
+func (s sealer) seed(mix *verifier.Mix, a election.Attempt) (seed, error) {
 	a.Sealed = nil
-	return slices.Concat(mix.Election.ID[:], group.Join(mix.Keys.Ballot), mix.Election.Encode(&a), mix.Stack.Partition.Digest())
+	statement := slices.Concat(mix.Election.ID[:], group.Join(mix.Keys.Ballot), mix.Election.Encode(&a), mix.Stack.Partition.Digest())
+	for faults := uint32(0); ; faults++ {
+		next := seed(mac(s.key[:], "hustings/seed/3", binary.BigEndian.AppendUint32(nil, faults), statement))
+		if _, err := os.Lstat(s.spentPath(next.name())); errors.Is(err, fs.ErrNotExist) {
+			return next, nil
+		} else if err != nil {
+			return seed{}, err
+		}
+	}
+}
+
+// spend makes sure that the seed with a name is never used again, whatever the board logs.
+func (s sealer) spend(name []byte) error {
+	_, err := partykey.Once(s.spentPath(name), func() ([]byte, error) { return fmt.Appendf(nil, "{\"version\": %d}\n", partykey.OnceVersion), nil })
+	return err
+}
+
+func (s sealer) spentPath(name []byte) string {
+	return fmt.Sprintf("%s.spent-%x.pin", strings.TrimSuffix(s.path, sealingSuffix), name[1:17])
 }

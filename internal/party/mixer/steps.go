@@ -1,6 +1,7 @@
 package mixer
 
 import (
+	"crypto/hmac"
 	"errors"
 	"os"
 	"path/filepath"
@@ -88,17 +89,21 @@ func (c *counted) Put(name string, data []byte) {
 	c.Store.Put(name, data)
 }
 
-// outputStep holds the digest of an attempt's output, sealed to that attempt. A mixer that
+// outputStep holds the digest of an attempt's output, and a MAC of it under the attempt's seed. A mixer that
 // restarts during its proof then need not shuffle again.
 const outputStep = "output"
 
-func (b *stack) rememberOutput(a *election.Attempt, output election.Hash) {
-	b.steps(stepsName(a)).Put(outputStep, b.sealer.seal(output[:], append([]byte(outputStep), a.Sealed...)))
+func (s steps) rememberOutput(of seed, output election.Hash) {
+	tag := mac(of[:], outputStep, output[:])
+	s.Put(outputStep, append(output[:], tag[:]...))
 }
 
 // recallOutput returns the zero hash unless the step is there and genuine.
-func (b *stack) recallOutput(a *election.Attempt) (output election.Hash) {
-	digest, _ := b.sealer.open(b.steps(stepsName(a)).Get(outputStep), append([]byte(outputStep), a.Sealed...))
-	copy(output[:], digest)
+func (s steps) recallOutput(of seed) (output election.Hash) {
+	step := s.Get(outputStep)
+	n := copy(output[:], step)
+	if tag := mac(of[:], outputStep, output[:]); !hmac.Equal(step[n:], tag[:]) {
+		return election.Hash{}
+	}
 	return output
 }

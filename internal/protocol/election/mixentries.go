@@ -21,9 +21,8 @@ type Shuffling struct {
 	Rows int
 }
 
-// Attempt records that a mixer has begun a shuffle. Sealed is the shuffle's secret
-// seed, encrypted so that only this mixer can read it, and only for this statement. The
-// mixer releases no output until this entry is in the log.
+// Attempt records that a mixer has begun a shuffle. Sealed is for that mixer alone, and tells
+// it after a restart whether it can still make the shuffle's secret seed.
 type Attempt struct {
 	Mixer int
 	// Number counts the mixer's attempts in the stack from 1.

@@ -80,7 +80,7 @@ func newWorld(t testing.TB) *world {
 	first, _ := w.Parse(w.Entries[w.find(election.KindCompletion)])
 	output := first.(*election.Completion).Output.Index
 	w.observations = append(w.observations,
-		Observation{Node: mixer1, Released: mixerapi.Release{Attempt: 1, Output: output}},
+		Observation{Node: mixer1, Released: mixerapi.Release{Attempt: 1, Seed: []byte("sealed seed"), Output: output}},
 		Observation{Node: board1, At: 7, Checkpoint: w.checkpoint()},
 		Observation{Node: board1, Checkpoint: w.checkpoint(), Result: w.Expected().Digest()})
 	return w

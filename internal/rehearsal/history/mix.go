@@ -89,6 +89,7 @@ func (c *Check) checkStack(stack *election.Stack, notices []election.Notice, see
 	ballots, _ := c.log.firstLists.Finish(stack) // Its sink cannot fail.
 	// A mixer has decrypted once it has logged its shares, or its proof of the slices.
 	decrypted, named := map[election.Hash]map[int]bool{}, map[int]election.Hash{}
+	latest := map[int][]byte{} // the seed of each mixer's last attempt
 	var links []*election.Completion
 	note := func(list election.Hash, mixer int, done bool) {
 		if decrypted[list] == nil {
@@ -106,12 +107,12 @@ func (c *Check) checkStack(stack *election.Stack, notices []election.Notice, see
 			if seeds[seed] {
 				c.violate(OneVersion, "entry %d starts an attempt with the seed of an earlier one", notice.Index)
 			}
-			seeds[seed] = true
+			seeds[seed], latest[entry.Mixer] = true, entry.Sealed
 			if entry.Position == 0 && entry.Input != ballots.Index {
 				c.violate(SavedOnce, "entry %d mixes a list that is not the %d ballots of the log", notice.Index, ballots.Rows)
 			}
 		case *election.Completion:
-			c.addRelease(entry.Mixer, mixerapi.Release{Box: stack.Index, Attempt: entry.Number, Output: entry.Output.Index, Proof: entry.Proof.Index})
+			c.addRelease(entry.Mixer, mixerapi.Release{Box: stack.Index, Attempt: entry.Number, Seed: latest[entry.Mixer], Output: entry.Output.Index, Proof: entry.Proof.Index})
 			if inTime {
 				links = append(links, entry)
 			}
@@ -146,13 +147,16 @@ func (c *Check) chainReaches(links []*election.Completion, from, to election.Has
 	})
 }
 
-// attempt names one attempt of one mixer.
-type attempt struct{ mixer, box, number int }
+// attempt names one attempt of one mixer. A restart can give its number to another input before the log has the first, so the seed is part of the name.
+type attempt struct {
+	mixer, box, number int
+	seed               string
+}
 
 // addRelease compares what a mixer released, or put on the record, with all that
 // is known of that attempt.
 func (c *Check) addRelease(mixer int, r mixerapi.Release) {
-	id := attempt{mixer, r.Box, r.Attempt}
+	id := attempt{mixer, r.Box, r.Attempt, string(r.Seed)}
 	known, seen := c.released[id]
 	if seen && (r.Output != known.Output || conflict(r.Proof, known.Proof)) {
 		c.violate(OneVersion, "%s released two versions of attempt %d", election.Party{Role: election.Mixer, Index: mixer}, r.Attempt)

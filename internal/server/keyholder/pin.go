@@ -30,12 +30,12 @@ func (v *View) pinList(stack *election.Stack, list election.Hash) error {
 	return partykey.Pin(v.file(suffix), "list", list, ErrOtherList)
 }
 
-// PinProof makes proof the only one from a sealed seed that the party will ever
+// PinProof makes proof the only one from the seed with a name that the party will ever
 // release. All proofs from one seed use the same random masks. If a hardware fault
 // spoiled one of them, anyone who had both that proof and the right one could work out
 // the permutation.
-func (v *View) PinProof(sealed []byte, proof election.Hash) error {
-	name := sha256.Sum256(sealed)
+func (v *View) PinProof(seedName []byte, proof election.Hash) error {
+	name := sha256.Sum256(seedName)
 	err := partykey.Pin(v.file(fmt.Sprintf(".proof-%x.pin", name[:16])), "proof", proof, ErrOtherProof)
 	if errors.Is(err, partykey.ErrDamagedPin) { // It is always safe to give the shuffle up, and make another.
 		return fmt.Errorf("%w; it may be that %w", err, ErrOtherProof)

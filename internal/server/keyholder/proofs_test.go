@@ -27,7 +27,7 @@ func TestASecondProofOfOneListIsNotReturned(t *testing.T) {
 	list := p.Close()
 	prove := func(spoil bool) (*chunk.Memory, error) {
 		v := shuffling.Prover{View: keyholder.SettledView(t, p, keyDir)}
-		task := shuffling.Task{Shuffler: shuffler.New(v.StackStatus(0).Mix.Params, [32]byte{1}, list.Rows).Within(p.Stacks()[0].Partition), Number: 1, Sealed: []byte{1}, Shuffling: v.Statement(0, 0, list.Index)}
+		task := shuffling.Task{Shuffler: shuffler.New(v.StackStatus(0).Mix.Params, [32]byte{1}, list.Rows).Within(p.Stacks()[0].Partition), Number: 1, SeedName: []byte{1}, Shuffling: v.Statement(0, 0, list.Index)}
 		output := must(v.Shuffle(t.Context(), task, lists.Work{}))
 		if spoil { // The list has left, and then a fault changes a generator in memory.
 			generator := v.StackStatus(0).Mix.Params.Generators(list.Rows+2).Slice(1, 2)
@@ -50,7 +50,7 @@ func TestAProofThatAFaultHasSpoiledIsNotReturned(t *testing.T) {
 	p := keyholder.OpenPoll(t)
 	list := p.Close()
 	v := shuffling.Prover{View: keyholder.SettledView(t, p, t.TempDir())}
-	task := shuffling.Task{Shuffler: shuffler.New(v.StackStatus(0).Mix.Params, [32]byte{1}, list.Rows).Within(p.Stacks()[0].Partition), Number: 1, Sealed: []byte{1}, Shuffling: v.Statement(0, 0, list.Index)}
+	task := shuffling.Task{Shuffler: shuffler.New(v.StackStatus(0).Mix.Params, [32]byte{1}, list.Rows).Within(p.Stacks()[0].Partition), Number: 1, SeedName: []byte{1}, Shuffling: v.Statement(0, 0, list.Index)}
 	output := must(v.Shuffle(t.Context(), task, lists.Work{}))
 	generators := v.StackStatus(0).Mix.Params.Generators(list.Rows + 2)
 	blinding, first := generators.Slice(0, 1), generators.Slice(1, 2)

@@ -40,10 +40,14 @@ type Report struct {
 // Release names the output of an attempt, and later its proof.
 type Release struct {
 	// Box is the index of the attempt's box.
-	Box     int           `json:"box,omitempty"`
-	Attempt int           `json:"attempt"`
-	Output  election.Hash `json:"output"`
-	Proof   election.Hash `json:"proof,omitzero"`
+	Box     int `json:"box,omitempty"`
+	Attempt int `json:"attempt"`
+	// Seed, Position and Input are as in the attempt's entry, which may not be in the log yet.
+	Seed     []byte        `json:"seed,omitempty"`
+	Position int           `json:"position,omitempty"`
+	Input    election.Hash `json:"input,omitzero"`
+	Output   election.Hash `json:"output"`
+	Proof    election.Hash `json:"proof,omitzero"`
 }
 
 // Half names the first half of an attempt's output, which has no name yet. The next mixer only fetches it.

@@ -31,7 +31,7 @@ func (o *Output) writeIndex() (election.Hash, error) {
 }
 
 // Shuffle re-encrypts the task's input as it arrives, and stores each column of the output once it
-// is whole. Anyone can fetch what is stored, so a mixer's log must already hold its attempt.
+// is whole. Anyone can fetch what is stored.
 func (p Prover) Shuffle(ctx context.Context, t Task, work lists.Work) (*Output, error) {
 	output, stored := p.storedOutput(ctx, t)
 	if !stored {
@@ -57,8 +57,8 @@ func (p Prover) Shuffle(ctx context.Context, t Task, work lists.Work) (*Output, 
 	return output, nil
 }
 
-// shuffleTo is the only place where a seed meets an input. It reads that input by the name to which
-// the seed is sealed, so each chunk is checked against that name, wherever and whenever it came from.
+// shuffleTo is the only place where a seed meets an input. It reads that input by the name from which
+// the seed derives, so each chunk is checked against that name, wherever and whenever it came from.
 func (p Prover) shuffleTo(ctx context.Context, t Task, work lists.Work, put shuffler.Sink) error {
 	blob := p.Input(t.Shuffling)
 	input, err := p.StackStatus(t.Box).Mix.OpenList(ctx, p.Swarm, blob)

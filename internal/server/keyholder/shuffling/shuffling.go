@@ -34,8 +34,8 @@ type Task struct {
 	// Number is that of the entry which will carry the shuffle.
 	Number int
 	election.Shuffling
-	// Sealed is the seed as its attempt holds it, or nil for a seed that serves only once.
-	Sealed []byte
+	// SeedName is as in the attempt, or nil for a seed that serves only once.
+	SeedName []byte
 	// Made, if set, is the digest of the output that this very seed made before a restart. A proof
 	// against any other list could show where a row went.
 	Made election.Hash
@@ -90,8 +90,8 @@ func (p Prover) Prove(ctx context.Context, t Task, output *Output, work lists.Wo
 		return nil, lists.AsFault(err)
 	}
 	proof, err := chunk.Cut(encoded, 1)
-	if err == nil && t.Sealed != nil {
-		err = p.PinProof(t.Sealed, proof.Blob.Index)
+	if err == nil && t.SeedName != nil {
+		err = p.PinProof(t.SeedName, proof.Blob.Index)
 	}
 	if err != nil {
 		return nil, err
