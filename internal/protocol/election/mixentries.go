@@ -157,6 +157,10 @@ func (x *Completion) check(s *State) *Refusal {
 	if x.Shuffling != s.open[MixerBox{x.Mixer, x.Box}].Shuffling {
 		return refuse(OutOfOrder, "%s completes another statement than it attempted", Party{Mixer, x.Mixer})
 	}
+	return x.checkForm(s)
+}
+
+func (x *Completion) checkForm(s *State) *Refusal {
 	return cmp.Or(s.e.checkSalt(x), s.checkShuffleSize(Party{Mixer, x.Mixer}, x.Box, x.Output, x.Proof))
 }
 

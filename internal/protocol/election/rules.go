@@ -117,6 +117,8 @@ type Rules struct {
 
 	// Stacks: small boxes of one width are mixed as one list. Otherwise each box is a stack of its own.
 	Stacks bool
+	// Runs: replicas hold a shuffle's blobs before its input is logged, and keep the order as they apply it. The record does not show this.
+	Runs bool
 
 	// Constituencies: the manifest may name each contest's constituency, and the cells of a member list that choose each class.
 	Constituencies bool
@@ -210,6 +212,7 @@ func newRules(version int) Rules {
 		MaxContests: fromVersion7(version, MaxBallotContests, count.MaxContests),
 
 		Stacks: version >= 7,
+		Runs:   version >= 7,
 
 		ShuffleForm: min(version, lists.TallBands),
 		ResultForm:  resultForm(version),

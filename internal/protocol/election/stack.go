@@ -68,7 +68,7 @@ func (s *State) Stacks() []*Stack {
 // stackBoxes fixes the stacks, once no ballot can follow.
 func (s *State) stackBoxes() {
 	s.stacks = s.e.Stack(func(class int) int { return s.turnout[class].Ballots })
-	s.stackAt = map[int]*Stack{}
+	s.stackAt, s.outputs = map[int]*Stack{}, map[stackList]bool{}
 	for _, stack := range s.stacks {
 		s.stackAt[stack.Index] = stack
 	}

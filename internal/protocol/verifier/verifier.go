@@ -206,7 +206,7 @@ func (v *Verifier) Preview(raw []byte) {
 		return
 	}
 	entry, err := v.election.Authenticate(slices.Clone(raw))
-	if err != nil || v.config.State.Peek(entry).Refusal != nil {
+	if err != nil || !v.config.State.Expects(entry) {
 		return
 	}
 	box, _ := election.BoxOf(entry)

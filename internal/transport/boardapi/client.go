@@ -104,7 +104,9 @@ func (c *Client) Submit(ctx context.Context, raw []byte) (*record.Receipt, error
 		return nil, err
 	}
 	first := c.author()
-	if entry.Kind().Author() != "" {
+	if box, inOne := election.BoxOf(entry); inOne { // One replica can then put a whole chain of shuffles in one block.
+		first = (int(c.e.ID[0]) + box) % len(c.replicas)
+	} else if entry.Kind().Author() != "" {
 		first = int(crc32.ChecksumIEEE(raw) % uint32(len(c.replicas)))
 	}
 	return c.finish(ctx, raw, first, c.submitOnce(ctx, first, raw))

@@ -158,6 +158,7 @@ func (q *Queue) sendOnceHeld(ctx context.Context, t *ticket) error {
 	refusal, refused := errors.AsType[*election.Refusal](err)
 	switch {
 	case err == nil:
+		q.awaitInput(ctx, t.entry)
 		q.send(ctx, ledger.NoticeBatch(t.raw, certificate), flight{entries: []*ticket{t}})
 	case refused:
 		q.tickets.settle(t, election.Outcome{Refusal: refusal})
@@ -165,6 +166,22 @@ func (q *Queue) sendOnceHeld(ctx context.Context, t *ticket) error {
 		return fmt.Errorf("store a blob: %w", err)
 	}
 	return nil
+}
+
+// awaitInput holds a shuffle back until the one that made its input is in the log, or in one of this replica's
+// batches. Those are ordered as they were made, so a whole chain of shuffles can go into one block.
+func (q *Queue) awaitInput(ctx context.Context, entry election.Entry) {
+	for {
+		q.mu.Lock()
+		moved, fed := q.moved.Next(), false
+		for _, f := range q.flights {
+			fed = fed || len(f.entries) == 1 && election.Feeds(f.entries[0].entry, entry)
+		}
+		q.mu.Unlock()
+		if fed || !q.State.LacksInput(entry) || !wait.For(ctx, moved) {
+			return
+		}
+	}
 }
 
 // send gives the agreement a batch once that has room, unless nobody waits for it any longer. Meanwhile a larger one gathers.
@@ -185,6 +202,7 @@ func (q *Queue) launch(batch []byte, f flight) bool {
 	ref, taken := q.Agreement.Submit(batch)
 	if taken {
 		q.flights[ref] = f
+		q.moved.Raise()
 	}
 	return taken
 }
@@ -194,6 +212,7 @@ func (q *Queue) Decided(batch core.Ref, outcomes []election.Outcome) {
 	q.mu.Lock()
 	f, own := q.flights[batch]
 	delete(q.flights, batch)
+	q.moved.Raise()
 	if f.launched.After(q.currentAt) {
 		q.currentAt = f.launched
 	}
@@ -216,4 +235,5 @@ func (q *Queue) Installed() {
 		q.tickets.requeue(f.all())
 	}
 	clear(q.flights)
+	q.moved.Raise()
 }
