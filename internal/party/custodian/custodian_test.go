@@ -102,7 +102,7 @@ func (withholder) Decrypt(ctx context.Context, _ keyholder.DecryptionTask, _ chu
 func TestStandInForAMixerThatWithholdsItsShares(t *testing.T) {
 	t.Parallel()
 	c := mixtest.New(t, mixtest.Config{
-		Config: electiontest.Config{Suite: election.Production, Mixers: 3, Custodians: 3}, Ballots: 3,
+		Config: electiontest.Config{Version: 6, Suite: election.Production, Mixers: 3, Custodians: 3}, Ballots: 3,
 		Options: map[int]mixer.Options{2: {Wrap: func(p mixer.Prover) mixer.Prover { return withholder{p} }}},
 	})
 	c.StopPoll()

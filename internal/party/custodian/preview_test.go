@@ -16,7 +16,7 @@ import (
 func TestStandInForAMixerThatAnnouncesADecryptionAndNeverServesIt(t *testing.T) {
 	t.Parallel()
 	c := mixtest.New(t, mixtest.Config{
-		Config: electiontest.Config{Mixers: 3, Custodians: 3}, Ballots: 3,
+		Config: electiontest.Config{Version: 6, Mixers: 3, Custodians: 3}, Ballots: 3,
 		Options: map[int]mixer.Options{2: {Wrap: func(p mixer.Prover) mixer.Prover { return withholder{p} }}},
 	})
 	c.StopPoll()

@@ -12,7 +12,7 @@ import (
 )
 
 // decryptions does the mixer's part in decrypting the stack. It tries slices first. If
-// those fail, it publishes its shares in full. It does that under its own keys, and
+// those fail, or the list is short, it publishes its shares in full. It does that under its own keys, and
 // also under its shares of the keys of any mixer for which the custodians stand in.
 func (b *stack) decryptions(ctx context.Context) error {
 	s, err := b.decryptAhead(ctx)
@@ -27,7 +27,7 @@ func (b *stack) decryptions(ctx context.Context) error {
 	if err := b.AwaitUnsealing(ctx); err != nil {
 		return err
 	}
-	if b.Election.Has(election.KindSlice) {
+	if b.triesSlices(s) {
 		if opened, err := b.decryptBySlices(ctx, s); opened || err != nil {
 			return err
 		}
@@ -50,6 +50,13 @@ func (b *stack) decryptions(ctx context.Context) error {
 			return err
 		}
 	}
+}
+
+// triesSlices is false for shares that fit in one chunk. Everyone can check those in less time than
+// the two further entries of the slices take.
+func (b *stack) triesSlices(s snapshot) bool {
+	short := s.Input.Rows*s.Mix.Params.ShareSize() <= election.ChunkSize
+	return b.Election.Has(election.KindSlice) && (!short || !b.Election.Rules().ShortListsInFull)
 }
 
 // maxAhead is how many lists one run of a mixer decrypts ahead for a stack. It stores each, and an

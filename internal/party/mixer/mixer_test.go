@@ -79,11 +79,14 @@ func cheating(stage mixer.Stage, times int) mixer.Options {
 }
 
 func TestCheatIsNamedAndRedone(t *testing.T) {
-	for _, stage := range []mixer.Stage{mixer.Shuffle, mixer.Proof, mixer.Decrypt} {
+	for _, cheat := range []struct {
+		stage  mixer.Stage
+		config electiontest.Config
+	}{{stage: mixer.Shuffle}, {stage: mixer.Proof}, {stage: mixer.Decrypt}, {mixer.Decrypt, bySlices}} {
 		for _, ballots := range []int{0, 7} {
-			t.Run(fmt.Sprint(stage, ballots), func(t *testing.T) {
+			t.Run(fmt.Sprint(cheat.stage, cheat.config.Version, ballots), func(t *testing.T) {
 				t.Parallel()
-				c := mixtest.New(t, mixtest.Config{Ballots: ballots, Options: map[int]mixer.Options{0: cheating(stage, 1)}})
+				c := mixtest.New(t, mixtest.Config{Config: cheat.config, Ballots: ballots, Options: map[int]mixer.Options{0: cheating(cheat.stage, 1)}})
 				c.StopPoll()
 				report := c.Verify()
 				wantOrder(t, report, "mixer:1", "mixer:2", "mixer:3")
@@ -151,6 +154,19 @@ var wideContests = []count.Contest{
 	{ID: "merger", Rule: count.Motion},
 }
 
+// bySlices makes mixers try the slices on a short list too.
+var bySlices = electiontest.Config{Version: 6}
+
+func TestAShortListIsDecryptedInFullAtOnce(t *testing.T) {
+	t.Parallel()
+	c := mixtest.New(t, mixtest.Config{Ballots: 5})
+	c.StopPoll()
+	c.Verify()
+	if digests := c.Await(0, election.KindSharesDigest); len(digests) > 0 {
+		t.Errorf("%d mixers began the slices", len(digests))
+	}
+}
+
 // twoFaced gives the other mixers other shares than its digest names.
 type twoFaced struct{ mixer.Prover }
 
@@ -169,7 +185,7 @@ func (p twoFaced) Decrypt(ctx context.Context, t keyholder.DecryptionTask, sink 
 func TestWrongSharesUnderARightDigestGetNoHonestMixerBlamed(t *testing.T) {
 	t.Parallel()
 	wrap := mixer.Options{Wrap: func(honest mixer.Prover) mixer.Prover { return twoFaced{honest} }}
-	c := mixtest.New(t, mixtest.Config{Ballots: 5, Options: map[int]mixer.Options{2: wrap}})
+	c := mixtest.New(t, mixtest.Config{Config: bySlices, Ballots: 5, Options: map[int]mixer.Options{2: wrap}})
 	c.StopPoll()
 	if report := c.Verify(); len(report.Rejected) > 0 || len(c.Await(0, election.KindDecryption)) != 3 {
 		t.Errorf("rejected: %v", report.Rejected)
@@ -191,7 +207,7 @@ func TestAMixerRestartsBetweenTheLastDigestAndItsSlice(t *testing.T) {
 	t.Parallel()
 	start := make(chan struct{})
 	wrap := mixer.Options{Wrap: func(honest mixer.Prover) mixer.Prover { return delayed{honest, start} }}
-	c := mixtest.New(t, mixtest.Config{Ballots: 5, Options: map[int]mixer.Options{2: wrap}})
+	c := mixtest.New(t, mixtest.Config{Config: bySlices, Ballots: 5, Options: map[int]mixer.Options{2: wrap}})
 	c.StopPoll()
 	c.Await(2, election.KindSharesDigest)
 	c.Stop(1)

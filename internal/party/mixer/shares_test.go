@@ -87,7 +87,7 @@ func (h *heldRoutes) wrap(routes relay.Routes) relay.Routes {
 func TestSharesAreLentFromSealedFiles(t *testing.T) {
 	t.Parallel()
 	unharmed := func(string) error { return nil }
-	c := mixtest.New(t, mixtest.Config{Ballots: 5, Options: map[int]mixer.Options{0: spilling(t, unharmed), 1: spilling(t, unharmed)}})
+	c := mixtest.New(t, mixtest.Config{Config: bySlices, Ballots: 5, Options: map[int]mixer.Options{0: spilling(t, unharmed), 1: spilling(t, unharmed)}})
 	c.StopPoll()
 	c.Verify()
 	if full := c.Await(0, election.KindDecryption); len(full) > 0 {
@@ -98,7 +98,7 @@ func TestSharesAreLentFromSealedFiles(t *testing.T) {
 // The deadline is a day away, so only the mixer whose disk damaged its shares can end the wait for them.
 func TestDamagedSharesDelayNoResult(t *testing.T) {
 	t.Parallel()
-	c := mixtest.New(t, mixtest.Config{Ballots: 5, Options: map[int]mixer.Options{1: spilling(t, rot)}})
+	c := mixtest.New(t, mixtest.Config{Config: bySlices, Ballots: 5, Options: map[int]mixer.Options{1: spilling(t, rot)}})
 	c.StopPoll()
 	if report := c.Verify(); len(report.Rejected) > 0 || len(c.Await(0, election.KindDecryption)) == 0 {
 		t.Errorf("no shares were published in full, or these were rejected: %v", report.Rejected)

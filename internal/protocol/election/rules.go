@@ -119,6 +119,8 @@ type Rules struct {
 	Stacks bool
 	// Runs: replicas hold a shuffle's blobs before its input is logged, and keep the order as they apply it. The record does not show this.
 	Runs bool
+	// ShortListsInFull: mixers do not try slices on a short list. A checker accepts either way in any version.
+	ShortListsInFull bool
 
 	// Constituencies: the manifest may name each contest's constituency, and the cells of a member list that choose each class.
 	Constituencies bool
@@ -211,8 +213,9 @@ func newRules(version int) Rules {
 		MaxClasses:  fromVersion7(version, MaxPaperClasses, MaxClasses),
 		MaxContests: fromVersion7(version, MaxBallotContests, count.MaxContests),
 
-		Stacks: version >= 7,
-		Runs:   version >= 7,
+		Stacks:           version >= 7,
+		Runs:             version >= 7,
+		ShortListsInFull: version >= 7,
 
 		ShuffleForm: min(version, lists.TallBands),
 		ResultForm:  resultForm(version),
