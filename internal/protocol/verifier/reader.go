@@ -14,7 +14,8 @@ import (
 
 // pollPause lets entries gather while the poll is open, since a large batch is
 // several times cheaper to check for each of its members.
-const pollPause = 500 * time.Millisecond
+// A poll without a grace period may close at any moment, and its result should not wait as long.
+const pollPause, suddenPollPause = 500 * time.Millisecond, 50 * time.Millisecond
 
 // entriesPerReport is how often Progress hears of the log.
 const entriesPerReport = 1 << 12
@@ -45,16 +46,20 @@ func (r *Reader) Follow(ctx context.Context) error {
 	if r.Log.Seen().N > 0 {
 		next = r.Log.Latest
 	}
+	gap := pollPause
+	if r.Verifier.election.GraceSeconds == 0 {
+		gap = suddenPollPause
+	}
 	for state := r.Verifier.config.State; state.Summary().Phase != election.Final; next = r.Log.Next {
 		checkpoint, err := next(ctx)
 		if err != nil {
 			return err
 		}
-		pause := time.After(pollPause)
+		pause := time.After(gap)
 		if err := r.Read(ctx, checkpoint); err != nil {
 			return err
 		}
-		if state.Summary().Phase == election.Voting {
+		if now := state.Summary(); now.Phase == election.Voting && now.Deadline != 0 { // After a stop, the close is near.
 			wait.For(ctx, pause)
 		}
 	}
