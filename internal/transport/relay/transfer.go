@@ -51,7 +51,13 @@ func (s *Swarm) start(p *peer, w *want, load int) int {
 	} else if len(w.flights) > 0 {
 		have.data = slices.Clone(have.data) // The earlier flight may still write behind it.
 	}
-	size := s.pieceSize(p, have, priority)
+	asked := s.pieceSize(p, have, priority)
+	size := asked
+	if have.from == 0 && !p.sendsWhole && s.usualChunk < minPiece {
+		// Short chunks would otherwise take far more of the window than they fill. To ask for
+		// as little would make a longer one seem to trickle: see [Server.repeats].
+		size = minPiece
+	}
 	limit := election.ChunkSize // Only an index is longer, and none is hinted at or fetched ahead.
 	if w.readers > 0 {
 		limit = election.MaxIndexSize
@@ -66,7 +72,7 @@ func (s *Swarm) start(p *peer, w *want, load int) int {
 	trusted := p.chunkTrouble == nil || p.chunkTrouble.Cause != WrongBytes
 	s.tasks.Go(func() {
 		defer cancel()
-		err := s.fetch(ctx, f, w, &have, limit, trusted)
+		err := s.fetch(ctx, f, w, &have, asked, limit, trusted)
 		var whole chunk.Checked
 		if err == nil && have.whole() {
 			if whole, err = chunk.Check(w.hash, have.data); err == nil {
@@ -94,9 +100,6 @@ func (s *Swarm) pieceSize(p *peer, have partial, priority Priority) int {
 	left := election.ChunkSize
 	if have.from != 0 {
 		left = have.total - len(have.data)
-	} else if s.usualChunk < minPiece {
-		// The chunks of small boxes would otherwise take far more of the window than they fill.
-		return minPiece
 	}
 	if 2*left <= 3*size {
 		return left
@@ -105,12 +108,12 @@ func (s *Swarm) pieceSize(p *peer, have partial, priority Priority) int {
 }
 
 // fetch makes a flight's request, and adds the piece to have.
-func (s *Swarm) fetch(ctx context.Context, f *flight, w *want, have *partial, limit int, trusted bool) error {
+func (s *Swarm) fetch(ctx context.Context, f *flight, w *want, have *partial, asked, limit int, trusted bool) error {
 	if w.hash == emptyChunk {
 		*have = partial{data: []byte{}, from: f.peer.bit}
 		return nil
 	}
-	asked, at := f.size, len(have.data)
+	at := len(have.data)
 	r := request{to: f.peer.Peer, path: "/chunk/" + w.hash.String(), header: have.ask(asked, f.priority), moved: func(bytes int) {
 		f.got.Add(int64(bytes))
 		s.mu.Lock()
