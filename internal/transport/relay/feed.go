@@ -8,6 +8,8 @@ import (
 	"net/http"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"hustings/internal/protocol/chunk"
 	"hustings/internal/protocol/election"
 	"hustings/internal/transport/remote"
@@ -19,11 +21,13 @@ import (
 const (
 	// feedWait is the longest that a request for the feed waits for news. All end on one beat, and share a waking.
 	feedWait = 5 * time.Second
-	// feedPause is the least wait between two reads of a feed, so that each read brings
+	// feedPause is the least time between two reads of a feed, so that each read brings
 	// many items. A read is taken to cost readCost bytes, and on a narrow link the wait
 	// grows until all the reads take a fiftieth of it, or the wait is a second.
 	feedPause = 20 * time.Millisecond
 	readCost  = 400
+	// A hint ends that time early, since the mix waits for it, but only for quickReads in a row.
+	quickReads = 8
 	// With many boxes a node has other work meanwhile, and the feeds always have news. So the
 	// wait is at least pausePerBox for each box, up to longestBoxPause.
 	pausePerBox, longestBoxPause = time.Millisecond, 200 * time.Millisecond
@@ -57,13 +61,16 @@ func (s *Swarm) Prefetch(lists ...election.Blob) {
 // follow keeps up with one peer's feed.
 func (s *Swarm) follow(ctx context.Context, p *peer) {
 	var at chunk.Cursor
-	for ctx.Err() == nil {
+	var linger time.Duration
+	for reads := rate.NewLimiter(rate.Every(feedPause), quickReads); wait.Sleep(ctx, reads.Reserve().Delay()); {
 		asked := time.Now()
-		got, err := readFeed(ctx, p.Peer, at, s.wantsEnclosed(p))
+		got, err := readFeed(ctx, p.Peer, at, linger, s.wantsEnclosed(p))
 		answered := time.Now()
 		s.takeEnclosed(p, got)
 		s.mu.Lock()
-		pause := s.pauseBetweenReads()
+		var pause time.Duration
+		linger = s.timeBetweenReads()
+		reads.SetLimit(rate.Every(linger))
 		s.note(p, &p.feedTrouble, err)
 		if err == nil && p.chunkTrouble != nil && p.chunkTrouble.Cause == NoAnswer {
 			p.chunkTrouble = nil
@@ -94,7 +101,7 @@ func (s *Swarm) follow(ctx context.Context, p *peer) {
 	}
 }
 
-func (s *Swarm) pauseBetweenReads() time.Duration {
+func (s *Swarm) timeBetweenReads() time.Duration {
 	forBoxes := min(time.Duration(s.boxes)*pausePerBox, longestBoxPause)
 	forLink := min(s.timeFor(50*readCost*len(s.peers)), time.Second)
 	return max(feedPause, forBoxes, forLink)
@@ -177,8 +184,8 @@ func (s *Swarm) forget(p *peer) {
 	}
 }
 
-func readFeed(ctx context.Context, from remote.Peer, at chunk.Cursor, enclose bool) (got page, err error) {
-	path := fmt.Sprintf("/chunks?epoch=%d&from=%d", at.Epoch, at.From)
+func readFeed(ctx context.Context, from remote.Peer, at chunk.Cursor, linger time.Duration, enclose bool) (got page, err error) {
+	path := fmt.Sprintf("/chunks?epoch=%d&from=%d&linger=%d", at.Epoch, at.From, linger.Milliseconds())
 	if enclose {
 		path += "&enclose=1"
 	}

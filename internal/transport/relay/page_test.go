@@ -42,11 +42,12 @@ func TestWhatAPageCannotEncloseIsFetched(t *testing.T) {
 		nodes := (&network{}).start(t, 2, 1)
 		list := election.Blob{RowSize: 64}
 		nodes[1].swarm.Prefetch(list, list)
-		time.Sleep(feedPause / 2) // The reader has had the first page, which it may have asked for before Prefetch, and pauses.
+		time.Sleep(feedPause / 2) // The reader has had the first page, which it may have asked for before Prefetch.
 		var hashes []election.Hash
 		for i := range maxEnclosed/maxShort + extra {
-			hashes = append(hashes, must(nodes[0].store.Offer(noise(byte(i), maxShort))))
+			hashes = append(hashes, must(nodes[0].store.Put(noise(byte(i), maxShort))))
 		}
+		nodes[0].store.Hint(hashes...)
 		await(hashes, nodes[1])
 		if got := nodes[1].chunkBytes.Load(); got != extra*maxShort {
 			t.Errorf("%d bytes were fetched by request", got)

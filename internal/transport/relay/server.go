@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"strconv"
 	"sync"
 	"time"
@@ -239,11 +240,27 @@ func (s *Server) serveFeed(w http.ResponseWriter, r *http.Request, party bool) {
 	defer cancel()
 	w.Header().Set("Content-Type", "application/octet-stream")
 	w.Header().Set("Cache-Control", "no-store")
-	news := page{Page: s.swarm.store.AwaitFeed(ctx, chunk.Cursor{Epoch: epoch, From: uint32(from)})}
+	at := chunk.Cursor{Epoch: epoch, From: uint32(from)}
+	linger, _ := strconv.ParseUint(r.URL.Query().Get("linger"), 10, 16)
+	s.awaitHint(ctx, at, time.Duration(linger)*time.Millisecond)
+	news := page{Page: s.swarm.store.AwaitFeed(ctx, at)}
 	if party && r.URL.Query().Has("enclose") {
 		news.enclosed = s.shortChunks(r.Context(), news.Items)
 	}
 	_, _ = w.Write(encodePage(news)) // The reader asks again.
+}
+
+// awaitHint lets news gather for a while, unless it holds a hint, fills a page or is of another epoch.
+func (s *Server) awaitHint(ctx context.Context, at chunk.Cursor, linger time.Duration) {
+	ctx, cancel := context.WithTimeout(ctx, linger)
+	defer cancel()
+	for next := at; ctx.Err() == nil && next.From-at.From < chunk.MaxPageItems; {
+		news := s.swarm.store.AwaitFeed(ctx, next)
+		if news.Cursor != next || slices.ContainsFunc(news.Items, func(it chunk.Item) bool { return it.Hint }) {
+			return
+		}
+		next = news.Next()
+	}
 }
 
 // shortChunks returns the chunks to enclose with some items.
