@@ -18,6 +18,8 @@ const (
 	// maxPeerWindow bounds the connections to one peer, and maxWindow the memory of all
 	// transfers together.
 	maxPeerWindow, maxWindow = 16 << 20, 64 << 20
+	// mostGrowth bounds what a window gains for each byte that comes early. A short list has only a few round trips in which to find its link's speed.
+	mostGrowth = 4
 	// retreat is the part of its late bytes that a window loses in each longestQueue.
 	retreat = 0.3
 )
@@ -41,7 +43,7 @@ func (w *window) target() time.Duration {
 // that was not the limit has shown nothing, and does not grow.
 func (w *window) arrived(piece, used int, took, allowed time.Duration) {
 	if took < allowed && 2*used >= w.size {
-		w.size = min(w.most, w.size+int(float64(piece)*min(1, float64(allowed)/float64(took+1)-1)))
+		w.size = min(w.most, w.size+int(float64(piece)*min(mostGrowth, float64(allowed)/float64(took+1)-1)))
 	}
 }
 
