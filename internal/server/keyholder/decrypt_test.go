@@ -217,3 +217,43 @@ func TestAShuffleIsNotedAsVerifiedUnderOneJointKey(t *testing.T) {
 		t.Error("the note does not depend on the joint key alone")
 	}
 }
+
+// The last mixer shows one valid list ahead of its attempt, and logs another. To pin the first would leave no result.
+func TestAPreviewedListIsNeverDecrypted(t *testing.T) {
+	p := openPoll(t)
+	input := p.Shuffle(p.Close(), 0, 0, 1)
+	shown := p.NewShuffle(2, 2, input, nil)
+	v := settledView(t, p, t.TempDir())
+	checked := make(notes, 1)
+	v.Verifier = verifier.New(verifier.Config{State: p.State, Put: chunk.Discard, Chunks: p.Chunks, Memory: checked})
+	add := func(from int) {
+		for i, raw := range p.Entries[from:] {
+			must(0, v.Verifier.Add(int64(from+i), must(p.Parse(raw))))
+		}
+	}
+	p.FirstList()
+	add(0)
+	v.Verifier.Preview(p.Sign(shown))
+	go func() { _ = v.Verifier.Run(t.Context()) }() // The test waits in vain if it fails.
+	for range 3 {
+		<-checked
+	}
+	if err := decrypt(t, v, 0); !errors.Is(err, ErrIncomplete) {
+		t.Fatalf("with a preview of the last link, decrypting gave %v", err)
+	}
+	logged := len(p.Entries)
+	p.Post(&election.Attempt{Mixer: 2, Number: 1, Shuffling: shown.Shuffling}, &election.Abandon{Mixer: 2, Number: 1})
+	last := p.Shuffle(input, 2, 2)
+	must(chunktest.WriteLike(v.Store.Put, last, p.Read(last)))
+	add(logged)
+	must(v.Verifier.Wait(t.Context(), func(s verifier.Status) bool { return s.Complete }))
+	if err := decrypt(t, v, 0); err != nil || v.StackStatus(0).Last != last || last == shown.Output {
+		t.Errorf("decrypting the logged list gave %v", err)
+	}
+}
+
+// notes is a verifier.Memory that only tells of each check that passes.
+type notes chan string
+
+func (notes) Knows(string) bool       { return false }
+func (n notes) Remember(check string) { n <- check }

@@ -54,3 +54,20 @@ func TestWhatAPageCannotEncloseIsFetched(t *testing.T) {
 		}
 	})
 }
+
+// The time is the simulation's. A node that has yet to measure its link leaves the most between two reads of a feed.
+func TestAHintDoesNotWaitForTheNextReadOfAFeed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		nodes := (&network{}).start(t, 2, 1)
+		nodes[1].swarm.Prefetch(election.Blob{RowSize: 64})
+		must(nodes[0].store.Put(noise(0, 100)))
+		time.Sleep(feedPause)
+		began := time.Now()
+		for i := range 3 {
+			await([]election.Hash{must(nodes[0].store.Offer(noise(byte(i+1), 100)))}, nodes[1])
+		}
+		if took := time.Since(began); took > 2*feedPause {
+			t.Errorf("three hints in a row took %v", took)
+		}
+	})
+}

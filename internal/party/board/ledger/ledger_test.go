@@ -307,3 +307,26 @@ func TestAReplicaOnAnotherBranchKeepsItsDownloadThroughAStop(t *testing.T) {
 		t.Errorf("a log that does not extend the download gave %v", err)
 	}
 }
+
+// A replica can order any shuffles whose blobs are held. Without the third, no later one may enter the log.
+func TestAShuffleThatComesBeforeItsInputIsVoid(t *testing.T) {
+	p, _ := openPoll(t, electiontest.Config{Mixers: 5}, 2)
+	list := p.Close()
+	var run []*core.Batch
+	for mixer := range p.Mixers {
+		c := p.NewShuffle(mixer, mixer, list, nil)
+		p.Post(&election.Attempt{Mixer: mixer, Number: 1, Shuffling: c.Shuffling})
+		run, list = append(run, core.NewBatch(0, uint64(mixer), ledger.NoticeBatch(p.Sign(c), certificate))), c.Output
+	}
+	l := lone(t, p, t.TempDir(), p.Entries)
+	for _, step := range []struct {
+		batches []*core.Batch
+		logged  int
+	}{{slices.Concat(run[:2], run[3:]), 2}, {run[2:], 5}} {
+		trees, err := l.Apply(t.Context(), step.batches)
+		check(t, err)
+		if got := int(trees[len(trees)-1].N) - len(p.Entries); got != step.logged {
+			t.Errorf("the log has %d completions, and not %d", got, step.logged)
+		}
+	}
+}
