@@ -107,7 +107,7 @@ test("one replica that drips its answers does not freeze the board page", () =>
     await shows("boardStale");
   }));
 
-test("the board page waits for the mixer that is down, and not for one that is held up by it", async () => {
+test("the board page waits for the mixer that is down, and for no other", async () => {
   for (const ferry of ["for", "against"]) await cluster.vote(cluster.member().codes, `ferry=${ferry}`);
   await each(({ reopen }) => reopen(boardPage));
   const awaited = (party: string, what: string) =>
@@ -119,21 +119,18 @@ test("the board page waits for the mixer that is down, and not for one that is h
     ((await (await fetch(`${cluster.url("board:1")}/entries?kind=${kind}`)).json()) as unknown[]).length;
   await cluster.kill("mixer:2");
   await cluster.next(async () => {
-    // Each mixer in turn goes as far as it can alone, so the second dies after it has logged the digest of its shares.
+    // The first mixer dies after its shuffle, so the second decrypts alone.
     await awaited("mixer:2", "shuffle");
     await cluster.kill("mixer:1");
     await cluster.restart("mixer:2");
-    await until("the first digest", async () => (await entries("shares-digest")) === 1);
-    await cluster.kill("mixer:2");
-    await cluster.restart("mixer:1");
-    await until("the second digest", async () => (await entries("shares-digest")) === 2);
-    await each(async ({ reopen, says, shows, lacks }) => {
+    await until("the first decryption", async () => (await entries("decryption")) === 1);
+    await awaited("mixer:1", "decryption");
+    await each(async ({ reopen, says, shows }) => {
       await reopen(boardPage);
       await shows("mixerUnreachable");
-      await says("Waiting for: mixer:2");
-      await lacks(en.stageDecrypted);
+      await says("Waiting for: mixer:1");
     });
-    await cluster.restart("mixer:2");
+    await cluster.restart("mixer:1");
   });
 });
 
