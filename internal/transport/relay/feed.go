@@ -107,11 +107,11 @@ func (s *Swarm) timeBetweenReads() time.Duration {
 	return max(feedPause, forBoxes, forLink)
 }
 
-// wantsEnclosed reports whether to ask a peer for its short chunks with its feed. One box has too few to matter.
+// wantsEnclosed reports whether to ask a peer for its short chunks with its feed. A list's index then costs no round trip.
 func (s *Swarm) wantsEnclosed(p *peer) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.boxes > 1 && s.store != nil && p.Mixer && p.spent < s.quota
+	return s.store != nil && p.Mixer && p.spent < s.quota
 }
 
 // takeEnclosed stores the chunks that a page has brought. They use up the peer's quota as its other hints do.

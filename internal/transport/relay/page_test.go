@@ -10,14 +10,13 @@ import (
 )
 
 // The maker answers no request for a chunk, so all that arrives has come with its feed:
-// the short chunks that it hints at, up to its quota, and only in an election with several boxes.
+// the short chunks that it hints at, up to its quota, and only to a node that follows hints.
 func TestAFeedEnclosesShortChunks(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		nodes := (&network{}).start(t, 3, 1)
-		maker, ofOne, ofTwo := nodes[0], nodes[1], nodes[2]
+		maker, other, ofTwo := nodes[0], nodes[1], nodes[2]
 		maker.serveChunks(http.NotFound)
 		list := election.Blob{RowSize: 64}
-		ofOne.swarm.Prefetch(list)
 		ofTwo.swarm.Prefetch(list, list)
 		time.Sleep(2 * feedWait)
 		others := []election.Hash{must(maker.store.Offer(noise(0, maxShort+1))), must(maker.store.Put(noise(1, 1)))}
@@ -30,7 +29,7 @@ func TestAFeedEnclosesShortChunks(t *testing.T) {
 		if got := holds(ofTwo, short); got != ofTwo.swarm.quota-1 { // The long hint has taken one.
 			t.Errorf("%d chunks came under a quota of %d", got, ofTwo.swarm.quota)
 		}
-		if got := holds(ofTwo, others) + holds(ofOne, short); got != 0 {
+		if got := holds(ofTwo, others) + holds(other, short); got != 0 {
 			t.Errorf("%d chunks came that were long, not hinted at, or not asked for", got)
 		}
 	})
