@@ -214,3 +214,32 @@ func TestARestartChecksNoValidShuffleAgain(t *testing.T) {
 		t.Errorf("got %+v, and the first link was checked again: %v", s, again)
 	}
 }
+
+// passes is a verifier.Memory that only tells of each check that passes.
+type passes chan string
+
+func (passes) Knows(string) bool       { return false }
+func (p passes) Remember(check string) { p <- check }
+
+// The first mixer is slow to prove, and no attempt is in the log yet.
+func TestNoProofWaitsBehindAMissingOne(t *testing.T) {
+	p := openPoll(t, electiontest.Config{}, 5)
+	list := p.Close()
+	passed := make(passes, len(p.Mixers))
+	r := newRig(t, p, verifier.Config{Scope: verifier.ScopeCount, Memory: passed})
+	r.settle(len(p.Entries))
+	for mixer := range p.Mixers {
+		c := p.NewShuffle(mixer, mixer, list, nil)
+		if mixer > 0 {
+			r.Preview(p.Sign(c))
+			<-passed
+		}
+		list = p.PostShuffle(c)
+	}
+	if s, _ := r.Status(); len(s.Stacks[0].Chain)+len(s.Stacks[0].Pending) > 0 {
+		t.Error("a preview shows as a link")
+	}
+	if s := r.settle(len(p.Entries)); !s.Complete || len(passed) != 1 {
+		t.Errorf("the chain is complete: %v, after %d more checks", s.Complete, len(passed))
+	}
+}
