@@ -1,0 +1,44 @@
+# Three entries in a row
+
+A poll of 1,000 took 1.3 s from the close to a verified result. The design review put nearly all of that down to 18 entries that follow one another: seven attempts, seven completions, three rounds of slices and the result.
+A meeting waits for this number after every motion.
+
+## What the trace showed
+
+The first guess was wrong. With the entries cut to four, the same poll took 1.5 s. The waits for the log had been hiding three timers, and the timers were the larger part.
+
+| wait | length | cause | change |
+| --- | --- | --- | --- |
+| Mixers saw the close late. | up to 500 ms | A reader pauses between checkpoints while the poll is open, and a stopped poll still counted as open. | There is no pause after a stop, and one of 50 ms in a poll without a grace period. |
+| Replicas learnt of a list late. | up to 670 ms | The pause between two reads of a feed is sized for the link, and a node that has fetched little takes its link for 2.6 Mbit/s. | The server now lets news gather, and answers at once for a hint. A token bucket keeps the old rate of reads. |
+| A chunk was refused as a repeat. | 250 ms or more | After a few indexes, a node asked for only 8 KiB of the next chunk. The sender took that for a slow link, and sent it to one node only. | The window still counts 8 KiB, but the request asks for a whole piece. |
+
+## The entries
+
+**Seeds are derived.** A seed was random and sealed in the attempt, so a mixer could shuffle only once that was logged. It is now an HMAC of the statement under the sealing key, and the attempt is logged beside the work.
+A lying board could always replay a logged attempt, so this gives it nothing new. But three guards had leant on the log.
+
+- The proof's pin and the stored output now go by the seed's name.
+- A seed that a fault has spoiled is noted in the key folder, since a board that logs nothing would never advance the attempt's number.
+- A mixer begins no second attempt until the log has ended the first.
+
+A restart can give one number to two inputs before either is logged. Their seeds are unrelated, so the rehearsal and the judge now name an attempt by its seed too.
+
+Two existing tests caught faults in the first version. The limit on guesses counted an attempt at the moment when it was logged, which made the mixer abandon its seventh at once.
+And a mixer that restarted after a cheat, with its attempt not yet logged, guessed on the cheat's list again. It now checks the logged shuffles first.
+
+**Completions go in runs.** A replica signed for a completion's lists only after the input was logged, which kept the completions in single file. The review proposed one certificate for a whole run.
+That needs someone to gather the run, and to choose how long to wait for it. Instead each completion keeps its own certificate, and the ledger voids one whose input is not logged. All mixers send to the same replica, whose batches keep their order,
+so it sends each completion as soon as it has sent the one before. If that replica is down, they go in single file as before. Version 6 keeps the old rule, since replicas of two releases must void the same batches.
+
+**Short lists are decrypted in full.** Shares that fit in one chunk make only one slice anyway. This adds 32 bytes a ballot for each mixer to the record, and at most 7 MiB.
+
+**No proof waits behind another.** A mixer now submits its completion at once. While an earlier proof is missing, replicas and checkers check the later ones from their previews. Each list is then weighed twice, on cores that would be idle.
+
+## Not built
+
+| idea | why not |
+| --- | --- |
+| A completion that stands for its own attempt | It would save only the part of one entry that outlasts the last mixer's proof, and would change the record. |
+| More streaming of shares and slices | Mixers already lend each chunk of shares, and hint at each chunk of a slice, as they make it. |
+| Putting a slow mixer first | In both runs of six million on crowded machines, the slow mixer's cores were full from the close to its shares. No order shortens that. |
