@@ -52,10 +52,11 @@ func (b *stack) decryptions(ctx context.Context) error {
 	}
 }
 
-// triesSlices is false for shares that fit in one chunk. Everyone can check those in less time than
-// the two further entries of the slices take.
+// leastSliced is the size of a mixer's shares from which checking everyone's takes longer than the two further entries of the slices.
+const leastSliced = 128 << 10
+
 func (b *stack) triesSlices(s snapshot) bool {
-	short := s.Input.Rows*s.Mix.Params.ShareSize() <= election.ChunkSize
+	short := s.Input.Rows*s.Mix.Params.ShareSize() < leastSliced
 	return b.Election.Has(election.KindSlice) && (!short || !b.Election.Rules().ShortListsInFull)
 }
 
