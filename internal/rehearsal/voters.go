@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"path/filepath"
 	"slices"
+	"sync"
 	"time"
 
 	"hustings/internal/protocol/election"
@@ -20,7 +21,7 @@ import (
 
 func (p *Plan) sharedClient() *http.Client { return loadgen.NewHTTPClient(p.tls, p.names()) }
 
-// generator returns one that has fetched the election's keys through shared, which its voters without a device use too.
+// generator returns one that fetches the election's keys through shared, which its voters without a device use too.
 func (p *Plan) generator(ctx context.Context, shared *http.Client) (c *loadgen.Generator, err error) {
 	c = &loadgen.Generator{
 		Election: p.election, Workload: p.workload,
@@ -29,7 +30,7 @@ func (p *Plan) generator(ctx context.Context, shared *http.Client) (c *loadgen.G
 		Replicas: p.network.URLs(p.election, election.Board), Issuers: p.network.URLs(p.election, election.Issuer),
 	}
 	if c.Registrars, err = p.registrarCodes(); err == nil {
-		c.Clients, err = p.connectVoters(ctx, shared)
+		c.ClientOf, err = p.connectVoters(ctx, shared)
 	}
 	return c, err
 }
@@ -54,6 +55,14 @@ func (p *runner) vote(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
+	// A node may be down when a class's first voter comes.
+	err = parallel.Ranges(len(p.election.Classes), 1, func(class, _ int) error {
+		_, err := c.ClientOf(class)
+		return err
+	})
+	if err != nil {
+		return err
+	}
 	c.History = lines
 	start, err := p.getReady(ctx)
 	if err != nil {
@@ -70,19 +79,19 @@ func (p *runner) getReady(ctx context.Context) (time.Time, error) {
 	return p.start(ctx)
 }
 
-// connectVoters returns a client for each class.
-func (p *Plan) connectVoters(ctx context.Context, shared *http.Client) (clients []*voter.Client, err error) {
+// connectVoters makes each class's client when it is first asked for. A worker that starts in a rush has no time to make thousands.
+func (p *Plan) connectVoters(ctx context.Context, shared *http.Client) (clientOf func(class int) (*voter.Client, error), err error) {
 	e, err := voter.LoadElection(p.election.Bytes, true)
 	if err != nil {
 		return nil, err
 	}
 	config := voter.Config{Election: e, Network: p.network, HTTP: shared, Voters: p.workload.Voters()}
-	clients = make([]*voter.Client, len(p.election.Classes))
-	if clients[0], err = hedge.Retry(ctx, func() (*voter.Client, error) { return voter.Connect(ctx, config) }); err != nil {
-		return nil, err
+	first, err := hedge.Retry(ctx, func() (*voter.Client, error) { return voter.Connect(ctx, config) })
+	clients := []func() (*voter.Client, error){func() (*voter.Client, error) { return first, nil }}
+	for class := 1; class < len(p.election.Classes); class++ {
+		clients = append(clients, sync.OnceValues(func() (*voter.Client, error) {
+			return hedge.Retry(ctx, func() (*voter.Client, error) { return first.ForClass(ctx, class) })
+		}))
 	}
-	return clients, parallel.Ranges(len(clients)-1, 1, func(i, _ int) (err error) {
-		clients[i+1], err = hedge.Retry(ctx, func() (*voter.Client, error) { return clients[0].ForClass(ctx, i+1) })
-		return err
-	})
+	return func(class int) (*voter.Client, error) { return clients[class]() }, err
 }

@@ -50,8 +50,8 @@ var ErrBehind = errors.New("this generator cannot keep up, so add machines with 
 type Generator struct {
 	Election *election.Election
 	Workload *workload.Workload
-	// Clients has a client for each class.
-	Clients []*voter.Client
+	// ClientOf gives the client of the class at an index.
+	ClientOf func(class int) (*voter.Client, error)
 	// Registrars gives each member their codes.
 	Registrars []registrar.Codes
 	History    *history.Writer[history.Voter]

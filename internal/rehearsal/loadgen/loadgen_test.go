@@ -22,6 +22,7 @@ import (
 	"hustings/internal/server/site"
 	"hustings/internal/testkit/electiontest"
 	"hustings/internal/transport/addressbook"
+	"hustings/voter"
 )
 
 // newGenerator returns one of new devices, whose page hosts are three folders of a server.
@@ -70,7 +71,7 @@ func TestAGeneratorThatStartsVotersFarTooLateStops(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer c.History.Close()
-	c.Clients = append(c.Clients, nil)
+	c.ClientOf = func(int) (*voter.Client, error) { return nil, nil }
 	if err := c.Run(t.Context(), Share{c.Workload, 0, 1}, time.Now().Add(-2*maxLate)); !errors.Is(err, ErrBehind) {
 		t.Errorf("it ended with %v", err)
 	}

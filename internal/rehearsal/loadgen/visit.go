@@ -47,13 +47,18 @@ type visit struct {
 
 func (c *Generator) visit(ctx context.Context, a workload.Arrival, moment time.Time) history.Voter {
 	e := c.Election
-	v := &visit{Generator: c, Arrival: a, Client: c.Clients[a.Class], ctx: ctx, moment: moment, record: history.Voter{
+	v := &visit{Generator: c, Arrival: a, ctx: ctx, moment: moment, record: history.Voter{
 		Number: a.Number, Intent: a.Intent, Slot: a.Slot,
 		At: history.MillisOf(a.At),
 	}}
 	v.Choices = c.Workload.Choose(a, len(e.Issuers), len(e.Intakes))
 	v.record.Paper = v.PaperMarks
 	if a.Intent == workload.Paper {
+		return v.record
+	}
+	var err error
+	if v.Client, err = c.ClientOf(a.Class); err != nil {
+		c.stop(err)
 		return v.record
 	}
 	if c.isNewDevice(a.Number) && ctx.Err() == nil {

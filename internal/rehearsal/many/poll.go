@@ -149,7 +149,7 @@ func (p *poll) generator(ctx context.Context, id *node.Identity) (*loadgen.Gener
 	}
 	config := voter.Config{Election: loaded, Network: network, HTTP: loadgen.NewHTTPClient(nil, nil), Voters: p.Voters}
 	client, err := hedge.Retry(ctx, func() (*voter.Client, error) { return voter.Connect(ctx, config) })
-	g.Clients = []*voter.Client{client}
+	g.ClientOf = func(int) (*voter.Client, error) { return client, nil }
 	return g, err
 }
 
