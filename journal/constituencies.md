@@ -46,11 +46,15 @@ All on four cores of a shared machine, with 5,000 parishes, 125 dioceses and 9,9
 
 | step | before | after | cause |
 | --- | --- | --- | --- |
-| The second checker | 72 s | see below | It built a map of all margins for each contest, which took 54 s. Of the rest, 16 s decode the classes' keys. |
-| `hustings results` | 7.8 s | see below | 10,000 files were each synced twice. They can be made again, so they no longer are. |
+| The second checker | 72 s | 20 s | It built a map of all margins for each contest, which took 54 s. Of the rest, 16 s decode the classes' keys. |
+| `hustings results` | 7.8 s, with 21 s of processor time | 2.2 s, with 5.8 s | 10,000 files were each synced twice. They can be made again, so they no longer are. |
 | A status, at 1,500 | 300 KB | 1.5 KB | It listed every class and thin box, and each open board page asks every 3 s. |
 | `preview`, with a million members | | 1.1 s | |
 | `roll check` of a million members | 3.4 s with the columns ignored | 5.0 s | It makes one more pass, to fit the classes. |
 | `hustings verify`, with one ballot | | 0.9 s | |
 
 Counting, margins and the preview each looked through all boxes, classes or contests for every contest. I replaced those loops by indexes on reading them, and did not time the old ones.
+
+A rehearsal made a client for every class before its first voter, which took 16 s at 5,000 classes. Its worker processes start during the rush, so they now make each when it is first needed.
+
+With all 20 nodes on those four cores, 5,000 constituencies and 100,000 members were set up in 50 s. With a site lost and a cheating mixer, their 5,828 ballots were verified 6.9 s after the close.
