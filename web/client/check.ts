@@ -3,7 +3,7 @@ import { bytesToNumberBE } from "@noble/curves/utils.js";
 import { sha256 } from "@noble/hashes/sha2.js";
 import { join, uint, utf8 } from "../protocol/bytes.ts";
 import { readSpelling, spell, SpellingError } from "../protocol/code.ts";
-import { parseEntry } from "../protocol/entry.ts";
+import { kindNumber, parseEntry } from "../protocol/entry.ts";
 import { at } from "../protocol/lists.ts";
 import type { Election } from "../protocol/manifest.ts";
 import type { Marks } from "../protocol/marks.ts";
@@ -46,7 +46,8 @@ export class CheckFailed extends Error {}
 export async function checkVote(board: Board, member: Member, code: CheckCode, signal: AbortSignal): Promise<Marks> {
   const { election } = board;
   const receipt = await persist((signal) => board.entry(code.index, signal), signal);
-  const ballot = receipt && parseEntry(election, receipt.entry);
+  // The code may lead to any entry, and the voting page cannot read every kind.
+  const ballot = receipt?.entry[0] === kindNumber("ballot") ? parseEntry(election, receipt.entry) : undefined;
   // A ballot of another class may have the same choices, and count for less.
   if (ballot?.kind !== "ballot" || ballot.class !== member.class) throw new CheckFailed("no ballot of this class");
   const [keys] = await Promise.all([board.keys(member.class, signal), board.loadSheet(member.class, signal)]);
