@@ -210,11 +210,17 @@ func (v *View) send(ctx context.Context, entry election.Entry) error {
 
 // Post returns once the view shows an entry, or shows that it was overtaken.
 // Either way the caller looks again at what is left to do.
+//
+// It does not wait for the board's answer, since a refusal takes two replicas and a round of their agreement.
 func (v *View) Post(ctx context.Context, entry election.Entry) error {
-	if err := v.Submit(ctx, entry); err != nil && !errors.Is(err, ErrOvertaken) {
-		return err
-	}
-	return v.AwaitDecided(ctx, entry)
+	waiting, fail := context.WithCancelCause(ctx)
+	defer fail(nil)
+	go func() {
+		if err := v.Submit(ctx, entry); err != nil && !errors.Is(err, ErrOvertaken) {
+			fail(err)
+		}
+	}()
+	return v.AwaitDecided(waiting, entry)
 }
 
 // AwaitDecided waits until the party's view of the log holds an entry, or has moved on
