@@ -9,7 +9,7 @@ The first guess was wrong. With the entries cut to four, the same poll took 1.5 
 
 | wait | length | cause | change |
 | --- | --- | --- | --- |
-| Mixers saw the close late. | up to 500 ms | A reader pauses between checkpoints while the poll is open, and a stopped poll still counted as open. | There is no pause after a stop, and one of 50 ms in a poll without a grace period. |
+| Mixers saw the close late. | up to 500 ms | A reader pauses between checkpoints while the poll is open, and a stopped poll still counted as open. | There is no pause after a stop, and one of 100 ms in a small poll or one without a grace period. |
 | Replicas learnt of a list late. | up to 670 ms | The pause between two reads of a feed is sized for the link, and a node that has fetched little takes its link for 2.6 Mbit/s. | The server now lets news gather, and answers at once for a hint. A token bucket keeps the old rate of reads. |
 | A chunk was refused as a repeat. | 250 ms or more | After a few indexes, a node asked for only 8 KiB of the next chunk. The sender took that for a slow link, and sent it to one node only. | The window still counts 8 KiB, but the request asks for a whole piece. |
 
@@ -33,10 +33,13 @@ And a mixer that restarted after a cheat, with its attempt not yet logged, guess
 That needs someone to gather the run, and to choose how long to wait for it. Instead each completion keeps its own certificate, and the ledger voids one whose input is not logged. All mixers send to the same replica, whose batches keep their order,
 so it sends each completion as soon as it has sent the one before. If that replica is down, they go in single file as before. Version 6 keeps the old rule, since replicas of two releases must void the same batches.
 
+A mixer now submits its completion at once, so that entry can overtake its own abandon entry. The board's refusal of the loser takes two replicas and a round of agreement, and one run with a dead replica lost 1.8 s at that point.
+A mixer now goes on as soon as its own view shows the outcome. Three further runs had no such gap.
+
 **Short lists are decrypted in full.** That saves two entries, and adds 32 bytes a ballot for each mixer to the record. The limit was first one chunk, or 32,768 ballots.
 But with 20,000 the replicas then spent 0.45 to 0.55 s on the seven decryptions, which is more than the entries cost. It is now 4,096.
 
-**No proof waits behind another.** A mixer now submits its completion at once. While an earlier proof is missing, replicas and checkers check the later ones from their previews. Each list is then weighed twice, on cores that would be idle.
+**No proof waits behind another.** While an earlier proof is missing, replicas and checkers check the later ones from their previews. Each list is then weighed twice, on cores that would be idle.
 
 ## Not built
 

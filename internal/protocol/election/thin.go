@@ -49,7 +49,11 @@ func (s *State) FewestBallots(class int) int {
 	defer s.mu.RUnlock()
 	fewest := EnoughBallots
 	for _, box := range s.e.Classes[class].Boxes {
-		fewest = min(fewest, s.boxBallots(box.Index))
+		ballots := 0
+		for i := 0; i < len(box.Classes) && ballots < fewest; i++ { // A box may have thousands of classes.
+			ballots += s.turnout[box.Classes[i]].Ballots
+		}
+		fewest = min(fewest, ballots)
 	}
 	return fewest
 }

@@ -12,10 +12,18 @@ import (
 	"hustings/internal/util/wait"
 )
 
-// pollPause lets entries gather while the poll is open, since a large batch is
-// several times cheaper to check for each of its members.
-// A poll without a grace period may close at any moment, and its result should not wait as long.
-const pollPause, suddenPollPause = 500 * time.Millisecond, 50 * time.Millisecond
+// pause lets entries gather while the poll is open, since a large batch is several times cheaper to check for each of its members.
+// A close that comes meanwhile is seen late. That matters most if the poll is small, or has no grace period.
+func pause(e *election.Election, s election.Summary) time.Duration {
+	const long, short, smallPoll = 500 * time.Millisecond, 100 * time.Millisecond, 1 << 12
+	switch {
+	case s.Phase != election.Voting || s.Deadline == 0: // After a stop, the close is near.
+		return 0
+	case s.Ballots < smallPoll || e.GraceSeconds == 0:
+		return short
+	}
+	return long
+}
 
 // entriesPerReport is how often Progress hears of the log.
 const entriesPerReport = 1 << 12
@@ -46,22 +54,16 @@ func (r *Reader) Follow(ctx context.Context) error {
 	if r.Log.Seen().N > 0 {
 		next = r.Log.Latest
 	}
-	gap := pollPause
-	if r.Verifier.election.GraceSeconds == 0 {
-		gap = suddenPollPause
-	}
 	for state := r.Verifier.config.State; state.Summary().Phase != election.Final; next = r.Log.Next {
 		checkpoint, err := next(ctx)
 		if err != nil {
 			return err
 		}
-		pause := time.After(gap)
+		began := time.Now()
 		if err := r.Read(ctx, checkpoint); err != nil {
 			return err
 		}
-		if now := state.Summary(); now.Phase == election.Voting && now.Deadline != 0 { // After a stop, the close is near.
-			wait.For(ctx, pause)
-		}
+		wait.Sleep(ctx, pause(r.Verifier.election, state.Summary())-time.Since(began))
 	}
 	return nil
 }
