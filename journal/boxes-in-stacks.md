@@ -20,6 +20,19 @@ The prototype added a label to every position as it checked the commitments, on 
 
 The small boxes wait in memory until the close, which `preview` now counts.
 
+## What it gained
+
+These are seconds from the close to the verified result, with all 20 nodes on four cores of a busy machine.
+
+| poll | runs |
+| --- | --- |
+| 2,000 ballots in one box | 1.53, 1.65, 1.48 |
+| 2,000 ballots in 256 boxes | 1.72, 1.44, 1.69 |
+| 6,000 ballots in 4,999 constituencies and one common contest, on the test suite | 2.59 |
+| the same, with a cheating mixer and a lost site | 6.73 |
+
+The third run's profile showed no work for each box in the mix. But the replicas spent 13% of all processor time on adding up the common box for each class, to warn of thin boxes. That sum now stops at ten ballots.
+
 ## What went wrong
 
 The stacks are known only at the close, but the verifier and the mixer had made an object and seven tasks for each box at their start, and prepared generators and tables through them.

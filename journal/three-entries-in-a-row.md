@@ -41,6 +41,25 @@ But with 20,000 the replicas then spent 0.45 to 0.55 s on the seven decryptions,
 
 **No proof waits behind another.** While an earlier proof is missing, replicas and checkers check the later ones from their previews. Each list is then weighed twice, on cores that would be idle.
 
+## What each change gained
+
+Each row includes those above it. These are seconds for 1,000 ballots, in three turns on one machine of 32 cores, which waited for its host a quarter to a third of the time. All nodes together took 9 to 13 processor seconds in every row.
+
+| code | runs | median |
+| --- | --- | --- |
+| before | 1.35, 1.12, 1.35 | 1.35 |
+| no pause after a stop | 1.21, 1.12, 1.09 | 1.12 |
+| whole pieces, and hints at once | 0.79, 0.96, 0.74 | 0.79 |
+| faster windows, and derived seeds | 0.82, 0.88, 0.82 | 0.82 |
+| runs of completions | 0.75, 1.20, 0.85 | 0.85 |
+| short lists in full | 0.82, 1.21, 0.73 | 0.82 |
+
+**On one machine the timers are the whole gain, and the aim of 0.5 s is missed.** An entry takes only 30 to 50 ms there, and the nodes' work fills the time that the entries left free. In the last row's quicker runs,
+the seven hops took 0.4 to 0.5 s, the last proof and its entry 0.16 s, and the decryptions, the count and the result 0.18 s. A hop's arithmetic takes 3.5 ms, and 3.7 ms more for its tables. The profile of the rest is flat: requests, files and the scheduler.
+One of the slow runs lost 0.3 s to a pause that had begun just before the stop, which led to the shorter pause of a small poll.
+
+Fewer entries should tell between distant machines, where each takes several round trips. These runs do not show that.
+
 ## Not built
 
 | idea | why not |

@@ -32,13 +32,6 @@ func (s *State) Facts() Facts {
 	return Facts{turnout, withdrawn(s.changes.withdrawals), maps.Clone(s.directions), slices.Clip(s.paper.piles), s.paper.givenUp}
 }
 
-func (s *State) boxBallots(box int) (ballots int) {
-	for _, class := range s.e.Boxes[box].Classes {
-		ballots += s.turnout[class].Ballots
-	}
-	return ballots
-}
-
 // NewTallies returns an empty tally for each box.
 func (e *Election) NewTallies() []*count.Tally {
 	tallies := make([]*count.Tally, len(e.Boxes))
