@@ -27,6 +27,8 @@ const (
 	// growthTime is the time over which the log's growth is measured.
 	growthTime = 250 * time.Millisecond
 	activeTime = 10 * time.Second
+	// entryTrips is how many round trips an entry takes that has just missed a view.
+	entryTrips = 4
 	// forgetAfter is about how many answers it takes to forget that the board was once quicker.
 	forgetAfter = 1024
 )
@@ -46,6 +48,8 @@ type rhythm struct {
 	// answers holds the times that the last answers took, and quickest is the least of a longer while.
 	answers  [3]time.Duration
 	quickest time.Duration
+	// roundTrip is that to the middle replica. Distance makes answers slow and uneven, and a longer beat is no help against it.
+	roundTrip time.Duration
 }
 
 // A sighting is the size of the log at some time.
@@ -63,7 +67,7 @@ func (r *rhythm) beat() time.Duration {
 	if r.entriesIn(usualBeat/2) >= roundEntries {
 		return busyBeat
 	}
-	beat, queued := usualBeat, slices.Min(r.answers[:])-r.quickest
+	beat, queued := usualBeat, slices.Min(r.answers[:])-max(r.quickest, entryTrips*r.roundTrip)
 	for beat < min(2*queued, longestBeat) && r.entriesIn(beat) < roundEntries {
 		beat *= 2
 	}
@@ -95,6 +99,18 @@ func (r *rhythm) active() bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	return time.Since(r.latest.at) < activeTime
+}
+
+// noteTrips takes the round trips to the replicas that answer.
+func (r *rhythm) noteTrips(heard []*Outlook) {
+	var trips []time.Duration
+	for _, o := range heard {
+		trips = append(trips, o.roundTrip)
+	}
+	slices.Sort(trips)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.roundTrip = trips[(len(trips)-1)/2]
 }
 
 // answered notes how long a batch took.

@@ -54,3 +54,22 @@ func TestNoBeatWhenAlone(t *testing.T) {
 		}
 	})
 }
+
+// Answers that are slow for distance alone do not lengthen the beat.
+func TestDistanceIsNoLoad(t *testing.T) {
+	const ms = time.Millisecond
+	var r rhythm
+	r.noteTrips([]*Outlook{{roundTrip: ms}, {roundTrip: 80 * ms}, {roundTrip: time.Hour}})
+	for _, took := range []time.Duration{210 * ms, 300 * ms, 320 * ms, 290 * ms} {
+		r.answered(took)
+	}
+	if r.beat() != quietBeat {
+		t.Errorf("the beat is %v", r.beat())
+	}
+	for range r.answers {
+		r.answered(500 * ms)
+	}
+	if r.beat() != longestBeat {
+		t.Errorf("on a starved board, the beat is %v", r.beat())
+	}
+}

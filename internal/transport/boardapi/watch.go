@@ -209,6 +209,7 @@ func (w *Watch) note(replica int, outlook *Outlook) {
 			news.clock = clocksAt(heard, news.clockHeard)[len(heard)-majority]
 		}
 		if len(heard) > 0 {
+			w.client.rhythm.noteTrips(heard)
 			news.FewBallots = middleCounts(heard, len(w.client.e.Classes))
 			slices.SortFunc(heard, func(a, b *Outlook) int { return cmp.Compare(a.Cutback, b.Cutback) })
 			news.Cutback = heard[(len(heard)-1)/2].Cutback
