@@ -124,7 +124,7 @@ func (r *report) serve(w http.ResponseWriter, request *http.Request) error {
 	if uint32(after) == status.Serial {
 		select {
 		case <-changed:
-		case <-time.After(statusWait):
+		case <-wait.Beat(statusWait):
 		case <-request.Context().Done():
 		}
 		status, _ = r.since(uint32(after))
