@@ -39,6 +39,7 @@ type machine struct {
 	lie          lie
 	side         int
 	slow         time.Duration // added to each sync
+	stutters     bool          // it sends and hears only for 20 ms in every 200
 	port
 	streams []*stream // to each machine
 

@@ -167,6 +167,9 @@ func (s *stream) transmit(c *connection, l *lane) {
 		} else if w.chaos {
 			delay += w.upTo(15 * ms)
 		}
+		if phase := (w.now + delay) % (200 * ms); (s.from.stutters || s.to.stutters) && phase > 20*ms {
+			delay += 200*ms - phase
+		}
 		l.lastAt = max(l.lastAt, w.now+delay)
 		w.after(l.lastAt-w.now, func() { s.arrive(c, l, m) })
 		l.queue = l.queue[1:]

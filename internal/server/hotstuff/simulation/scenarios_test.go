@@ -120,13 +120,13 @@ func TestWaits(t *testing.T) {
 	}
 }
 
-// Replicas whose disks are slow set nobody else's pace, and lead again once they are mended.
+// Replicas that run only now and then set nobody else's pace, and lead again once they are mended.
 func TestSlowReplicas(t *testing.T) {
 	for _, slow := range [][]int{{4}, {1, 3}} {
 		w := running(1, strict, lan)
-		median := func(disk time.Duration) time.Duration {
+		median := func(stutters bool) time.Duration {
 			for _, id := range slow {
-				w.machines[id].slow = disk
+				w.machines[id].stutters = stutters
 			}
 			w.runFor(2 * time.Second)
 			w.measure()
@@ -135,11 +135,11 @@ func TestSlowReplicas(t *testing.T) {
 			slices.Sort(w.waits)
 			return w.waits[len(w.waits)*(w.q.Replicas-len(slow))/w.q.Replicas/2] // of those who came to the others
 		}
-		healthy, beside := median(0), median(200*ms)
+		healthy, beside := median(false), median(true)
 		if beside > 2*healthy {
 			t.Errorf("the median wait is %v beside the slow replicas %v, and %v without", beside, slow, healthy)
 		}
-		median(0)
+		median(false)
 		if m := w.machines[0]; m.told.Urgent || m.node.State().Slow[slow[0]] {
 			t.Errorf("the replicas %v still count as slow", slow)
 		}
