@@ -52,8 +52,10 @@ func newCallCommand() *cobra.Command {
 		members, err := o.Hold(ctx, called)
 		if errors.As(err, new(*caller.Refused)) {
 			return cli.WithHint(err, "once the cause is mended, the same command makes a new call")
-		} else if err != nil {
+		} else if err != nil && !errors.Is(err, caller.ErrHeld) {
 			return cli.WithHint(err, "give the same command again, and it goes on with this call")
+		} else if err != nil {
+			return err
 		}
 		fmt.Fprintf(messages, "The roll has %d members, and the poll opens at %s.\nIts record and result will be at %s/\n",
 			members, officer.FormatTime(max(called.Election.Opens, time.Now().Unix()), draft.Zone), groupapi.Replicas(called)[0].URL)

@@ -63,8 +63,8 @@ func newGroupJoinCommand() *cobra.Command {
 		if j.Place, err = registrar.ParsePlace(*place); err != nil {
 			return cli.WrongCall(err)
 		}
-		if near := j.Place.CheckApartFrom("."); near != nil {
-			warner(cmd)(near)
+		if j.Place.Local || j.Place.CheckApartFrom(".") != nil {
+			warner(cmd)(fmt.Errorf("the journal in %s would be lost with this machine, and cannot be moved later: if other storage should be mounted there, mount it and join in an empty folder", j.Place))
 		}
 		j.Backup = backup.path
 		if err := j.Run(cmd.Context()); err != nil {

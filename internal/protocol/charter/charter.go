@@ -148,8 +148,8 @@ func (c *Charter) Fingerprint() string { return (&election.Election{ID: c.ID}).F
 
 // CheckIdentity refuses a charter that is not the one whose identity or fingerprint a person has typed.
 func (c *Charter) CheckIdentity(typed string) error {
-	if err := (&election.Election{ID: c.ID}).CheckIdentity(typed); err != nil {
-		return fmt.Errorf("that is not this charter's fingerprint: %w", err)
+	if (&election.Election{ID: c.ID}).CheckIdentity(typed) != nil {
+		return fmt.Errorf("%.80q is not this charter's fingerprint: if it was typed right, this is another charter than the one that you were told of", typed)
 	}
 	return nil
 }

@@ -40,6 +40,9 @@ type Refused struct{ Reason string }
 
 func (r *Refused) Error() string { return r.Reason }
 
+// ErrHeld is the error of going on with a call whose election is over.
+var ErrHeld = errors.New("this election has been held, and has its result")
+
 // Sign makes a call with the office's next number. The manifest needs no parties. Sign refuses what the charter plainly forbids, and sends nothing.
 func (o *Officer) Sign(ctx context.Context, m election.Manifest, now time.Time) (*charter.Called, error) {
 	office, found := o.Charter.Office(o.Office)
@@ -152,7 +155,7 @@ func (o *Officer) watch(ctx context.Context, c *charter.Called, id *node.Identit
 		if status, err := officer.Status(ctx, id); err == nil {
 			o.tell(&told, status.Waiting)
 		} else if _, err := groupapi.Result(ctx, c); err == nil {
-			return errors.New("this election has been held, and has its result")
+			return ErrHeld
 		} else if ctx.Err() == nil {
 			o.tell(&told, "No replica answers at its peer address.")
 		}

@@ -10,6 +10,8 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"time"
 
 	"hustings/internal/party/officer"
@@ -132,8 +134,17 @@ func (job Job) makeRoll(ctx context.Context, dir string, book *registrar.Book) e
 		if err != nil {
 			return err
 		}
-		reason = fmt.Sprintf("the registrars' lists differ: this one has %d members in the electorate, and %s has %d. This operator's log names the members who differ",
+		reason = fmt.Sprintf("the registrars' lists differ in their members, names or classes: this one has %d in the electorate, and %s has %d. This operator's log names the members",
 			list.Len(), id.Election.Registrars[0].Name, theirs)
+	}
+	var doubts []string
+	o.Show = func(d *registrar.Difference) {
+		if len(d.Decisions()) > 0 {
+			doubts = slices.Collect(d.Lines())
+		}
+	}
+	o.Decide = func([]registrar.Decision) error {
+		return fmt.Errorf("both lists must give each id the same name, and give namesakes the same addresses:\n%s", strings.Join(doubts, "\n"))
 	}
 	_, err = book.Import(ctx, list, o)
 	if err != nil && ctx.Err() == nil && !isPassing(err) {

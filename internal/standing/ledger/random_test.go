@@ -25,7 +25,7 @@ var (
 	seeds   = flag.Uint64("seeds", 6, "the number of random histories")
 )
 
-const allowance, atOnce, hour = 5, 4, 3600
+const allowance, atOnce, hour = 3, 4, 3600
 
 // A world is three groups under one charter, and the test's own notes of what they have said.
 type world struct {
@@ -160,7 +160,11 @@ func (w *world) race(index int, calls []*attempt) {
 	}
 	racing.Wait()
 	w.check(errors.Join(errs...))
+	w.check(g.ledgers[0].CatchUp(w.Context()))
 	for i, a := range calls {
+		if stored := g.ledgers[0].State().Cases[a.Name]; taken[i].Verdict != charter.Refused && (stored.Called == nil || stored.ID != a.ID) {
+			w.Fatalf("group %d has taken %s, and its journal lacks that call", index, a.Name)
+		}
 		a.mayAccept[index] = a.mayAccept[index] || a.broken == "" && !a.Office.Confirm && !slices.Contains(g.revoked, a.Election.Officer.SigningKey)
 		w.hear(index, a, taken[i])
 	}
