@@ -18,7 +18,6 @@ import (
 	"hustings/internal/party/intake"
 	"hustings/internal/party/issuer"
 	"hustings/internal/party/mixer"
-	"hustings/internal/party/officer"
 	"hustings/internal/protocol/election"
 	"hustings/internal/server/node"
 	"hustings/internal/setup"
@@ -137,12 +136,10 @@ func RunNode(ctx context.Context, name string, role election.Role, log *slog.Log
 
 // showBackup proves on the board that the key, which came from the journal, gives the mixer's part of the ballot key.
 func showBackup(ctx context.Context, n *node.Node) {
-	for wait.Sleep(ctx, soonest) {
-		if phase, err := officer.AwaitPhase(ctx, n.Identity, election.Setup); err != nil || phase > election.Setup {
-			return
-		}
+	for began := time.Now(); wait.Sleep(ctx, min(300*time.Millisecond+time.Since(began)/10, latest)); {
 		// It is refused as too early until the mixer's key is in the log.
-		if err := mixer.ShowBackup(ctx, n.Identity); err == nil || errors.As(err, new(*boardapi.TakenError)) {
+		err := mixer.ShowBackup(ctx, n.Identity)
+		if err == nil || errors.As(err, new(*boardapi.TakenError)) || boardapi.ProblemOf(err).Code == election.TooLate {
 			return
 		}
 	}

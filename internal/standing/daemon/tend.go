@@ -20,8 +20,9 @@ import (
 )
 
 const (
-	// A call is looked at after a tenth of the time for which nothing has changed, within these bounds.
-	soonest, latest = 200 * time.Millisecond, 20 * time.Second
+	// A call is looked at after a tenth of the time for which nothing has changed, within these bounds. Every group asks
+	// every other, so only the wait for their acceptances, which holds up the opening, is as short as gathering.
+	gathering, soonest, latest = 200 * time.Millisecond, 3 * time.Second, 20 * time.Second
 	// linger lets devices and readers that are in the middle of something finish after the result.
 	linger      = 5 * time.Second
 	askPatience = 3 * time.Second
@@ -58,29 +59,29 @@ func (d *daemon) hold(ctx context.Context, name string) {
 	defer processes.Wait()
 	running, stop := context.WithCancel(ctx)
 	defer stop()
-	started, since := false, time.Now()
-	for before := d.caseOf(name); ctx.Err() == nil; {
+	d.gather(ctx, name)
+	if c := d.caseOf(name); c.Ended == 0 && ctx.Err() == nil {
+		_, group := d.ledger.Group(c.Charter)
+		for _, role := range group.Roles {
+			processes.Go(func() { d.supervise(running, name, role) })
+		}
+	}
+	for before, since, pause := d.caseOf(name), time.Now(), soonest; before.Ended == 0 && ctx.Err() == nil; {
+		d.awaitChange(ctx, before, pause)
 		c := d.caseOf(name)
+		if c.Phase != before.Phase {
+			since = time.Now()
+		}
+		before = c
 		if c.Ended != 0 {
 			break
 		}
-		if c.Acceptances != nil && !started {
-			started = true
-			_, group := d.ledger.Group(c.Charter)
-			for _, role := range group.Roles {
-				processes.Go(func() { d.supervise(running, name, role) })
-			}
-		}
-		if c.Verdict != before.Verdict || c.Phase != before.Phase {
-			before, since = c, time.Now()
-		}
 		due, err := d.look(ctx, c)
 		d.note(ctx, name, err)
-		pause := min(max(time.Since(since)/10, soonest), latest)
+		pause = min(max(time.Since(since)/10, soonest), latest)
 		if !due.IsZero() {
 			pause = min(max(time.Until(due), -time.Until(due)/10, soonest), latest)
 		}
-		d.awaitChange(ctx, c, pause)
 	}
 	if c := d.caseOf(name); c.Ended != 0 {
 		d.Log.Info("a call has ended", "election", name, "phase", c.Phase, "verdict", c.Verdict, "reason", c.Reason)
@@ -89,6 +90,38 @@ func (d *daemon) hold(ctx context.Context, name string) {
 			wait.Sleep(ctx, linger)
 		}
 	}
+}
+
+// gather returns once the journal has every group's acceptance, or the case or ctx has ended.
+func (d *daemon) gather(ctx context.Context, name string) {
+	var decisions []charter.Decision
+	for c, since := d.caseOf(name), time.Now(); c.Acceptances == nil && c.Ended == 0 && ctx.Err() == nil; c = d.caseOf(name) {
+		pause := min(max(time.Since(since)/10, gathering), latest)
+		if pause > soonest {
+			decisions = nil // A group that has accepted may since have refused.
+		}
+		asking, cancel := context.WithTimeout(ctx, askPatience)
+		decisions, _ = groupapi.AskAll(asking, c.Called, decisions...) // The officer is told which groups do not answer.
+		cancel()
+		_, err := groupapi.Network(c.Called, decisions)
+		switch reason := refusalAmong(c, decisions); {
+		case err == nil && c.Verdict == charter.Accepted:
+			err = d.ledger.Update(ctx, name, func(c *ledger.Case) error { c.Acceptances = decisions; return nil })
+		case reason != "" || time.Now().Unix() > c.Lapses():
+			err = d.callOff(ctx, name, cmp.Or(reason, lapse))
+		case charter.RuleOf(err) != "":
+			err = nil // Some group has yet to accept.
+		}
+		d.note(ctx, name, err)
+		d.awaitChange(ctx, c, pause)
+	}
+}
+
+func refusalAmong(c ledger.Case, decisions []charter.Decision) string {
+	if i := slices.IndexFunc(decisions, func(d charter.Decision) bool { return d.Verdict == charter.Refused }); i >= 0 {
+		return groupapi.Refusal(c.Called, decisions[i])
+	}
+	return ""
 }
 
 // awaitChange waits for a while, or until a case has gone further.
@@ -125,7 +158,7 @@ func (d *daemon) look(ctx context.Context, c ledger.Case) (due time.Time, err er
 	case err != nil || status.Phase == election.Final:
 		return due, d.finish(ctx, c) // Replicas that have stopped after the result give no status.
 	case status.Phase == election.Mixing:
-		return time.Now().Add(time.Second), nil
+		return time.Now().Add(soonest), nil
 	case status.Deadline != 0:
 		due = time.Unix(status.Deadline, 0)
 	}
@@ -135,19 +168,8 @@ func (d *daemon) look(ctx context.Context, c ledger.Case) (due time.Time, err er
 func (d *daemon) lookBeforePoll(ctx context.Context, c ledger.Case, replicas []remote.Peer) (due time.Time, err error) {
 	asking, cancel := context.WithTimeout(ctx, askPatience)
 	defer cancel()
-	decisions, _ := groupapi.AskAll(asking, c.Called) // The officer is told which groups do not answer.
-	reason, lapsed := "", time.Now().Unix() > c.Lapses()
-	if i := slices.IndexFunc(decisions, func(d charter.Decision) bool { return d.Verdict == charter.Refused }); i >= 0 {
-		reason = groupapi.Refusal(c.Called, decisions[i])
-	}
-	if c.Acceptances == nil {
-		if _, err := groupapi.Network(c.Called, decisions); err == nil && c.Verdict == charter.Accepted {
-			return due, d.ledger.Update(ctx, c.Name, func(c *ledger.Case) error { c.Acceptances = decisions; return nil })
-		} else if reason == "" && !lapsed {
-			return due, nil
-		}
-		return due, d.callOff(ctx, c.Name, cmp.Or(reason, lapse))
-	}
+	decisions, _ := groupapi.AskAll(asking, c.Called) // A group that does not answer has not refused.
+	reason, lapsed := refusalAmong(c, decisions), time.Now().Unix() > c.Lapses()
 
 	// The others may have opened the poll, so only a majority of the replicas can show that it is safe to stop.
 	statuses, _ := parallel.Map(replicas, func(r remote.Peer) (*boardapi.Status, error) { return boardapi.AskStatus(ctx, r, askPatience) })

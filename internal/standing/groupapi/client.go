@@ -123,12 +123,18 @@ func Ask(ctx context.Context, c *charter.Called, group int) (d charter.Decision,
 }
 
 // AskAll is Ask for every group at once. A group that gives no decision has a zero one, and an error.
-func AskAll(ctx context.Context, c *charter.Called) ([]charter.Decision, []error) {
+// Given the outcome of an earlier call, it does not ask again those who had accepted.
+func AskAll(ctx context.Context, c *charter.Called, earlier ...charter.Decision) ([]charter.Decision, []error) {
 	groups := make([]int, len(c.Charter.Groups))
 	for i := range groups {
 		groups[i] = i
 	}
-	return parallel.Map(groups, func(i int) (charter.Decision, error) { return Ask(ctx, c, i) })
+	return parallel.Map(groups, func(i int) (charter.Decision, error) {
+		if earlier != nil && earlier[i].Verdict == charter.Accepted {
+			return earlier[i], nil
+		}
+		return Ask(ctx, c, i)
+	})
 }
 
 // Refusal says who has refused a call, and why. A group that gives up a call for another's refusal repeats those words.

@@ -29,6 +29,9 @@ func (l *Ledger) Group(c *charter.Charter) (int, charter.Group) {
 
 // Decision signs the group's verdict on a case.
 func (l *Ledger) Decision(c Case) charter.Decision {
+	if d, found := l.decisions.Load(c.ID); found && d.(charter.Decision).Verdict == c.Verdict {
+		return d.(charter.Decision)
+	}
 	i, group := l.Group(c.Charter)
 	d := charter.Decision{Call: c.ID, Group: i, Verdict: c.Verdict, Reason: c.Reason, Addresses: map[election.Role]string{}}
 	for _, role := range group.Roles {
@@ -36,7 +39,11 @@ func (l *Ledger) Decision(c Case) charter.Decision {
 			d.Addresses[role] = addressbook.Address{Public: public}.Signed(role, RoleKey(l.Key, role).Signing()).Signature
 		}
 	}
-	return d.Signed(RoleKey(l.Key, group.Roles[0]).Signing())
+	d = d.Signed(RoleKey(l.Key, group.Roles[0]).Signing())
+	if c.Verdict != charter.Refused { // Those need not be stored, and so have no bound.
+		l.decisions.Store(c.ID, d)
+	}
+	return d
 }
 
 // Take decides on a call, once and for all if the charter allows it. One that the charter forbids is refused and not stored,

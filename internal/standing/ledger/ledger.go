@@ -153,6 +153,8 @@ type Ledger struct {
 	state   wait.Value[*State]
 	mu      sync.Mutex // held while the journal is read or written
 	at      journal.Position
+	// decisions has the latest that was signed for each call, by its ID, since every group asks for it again and again.
+	decisions sync.Map
 }
 
 // ErrNoGroup says that a folder is not a group's.

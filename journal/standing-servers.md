@@ -1,0 +1,54 @@
+# Standing servers
+
+## The problem
+
+A trial of an elections secretary's year showed that every election was a new installation: 11 commands, 14 answers, four backups and a phone call. Two elections could not share an address. Rival services hold many elections in one account.
+
+The answer is a charter above ordinary elections. Nothing inside an election changed: not the manifest, the log, the record or either checker.
+
+## Choices
+
+**What binds a call to its charter.** A field in the manifest was the obvious place. The salt does the same job, since it can hash the charter, the office and the number, and the manifest's hash is in every signature. So no version, vector or TypeScript check changed. The price is that a record alone does not say that it was called, and an archive keeps the call beside it.
+
+**The member list's hash is not in the salt,** though the first design had it there. The officer would have needed that hash from the registrars, so it would be public, and the hash of a branch's twenty ids can be guessed. The registrars' slot file already compares their lists under a key that they share. The allowance of mail became `max_members` times `calls_a_year`, which the pure function can check without knowing any list.
+
+**Standing keys in every manifest, or fresh keys for each call.** Fresh keys need a round before the officer can sign. With standing cards, a call is complete when it is written. Only the mixer's ballot secret must not outlive its election, so its key file takes 32 fresh bytes beside the seed. Deriving it from the seed alone, as first designed, would have let a later theft of all mixers' backups open every past election. Custodians are refused, since their shares are encrypted to standing keys in a public log, and no erasure would reach those.
+
+**Where the fresh secret lies.** A journal can only be appended to or erased whole. So each thing that must be erased has a small journal of its own, whose locator is a fact in the group's: a mixer's secret with its pins, a registrar's book, and each member list. A store that keeps deleted objects defeats this, for a thief who also has the group's key. Only a key that changes after each election would not, and that would need a new backup each time.
+
+**Pins in the journal.** `partykey.Pin` asks the journal first if the key folder has a locator. A mixer whose store is away therefore cannot prove or decrypt. With the store gone from before the close until 15 s after it, the mixers ended and were restarted until it came back, and the result followed within 2 s.
+
+**No control socket.** An operator's commands append to the group's journal, and the server reads it each second. The journal's one write for each position makes a command and a racing call safe without any lock. A restore appends the new folder's name, which stops the old one for good. The cost is one read of the store a second.
+
+**Who passes a call on.** Each group asks every other for its decision, and posts the call if that has none. An officer who dies half way therefore leaves no group behind. A refusal under a rule is signed but not stored, or a revoked officer could fill the journal.
+
+**When a group may stop its nodes.** A first thought was "at any group's refusal". But a group with only a replica could then refuse after the opening, and have the honest mixers destroy their secrets. So once its nodes have run, a group stops only if a majority of the replicas have refused, or say that the poll has not opened. For the same reason no clock ever erases a mixer's secret.
+
+**A process for each election and role,** as against one process for all. Nodes size their limits, collector and cores by the process, and a panic must stay in one election. A process ends when its standard input does, which needs nothing special from any system. A finished record is also checked in a process of its own.
+
+**Routing.** The public port is a node's own listener, with its gate, limits and certificates, and proxies by path to local sockets. When a node is down, the first version answered 503. That would replace a browser's stored voting page, and looks like overload, so it now gives no answer, as the shipped proxies do. Peers are passed on by the server name in their handshake, and the server never holds their TLS.
+
+Handing the peer's socket itself to the node would save the copying, which is most of a replica's and a mixer's router. It was not built, since Windows cannot do it and a club will run this server there.
+
+MEASURED
+
+## What went wrong
+
+- A call failed about once in twenty, since the officer asked a majority for the roll a moment after one replica had it. A person who types `officer open` is never so quick. The caller now repeats that.
+- The column that chooses electorates has few values, so the import asked whether it marks who has left. The charter now answers that. An electorate's values would also have replaced the operator's own for the same column, and widened the roll, so that is refused.
+- Two of twelve planted bugs first passed the random test: an allowance of five calls was never reached, and nothing checked that an acceptance was in the journal. Both are now caught.
+- A node that closed its local socket removed the file, which could by then be its successor's.
+
+## Left out
+
+Elections share a disk. A group refuses a call unless the disk holds all that are under way at their `max_members`, but nothing enforces a quota. A group's journal cannot be moved, since its further journals would have to move with it. After a result the live pages go with the nodes, so a receipt is checked with `hustings verify --seen`. The systemd unit was not run under systemd, nor the image under an engine.
+
+## For the officer's desk
+
+A desk is a `caller.Officer` behind a web page. It holds one key, and has the secretary appoint that to each office. `officer.ParseDraft` reads the editor's text. `Prepare` signs and stores a call, and shows it to a function for the preview. `Hold` takes it to an open poll, and tells `Waiting` what to show meanwhile. Both can be repeated after a crash, and a `*caller.Refused` carries the words for the officer. `Gather` returns the `node.Identity` that today's `officer.Extension`, `Withdrawal`, `Stop` and `Status` take. `groupapi.List` feeds the overview and the public page, and `groupapi.CopyRecord` with `results.Write` gives the declaration. The desk's folder has no journal, but each group gives a call back at `/calls/NAME`.
+
+A club is the rehearsal's `join` for one group: `founding.Seal`, `ledger.Begin`, `ledger.Adopt`, `enrol.Store` and `daemon.Run`. It also needs the club's journal of ballots, which a called election does not have, and `charter.New` has not been tried on a single group.
+
+## For meetings
+
+A meeting is one call, so everything up to `daemon.supervise` stays: one name, one set of routes and one registrar's mailing. `Charter.Open` needs a manifest without contests, and `Office` a setting that allows meetings and omission, which `Allow` checks. `daemon.RunNode` is where a process for several rounds takes the place of a single election's, and the proxy passes any path below the name on unchanged. `Key.Secret` takes a round's identity, so one fresh secret and one journal of pins serve all rounds. `groupapi.Result` decides when a call has ended and `daemon.Publish` what is served, so both must look for the adjournment instead. `VerifyArchive` would check each round below the call's folder. `enrol.Run` ends after its mailing, and a help desk would have to keep it running.
