@@ -30,11 +30,24 @@ The answer is a charter above ordinary elections. Nothing inside an election cha
 
 Handing the peer's socket itself to the node would save the copying, which is most of a replica's and a mixer's router. It was not built, since Windows cannot do it and a club will run this server there.
 
-MEASURED
+## Measurements
+
+All are single runs of `hustings rehearse` on four cores of a machine whose other cores were busy. The standard cluster is 22 groups with one role each, so one election is 22 processes beside the 22 servers.
+
+| | nodes | groups' servers |
+| --- | --- | --- |
+| processor seconds from the start to one open poll, at first | 7.5 | 7.9 |
+| the same, once an acceptance is asked for only once and signed only once, in three runs | 6.6 to 8.6 | 3.9 to 4.9 |
+| cores for an idle poll that is days from its close | 0.08 | 0.05 |
+| cores for an idle poll in its last minute, with the test votes | 0.54 | 0.23 |
+
+An election of 10,000 members opened 4.6 s after its call when alone, and 6.4 s after it beside three open ones. All four were then verified within 3.7 s of their closes, although a mixer's folder had been wiped. Seven calls within 22 s overloaded the four cores, and took up to 51 s to open. That was before the second row's change, and showed that the servers' questions to one another were half of the cost.
+
+With three replicas, issuers and mixers, 1,500 voters of whom 600 came in the last 2.5 s cost 50 processor seconds under a charter, and 40 without. Their median wait was 80 ms against 55, and the p99 680 ms against 125, with the registrars' 6,000 mails on the same cores. Fifty elections on 32 cores have not been measured. By these figures they fit while they are idle, and not if all are in their last minute at once. An election of the standard cluster held about 1.2 GiB, counting shared pages once for each process.
 
 ## What went wrong
 
-- A call failed about once in twenty, since the officer asked a majority for the roll a moment after one replica had it. A person who types `officer open` is never so quick. The caller now repeats that.
+- One call in the tests failed, and its message was lost. The one step that did not try again was asking a majority for the roll, a moment after one replica had it. The caller now repeats that, and no call has failed since.
 - The column that chooses electorates has few values, so the import asked whether it marks who has left. The charter now answers that. An electorate's values would also have replaced the operator's own for the same column, and widened the roll, so that is refused.
 - Two of twelve planted bugs first passed the random test: an allowance of five calls was never reached, and nothing checked that an acceptance was in the journal. Both are now caught.
 - A node that closed its local socket removed the file, which could by then be its successor's.

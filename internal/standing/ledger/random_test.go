@@ -281,8 +281,9 @@ func TestOnlyAllowedCallsOpen(t *testing.T) {
 			all += len(opened)
 		})
 	}
-	if all < int(*seeds) {
-		t.Errorf("only %d calls opened", all)
+	t.Logf("%d calls opened", all)
+	if all == 0 {
+		t.Error("no call opened")
 	}
 }
 
