@@ -47,7 +47,7 @@ With three replicas, issuers and mixers, 1,500 voters of whom 600 came in the la
 
 ## What went wrong
 
-- One call in the tests failed, and its message was lost. The one step that did not try again was asking a majority for the roll, a moment after one replica had it. The caller now repeats that, and no call has failed since.
+- About one call in ten failed on busy cores. The first guess was that a majority of replicas had yet to agree on the roll, and the caller now repeats that question, but the failure came back. While a board is itself starting, its status names nobody whom it waits for, and `officer.AwaitReady` took that for readiness and signed an approval too early. A person who types `officer open` is seldom so quick. It now waits until the board names the officer alone.
 - The column that chooses electorates has few values, so the import asked whether it marks who has left. The charter now answers that. An electorate's values would also have replaced the operator's own for the same column, and widened the roll, so that is refused.
 - Two of twelve planted bugs first passed the random test: an allowance of five calls was never reached, and nothing checked that an acceptance was in the journal. Both are now caught.
 - A node that closed its local socket removed the file, which could by then be its successor's.

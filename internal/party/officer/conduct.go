@@ -115,10 +115,15 @@ func CheckTimeLeft(s *boardapi.Status, now time.Time) error {
 	return fmt.Errorf("the closing time, %s, has passed, so nobody could vote: first run 'hustings officer extend'", FormatTime(s.Deadline, time.Local))
 }
 
+// notReady returns nil only if the board waits for the officer alone. While it has a trouble of its own, it may name nobody.
 func notReady(e *election.Election, s *boardapi.Status) error {
 	approval := func(o election.Owed) bool { return o.Party.Role == election.Officer && s.Phase == election.Setup }
-	if missing := slices.DeleteFunc(s.WaitingFor, approval); s.Phase < election.Approved && len(missing) > 0 {
+	switch missing := slices.DeleteFunc(slices.Clone(s.WaitingFor), approval); {
+	case s.Phase >= election.Approved:
+	case len(missing) > 0:
 		return &NotReady{e, missing}
+	case len(s.WaitingFor) == 0:
+		return fmt.Errorf("the poll cannot open yet: %.300s", record.Printable(s.Waiting))
 	}
 	return nil
 }
