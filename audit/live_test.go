@@ -5,6 +5,7 @@ import (
 	"maps"
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -186,4 +187,32 @@ func TestAMirrorIsCheckedWithoutFollowing(t *testing.T) {
 	p.Finish()
 	wantResult(t, verifyAt(t, serve(t, p.Files()).URL+"/", audit.Options{}), p)
 	wantFailure(t, verifyAt(t, serve(t, files{"manifest": []byte("{}")}).URL, audit.Options{}), "A1", "publisher")
+}
+
+func TestAFollowerOfManyClassesLosesNoBallotThatItHoldsBack(t *testing.T) {
+	var config electiontest.Config
+	for i := range 17 {
+		config.Classes = append(config.Classes, election.ClassSpec{ID: string(rune('a' + i)), Title: "T", Weight: 1})
+	}
+	p := openPoll(t, config, 6)
+	m, reads := &mirror{files: p.Files()}, make(chan struct{}, 1000)
+	f := follow(t, serve(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if strings.Contains(r.URL.Path, "tile/entries") {
+			reads <- struct{}{}
+		}
+		m.ServeHTTP(w, r)
+	})).URL)
+	f.await(t, "the log (voting, 6 ballots)")
+	for range 2 {
+		for len(reads) > 0 {
+			<-reads
+		}
+		p.Vote(markings[:2]...)
+		m.publish(p.Files())
+		<-reads
+	}
+	p.Close()
+	p.Finish()
+	m.publish(p.Files())
+	wantResult(t, <-f.report, p)
 }

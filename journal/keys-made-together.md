@@ -46,3 +46,23 @@ After a restart it checks those against its published keys, since a fork could p
 An issuer that has also lost its pin could confirm a second table on a fork, as it could confirm a second key before. It first needs other issuers to vouch for that log, and every other honest issuer's pin still refuses.
 
 **Checkers** verify the root and no proof. If one issuer is honest it has checked them, and if none is, they can forge under any key.
+
+## What a voter costs
+
+A signature under a key of its own takes 210 µs to check in a batch of 32, of which the Miller loop is half. Nothing removes that pairing while the keys are independent, and a replica
+must check each ballot at once. These are whole rehearsals on four shared cores, one run each, with 15,000 voters at 300 a second, in processor time over all nodes:
+
+| code | one class | 1,500 classes | ratio |
+| --- | --- | --- | --- |
+| sheets, and issuers who sign across classes | 6.72 ms | 10.11 ms | 1.50 |
+| with both changes below | 6.27 ms | 8.07 ms | 1.29 |
+
+I expected the pairings to be most of the gap. A profile showed a fifth of all time in the replicas' outlooks instead, which sent a JSON map of the thin classes to eight nodes up to twenty times a second.
+It is now a byte for each class, renewed once a second. That took the issuers from 1.20 to 1.07 times their cost with one class, and the intake nodes from 1.91 to 1.18.
+
+Mixers and a following checker now hold claims and ballots back until they have eight for each class, or 30 s have passed, or any other entry comes. That took the mixers from 2.74 to 1.57 times.
+The stop or the last call ends the wait, and the time from the close to the result stayed at about 3 s.
+
+Multiplying a lone point by its weight in binary, and not in the ternary that batches need, saved 3% at most, and was not kept.
+
+Setting up 1,500 classes and a million members took 22.6 s on those four cores, against 7.5 s for one class.

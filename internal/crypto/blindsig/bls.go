@@ -169,13 +169,13 @@ func (blsCurve) prepare(key Key) (preparedKey, error) {
 // A blsKey works out its lines when it is first used, since they take 24 KB and most parties use no key.
 type blsKey struct{ lines func() *lines }
 
-// loopsPerStep Miller loops take about as long as the final exponentiation that they all share.
-const loopsPerStep = 4
+// loopsPerStep Miller loops make up for the squarings that each step repeats.
+const loopsPerStep = 8
 
 func (blsCurve) gap(sig *bls.G1Affine, bases []bls.G1Affine, keys []preparedKey) bls.GT {
 	points := append([]bls.G1Affine{*sig}, bases...)
 	keys = append([]preparedKey{&blsKey{minusGeneratorLines}}, keys...)
-	step := min(parallel.Share(len(points), loopsPerStep), 16*loopsPerStep)
+	step := min(parallel.Share(len(points), loopsPerStep), 8*loopsPerStep)
 	loops := make([]*bls.GT, (len(points)-1)/step+1)
 	parallel.Do(len(points), step, func(lo, hi int) {
 		copies := make([]lines, hi-lo) // The library overwrites the lines.

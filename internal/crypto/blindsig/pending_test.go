@@ -124,3 +124,25 @@ func TestKeysAcrossBatches(t *testing.T) {
 		}
 	})
 }
+
+// BenchmarkAKeyEach checks signatures of which no two have the same key, as in an election of many classes.
+func BenchmarkAKeyEach(b *testing.B) {
+	const n = 32
+	s, election := BLS12381(), [32]byte{1}
+	verifiers, messages, sigs := make([]Verifier, n), make([][32]byte, n), make([]Signature, n)
+	roots := make([]Root, n)
+	for i := range n {
+		secret := s.SmallScalar(uint64(i + 2))
+		verifiers[i], _ = s.NewVerifier(election, s.Commit(secret))
+		request := s.BlindBatch(election, messages[i:i+1], messages[i:i+1])[0]
+		shares, _ := s.SignBatch(secret, []Blinded{request.Blinded()})
+		unblinded, _ := verifiers[i].UnblindBatch([]Answer{{request, map[int]Share{1: shares[0]}}})
+		sigs[i], roots[i] = unblinded[0], s.RootOf(unblinded[0])
+	}
+	for b.Loop() {
+		if err := errors.Join(s.Finish(s.BeginSigned(verifiers, messages, sigs, roots...))[0]...); err != nil {
+			b.Fatal(err)
+		}
+	}
+	b.ReportMetric(float64(b.Elapsed().Microseconds())/float64(n*b.N), "µs/signature")
+}

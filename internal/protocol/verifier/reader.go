@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"hustings/internal/protocol/election"
@@ -25,6 +26,13 @@ func pause(e *election.Election, s election.Summary) time.Duration {
 	return long
 }
 
+// Each class in a batch costs a pairing. So among many classes, claims and ballots are held back until there
+// are heldPerClass for each class, or the first has waited for longestHeld, or any other entry follows them.
+const (
+	heldPerClass = 8
+	longestHeld  = 30 * time.Second
+)
+
 // entriesPerReport is how often Progress hears of the log.
 const entriesPerReport = 1 << 12
 
@@ -41,6 +49,10 @@ type Reader struct {
 	OnRead func(record.Checkpoint)
 	// Checkpoint is the latest one that was read to its end.
 	Checkpoint record.Checkpoint
+
+	// held has the entries that follow those in the state, as far as they have been read. The first came at heldSince.
+	held      [][]byte
+	heldSince time.Time
 }
 
 // Follow reads a live log from where the verifier's State has got to, checks and
@@ -60,12 +72,31 @@ func (r *Reader) Follow(ctx context.Context) error {
 			return err
 		}
 		began := time.Now()
-		if err := r.Read(ctx, checkpoint); err != nil {
-			return err
+		if !r.holdBack(ctx, checkpoint) {
+			if err := r.Read(ctx, checkpoint); err != nil {
+				return err
+			}
 		}
 		wait.Sleep(ctx, pause(r.Verifier.election, state.Summary())-time.Since(began))
 	}
 	return nil
+}
+
+// holdBack reports whether the entries that a checkpoint adds can wait to be checked with later ones.
+func (r *Reader) holdBack(ctx context.Context, c record.Checkpoint) bool {
+	e, state := r.Verifier.election, r.Verifier.config.State.Summary()
+	if r.held == nil {
+		r.heldSince = time.Now()
+	}
+	if !e.HasSheets() || state.Phase != election.Voting || c.N-state.Size >= int64(heldPerClass*len(e.Classes)) || time.Since(r.heldSince) > longestHeld {
+		return false
+	}
+	err := r.Log.Read(ctx, c, state.Size+int64(len(r.held)), func(_ int64, entries [][]byte) error {
+		r.held = append(r.held, entries...)
+		return nil
+	})
+	isNotice := func(raw []byte) bool { return len(raw) == 0 || election.Kind(raw[0]).Author() != "" }
+	return err == nil && !slices.ContainsFunc(r.held, isNotice) // Read meets a lasting error again, and names it.
 }
 
 // Read takes in the entries that a checkpoint adds.
@@ -76,8 +107,13 @@ func (r *Reader) Read(ctx context.Context, c record.Checkpoint) error {
 		Trusts:  func(index int64, _ election.Kind) bool { return index < r.Checked },
 		Applied: func(index int64, checked election.Checked) error { return r.add(index, checked, c.N) },
 	}
-	from := config.State.Summary().Size
+	held := r.held
+	from := config.State.Summary().Size + int64(len(held))
+	r.held = nil
 	err := applier.Run(ctx, func(ctx context.Context, add func([][]byte) error) error {
+		if err := add(held); err != nil {
+			return err
+		}
 		err := r.Log.Read(ctx, c, from, func(_ int64, entries [][]byte) error { return add(entries) })
 		if err != nil && ctx.Err() == nil && !errors.Is(err, record.ErrUnavailable) {
 			return Unreadable(CheckTiles, err)

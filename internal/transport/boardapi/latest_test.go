@@ -32,3 +32,20 @@ func FuzzLatest(f *testing.F) {
 		}
 	})
 }
+
+func TestAWordTellsAClassHowManyEntriesAreItsOwn(t *testing.T) {
+	p := electiontest.New(t, electiontest.Config{
+		Classes:        []election.ClassSpec{{ID: "north", Title: "N", Weight: 1}, {ID: "south", Title: "S", Weight: 1}},
+		ContestClasses: map[string][]string{"audit": {"north"}},
+	})
+	// The opening, two changes to the north's contest, one to a shared contest, and one to the title.
+	word := boardapi.NewWord(p.Election, 0, p.Key(election.Board, 0).Signing(), nil, 5, 0, 1, 0, 1, 0, 0, 255, 255)
+	latest := boardapi.Latest{Words: []boardapi.Word{word}}
+	if got := [3]int{latest.EntriesFor(p.Classes[0]), latest.EntriesFor(p.Classes[1]), latest.EntriesFor(p.Everyone())}; got != [3]int{5, 3, 2} {
+		t.Errorf("the counts are %v", got)
+	}
+	word.Changed[5] = 1
+	if word.Answers(p.Election, nil) {
+		t.Error("a node can pass a class's change off as another's")
+	}
+}

@@ -34,6 +34,8 @@ type Outlook struct {
 	Entries map[string]int `json:"entries"`
 	// FewBallots has, for each class with a thin box, the number of ballots in its emptiest one.
 	FewBallots map[int]int `json:"few_ballots"`
+	// Fewest takes its place in an election that has sheets. It has a byte for each class, which is at most election.EnoughBallots.
+	Fewest []byte `json:"fewest,omitempty"`
 	// Cutback is the percentage by which claims should slow down, while the intake nodes cannot keep up with their ballots.
 	Cutback int `json:"cutback"`
 	// Slow lists the replicas that it finds much slower than most.
@@ -86,6 +88,8 @@ type Watch struct {
 	gatherers *hedge.Pool
 	// outlooks has each replica's latest, or nil. It changes only in an update of News.
 	outlooks []*Outlook
+	// fewest joins the Fewest of those from which News has its FewBallots.
+	fewest []byte
 }
 
 // NewWatch returns a watch that fetches the entries of some of the PollKinds.
@@ -210,7 +214,9 @@ func (w *Watch) note(replica int, outlook *Outlook) {
 		}
 		if len(heard) > 0 {
 			w.client.rhythm.noteTrips(heard)
-			news.FewBallots = middleCounts(heard, len(w.client.e.Classes))
+			if w.hasNewCounts(heard) {
+				news.FewBallots = middleCounts(heard, len(w.client.e.Classes))
+			}
 			slices.SortFunc(heard, func(a, b *Outlook) int { return cmp.Compare(a.Cutback, b.Cutback) })
 			news.Cutback = heard[(len(heard)-1)/2].Cutback
 		}
@@ -228,6 +234,16 @@ func clocksAt(heard []*Outlook, moment time.Time) []time.Time {
 	return clocks
 }
 
+// hasNewCounts is false if the outlooks are known to have the same counts as last time. With thousands of classes, that saves much.
+func (w *Watch) hasNewCounts(heard []*Outlook) bool {
+	last := w.fewest
+	w.fewest = nil
+	for _, outlook := range heard {
+		w.fewest = append(w.fewest, outlook.Fewest...)
+	}
+	return w.fewest == nil || !slices.Equal(w.fewest, last)
+}
+
 // middleCounts returns the median of the replicas' FewBallots, so that one which lags or lies misleads nobody.
 func middleCounts(heard []*Outlook, classes int) map[int]int {
 	few := map[int]int{}
@@ -235,7 +251,9 @@ func middleCounts(heard []*Outlook, classes int) map[int]int {
 	for class := range classes {
 		for i, outlook := range heard {
 			count, thin := outlook.FewBallots[class]
-			if !thin {
+			if class < len(outlook.Fewest) {
+				count = int(outlook.Fewest[class])
+			} else if !thin {
 				count = election.EnoughBallots
 			}
 			counts[i] = count

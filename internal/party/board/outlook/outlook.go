@@ -43,6 +43,9 @@ type Server struct {
 	wanted  wait.Value[float64]
 	current wait.Value[boardapi.Outlook]
 	flow    flow
+	// fewest is the outlook's field of that name, as it was at fewestAt.
+	fewest   []byte
+	fewestAt time.Time
 }
 
 // Run keeps the outlook up to date until ctx ends.
@@ -59,7 +62,8 @@ func (s *Server) Run(ctx context.Context) error {
 		}
 		now := boardapi.Outlook{Serial: last.Serial}
 		if s.Joined() {
-			now = boardapi.Outlook{Serial: last.Serial, Joined: true, CanCast: s.CanCast(), Entries: maps.Clone(entries), FewBallots: s.fewBallots(), Slow: s.Slow()}
+			now = boardapi.Outlook{Serial: last.Serial, Joined: true, CanCast: s.CanCast(), Entries: maps.Clone(entries), Slow: s.Slow()}
+			s.noteFewBallots(&now)
 		}
 		cutback := s.flow.cutback(s.State.Summary())
 		if now.CanCast && s.BallotsWait() {
@@ -109,15 +113,27 @@ func (f *flow) cutback(now election.Summary) int {
 	return f.percent
 }
 
-func (s *Server) fewBallots() map[int]int {
-	few := map[int]int{}
-	for class := range s.State.Election().Classes {
-		fewest := s.State.FewestBallots(class)
-		if fewest < election.EnoughBallots {
-			few[class] = fewest
+// fewestEvery is how often the figures of many classes are renewed. One of them changes with almost every ballot.
+const fewestEvery = time.Second
+
+func (s *Server) noteFewBallots(outlook *boardapi.Outlook) {
+	e := s.State.Election()
+	if !e.HasSheets() || time.Since(s.fewestAt) >= fewestEvery {
+		s.fewest, s.fewestAt = make([]byte, len(e.Classes)), time.Now()
+		for class := range s.fewest {
+			s.fewest[class] = byte(s.State.FewestBallots(class))
 		}
 	}
-	return few
+	if e.HasSheets() {
+		outlook.Fewest = s.fewest
+		return
+	}
+	outlook.FewBallots = map[int]int{}
+	for class, fewest := range s.fewest {
+		if fewest < election.EnoughBallots {
+			outlook.FewBallots[class] = int(fewest)
+		}
+	}
 }
 
 // Serve answers GET /outlook.
