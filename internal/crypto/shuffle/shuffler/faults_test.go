@@ -24,10 +24,11 @@ func (g faultyShuffle) TranslateVarTime(dst, dstRoots, src, roots []byte, table 
 }
 
 // One bit is flipped in each step of the shuffle and its proof in turn. Whatever then passes the prover's own
-// check must be the very shuffle and proof that a sound machine makes.
+// check must be the very shuffle and proof that a sound machine makes. In the small group a flipped bit
+// mostly gives another valid element, which is the harder case.
 func TestAProversOwnCheckFindsEveryFlippedBit(t *testing.T) {
 	for _, width := range []int{1, 3} {
-		p := newColumnPoll(t, group.Ristretto255(), 19, width)
+		p := newColumnPoll(t, group.TestSmall(), 19, width)
 		sound, right := p.Group, p.mix(0, 4, p.ballots, nil)
 		if err := p.findFault(right); err != nil {
 			t.Fatal(err)
