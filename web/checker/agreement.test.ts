@@ -8,7 +8,7 @@ import { at, generate } from "../protocol/lists.ts";
 import type { ContestResult } from "../protocol/result.ts";
 import { mutate, seeded } from "../protocol/testing.ts";
 import { checkRecord, type Report } from "./check.ts";
-import { RULES } from "./count.ts";
+import { decide } from "./count.ts";
 import { folderSource } from "./folder.ts";
 import { hustings, recordVectors, run, writeFolder } from "./testing.ts";
 
@@ -163,11 +163,12 @@ test("both count random STV contests, full of ties, alike", async (t) => {
     const seed = Uint8Array.from(generate(32, () => below(256)));
     const file = join(writeFolder(t, new Map([["ballots.blt", utf8(blt)]])), "ballots.blt");
     const { stdout } = await hustings("count", "--rule", rule, "--json", "--seed", hex(seed), file);
-    const { winners, quota, stages } = JSON.parse(stdout) as ContestResult;
+    const { winners, quota, stages, undecided, tied } = JSON.parse(stdout) as ContestResult;
     const papers = ballots.map((marks) => ({ marks, weight: 1n }));
-    const second = RULES[rule]({ id: "", rule, options, seats, papers, absent: [], electorate: 0, seed });
+    const second = decide({ id: "", rule, options, seats, papers, absent: [], electorate: 0, seed });
     // Where the quota changes, each stage has its own, and the command repeats one of those.
-    assert.deepEqual({ quota, ...second }, { winners, quota, stages }, `${rule}\n${blt}`);
+    const first = { winners, quota, stages, ...(tied && { undecided, tied }) };
+    assert.deepEqual({ ...second, quota: second.quota ?? quota }, first, `${rule}\n${blt}`);
   }
 });
 
