@@ -31,6 +31,12 @@ every moment. A second, small request brings them, beside the sheet and the stam
 
 A front still holds only the first 1,000 entries about the poll, over all classes. Beyond those, devices turn to the replicas.
 
+## What a phone loads
+
+In Chromium, a member of one of 1,500 constituencies with four contests received 9.0 KB besides the page before the cast: 6.7 KB of start, 1.1 KB of sheet and 1.2 KB of their class's news.
+The start holds the keys and address book that any election has.
+
 ## The page's size
 
 Sheets cost the voting page 1,200 compressed bytes, and it had 130 to spare. It no longer has the code for entries that a member never reads, which gave back 1,200.
+A few more of the manifest's checks are left to checkers, since the page goes by the identity.
