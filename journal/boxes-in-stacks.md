@@ -31,7 +31,9 @@ These are seconds from the close to the verified result, with all 20 nodes on fo
 | 6,000 ballots in 4,999 constituencies and one common contest, on the test suite | 2.59 |
 | the same, with a cheating mixer and a lost site | 6.73 |
 
-The third run's profile showed no work for each box in the mix. But the replicas spent 13% of all processor time on adding up the common box for each class, to warn of thin boxes. That sum now stops at ten ballots.
+On 32 cores, 2,000 ballots took 1.13, 0.85 and 1.19 s in one box, and 1.06, 0.94 and 1.07 s in 256, with 11 to 12 processor seconds in every run.
+
+The third row's profile showed no work for each box in the mix. But the replicas spent 13% of all processor time on adding up the common box for each class, to warn of thin boxes. That sum now stops at ten ballots.
 
 ## What went wrong
 

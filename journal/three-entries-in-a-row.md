@@ -54,11 +54,21 @@ Each row includes those above it. These are seconds for 1,000 ballots, in three 
 | runs of completions | 0.75, 1.20, 0.85 | 0.85 |
 | short lists in full | 0.82, 1.21, 0.73 | 0.82 |
 
-**On one machine the timers are the whole gain, and the aim of 0.5 s is missed.** An entry takes only 30 to 50 ms there, and the nodes' work fills the time that the entries left free. In the last row's quicker runs,
+**In that sitting the timers were the whole gain.** An entry takes only 30 to 50 ms there, and the nodes' work fills the time that the entries left free. In the last row's quicker runs,
 the seven hops took 0.4 to 0.5 s, the last proof and its entry 0.16 s, and the decryptions, the count and the result 0.18 s. A hop's arithmetic takes 3.5 ms, and 3.7 ms more for its tables. The profile of the rest is flat: requests, files and the scheduler.
 One of the slow runs lost 0.3 s to a pause that had begun just before the stop, which led to the shorter pause of a small poll.
 
-Fewer entries should tell between distant machines, where each takes several round trips. These runs do not show that.
+The final code then took turns with the sixth release on a quieter machine of 32 cores, which waited for its host 3% to 11% as long as it worked.
+
+| ballots | sixth release | processor seconds | final code | processor seconds | ratio of medians |
+| --- | --- | --- | --- | --- | --- |
+| 1,000 | 1.13, 1.05, 0.98, 1.09, 1.08, 1.00 | 7.4 to 8.8 | 0.54, 0.50, 0.50, 0.49, 0.54, 0.50 | 7.3 to 7.8 | 0.47 |
+| 20,000 | 2.17, 2.00, 2.05 | 40 to 42 | 1.84, 2.03, 1.96 | 38 to 40 | 0.96 |
+
+The hops of 1,000 ballots end at 0.30 s, against 0.35 s before. The completions now follow the last proof by 0.03 s, where they took 0.15 to 0.48 s, and the result follows them by 0.12 s, where it took 0.20 to 0.44 s.
+With 20,000 ballots, the 20 nodes keep about 20 of the cores busy throughout, so one machine is bound by its processors.
+
+Fewer entries should tell most between distant machines, where each takes several round trips. These runs do not show that, nor what it gains to check proofs behind a missing one.
 
 ## Not built
 
