@@ -47,4 +47,16 @@ These are voters a second in `crowded-close`, as medians of twelve runs. The two
 | before | 28 | 7 |
 | after | 41 | 20 |
 
-So service still halves there.
+So service still halved there. Two more things were tried, in pairs of runs side by side on one noisy machine.
+
+- With 48 spare places for claims in place of 16, more ballots failed, and the sag stayed. It was not kept.
+- A record of every read showed that the first fix had left a way back to the replicas' words: a front that is behind refuses `ready`. That began just as the board slowed, and service fell from about 45 a second to 11 and then 0, for 8 s each.
+  The run beside it asked for no words, and went from 58 to between 39 and 61. A latecomer now falls back on one front's list, as the page always did.
+
+
+Two runs with that change had no dip at the cutoff. But both fell to under half between 56 and 72 s, around the closing time itself, and the poll was extended.
+From then on each claim carries its stamp, which every replica and mixer checks, and the machine was busy with other work. I did not tell the two apart, so the known issue stays.
+
+What is left is a slow swing. An issuer works on 16 more claims than it answers in a second, so five serve 80 / (*L* − 1) a second if a claim takes *L* seconds. On one core *L* is 4 to 8, and those who are refused keep it there.
+
+`crowded-close` held in its one whole run, before the last change, with the last call 22 s after the closing time.

@@ -54,4 +54,4 @@ Two runs each had a small separate program beside them, on their two cores, whic
 In the same time, from some seconds after the last start, the separate program got `ok` from all twenty in every round, and a whole round took 0.1 to 0.7 s. So the answers lay unread, behind the judge's own goroutines.
 
 **Fix.** The judge asks for health from a child process, on the same cores. The rounds, the 1 s and the 40 s are unchanged. It is a little stricter, since each wait begins with new connections, and the next cut comes sooner.
-In two runs `torn` then held, with 18 waits of 1 to 12.4 s. Those runs also had [a fix to the gate](the-sag-under-a-crowd.md#a-proxys-connection-stayed-crowded-ours), as had the two that failed.
+In three runs of three `torn` then held, with 26 waits of 1 to 12.4 s. Those runs also had [a fix to the gate](the-sag-under-a-crowd.md#a-proxys-connection-stayed-crowded-ours), as had the two that failed.

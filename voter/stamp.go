@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"hustings/internal/protocol/election"
+	"hustings/internal/transport/boardapi"
 	"hustings/internal/transport/frontapi"
 	"hustings/internal/transport/hedge"
 	"hustings/internal/transport/remote"
@@ -103,12 +104,25 @@ func sayTooLate(failed map[int]error) (issuers []int) {
 // asked for the replicas' words, they would take the board from the members who were in time.
 func (c *Client) provesNoStamps(ctx context.Context, failed map[int]error) bool {
 	if late := sayTooLate(failed); len(late) >= c.issuers.lateBelief {
-		if _, err := c.askReady(ctx, late[rand.IntN(len(late))]); err == nil || errors.Is(err, errShut) {
-			return c.schedule().Stopped || c.schedule().Phase > election.Voting
-		}
+		return c.askOneFront(ctx, late[rand.IntN(len(late))]) == nil && (c.schedule().Stopped || c.schedule().Phase > election.Voting)
 	}
 	_, unheard := c.askForNews(ctx)
 	return unheard == nil && (c.schedule().Stopped || c.schedule().Phase != election.Voting)
+}
+
+// askOneFront notes the news in an issuer's answer to ready. That is refused in an overload, and after the close if the replicas have gone.
+// Any one front's list then takes its place.
+func (c *Client) askOneFront(ctx context.Context, issuer int) error {
+	if _, err := c.askReady(ctx, issuer); err == nil || errors.Is(err, errShut) {
+		return nil
+	}
+	entries, err := boardapi.AskAny(ctx, c.fronts, func(front *boardapi.Client) ([]election.Entry, error) {
+		return front.AnyEntries(ctx, boardapi.PollKinds(c.e)...)
+	})
+	if err == nil {
+		c.note(entries)
+	}
+	return err
 }
 
 func (r *stampRequests) ask(ctx context.Context, issuer int) (*Stamp, error) {

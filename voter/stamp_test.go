@@ -179,32 +179,37 @@ func TestALatecomerCostsTheBoardNothing(t *testing.T) {
 	t.Parallel()
 	b := newSession(t, votertest.Start(t, election.TestSmall, graceOf(600)).Open())
 	var mu sync.Mutex
-	asked := map[string]int{}
-	client := b.through(roundTripper(func(r *http.Request) (*http.Response, error) {
+	asked, overloaded := map[string]int{}, false
+	fronts := roundTripper(func(r *http.Request) (*http.Response, error) {
 		mu.Lock()
 		defer mu.Unlock()
 		asked[r.URL.Path]++
 		answer := httptest.NewRecorder()
-		switch r.URL.Path {
-		case frontapi.StampPath:
+		switch path := r.URL.Path; {
+		case path == "/ready" && overloaded:
+			answer.WriteHeader(http.StatusServiceUnavailable)
+		case path == frontapi.StampPath:
 			answer.WriteHeader(http.StatusForbidden)
 			must(answer.WriteString(`{"code": "too-late", "message": "no"}`))
-		case "/ready":
+		case path == "/ready":
 			poll := must(remote.Call(b.ctx, http.DefaultClient, b.URL(election.Board, 0)+"/entries?kind=open,stop", nil, boardapi.MaxListSize, time.Minute))
 			must(0, json.NewEncoder(answer).Encode(frontapi.Ready{Turn: frontapi.Go, Poll: poll}))
 		default:
 			return http.DefaultTransport.RoundTrip(r)
 		}
 		return answer.Result(), nil
-	}))
+	})
+	clients := []*voter.Client{b.through(fronts), b.through(fronts)}
 	c := b.Cluster()
 	c.Submit(c.Sign(&election.Stop{}))
-	clear(asked)
-	stamp := must(client.GetStamp(b.ctx, b.NextMember(), 0))
-	mu.Lock()
-	defer mu.Unlock()
-	if stamp != nil || len(asked) != 2 || asked["/ready"] == 0 {
-		t.Errorf("the latecomer has the stamp %v, after the requests %v", stamp, asked)
+	for _, client := range clients {
+		stamp := must(client.GetStamp(b.ctx, b.NextMember(), 0))
+		mu.Lock()
+		if stamp != nil || asked[boardapi.LatestPath] > 0 || !overloaded && asked["/entries"] > 0 {
+			t.Errorf("the latecomer has the stamp %v, after the requests %v", stamp, asked)
+		}
+		overloaded = true
+		mu.Unlock()
 	}
 }
 
