@@ -1,6 +1,7 @@
 /** What the board page tells an observer as real nodes fail, return and are replaced, in all three engines. */
 import assert from "node:assert/strict";
 import { after, test } from "node:test";
+import type { Status } from "../board/status.ts";
 import { en } from "../locale/board/texts.ts";
 import { comeBack, device, launch, shows } from "./browser.ts";
 import { day, startClub } from "./club.ts";
@@ -75,18 +76,21 @@ test("a poll that an outage holds open is explained until the officer ends it, a
   await learns("lastCallText");
   await cluster.kill("intake:1");
   await learns("heldOpenText");
+  const ending = Math.floor(Date.now() / 1000);
   await cluster.officer("end");
   await learns("endedText");
   await cluster.next();
   await learns("resultSigned");
-  const { closed_at } = (await (await fetch(`${cluster.url("board:2")}/status`)).json()) as { closed_at: number };
   await each(async ({ fact, shows, run }) => {
-    // Replicas see the close a moment apart, and that may be in the next minute.
-    const minutes = await run(
-      (at) => [at - 5, at + 5].map((at) => new Date(1000 * at).toLocaleTimeString("en-GB", { timeStyle: "short" })),
-      closed_at,
-    );
     const shown = await fact("closedAt");
+    // Each replica notes the close at its next look, which may be in another minute. The page shows the word of one.
+    const statuses = cluster.urls("board").map(async (url) => (await (await fetch(`${url}/status`)).json()) as Status);
+    const times = (await Promise.all(statuses)).flatMap(({ closed_at }) => closed_at ?? []);
+    for (const time of times) assert.ok(ending <= time && time <= Date.now() / 1000, `a replica says ${time}`);
+    const minutes = await run(
+      (times) => times.map((at) => new Date(1000 * at).toLocaleTimeString("en-GB", { timeStyle: "short" })),
+      times,
+    );
     assert.ok(
       minutes.some((minute) => shown.includes(minute)),
       shown,
