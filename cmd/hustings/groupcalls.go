@@ -11,6 +11,7 @@ import (
 	"hustings/internal/party/officer"
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
+	"hustings/internal/standing/daemon"
 	"hustings/internal/standing/ledger"
 )
 
@@ -77,7 +78,7 @@ func newAbandonCommand() *cobra.Command {
 		if err := confirm("If this group has a mixer, NOBODY CAN EVER COUNT that election's ballots afterwards. Abandon it?"); err != nil {
 			return err
 		}
-		return l.Abandon(cmd.Context(), args[0], args[1], time.Now())
+		return daemon.Abandon(cmd.Context(), l, args[0], args[1], time.Now())
 	})
 }
 

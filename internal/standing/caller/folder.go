@@ -94,6 +94,15 @@ func (o *Officer) callFile(m election.Manifest) string {
 	return filepath.Join(o.Dir, callsFolder, fmt.Sprintf("%.12x.json", sha256.Sum256(data)))
 }
 
+// stored returns the call that the folder has for an election, if any.
+func (o *Officer) stored(m election.Manifest) (*charter.Called, error) {
+	call, err := setup.ReadStored[*charter.Call](o.callFile(m), "delete it")
+	if call == nil {
+		return nil, err
+	}
+	return o.Charter.Open(*call)
+}
+
 // Prepare returns the call for an election file. If the folder has none that may still open, it signs one, and stores it once approve has agreed.
 func (o *Officer) Prepare(ctx context.Context, draft *officer.Draft, page election.Hash, approve func(*charter.Called) error) (*charter.Called, error) {
 	if err := draft.CheckForCall(); err != nil {
@@ -101,11 +110,8 @@ func (o *Officer) Prepare(ctx context.Context, draft *officer.Draft, page electi
 	}
 	m := draft.Manifest
 	m.Page = page
-	earlier, err := setup.ReadStored[*charter.Call](o.callFile(m), "delete it")
-	if err != nil {
-		return nil, err
-	} else if earlier != nil {
-		return o.Charter.Open(*earlier)
+	if earlier, err := o.stored(m); earlier != nil || err != nil {
+		return earlier, err
 	}
 	called, err := o.Sign(ctx, m, time.Now())
 	if err != nil {
@@ -113,6 +119,15 @@ func (o *Officer) Prepare(ctx context.Context, draft *officer.Draft, page electi
 	}
 	if err := approve(called); err != nil {
 		return nil, err
+	}
+	lock, err := durable.LockJob(filepath.Join(o.Dir, callsFolder), filepath.Base(o.callFile(m)))
+	if err != nil {
+		return nil, err
+	}
+	defer lock.Close()
+	// Another command may have called this election while the officer was reading.
+	if earlier, err := o.stored(m); earlier != nil || err != nil {
+		return earlier, err
 	}
 	// The call's time must not include that of reading.
 	if called, err = o.Sign(ctx, m, time.Now()); err != nil {

@@ -171,8 +171,8 @@ func (d *daemon) health() error {
 }
 
 // persist repeats a step until it succeeds, and reports false if ctx ends first.
-func (d *daemon) persist(ctx context.Context, subject string, step func() error) bool {
-	for pause := firstPause; ctx.Err() == nil; pause = min(2*pause, lastPause) {
+func (d *daemon) persist(ctx context.Context, subject string, longest time.Duration, step func() error) bool {
+	for pause := firstPause; ctx.Err() == nil; pause = min(2*pause, longest) {
 		err := step()
 		d.note(ctx, subject, err)
 		if err == nil {
@@ -184,5 +184,6 @@ func (d *daemon) persist(ctx context.Context, subject string, step func() error)
 	return false
 }
 
-// The wait before a failed step or process is tried again doubles from the first to the last.
-const firstPause, lastPause = 250 * time.Millisecond, 8 * time.Second
+// The wait before a failed step or process is tried again doubles from the first to the last. A registrar's grows longer,
+// since a mail server may lock an account that keeps failing.
+const firstPause, lastPause, lastRegistrarPause = 250 * time.Millisecond, 8 * time.Second, 5 * time.Minute

@@ -112,14 +112,14 @@ func (d *daemon) prepareRoll(ctx context.Context, c ledger.Case, dir string, id 
 // clear destroys the secrets and data of an ended election's nodes.
 func (d *daemon) clear(ctx context.Context, name string) error {
 	c := d.caseOf(name)
-	if c.Cleared {
-		return nil
-	}
 	var err error
 	for _, role := range charter.Roles[1:] {
 		dir := Folder(d.ledger.Dir, name, role)
 		public, peer := sockets(d.ledger.Dir, name, role)
 		err = errors.Join(err, shredAll(setup.FilesIn(dir).KeyDir), os.RemoveAll(dir), os.RemoveAll(public), os.RemoveAll(peer))
+	}
+	if c.Cleared {
+		return err
 	}
 	if err = errors.Join(err, d.ledger.Erase(ctx, c.Secrets)); err != nil {
 		return err
@@ -129,7 +129,11 @@ func (d *daemon) clear(ctx context.Context, name string) error {
 
 // erase destroys the registrar's book, which is all that is left of an ended election but its record.
 func (d *daemon) erase(ctx context.Context, name string) error {
-	if err := errors.Join(d.ledger.Erase(ctx, d.caseOf(name).Roll), shredAll(filepath.Join(d.ledger.Dir, ElectionsFolder, name))); err != nil {
+	c, err := d.caseOf(name), shredAll(filepath.Join(d.ledger.Dir, ElectionsFolder, name))
+	if c.Erased {
+		return err
+	}
+	if err = errors.Join(err, d.ledger.Erase(ctx, c.Roll)); err != nil {
 		return err
 	}
 	return d.ledger.Update(ctx, name, func(c *ledger.Case) error { c.Erased = true; return nil })

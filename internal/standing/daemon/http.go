@@ -3,6 +3,7 @@ package daemon
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"io"
 	"log"
 	"net"
@@ -144,16 +145,31 @@ func (d *daemon) serveGroup(n *node.Node) {
 		}
 		return node.ReplyJSON(w, r, d.ledger.Decision(c))
 	})
-	ofCase("/slots/{index}", func(w http.ResponseWriter, r *http.Request, c ledger.Case) error {
-		index, err := node.Number("the registrar", r.PathValue("index"))
-		if err != nil {
-			return err
-		}
-		w.Header().Set("Content-Type", node.BinaryType)
-		w.Header().Set("Cache-Control", "no-store")
-		http.ServeFile(w, r, enrol.SlotsFile(Folder(d.ledger.Dir, c.Name, election.Registrar), index))
-		return nil
-	})
+	handle("POST /calls/{name}/slots/{index}", d.serveSlots)
+}
+
+// serveSlots gives a registrar its slot file. That is sealed under standing keys, so a stranger's copy would outlive the roll's erasure.
+func (d *daemon) serveSlots(w http.ResponseWriter, r *http.Request) error {
+	c := d.caseOf(r.PathValue("name"))
+	if c.Called == nil {
+		return errNoCall
+	}
+	index, err := node.Number("the registrar", r.PathValue("index"))
+	if err != nil {
+		return err
+	}
+	first := node.Identity{Election: c.Election, Key: ledger.RoleKey(d.ledger.Key, election.Registrar), Self: election.Party{Role: election.Registrar}}
+	channel, errChannel := first.Channel(election.Party{Role: election.Registrar, Index: index})
+	request, err := io.ReadAll(io.LimitReader(r.Body, node.ChannelOverhead))
+	if err = errors.Join(err, errChannel); err == nil {
+		_, err = channel.Open(request, nil)
+	}
+	if err != nil {
+		return remote.Problemf(election.Forged, "only that registrar may ask for its slot file")
+	}
+	w.Header().Set("Content-Type", node.BinaryType)
+	http.ServeFile(w, r, enrol.SlotsFile(Folder(d.ledger.Dir, c.Name, election.Registrar), index))
+	return nil
 }
 
 // take answers a call. A call that no officer has signed gets no signed answer.

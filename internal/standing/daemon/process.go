@@ -45,7 +45,11 @@ func (d *daemon) supervise(ctx context.Context, name string, role election.Role)
 	d.routes.Store(groupapi.ServerName(name, role), r)
 	defer d.routes.Delete(groupapi.ServerName(name, role))
 	defer r.transport.CloseIdleConnections()
-	d.persist(ctx, subject, func() error {
+	longest := lastPause
+	if role == election.Registrar {
+		longest = lastRegistrarPause
+	}
+	d.persist(ctx, subject, longest, func() error {
 		if err := d.prepare(ctx, name, role); err != nil {
 			return err
 		}

@@ -1,6 +1,7 @@
 package enrol
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -94,9 +95,9 @@ func Run(ctx context.Context, dir string, id *node.Identity, mail *mailer.Server
 			break
 		}
 		tally, failure := book.Send(ctx, mail, registrar.Selection{}, o)
-		log.Info("mailed the codes", "sent", tally.Sent, "refused", tally.Failed, "put_off", tally.Deferred, "error", failure)
-		if failure == nil && tally.Deferred == 0 {
-			break
+		log.Info("mailed the codes", "sent", tally.Sent, "refused", tally.Failed, "put_off", tally.Deferred)
+		if failure != nil || tally.Deferred == 0 {
+			return failure // The group's server reports it as a trouble, and tries again.
 		}
 		wait.Sleep(ctx, pause)
 	}
@@ -175,7 +176,7 @@ func (job Job) fetchSlots(ctx context.Context, dir string, id *node.Identity) (r
 	}
 	first := groupapi.At(job.First, fmt.Sprintf("%s/calls/%s/slots/%d", job.First, job.Name, id.Self.Index))
 	for {
-		found, err := download(ctx, first, path, registrar.MaxSlotsSize(&id.Election.Manifest))
+		found, err := download(ctx, first, channel.Seal(nil, nil, nil), path, registrar.MaxSlotsSize(&id.Election.Manifest))
 		if found && err == nil {
 			err = slots(io.Discard)
 		}
@@ -186,10 +187,10 @@ func (job Job) fetchSlots(ctx context.Context, dir string, id *node.Identity) (r
 	}
 }
 
-func download(ctx context.Context, from remote.Peer, path string, limit int64) (found bool, err error) {
+func download(ctx context.Context, from remote.Peer, proof []byte, path string, limit int64) (found bool, err error) {
 	ctx, watchdog := wait.WhileMoving(ctx, time.Minute)
 	defer watchdog.Stop()
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, from.URL, nil)
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, from.URL, bytes.NewReader(proof))
 	if err != nil {
 		return false, err
 	}

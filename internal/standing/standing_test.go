@@ -1,0 +1,218 @@
+package standing
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"hustings/internal/party/officer"
+	"hustings/internal/protocol/charter"
+	"hustings/internal/protocol/election"
+	"hustings/internal/server/node"
+	"hustings/internal/server/partykey"
+	"hustings/internal/setup"
+	"hustings/internal/standing/caller"
+	"hustings/internal/standing/daemon"
+	"hustings/internal/standing/enrol"
+	"hustings/internal/standing/founding"
+	"hustings/internal/standing/groupapi"
+	"hustings/internal/standing/ledger"
+	"hustings/internal/transport/boardapi"
+	"hustings/internal/util/journal"
+	"hustings/internal/util/wait"
+)
+
+// A world is a charter of three groups. The first can run its real server, and a stand-in answers for the one replica.
+type world struct {
+	*testing.T
+	officer *caller.Officer
+	groups  []*ledger.Ledger
+	status  atomic.Pointer[boardapi.Status]
+	listing atomic.Pointer[groupapi.Listing]
+}
+
+func (w *world) check(err error) {
+	w.Helper()
+	if err != nil {
+		w.Fatal(err)
+	}
+}
+
+func newWorld(t *testing.T) *world {
+	w, secretary := &world{T: t}, partykey.Generate("Secretary")
+	w.listing.Store(new(groupapi.Listing))
+	standIn := httptest.NewServer(http.HandlerFunc(func(out http.ResponseWriter, r *http.Request) {
+		switch status := w.status.Load(); {
+		case r.URL.Path == "/calls":
+			_ = json.NewEncoder(out).Encode(w.listing.Load())
+		case strings.HasSuffix(r.URL.Path, "/status") && status != nil:
+			_ = json.NewEncoder(out).Encode(status)
+		default:
+			out.WriteHeader(http.StatusBadGateway)
+		}
+	}))
+	t.Cleanup(standIn.Close)
+	terms := charter.Terms{
+		Version: charter.Version, Suite: election.TestSmall, Title: "Society", ReceiptQuorum: 1, IssuerThreshold: 1, MaxElections: 5,
+		Offices: []charter.Office{{ID: "all", Title: "All", MaxMembers: 10, CallsAYear: 5}},
+		Groups: []charter.Group{
+			{Name: "First", URL: standIn.URL, Peer: "127.0.0.1:1", Roles: []election.Role{election.Registrar, election.Board, election.Issuer, election.Mixer}},
+			{Name: "Second", URL: "http://127.0.0.1:2", Roles: []election.Role{election.Registrar}},
+			{Name: "Third", URL: "http://127.0.0.1:3", BallotURL: "http://localhost:3", Peer: "127.0.0.1:4", Roles: []election.Role{election.Intake, election.Mixer}},
+		},
+	}
+	keys := map[string]*partykey.Key{}
+	for _, g := range terms.Groups {
+		keys[g.Name] = partykey.Generate(g.Name)
+	}
+	c, err := founding.Seal(terms, secretary.Card(), func(group string, role election.Role) election.Card { return ledger.RoleKey(keys[group], role).Card() })
+	w.check(err)
+	for _, g := range c.Groups {
+		dir, key := t.TempDir(), keys[g.Name]
+		w.check(errors.Join(key.Save(setup.FilesIn(dir).KeyDir), ledger.Begin(t.Context(), dir, key, journal.Place{Folder: t.TempDir()}, filepath.Join(dir, "backup")), ledger.Adopt(t.Context(), dir, c)))
+		l, err := ledger.Open(t.Context(), dir)
+		w.check(err)
+		_, list, err := l.NewJournal(t.Context(), "list")
+		w.check(errors.Join(err, l.Change(t.Context(), func(*ledger.State) (*ledger.Fact, error) { return &ledger.Fact{List: &list}, nil })))
+		w.groups = append(w.groups, l)
+	}
+	w.officer = &caller.Officer{Dir: t.TempDir(), Charter: c, Office: "all", Key: secretary, Appointment: c.Appoint("all", secretary.Card(), secretary.Signing())}
+	return w
+}
+
+// accepted returns a call of a poll that is an hour long, whose acceptances the first group holds.
+func (w *world) accepted(at time.Time) *charter.Called {
+	m := w.officer.Charter.Sample()
+	m.Closes = at.Add(time.Hour).Unix()
+	called, err := w.officer.Sign(w.Context(), m, at)
+	w.check(err)
+	var decisions []charter.Decision
+	for _, l := range w.groups {
+		c, err := l.Take(w.Context(), called, election.Hash{}, at)
+		w.check(err)
+		decisions = append(decisions, l.Decision(c))
+	}
+	w.check(errors.Join(called.CheckAccepted(decisions), w.groups[0].Update(w.Context(), called.Name, func(c *ledger.Case) error { c.Acceptances = decisions; return nil })))
+	return called
+}
+
+// identity returns that of a group's registrar.
+func (w *world) identity(called *charter.Called, group int) *node.Identity {
+	network, err := groupapi.Network(called, w.groups[0].State().Cases[called.Name].Acceptances)
+	w.check(err)
+	id, err := node.NewIdentity(called.Election, network, ledger.RoleKey(w.groups[group].Key, election.Registrar), election.Registrar)
+	w.check(err)
+	return id
+}
+
+// serve runs the first group's server, whose processes never start. It returns its URL, and tells whether a registrar's was due.
+func (w *world) serve() (url string, enrolling func() bool) {
+	free, err := net.Listen("tcp", "127.0.0.1:0")
+	w.check(errors.Join(err, free.Close()))
+	var due atomic.Bool
+	config := daemon.Config{Front: node.Front{Listen: free.Addr().String()}, PeerListen: "127.0.0.1:0", Log: slog.New(slog.NewTextHandler(w.Output(), nil))}
+	config.Command = func(_ string, role election.Role) *exec.Cmd {
+		due.CompareAndSwap(false, role == election.Registrar)
+		return &exec.Cmd{}
+	}
+	done := make(chan error, 1)
+	go func() { done <- daemon.Run(w.Context(), w.groups[0], config) }()
+	w.Cleanup(func() { w.check(<-done) })
+	return "http://" + free.Addr().String(), due.Load
+}
+
+func (w *world) await(what string, done func() bool) {
+	w.Helper()
+	ctx, cancel := context.WithTimeout(w.Context(), 5*time.Minute)
+	defer cancel()
+	for !done() {
+		if !wait.Sleep(ctx, 10*time.Millisecond) {
+			w.Fatalf("%s never came", what)
+		}
+	}
+}
+
+func TestAnElectionIsCalledOnceByCommandsThatOverlap(t *testing.T) {
+	w := newWorld(t)
+	draft, err := officer.ParseDraft("election.toml", fmt.Appendf(nil, "version = 6\ntitle = 'Motion'\nopens = 2020-01-01T09:00:00Z\ncloses = %s\n"+
+		"[[contest]]\nid = 'motion'\nrule = 'motion'\ntitle = 'That we meet in May'\n", time.Now().Add(time.Hour).UTC().Format(time.RFC3339)))
+	w.check(err)
+	var quick *charter.Called
+	slow, err := w.officer.Prepare(t.Context(), draft, election.Hash{1}, func(*charter.Called) (err error) {
+		quick, err = w.officer.Prepare(t.Context(), draft, election.Hash{1}, func(*charter.Called) error { return nil })
+		w.listing.Store(&groupapi.Listing{Calls: []groupapi.Summary{{Charter: w.officer.Charter.ID, Office: "all", Serial: 1}}})
+		return err
+	})
+	w.check(err)
+	if slow.ID != quick.ID {
+		t.Errorf("one election file has become the calls %s and %s", quick.Name, slow.Name)
+	}
+}
+
+func TestAnOldCopyOfAFolderLosesWhatHasBeenErased(t *testing.T) {
+	w := newWorld(t)
+	l, name := w.groups[0], w.accepted(time.Now()).Name
+	w.check(l.Update(t.Context(), name, func(c *ledger.Case) error {
+		c.CallOff("Over", time.Now())
+		c.Cleared, c.Erased = true, true
+		return nil
+	}))
+	for _, role := range []election.Role{election.Registrar, election.Mixer} {
+		w.check(partykey.Generate("Old").Save(setup.FilesIn(daemon.Folder(l.Dir, name, role)).KeyDir))
+	}
+	w.serve()
+	w.await("the erasure", func() bool {
+		_, err := os.Stat(filepath.Join(l.Dir, daemon.ElectionsFolder, name))
+		return errors.Is(err, fs.ErrNotExist)
+	})
+}
+
+func TestOnlyItsRegistrarGetsASlotFile(t *testing.T) {
+	w := newWorld(t)
+	called := w.accepted(time.Now())
+	url, enrolling := w.serve()
+	w.await("the registrar's process", enrolling)
+	w.check(os.WriteFile(enrol.SlotsFile(daemon.Folder(w.groups[0].Dir, called.Name, election.Registrar), 1), []byte("sealed slots"), 0o600))
+	channel, err := w.identity(called, 1).Channel(election.Party{Role: election.Registrar})
+	w.check(err)
+	gets := func(method string, body []byte) bool {
+		request, err := http.NewRequestWithContext(t.Context(), method, url+"/calls/"+called.Name+"/slots/1", strings.NewReader(string(body)))
+		w.check(err)
+		answer, err := http.DefaultClient.Do(request)
+		w.check(err)
+		w.check(answer.Body.Close())
+		return answer.StatusCode == http.StatusOK
+	}
+	own := channel.Seal(nil, nil, nil)
+	if gets(http.MethodGet, nil) || gets(http.MethodPost, make([]byte, len(own))) {
+		t.Error("a stranger gets a copy that no erasure can reach")
+	}
+	if !gets(http.MethodPost, own) {
+		t.Error("the second registrar does not get it")
+	}
+}
+
+func TestAPollThatIsOpenOrCountedCannotBeAbandoned(t *testing.T) {
+	w, now := newWorld(t), time.Now()
+	name := w.accepted(now.Add(-2 * time.Hour)).Name
+	for _, s := range []election.Summary{{Phase: election.Voting, Deadline: now.Unix() + 1}, {Phase: election.Final}, {Phase: election.Voting, Deadline: now.Unix() - 1}} {
+		w.status.Store(&boardapi.Status{Replica: election.Party{Role: election.Board}, Summary: s, Joined: true})
+		err := daemon.Abandon(t.Context(), w.groups[0], name, "It is stuck", now)
+		if stuck := s.Deadline == now.Unix()-1; stuck != (err == nil) || stuck != (w.groups[0].State().Cases[name].Ended != 0) {
+			t.Errorf("in the phase %s, with the closing time %+d s: %v", s.Phase, s.Deadline-now.Unix(), err)
+		}
+	}
+}
