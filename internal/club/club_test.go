@@ -5,12 +5,15 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
 	"testing"
 	"testing/synctest"
 
+	"hustings/internal/club/logjournal"
+	"hustings/internal/party/board/logstore"
 	"hustings/internal/protocol/election"
 	"hustings/internal/server/node"
 	"hustings/internal/server/partykey"
@@ -79,5 +82,28 @@ func TestAClubsSetUpStopsAfterItsClosingTime(t *testing.T) {
 	})
 	if err := Run(t.Context(), config); err == nil || !strings.Contains(err.Error(), "has passed, so nobody could vote") {
 		t.Errorf("got %v", err)
+	}
+}
+
+// The word would replace the journal, and the club would then owe an entry that no log can hold.
+func TestAClubOfTooManyClassesTakesNoWordDuringItsPoll(t *testing.T) {
+	log, err := logstore.Open(filepath.Join(t.TempDir(), logstore.FileName), election.Hash{1})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer log.Close()
+	for _, kind := range []election.Kind{election.KindStart, election.KindApprove, election.KindBallot, election.KindClose, election.KindResult} {
+		if err := log.Commit(logstore.Commit{Tree: log.Append([][]byte{{byte(kind)}})}); err != nil {
+			t.Fatal(err)
+		}
+		for _, classes := range []int{election.MaxRestoredClasses, election.MaxRestoredClasses + 1} {
+			c := &club{e: &election.Election{Classes: make([]*election.Class, classes)}, Config: Config{Confirm: func(string) error { return nil }}}
+			var state logjournal.State
+			err := c.vouch(&state, log, "its journal is gone")
+			want := classes == election.MaxRestoredClasses || kind != election.KindApprove && kind != election.KindBallot
+			if (err == nil) != want || state.Duties.NewKeys != want {
+				t.Errorf("%d classes, after the %s: it owes %+v, with the error %v", classes, kind, state.Duties, err)
+			}
+		}
 	}
 }

@@ -32,6 +32,9 @@ func newRisk(cause election.RiskCause, entries int64) election.Risk {
 
 // vouch asks for the operator's word, and adds to a state what follows from it.
 func (c *club) vouch(state *logjournal.State, log *logstore.Store, why string) error {
+	if err := c.checkRestorable(log); err != nil {
+		return err
+	}
 	err := c.Confirm(fmt.Sprintf("Nothing shows that %s is the latest copy of the election, since %s.\n"+
 		"Is it the latest? The declaration will give your word that it was.", c.Dir, why))
 	if err != nil {
@@ -39,6 +42,30 @@ func (c *club) vouch(state *logjournal.State, log *logstore.Store, why string) e
 	}
 	state.Duties.NewKeys = true
 	state.Risks = append(slices.Clip(state.Risks), newRisk(election.RiskStated, treeOf(log).N))
+	return nil
+}
+
+// checkRestorable refuses a log that would need a restore entry with more keys than fit in one. A club that owed it could never start again.
+func (c *club) checkRestorable(log *logstore.Store) error {
+	if len(c.e.Classes) <= election.MaxRestoredClasses {
+		return nil
+	}
+	const atOnce = 4096
+	needsKeys := false
+	for from, size := int64(0), treeOf(log).N; from < size; from += atOnce {
+		entries, err := log.Entries(from, min(from+atOnce, size))
+		if err != nil {
+			return err
+		}
+		for _, raw := range entries {
+			kind := election.Kind(raw[0])
+			needsKeys = kind == election.KindApprove || needsKeys && kind != election.KindClose
+		}
+	}
+	if needsKeys {
+		return fmt.Errorf("during its poll, a club of more than %d classes can go on only with its journal. Nothing has been changed: "+
+			"attach the journal's storage, or hold the election again with 'hustings club rerun'", election.MaxRestoredClasses)
+	}
 	return nil
 }
 

@@ -158,10 +158,8 @@ func (is *issuer) await(ctx context.Context, holds func() bool) error {
 func keySeed(id *node.Identity) [32]byte { return id.Key.Secret(id.Election.ID, "credential key") }
 
 // ReplaceKeys gives a club's issuer new credential keys. The issuer must not be running, since it reads its keys as it starts.
+// The election must have at most election.MaxRestoredClasses.
 func ReplaceKeys(ctx context.Context, id *node.Identity) error {
-	if len(id.Election.Classes) > election.MaxRestoredClasses {
-		return fmt.Errorf("during its poll, a club of more than %d classes can go on only with its journal, and not from a copy alone", election.MaxRestoredClasses)
-	}
 	var salt election.Salt
 	_, _ = rand.Read(salt[:]) // It never fails.
 	restore, _ := id.Election.NewRestore(keySeed(id), salt)
