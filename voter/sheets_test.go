@@ -2,6 +2,7 @@ package voter_test
 
 import (
 	"bytes"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -13,7 +14,9 @@ import (
 	"hustings/internal/party/registrar"
 	"hustings/internal/protocol/election"
 	"hustings/internal/testkit/votertest"
+	"hustings/internal/transport/boardapi"
 	"hustings/internal/transport/hedge"
+	"hustings/internal/transport/remote"
 	"hustings/voter"
 )
 
@@ -117,5 +120,30 @@ func TestAWithdrawalConcernsOnlyTheMembersOfItsContest(t *testing.T) {
 	}
 	if whole := must(voter.FetchElection(ctx, p.URL(election.Issuer, 0), p.Fingerprint(), true)); whole.Contests[constituencies-1].ID == "" {
 		t.Error("FetchElection gives only the head")
+	}
+}
+
+// A front that passed such a word on would keep every member who has reserved a ballot waiting for an entry that does not exist.
+func TestAFrontRefusesAWordThatMisplacesAChange(t *testing.T) {
+	t.Parallel()
+	p := startConstituencies(t)
+	c := p.Cluster()
+	withdraw(p, 2)
+	for _, changed := range [][]byte{{0, 2}, {0, 3}, {255, 255}, nil} {
+		var latest boardapi.Latest
+		for replica := range election.Majority(len(p.Replicas)) {
+			latest.Words = append(latest.Words, boardapi.NewWord(p.Election, replica, c.Key(election.Board, replica).Signing(), nil, 2, changed...))
+		}
+		gatherer := &http.Client{Transport: roundTripper(func(r *http.Request) (*http.Response, error) {
+			if r.URL.Path != boardapi.LatestPath {
+				return http.DefaultTransport.RoundTrip(r)
+			}
+			return &http.Response{StatusCode: http.StatusOK, Body: io.NopCloser(bytes.NewReader(must(json.Marshal(latest))))}, nil
+		})}
+		board, kinds := boardapi.NewClient(p.Election, remote.Servers(gatherer, p.URL(election.Board, 0))), boardapi.PollKinds(p.Election)
+		must(hedge.Retry(c.Ctx, func() ([]*voter.Receipt, error) { return board.Entries(c.Ctx, 0, 2, kinds...) }))
+		if _, err := board.NewWatch(kinds...).Latest(c.Ctx, nil); (err == nil) != bytes.Equal(changed, []byte{0, 2}) {
+			t.Errorf("a word with the changes %v gives %v", changed, err)
+		}
 	}
 }

@@ -71,11 +71,8 @@ func (w *words) own(ctx context.Context, challenge []byte) (boardapi.Word, error
 	if !w.pending.CurrentWithin(ctx, maxWordAge) {
 		return boardapi.Word{}, errMayLag
 	}
-	var changed []byte
-	if w.e.HasSheets() { // They are read first, so that the count has them all.
-		changed = w.reads.State.ChangedContests()
-	}
-	return boardapi.NewWord(w.e, w.self, w.key, challenge, w.reads.PollEntries(), changed...), nil
+	entries, changed := w.reads.PollEntries()
+	return boardapi.NewWord(w.e, w.self, w.key, challenge, entries, changed...), nil
 }
 
 func (w *words) gather(ctx context.Context, challenge []byte) (boardapi.Latest, error) {
@@ -108,7 +105,7 @@ func (w *words) ask(ctx context.Context, replica int, challenge []byte) (word bo
 	if err := json.Unmarshal(data, &word); err != nil {
 		return word, err
 	}
-	if word.Replica != replica || !word.Answers(w.e, challenge) || word.Entries > w.reads.PollEntries() {
+	if word.Replica != replica || !word.Answers(w.e, challenge) || !word.IsWithin(w.reads.PollEntries()) {
 		return word, errors.New("its word is forged, or counts entries that this replica lacks")
 	}
 	return word, nil

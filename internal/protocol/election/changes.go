@@ -87,8 +87,8 @@ func (e *Election) hasPlace(p Place) bool {
 	return p == Place{Contest: WholeElection} || p.Contest < len(e.Contests) && (e.Contests[p.Contest].ID == "" || p.Candidate <= len(e.Contests[p.Contest].Candidates))
 }
 
-// changedContest returns the contest that an entry changes, which may be WholeElection. It is false for any entry but a Withdraw or a Correct.
-func changedContest(entry Entry) (int, bool) {
+// ChangedContest returns the contest that an entry changes, which may be WholeElection. It is false for any entry but a Withdraw or a Correct.
+func ChangedContest(entry Entry) (int, bool) {
 	switch x := entry.(type) {
 	case *Withdraw:
 		return x.Contest, true

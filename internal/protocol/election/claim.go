@@ -105,7 +105,7 @@ func (c *Class) ClaimTerms(entries []Entry) (terms ClaimTerms) {
 				terms.Deadline = entry.Deadline
 			}
 		default:
-			if contest, ok := changedContest(entry); ok && e.Rules().ClaimsNameChanges && c.Heeds(contest) {
+			if contest, ok := ChangedContest(entry); ok && e.Rules().ClaimsNameChanges && c.Heeds(contest) {
 				terms.Changes++
 			}
 		}

@@ -78,7 +78,7 @@ func (c *Class) IsConcernedBy(entry Entry) bool {
 	case *Confirm:
 		return entry.Class == c.Index
 	}
-	contest, isChange := changedContest(entry)
+	contest, isChange := ChangedContest(entry)
 	return !isChange || c.Heeds(contest)
 }
 

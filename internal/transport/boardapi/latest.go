@@ -64,6 +64,12 @@ func (w Word) Answers(e *election.Election, challenge []byte) bool {
 		knownkey.Verify(e.Replicas[w.Replica].SigningKey, w.statement(e, challenge), w.Signature)
 }
 
+// IsWithin reports whether a log that has so many entries about the poll, and those changes, proves all that the word counts for any class.
+// A word that passed one class's change off as another's, or as no change, would leave devices waiting for an entry that does not exist.
+func (w Word) IsWithin(entries uint32, changed []byte) bool {
+	return bytes.HasPrefix(changed, w.Changed) && int(w.Entries)-len(w.Changed)/2 <= int(entries)-len(changed)/2
+}
+
 // Latest is the words of a majority of the replicas, in their order.
 type Latest struct {
 	Challenge []byte `json:"challenge"`
@@ -121,7 +127,14 @@ func (w *Watch) Latest(ctx context.Context, challenge []byte) (Latest, error) {
 		if err := latest.Check(c.e); err != nil {
 			return latest, err
 		}
-		return latest, w.fetch(ctx, c.only(replica), latest.Entries())
+		if err := w.fetch(ctx, c.only(replica), latest.Entries()); err != nil {
+			return latest, err
+		}
+		news := w.News.Load()
+		if news.Count < MaxListed && slices.ContainsFunc(latest.Words, func(word Word) bool { return !word.IsWithin(uint32(news.Count), news.changed) }) {
+			return latest, errors.New("a word has other changes than the log")
+		}
+		return latest, nil
 	})
 	if err != nil { // Its text would name the replicas' peer addresses.
 		return latest, ErrFewWords

@@ -3,6 +3,7 @@ package boardapi
 import (
 	"cmp"
 	"context"
+	"encoding/binary"
 	"encoding/json"
 	"fmt"
 	"slices"
@@ -65,6 +66,8 @@ type News struct {
 	Cutback    int
 	FewBallots map[int]int
 
+	// changed is a Word's Changed for the Receipts.
+	changed []byte
 	// clock is the time that a majority of the replicas had reached at clockHeard.
 	clock, clockHeard time.Time
 }
@@ -174,9 +177,13 @@ func (w *Watch) fetch(ctx context.Context, from *Client, count int) error {
 	if err != nil {
 		return err
 	}
+	changed, err := changedIn(w.client.e, receipts)
+	if err != nil {
+		return err
+	}
 	w.News.Update(func(news News) News {
 		if len(receipts) > news.Count {
-			news.Receipts = list
+			news.Receipts, news.changed = list, changed
 			news.Count = len(receipts)
 			news.Polling = hasKind(receipts, election.KindOpen) && !hasKind(receipts, election.KindClose)
 			news.Stopped = hasKind(receipts, election.KindStop)
@@ -184,6 +191,22 @@ func (w *Watch) fetch(ctx context.Context, from *Client, count int) error {
 		return news
 	})
 	return nil
+}
+
+func changedIn(e *election.Election, receipts []*record.Receipt) (changed []byte, err error) {
+	if !e.HasSheets() {
+		return nil, nil
+	}
+	for _, receipt := range receipts {
+		entry, err := e.Parse(receipt.Entry)
+		if err != nil {
+			return nil, err
+		}
+		if contest, isChange := election.ChangedContest(entry); isChange {
+			changed = binary.BigEndian.AppendUint16(changed, uint16(contest))
+		}
+	}
+	return changed, nil
 }
 
 func hasKind(receipts []*record.Receipt, kind election.Kind) bool {

@@ -86,12 +86,18 @@ func (s *Server) Keys(ctx context.Context, class int) ([]byte, error) {
 	return json.Marshal(boardapi.KeysFile{Receipts: out.Bytes(), Row: table.ProvedRow(class)})
 }
 
-// PollEntries counts the log's entries of the boardapi.PollKinds.
-func (s *Server) PollEntries() (count uint32) {
-	for _, notices := range s.noticesOf(boardapi.PollKinds(s.State.Election()), 0) {
+// PollEntries returns what a boardapi.Word says of the log. The two agree even while it grows.
+func (s *Server) PollEntries() (count uint32, changed []byte) {
+	e := s.State.Election()
+	kinds := boardapi.PollKinds(e)
+	if e.HasSheets() {
+		changed = s.State.ChangedContests()
+		kinds = slices.DeleteFunc(kinds, func(k election.Kind) bool { return k == election.KindWithdraw || k == election.KindCorrect })
+	}
+	for _, notices := range s.noticesOf(kinds, 0) {
 		count += uint32(len(notices))
 	}
-	return count
+	return count + uint32(len(changed)/2), changed
 }
 
 // selected returns the indexes of the entries that a request asks for.
