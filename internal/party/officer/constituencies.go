@@ -206,7 +206,15 @@ func (c *constituencies) constituencyIn(named map[string]*constituency, line int
 		named[key] = &constituency{name: name, title: name, level: level, line: line, index: len(c.list)}
 		c.list = append(c.list, named[key])
 	}
-	return named[key], nil
+	return named[key], checkSpelling(name, named[key].name, named[key].line)
+}
+
+// checkSpelling refuses names that have one key and yet may be meant as two, like Newtown and New Town.
+func checkSpelling(name, earlier string, line int) error {
+	if strings.EqualFold(name, earlier) {
+		return nil
+	}
+	return fmt.Errorf("%.60q counts as the same name as %.60q on line %d: if they are one, spell them alike, and otherwise add something that tells them apart", name, earlier, line)
 }
 
 // oneLine joins a cell's lines, and leaves any other control character to be refused.
@@ -237,6 +245,9 @@ func (c *constituency) add(line int, cells []string) error {
 	at := slices.IndexFunc(c.contests, func(other *listedContest) bool { return cellKey(other.name) == cellKey(name) })
 	switch {
 	case at >= 0:
+		if err := checkSpelling(name, c.contests[at].name, c.contests[at].line); err != nil {
+			return err
+		}
 	case len(c.contests) > 0 && (name == "" || c.contests[0].name == ""):
 		return fmt.Errorf("%.40q has rows with a contest and rows without: write the contest on every row", c.name)
 	case len(c.contests) == election.MaxBallotContests:
@@ -294,10 +305,15 @@ func (c *constituencies) giveTitles() {
 	for _, own := range c.list {
 		uses[cellKey(own.name)]++
 	}
+	lines := map[string]int{}
 	for _, own := range c.list {
 		if uses[cellKey(own.name)] > 1 {
 			own.title = fmt.Sprintf("%s (%s)", own.name, c.Columns[own.level])
 		}
+		if other := lines[own.title]; other != 0 {
+			c.doc.failLine(own.line, fmt.Errorf("this constituency and the one on line %d would both be declared as %.60q: rename one", other, own.title))
+		}
+		lines[own.title] = own.line
 	}
 }
 
