@@ -61,6 +61,16 @@ test("a member who types their codes is shown a withdrawal from their own contes
   await context.close();
 });
 
+test("a member whose front has no news for their class gets it elsewhere, before they mark", async () => {
+  await cluster.change("correct", OWN, "2", "--name", "Candidate Two");
+  const context = await device(browser);
+  await context.route(/\/start\?.*class=/, (route) => route.abort());
+  const page = await context.open(cluster.member().link);
+  await markAll(page, "Candidate Two");
+  await cast(page);
+  await context.close();
+});
+
 test("the board page has every contest, and the command line votes from a sheet", async () => {
   await cluster.vote(cluster.member().codes, `${OWN}=1`, "ferry=for", "board=1", "audit=1");
   const context = await device(browser);

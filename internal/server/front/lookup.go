@@ -14,11 +14,16 @@ import (
 // These answers have a replica's form. A device counts them as its group's word, so they come from the log
 // that the issuer follows itself, after it has caught up. A plain visit needs neither.
 
+var errOnlyFirst = remote.Problemf(remote.Busy, "a front lists only the first entries about the poll: ask a replica")
+
+// isCutShort reports whether the poll may have more entries than a view holds. One class's share of those would pass for all of its own.
+func (v *view) isCutShort() bool { return v.PollCount >= boardapi.MaxListed }
+
 // serveEntries answers GET /entries for the kinds about the poll.
 func (f *Front) serveEntries(w http.ResponseWriter, r *http.Request) error {
 	query := r.URL.Query()
 	if query.Get("kind") != boardapi.KindList(boardapi.PollKinds(f.e)) || cmp.Or(query.Get("from"), "0") != "0" {
-		return remote.Problemf(remote.Busy, "a front lists only the first entries about the poll: ask a replica")
+		return errOnlyFirst
 	}
 	known, err := node.Number("known", cmp.Or(query.Get("known"), "0"))
 	if err != nil {
@@ -36,6 +41,9 @@ func (f *Front) serveEntries(w http.ResponseWriter, r *http.Request) error {
 	v, current := f.latest.Until(ctx, func(v *view) bool { return v.PollCount >= count })
 	if !current {
 		return remote.Problemf(remote.Busy, "no replica proves the entries that this front's issuer has read")
+	}
+	if v.isCutShort() {
+		return errOnlyFirst
 	}
 	list, err := f.newsFor(r, v, -1)
 	if err != nil {

@@ -104,7 +104,7 @@ func (f *Front) makeStart(v *view, wanted form, keys []byte) (node.Handler, erro
 		return site.Prepare(start.Bytes()), nil
 	}
 	everyone, err := boardapi.Audience(f.e, "")
-	if err == nil {
+	if err == nil && !v.isCutShort() {
 		start.Poll, err = f.sieve.Sift(v.Poll, v.PollCount, everyone, -1)
 	}
 	if err == nil && !f.e.HasSheets() { // Among many classes some figure changes all the time.
@@ -127,8 +127,10 @@ func (f *Front) serveClassStart(w http.ResponseWriter, r *http.Request) error {
 		own[class.Index] = few
 	}
 	var start frontapi.Start
-	if start.Poll, err = f.sieve.Sift(v.Poll, v.PollCount, class, -1); err != nil {
-		return err
+	if !v.isCutShort() {
+		if start.Poll, err = f.sieve.Sift(v.Poll, v.PollCount, class, -1); err != nil {
+			return err
+		}
 	}
 	if start.FewBallots, err = json.Marshal(own); err != nil {
 		return err
