@@ -135,6 +135,7 @@ func TestEachMistakeInTheConstituenciesIsNamedByItsRow(t *testing.T) {
 		{sheet, "Parish,york,", "Parish,Yor K,", `line 9: "Yor K" counts as the same name as "York" on line 2`},
 		{sheet, "Council,,,Bo", "Counc Il,,,Bo", `line 4: "Counc Il" counts as the same name as "Council" on line 2`},
 		{sheet, "Diocese,Ely,", "Diocese,York (Parish),", `line 8: this constituency and the one on line 2 would both be declared as "York (Parish)"`},
+		{sheet, ",,,Bo", ",,,#N/A", `line 4: "name" is #N/A, which is a spreadsheet's error`},
 		{sheet, ",,,Bo", ",,3,Bo", `line 4: seats is "3" here, and "2" on an earlier row`},
 		{sheet, ",,,Bo", ",,,ann", `line 4: "ann" stands in this contest on line 2 too`},
 		{sheet, ",,,Bo,", ",,,,Tall", "line 4: the candidate's name is empty"},

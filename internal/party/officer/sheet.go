@@ -146,6 +146,11 @@ func (s *sheet) checkRow(row table.Row, read []int) error {
 	case slices.Equal(row.Cells, s.headings):
 		return errors.New("the header is repeated here: delete this row")
 	}
+	for _, i := range read {
+		if i >= 0 && i < len(row.Cells) && table.IsFormulaError(table.Trim(row.Cells[i])) {
+			return fmt.Errorf("%.40q is %s, which is a spreadsheet's error: mend the formula", s.headings[i], row.Cells[i])
+		}
+	}
 	for _, c := range s.file.Stored[row.Line] {
 		switch {
 		case !slices.Contains(read, c.Column):

@@ -1,6 +1,7 @@
 package table
 
 import (
+	"slices"
 	"strings"
 	"unicode"
 	"unicode/utf8"
@@ -48,3 +49,10 @@ func IsFilled(cell string) bool { return Trim(cell) != "" }
 
 // IsGarbled also finds the replacement character, which a wrong conversion leaves.
 func IsGarbled(cell string) bool { return strings.ContainsRune(cell, utf8.RuneError) }
+
+var formulaErrors = []string{"#N/A", "#REF!", "#VALUE!", "#NAME?", "#DIV/0!", "#NUM!", "#NULL!", "#SPILL!", "#CALC!"}
+
+// IsFormulaError reports whether a cell is what a spreadsheet saves for a formula that failed.
+func IsFormulaError(cell string) bool {
+	return strings.HasPrefix(cell, "#") && slices.Contains(formulaErrors, cell)
+}

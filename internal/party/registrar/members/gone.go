@@ -10,6 +10,8 @@ import (
 	"unicode"
 
 	"golang.org/x/text/unicode/norm"
+
+	"hustings/internal/util/table"
 )
 
 // This file finds the cells whose words say that a member is dead or has left, such as "Lee (deceased)" for a surname.
@@ -39,7 +41,7 @@ func (h *header) checkVetoes(cells []string, shapes []shape) error {
 	var veto, doubt error
 	for i, c := range h.columns {
 		written := trim(cell(cells, i))
-		if (c.leavesOut || c.eligible != nil) && slices.Contains(formulaErrors, written) {
+		if (c.leavesOut || c.eligible != nil) && table.IsFormulaError(written) {
 			return unclear{fmt.Errorf("%.40q is %s, which is a spreadsheet's error: mend the formula", c.label, written)}
 		}
 		value, says := written, c.standing(written)

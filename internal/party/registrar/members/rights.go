@@ -7,6 +7,8 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+
+	"hustings/internal/util/table"
 )
 
 // goodStatuses plainly mean a vote. They are spelled as simplify spells them.
@@ -45,7 +47,7 @@ func (h *header) eligible() []string {
 func (h *header) checkStatus(cells []string) error {
 	written := h.cell(cells, Status)
 	switch status := simplify(written); {
-	case slices.Contains(formulaErrors, written):
+	case table.IsFormulaError(written):
 		return unclear{h.refuseCell(cells, Status, "mend the formula")}
 	case IsEmail(written):
 		return unclear{h.refuseCell(cells, Status, fmt.Sprintf("the cells may have shifted, so put quotes around a cell that holds %q", h.separator))}

@@ -25,9 +25,7 @@ const (
 var (
 	// rounded is how a spreadsheet saves a long number whose digits it has lost.
 	rounded = regexp.MustCompile(`^\d([.,]\d+)?[eE]\+\d+$`)
-	// formulaErrors are what a spreadsheet saves for a formula that failed.
-	formulaErrors = []string{"#N/A", "#REF!", "#VALUE!", "#NAME?", "#DIV/0!", "#NUM!", "#NULL!", "#SPILL!", "#CALC!"}
-	totals        = []string{"total", "totals", "subtotal", "grandtotal", "sum", "count"}
+	totals  = []string{"total", "totals", "subtotal", "grandtotal", "sum", "count"}
 
 	yeses = []string{"yes", "y", "true", "t", "1", "x"}
 	noes  = []string{"no", "n", "false", "f", "0"}
@@ -61,7 +59,7 @@ func (h *header) member(cells []string, shapes []shape) (m Member, flaw, err err
 		if h.options.Corrections {
 			cells[i] = sheetfile.FromInert(text)
 		}
-		if strings.HasPrefix(text, "#") && slices.Contains(formulaErrors, text) && slices.Contains([]Field{Name, FirstName, LastName, Address, Language}, h.columns[i].Field) {
+		if table.IsFormulaError(text) && slices.Contains([]Field{Name, FirstName, LastName, Address, Language}, h.columns[i].Field) {
 			cells[i], flaw = "", fmt.Errorf("%.40q is %s, which is a spreadsheet's error", h.columns[i].Heading, text)
 		}
 	}
@@ -143,7 +141,7 @@ func (m Member) check() error {
 		return fmt.Errorf("the id %.40q must be one line of at most %d bytes", m.ID, maxID)
 	case strings.Contains(m.ID, "+") && rounded.MatchString(m.ID):
 		return fmt.Errorf("the id %q is a number that a spreadsheet has rounded: format the column as text and export it again", m.ID)
-	case slices.Contains(formulaErrors, m.ID):
+	case table.IsFormulaError(m.ID):
 		return fmt.Errorf("the id %q is a spreadsheet's error", m.ID)
 	case m.Email == "" && (slices.Contains(totals, simplify(m.ID)) || strings.HasPrefix(strings.ToLower(m.ID), "total ") && !strings.ContainsFunc(m.Name+m.Address, unicode.IsLetter)):
 		return fmt.Errorf("the row %q looks like a total and not a member: delete it", m.ID)
