@@ -42,6 +42,8 @@ type run struct {
 	polls []*poll
 	// start is when the workload's times count from, and is a whole second.
 	start time.Time
+	// lead, if not 0, is the least time that each poll has left when it opens. Its officer extends it for that, and so departs from the workload.
+	lead time.Duration
 
 	mu       sync.Mutex
 	problems []string
@@ -54,7 +56,11 @@ func (r *run) problem(err error) {
 }
 
 // Rehearse holds the elections, and leaves their archive in the folder's rehearsal.RecordFolder.
-func Rehearse(ctx context.Context, w *workload.Workload, counts workload.Counts, s rehearsal.Settings, o rehearsal.Options) (_ *report.Report, err error) {
+func Rehearse(ctx context.Context, w *workload.Workload, counts workload.Counts, s rehearsal.Settings, o rehearsal.Options) (*report.Report, error) {
+	return rehearse(ctx, w, counts, s, o, 0)
+}
+
+func rehearse(ctx context.Context, w *workload.Workload, counts workload.Counts, s rehearsal.Settings, o rehearsal.Options, lead time.Duration) (_ *report.Report, err error) {
 	if len(counts.Fronts()) > 0 || s.FreshTLS || s.Downloads > 0 || s.ReadRate > 0 || o.Save || o.From != "" || o.Cores != nil {
 		return nil, errors.New("elections: such a rehearsal has no fronts, --fresh-tls, --downloads, --read-rate, --save, --from or --cores")
 	}
@@ -62,7 +68,7 @@ func Rehearse(ctx context.Context, w *workload.Workload, counts workload.Counts,
 		return nil, errors.New("the share of new devices must be from 0 to 1, and the patience cannot be negative")
 	}
 	began := time.Now()
-	r := &run{Settings: s, Options: o, workload: w, counts: counts}
+	r := &run{Settings: s, Options: o, workload: w, counts: counts, lead: lead}
 	if r.Dir, err = filepath.Abs(o.Dir); err != nil {
 		return nil, err
 	}

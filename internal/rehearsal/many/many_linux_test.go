@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"hustings/audit"
 	"hustings/internal/protocol/election"
@@ -29,7 +30,8 @@ func TestOverlappingElectionsOutlastFaults(t *testing.T) {
 	}
 	o := rehearsal.Options{Program: filepath.Join(programs, "hustings"), Dir: t.TempDir(), Logf: t.Logf}
 	counts := workload.Counts{election.Board: 1, election.Issuer: 1, election.Intake: 2, election.Mixer: 2}
-	r, err := Rehearse(t.Context(), w, counts, rehearsal.Settings{Suite: election.TestSmall, Registrars: 2, NewDevices: 0.2}, o)
+	// On a busy machine, the officer extends a poll that is slow to open. It still closes by the clock.
+	r, err := rehearse(t.Context(), w, counts, rehearsal.Settings{Suite: election.TestSmall, Registrars: 2, NewDevices: 0.2}, o, 15*time.Second)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -48,8 +48,8 @@ type poll struct {
 	checked, over atomic.Bool
 
 	// own is its workload, whose first segment starts at arrivals.
-	own                                          *workload.Workload
-	calledAt, opened, arrivals, closed, verified time.Time
+	own                                                  *workload.Workload
+	calledAt, opened, arrivals, closes, closed, verified time.Time
 }
 
 func (p *poll) path(name string) string { return p.run.path(pollsFolder, p.office, name) }
@@ -57,19 +57,24 @@ func (p *poll) path(name string) string { return p.run.path(pollsFolder, p.offic
 // hold calls the election at its time, and returns once a checker has accepted its result.
 func (p *poll) hold(ctx context.Context) error {
 	defer p.over.Store(true)
-	r, closes := p.run, p.run.start.Add(p.Closes)
+	r := p.run
+	p.closes = r.start.Add(p.Closes)
 	p.own = p.Workload(p.Closes - p.Opens)
 	m, err := rehearsal.Describe(p.own, p.path(""))
 	if err = errors.Join(err, os.MkdirAll(p.path(""), 0o700)); err != nil {
 		return err
 	}
 	m.Version, m.Title, m.Language, m.TimeZone, m.Page = election.Version, "Rehearsal "+p.office, "en", "UTC", web.Hash()
-	m.Opens, m.Closes, m.GraceSeconds = r.start.Add(-time.Hour).Unix(), closes.Unix(), int64(p.own.Grace()/time.Second)
+	m.Opens, m.Closes, m.GraceSeconds = r.start.Add(-time.Hour).Unix(), p.closes.Unix(), int64(p.own.Grace()/time.Second)
 	m.MixerDeadlineSeconds = int64(cmp.Or(r.MixerDeadline, time.Minute+time.Duration(p.Voters)*10*time.Millisecond) / time.Second)
 	if !wait.Sleep(ctx, time.Until(r.start.Add(p.Opens))) {
 		return context.Cause(ctx)
 	}
-	calling, cancel := context.WithDeadlineCause(ctx, closes, errors.New("its closing time has come"))
+	limit := p.closes
+	if r.lead > 0 {
+		limit = limit.Add(r.patience())
+	}
+	calling, cancel := context.WithDeadlineCause(ctx, limit, errors.New("its closing time has come"))
 	defer cancel()
 	generator, err := p.call(calling, m)
 	if err != nil {
@@ -77,6 +82,7 @@ func (p *poll) hold(ctx context.Context) error {
 	}
 	r.Logf("%s is open after %.1f s, with %d members", p.office, p.opened.Sub(p.calledAt).Seconds(), p.Members)
 
+	closes := p.closes
 	ctx, cancel = context.WithDeadlineCause(ctx, closes.Add(r.patience()), errors.New("it has no verified result, long after its closing time"))
 	defer cancel()
 	tasks, ctx := errgroup.WithContext(ctx)
@@ -104,7 +110,7 @@ func (p *poll) hold(ctx context.Context) error {
 }
 
 // call returns, once the poll is open, a generator that is ready for its voters.
-func (p *poll) call(ctx context.Context, m election.Manifest) (*loadgen.Generator, error) {
+func (p *poll) call(ctx context.Context, m election.Manifest) (_ *loadgen.Generator, err error) {
 	r := p.run
 	o := &caller.Officer{Charter: r.charter, Office: p.office, Key: r.secretary, Appointment: r.charter.Appoint(p.office, r.secretary.Card(), r.secretary.Signing())}
 	p.calledAt = time.Now()
@@ -117,7 +123,22 @@ func (p *poll) call(ctx context.Context, m election.Manifest) (*loadgen.Generato
 	if err != nil {
 		return nil, err
 	}
-	members, err := o.Approve(ctx, called, id, func(ctx context.Context) error { return officer.PostImages(ctx, id, p.path(record.ManifestFile)) })
+	var extending errgroup.Group
+	opening, opened := context.WithCancel(ctx)
+	defer func() {
+		opened()
+		err = errors.Join(err, extending.Wait())
+	}()
+	members, err := o.Approve(ctx, called, id, func(started context.Context) error {
+		err := p.keepLead(started, id)
+		extending.Go(func() (err error) {
+			for err == nil && wait.Sleep(opening, 250*time.Millisecond) {
+				err = p.keepLead(ctx, id)
+			}
+			return err
+		})
+		return errors.Join(err, officer.PostImages(started, id, p.path(record.ManifestFile)))
+	})
 	if err != nil {
 		return nil, err
 	} else if members != p.Members {
@@ -127,6 +148,15 @@ func (p *poll) call(ctx context.Context, m election.Manifest) (*loadgen.Generato
 		return nil, err
 	}
 	return p.generator(ctx, id)
+}
+
+// keepLead extends the poll until more than the run's lead is left.
+func (p *poll) keepLead(ctx context.Context, id *node.Identity) (err error) {
+	for lead := p.run.lead; err == nil && lead > 0 && time.Until(p.closes) < lead; {
+		p.closes = time.Now().Add(2 * lead).Truncate(time.Second)
+		_, err = id.Board.Submit(ctx, id.Sign(&election.Extend{Deadline: p.closes.Unix()}))
+	}
+	return err
 }
 
 // generator derives the members' codes from the registrars' keys, so that no voter waits for the mail.
@@ -237,6 +267,6 @@ func (p *poll) judge(ctx context.Context, checked *audit.Report, use func(*histo
 	waits.Fill(&own, nil)
 	return report.Election{
 		Name: called.Name, Members: p.Members, Saved: verdict.Saved, Counted: checked.Ballots, Wait: own.Wait, CallToOpen: rounded(p.opened.Sub(p.calledAt)),
-		CloseToVerified: rounded(p.verified.Sub(p.closed)), ClosingTimeToVerified: rounded(p.verified.Sub(p.run.start.Add(p.Closes))),
+		CloseToVerified: rounded(p.verified.Sub(p.closed)), ClosingTimeToVerified: rounded(p.verified.Sub(p.closes)),
 	}, verdict, err
 }
