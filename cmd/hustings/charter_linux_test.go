@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"hustings/internal/party/registrar/smtptest"
+	"hustings/internal/standing/caller"
+	"hustings/web"
 )
 
 // chartered is three groups' standing servers. A group is known by its word, such as society, which also names its folder.
@@ -96,6 +98,7 @@ func TestCharter(t *testing.T) {
 	if len(codes) != 2*(3+6+6) {
 		t.Errorf("%d codes went out, and not one from each registrar to each member of the three approved rolls", len(codes))
 	}
+	c.callTooLate()
 	for heading := range c.sections("charter") {
 		if !c.followed["charter: "+heading] {
 			t.Errorf("the commands under %q were not run", heading)
@@ -110,9 +113,12 @@ func (c *chartered) checkMetrics() {
 	rules, err := os.ReadFile("../../packaging/prometheus/alerts.yml")
 	c.check(err)
 	_, own, _ := strings.Cut(string(rules), groupRules)
-	metrics := func() string { return c.get("http://" + c.hosts["vote.society"] + metricsPort + "/metrics") }
-	c.await("an open poll's metrics", func() bool { return strings.Contains(metrics(), "hustings_call_cannot_vote") })
-	c.contains(metrics(), append(regexp.MustCompile(`hustings_\w+`).FindAllString(own, -1), "hustings_healthy 1", "hustings_disk_free_bytes")...)
+	c.await("an open poll's metrics", func() bool { return strings.Contains(c.metrics(), "hustings_call_cannot_vote") })
+	c.contains(c.metrics(), append(regexp.MustCompile(`hustings_\w+`).FindAllString(own, -1), "hustings_healthy 1", "hustings_disk_free_bytes")...)
+}
+
+func (c *chartered) metrics() string {
+	return c.get("http://" + c.hosts["vote.society"] + metricsPort + "/metrics")
 }
 
 func lastLine(text string) string {
@@ -175,8 +181,15 @@ func (c *chartered) importList(group string, edits ...string) {
 	c.contains(c.run(group, c.step(group, "Each registrar imports the list")), "The standing list has 6 members")
 }
 
-func (c *chartered) serve(group string) {
-	c.servers[group] = c.start(group, c.step(group, "Each group runs its server")+" --rate 100 --metrics-listen "+c.hosts["vote."+group]+metricsPort+" 2>>../"+group+".log & echo $! >pid")
+func (c *chartered) restart(group string, edits ...string) {
+	c.run(group, "kill $(cat pid)")
+	c.check(c.servers[group].wait())
+	c.serve(group, edits...)
+}
+
+// serve takes pairs of old and new text for the guide's command.
+func (c *chartered) serve(group string, edits ...string) {
+	c.servers[group] = c.start(group, strings.NewReplacer(edits...).Replace(c.step(group, "Each group runs its server"))+" --rate 100 --metrics-listen "+c.hosts["vote."+group]+metricsPort+" 2>>../"+group+".log & echo $! >pid")
 	c.await("the server of "+group, func() bool { return c.get(c.url(group)+"/healthz") == "ok\n" })
 }
 
@@ -191,7 +204,12 @@ func (c *chartered) callAndRefuse() string {
 	c.send("secretary", "society/members.csv")
 	day := func(n time.Duration) string { return time.Now().Add(n * 24 * time.Hour).UTC().Format(time.RFC3339) }
 	c.write("secretary/wards.toml", "version = 6\ntitle = 'Wards'\nopens = "+day(2)+"\ncloses = "+day(4)+"\n[constituencies]\nfile = 'wards.csv'\nmembers = 'members.csv'\ncolumns = ['branch']\n")
+	c.restart("society", c.mail.URL, "smtp://127.0.0.1:1")
 	name := filepath.Base(lastLine(c.run("secretary", "hustings call slow wards.toml --yes")))
+	c.await("word that the codes cannot be mailed", func() bool {
+		return strings.Contains(c.read("society.log"), "it cannot be reached") && strings.Contains(c.metrics(), "hustings_healthy 0")
+	})
+	c.restart("society")
 	c.await("the wards' codes", func() bool { return len(c.mail.Messages()) == 2*6 })
 	c.contains(c.run("society/elections/"+name+"/registrar", "hustings roll list"), "member6@members.example")
 	c.run("outsider", "hustings group refuse "+name+" 'Not this year'")
@@ -216,6 +234,19 @@ func (c *chartered) callWithConfirmation() string {
 	c.refused("society", "hustings group abandon --yes "+named[1]+" 'Too soon'", "past its closing time")
 	c.refused("society", "hustings group refuse "+named[1]+" 'Too late'", "can no longer be refused")
 	return named[1]
+}
+
+// callTooLate takes up a call whose closing time has passed since it was signed. Its poll would have a result, and no voter.
+func (c *chartered) callTooLate() {
+	o, err := caller.Load(c.path("later"), "north")
+	c.check(err)
+	m, now := o.Charter.Sample(), time.Now()
+	m.Page, m.Closes = web.Hash(), now.Unix()
+	called, err := o.Sign(c.Context(), m, now.Add(-time.Second))
+	c.check(err)
+	if _, err := o.Hold(c.Context(), called); err == nil || !strings.Contains(err.Error(), "nobody could vote") {
+		c.Errorf("a call that is past its closing time: %v", err)
+	}
 }
 
 // vote casts a member's ballot with nothing but their two mails, and returns the path of its receipt.

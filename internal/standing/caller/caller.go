@@ -173,6 +173,13 @@ func approve(ctx context.Context, id *node.Identity, postImages func(context.Con
 	if err != nil {
 		return 0, err
 	}
+	status, err := officer.AwaitReady(ctx, id)
+	if err == nil {
+		err = officer.CheckTimeLeft(status, time.Now())
+	}
+	if err != nil {
+		return 0, err
+	}
 	// One replica may have the whole roll a moment before a majority do.
 	for members, err = officer.Open(ctx, id, 0); errors.Is(err, boardapi.ErrTooFew) && wait.Sleep(ctx, 100*time.Millisecond); {
 		members, err = officer.Open(ctx, id, 0)

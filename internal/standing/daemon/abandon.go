@@ -10,15 +10,12 @@ import (
 	"hustings/internal/standing/groupapi"
 	"hustings/internal/standing/ledger"
 	"hustings/internal/transport/boardapi"
-	"hustings/internal/transport/remote"
-	"hustings/internal/util/parallel"
 )
 
 // Abandon is the ledger's, after asking the replicas, since only they know of an extension. One of several cannot prevent it.
 func Abandon(ctx context.Context, l *ledger.Ledger, name, reason string, now time.Time) error {
 	if c, found := l.State().Cases[name]; found {
-		statuses, _ := parallel.Map(groupapi.Replicas(c.Called), func(r remote.Peer) (*boardapi.Status, error) { return boardapi.AskStatus(ctx, r, askPatience) })
-		statuses = slices.DeleteFunc(statuses, func(s *boardapi.Status) bool { return s == nil || !s.Joined })
+		statuses := slices.DeleteFunc(askReplicas(ctx, c), func(s *boardapi.Status) bool { return s == nil || !s.Joined })
 		alive := 0
 		for _, s := range statuses {
 			if s.Phase == election.Final || s.Phase < election.Mixing && s.Deadline > now.Unix() {

@@ -60,7 +60,7 @@ func (d *daemon) supervise(ctx context.Context, name string, role election.Role)
 		case ctx.Err() != nil, role == election.Registrar && err == nil:
 			return nil
 		case role == election.Registrar && exit != nil && exit.ExitCode() == BlockedStatus:
-			return d.callOff(ctx, name, said)
+			return d.giveUpRoll(ctx, name, said)
 		}
 		d.metrics.restarts.WithLabelValues(string(role)).Inc()
 		return errors.Join(errors.New("its process has ended, and is started again"), err)

@@ -140,15 +140,17 @@ func (d *daemon) awaitChange(ctx context.Context, c ledger.Case, pause time.Dura
 
 // look notes how far an election has come. It returns when that should next change, if it knows.
 func (d *daemon) look(ctx context.Context, c ledger.Case) (due time.Time, err error) {
-	replicas := groupapi.Replicas(c.Called)
 	if c.Phase < election.Voting {
-		return d.lookBeforePoll(ctx, c, replicas)
+		return d.lookBeforePoll(ctx, c)
 	}
+	replicas := groupapi.Replicas(c.Called)
 	var status *boardapi.Status
+	silent := false
 	for _, i := range rand.Perm(len(replicas)) {
 		if status, err = boardapi.AskStatus(ctx, replicas[i], askPatience); err == nil {
 			break
 		}
+		silent = true
 	}
 	cannotVote := 0.0
 	if err != nil || status.Phase <= election.Closing && !status.CanVote {
@@ -157,23 +159,27 @@ func (d *daemon) look(ctx context.Context, c ledger.Case) (due time.Time, err er
 	d.metrics.cannotVote.WithLabelValues(c.Name).Set(cannotVote)
 	switch {
 	case err != nil || status.Phase == election.Final:
-		return due, d.finish(ctx, c) // Replicas that have stopped after the result give no status.
+		return due, d.finish(ctx, c)
 	case status.Phase == election.Mixing:
-		return time.Now().Add(soonest), nil
+		due = time.Now().Add(soonest)
 	case status.Deadline != 0:
 		due = time.Unix(status.Deadline, 0)
+	}
+	// Replicas stop after the result, and then give no status. The one that still does may have missed it for good.
+	if silent {
+		return due, d.finish(ctx, c)
 	}
 	return due, nil
 }
 
-func (d *daemon) lookBeforePoll(ctx context.Context, c ledger.Case, replicas []remote.Peer) (due time.Time, err error) {
+func (d *daemon) lookBeforePoll(ctx context.Context, c ledger.Case) (due time.Time, err error) {
 	asking, cancel := context.WithTimeout(ctx, askPatience)
 	defer cancel()
 	decisions, _ := groupapi.AskAll(asking, c.Called) // A group that does not answer has not refused.
 	reason, lapsed := refusalAmong(c, decisions), time.Now().Unix() > c.Lapses()
 
 	// The others may have opened the poll, so only a majority of the replicas can show that it is safe to stop.
-	statuses, _ := parallel.Map(replicas, func(r remote.Peer) (*boardapi.Status, error) { return boardapi.AskStatus(ctx, r, askPatience) })
+	statuses := askReplicas(ctx, c)
 	holders := c.Charter.Holders(election.Board)
 	most := func(counts func(s *boardapi.Status) bool, orRefused bool) bool {
 		n := 0
@@ -200,6 +206,22 @@ func (d *daemon) lookBeforePoll(ctx context.Context, c ledger.Case, replicas []r
 		due = time.Unix(c.Election.Opens, 0)
 	}
 	return due, nil
+}
+
+// askReplicas returns each replica's status, or nil if it gives none.
+func askReplicas(ctx context.Context, c ledger.Case) []*boardapi.Status {
+	statuses, _ := parallel.Map(groupapi.Replicas(c.Called), func(r remote.Peer) (*boardapi.Status, error) { return boardapi.AskStatus(ctx, r, askPatience) })
+	return statuses
+}
+
+// giveUpRoll ends a call for which this registrar can make no roll. If it has lost one that was approved, the ballots must still be counted.
+func (d *daemon) giveUpRoll(ctx context.Context, name, reason string) error {
+	statuses := askReplicas(ctx, d.caseOf(name))
+	early := slices.DeleteFunc(slices.Clone(statuses), func(s *boardapi.Status) bool { return s == nil || !s.Joined || s.Phase >= election.Approved })
+	if len(early) < election.Majority(len(statuses)) {
+		return fmt.Errorf("%s; the call goes on until most replicas say that no roll is approved", reason)
+	}
+	return d.callOff(ctx, name, reason)
 }
 
 const lapse = "the call has lapsed, since its roll was not approved in time for the office's shortest_poll"

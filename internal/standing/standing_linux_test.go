@@ -35,13 +35,17 @@ import (
 	"hustings/internal/util/wait"
 )
 
-// A world is a charter of three groups. The first can run its real server, and a stand-in answers for the one replica.
+// A world is a charter of four groups. The first can run its real server, and a stand-in answers for its replica. No other answers.
 type world struct {
 	*testing.T
 	officer *caller.Officer
 	groups  []*ledger.Ledger
 	status  atomic.Pointer[boardapi.Status]
 	listing atomic.Pointer[groupapi.Listing]
+	// sought says that the stand-in has been asked for its log.
+	sought atomic.Bool
+	// enrolments counts the starts of the registrar's process.
+	enrolments atomic.Int32
 }
 
 func (w *world) check(err error) {
@@ -61,17 +65,19 @@ func newWorld(t *testing.T) *world {
 		case strings.HasSuffix(r.URL.Path, "/status") && status != nil:
 			_ = json.NewEncoder(out).Encode(status)
 		default:
+			w.sought.CompareAndSwap(false, strings.HasSuffix(r.URL.Path, "/checkpoint"))
 			out.WriteHeader(http.StatusBadGateway)
 		}
 	}))
 	t.Cleanup(standIn.Close)
 	terms := charter.Terms{
-		Version: charter.Version, Suite: election.TestSmall, Title: "Society", ReceiptQuorum: 1, IssuerThreshold: 1, MaxElections: 5,
+		Version: charter.Version, Suite: election.TestSmall, Title: "Society", ReceiptQuorum: 2, IssuerThreshold: 1, MaxElections: 5,
 		Offices: []charter.Office{{ID: "all", Title: "All", MaxMembers: 10, CallsAYear: 5}},
 		Groups: []charter.Group{
 			{Name: "First", URL: standIn.URL, Peer: "127.0.0.1:1", Roles: []election.Role{election.Registrar, election.Board, election.Issuer, election.Mixer}},
-			{Name: "Second", URL: "http://127.0.0.1:2", Roles: []election.Role{election.Registrar}},
-			{Name: "Third", URL: "http://127.0.0.1:3", BallotURL: "http://localhost:3", Peer: "127.0.0.1:4", Roles: []election.Role{election.Intake, election.Mixer}},
+			{Name: "Second", URL: "http://127.0.0.1:2", Peer: "127.0.0.1:5", Roles: []election.Role{election.Registrar, election.Board}},
+			{Name: "Third", URL: "http://127.0.0.1:6", Peer: "127.0.0.1:7", Roles: []election.Role{election.Board}},
+			{Name: "Last", URL: "http://127.0.0.1:3", BallotURL: "http://localhost:3", Peer: "127.0.0.1:4", Roles: []election.Role{election.Intake, election.Mixer}},
 		},
 	}
 	keys := map[string]*partykey.Key{}
@@ -118,20 +124,22 @@ func (w *world) identity(called *charter.Called, group int) *node.Identity {
 	return id
 }
 
-// serve runs the first group's server, whose processes never start. It returns its URL, and tells whether a registrar's was due.
-func (w *world) serve() (url string, enrolling func() bool) {
+// serve runs the first group's server, and returns its URL. Its nodes never start, and its registrar's process finds that it can make no roll.
+func (w *world) serve() (url string) {
 	free, err := net.Listen("tcp", "127.0.0.1:0")
 	w.check(errors.Join(err, free.Close()))
-	var due atomic.Bool
 	config := daemon.Config{Front: node.Front{Listen: free.Addr().String()}, PeerListen: "127.0.0.1:0", Log: slog.New(slog.NewTextHandler(w.Output(), nil))}
 	config.Command = func(_ string, role election.Role) *exec.Cmd {
-		due.CompareAndSwap(false, role == election.Registrar)
-		return &exec.Cmd{}
+		if role != election.Registrar {
+			return &exec.Cmd{}
+		}
+		w.enrolments.Add(1)
+		return exec.Command("sh", "-c", fmt.Sprint("echo the lists differ; exit ", daemon.BlockedStatus))
 	}
 	done := make(chan error, 1)
 	go func() { done <- daemon.Run(w.Context(), w.groups[0], config) }()
 	w.Cleanup(func() { w.check(<-done) })
-	return "http://" + free.Addr().String(), due.Load
+	return "http://" + free.Addr().String()
 }
 
 func (w *world) await(what string, done func() bool) {
@@ -183,8 +191,8 @@ func TestAnOldCopyOfAFolderLosesWhatHasBeenErased(t *testing.T) {
 func TestOnlyItsRegistrarGetsASlotFile(t *testing.T) {
 	w := newWorld(t)
 	called := w.accepted(time.Now())
-	url, enrolling := w.serve()
-	w.await("the registrar's process", enrolling)
+	url := w.serve()
+	w.await("the registrar's process", func() bool { return w.enrolments.Load() > 0 })
 	w.check(os.WriteFile(enrol.SlotsFile(daemon.Folder(w.groups[0].Dir, called.Name, election.Registrar), 1), []byte("sealed slots"), 0o600))
 	channel, err := w.identity(called, 1).Channel(election.Party{Role: election.Registrar})
 	w.check(err)
@@ -214,5 +222,27 @@ func TestAPollThatIsOpenOrCountedCannotBeAbandoned(t *testing.T) {
 		if stuck := s.Deadline == now.Unix()-1; stuck != (err == nil) || stuck != (w.groups[0].State().Cases[name].Ended != 0) {
 			t.Errorf("in the phase %s, with the closing time %+d s: %v", s.Phase, s.Deadline-now.Unix(), err)
 		}
+	}
+}
+
+// Replicas stop soon after the result, so one that has missed it never catches up.
+func TestAReplicaThatLagsDoesNotHideTheResult(t *testing.T) {
+	w := newWorld(t)
+	w.check(w.groups[0].Update(t.Context(), w.accepted(time.Now()).Name, func(c *ledger.Case) error { c.Phase = election.Voting; return nil }))
+	w.status.Store(&boardapi.Status{Replica: election.Party{Role: election.Board}, Summary: election.Summary{Phase: election.Mixing}, Joined: true})
+	w.serve()
+	w.await("a search for the result", w.sought.Load)
+}
+
+// A registrar whose book comes back empty makes its roll again, from a list that may have changed since the poll opened.
+func TestABlockedRegistrarDoesNotEndAPollThatMayBeOpen(t *testing.T) {
+	w := newWorld(t)
+	name := w.accepted(time.Now()).Name
+	w.status.Store(&boardapi.Status{Replica: election.Party{Role: election.Board}, Summary: election.Summary{Phase: election.Setup}, Joined: true})
+	w.serve()
+	ended := func() bool { return w.groups[0].State().Cases[name].Ended != 0 }
+	w.await("a second try", func() bool { return w.enrolments.Load() > 1 || ended() })
+	if ended() {
+		t.Error("the group destroys its mixer's secret on the word of one replica in three")
 	}
 }
