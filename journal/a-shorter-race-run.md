@@ -28,3 +28,5 @@ What remains is spread evenly. A test of the registrar or the board runs a clust
 ## The commands
 
 The tests of `cmd/hustings` last 4,400 s between them, and use 800 processor seconds. The longest, of 200 s, is a subtest, and Go starts those last. So twelve at once took about 290 s and then 200 s more. Now 24 run at once on 32 cores. The portable arithmetic no longer waits for them, and the web folder runs 14 files at once where it ran 12. No wait was shortened, since the long ones are the waits of the released program that [those tests are about](the-tests-in-six-minutes.md).
+
+The whole package was then run with five tests to a core, which is over six times as crowded as in CI. Only `TestALostRegistrarLeavesAnIncompleteResult` failed. It gave three parties one minute to set up before the poll's closing time, and now gives them 150 s. Its steps and assertions are the same.

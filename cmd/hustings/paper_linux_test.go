@@ -61,7 +61,8 @@ func TestALostRegistrarLeavesAnIncompleteResult(t *testing.T) {
 	t.Parallel()
 	const officer = "officer.society"
 	e := newTrio(t)
-	closes := time.Now().Add(time.Minute).UTC()
+	// The whole set-up must fit before this, also on a busy machine.
+	closes := time.Now().Add(150 * time.Second).UTC()
 	e.join("\ncloses = ", fmt.Sprintf("\ncloses = %q\n# ", closes.Format(time.RFC3339)), "# [paper]\n# ", "[paper]\npapers_by = \"15s\"\n")
 	e.open()
 	e.vote("for")
