@@ -47,7 +47,7 @@ func (n *Node) watchBoard(ctx context.Context) error {
 		n.boardUp.Store(err == nil)
 		if err == nil {
 			failures = 0
-			n.restWith(ctx, election.Party{Role: election.Board, Index: turn % len(n.Election.Replicas)})
+			n.restWith(ctx, turn)
 			wait.ForBeat(ctx, time.Second)
 		} else if hedge.Pause(ctx, failures) == nil {
 			failures++
@@ -56,16 +56,22 @@ func (n *Node) watchBoard(ctx context.Context) error {
 	return nil
 }
 
-// restWith makes the node rest for as long as a replica says that it does. A liar can only make its jobs rarer by that, and no member waits for those.
-func (n *Node) restWith(ctx context.Context, replica election.Party) {
+// restWith makes the node rest for as long as the replicas say that they do. It asks them in turn, and needs two to begin.
+// So one liar cannot begin a rest, and prolongs one by a single question at most.
+func (n *Node) restWith(ctx context.Context, first int) {
 	defer n.Rest.Set(false)
-	for path, patience := restingPath, time.Second; n.Election.Rules().Rests; path, patience = restingPath+"?known=1", RestAsk+time.Second {
+	for turn := first; n.Election.Rules().Rests; turn++ {
+		path, patience := restingPath, time.Second
+		if n.Rest.Resting() {
+			path, patience = restingPath+"?known=1", RestAsk+time.Second
+		}
 		var resting bool
+		replica := election.Party{Role: election.Board, Index: turn % len(n.Election.Replicas)}
 		err := remote.CallJSON(ctx, n.Peer(replica), path, maxHealthSize, patience, &resting)
 		if err != nil || !resting {
 			return // The next question to the board shows whether a failure matters.
 		}
-		n.Rest.Set(true)
+		n.Rest.Set(turn > first)
 		if !wait.Sleep(ctx, restingPace) {
 			return
 		}

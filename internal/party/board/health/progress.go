@@ -51,10 +51,11 @@ type sighting struct {
 }
 
 func (p progress) after(s sighting) progress {
-	if s.Committed != p.Committed || s.Calm {
+	// Looks are rare while a replica is calm, so its waits count from the first one after that.
+	if s.Committed != p.Committed || s.Calm || p.Calm {
 		p.committedAt = s.at
 	}
-	if !s.Lost || p.whole.IsZero() {
+	if !s.Lost || p.whole.IsZero() || p.Calm && !s.Calm {
 		p.whole = s.at
 	}
 	if p.whole.Equal(s.at) || !s.heard || s.size != p.size || s.fetched != p.fetched {

@@ -37,3 +37,14 @@ func TestLosses(t *testing.T) {
 		}
 	}
 }
+
+// A resting monitor looks only once a second. That second must not count against the first entry after the rest.
+func TestTheEndOfARestIsNoDelay(t *testing.T) {
+	var m Monitor
+	calm := progress{}.after(sighting{at: time.Now().Add(-time.Hour), State: core.State{Committed: 7, Calm: true}})
+	woke := time.Now().Add(time.Hour) // which no stall of the test overtakes
+	m.progress.Set(calm.after(sighting{at: woke, State: core.State{Committed: 7, Lost: true}}))
+	if p := m.progress.Load(); m.CatchingUp() || !p.committedAt.Equal(woke) {
+		t.Errorf("the replica has lacked a batch since %v, and has waited for a commit since %v", p.whole, p.committedAt)
+	}
+}
