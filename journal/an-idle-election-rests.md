@@ -19,6 +19,8 @@ When its calm ends, its timers start afresh. A voter who comes to a board whose 
 
 The other nodes hold one request open at a replica, which it answers when the rest ends. `wait.Rest` gives each periodic job a long period, and cuts that back at the rest's end. It does not run them at once, or the first voter would meet 120 handshakes.
 
+At first a node stayed with one replica for the whole rest. But a node that is awake tries each in turn, so a liar had caught them all within five seconds, and could hold them through the close. They now move on after each answer.
+
 **Views do not stop.** They pass every 2 s. Stopping them would save about 0.01 cores more, and need a new argument for the rejoin, since the mixers learn from empty blocks which views are used. With slower views no rule of safety changes, and the mixers lag by fewer views than before.
 The simulation now rests too, and its quiet rollback runs through a rest. Views also show a hung disk, and that the board can commit.
 
