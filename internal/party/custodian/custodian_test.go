@@ -76,6 +76,20 @@ func TestCountSurvivesAsManyLostKeysAsPromised(t *testing.T) {
 	c.Check(standIn(c.Ctx, c, 1, 1)()) // The third comes after the result.
 }
 
+func TestAStandInKeepsEachBallotInItsBox(t *testing.T) {
+	t.Parallel()
+	c := mixtest.New(t, mixtest.Config{Ballots: 12, Config: electiontest.Config{Custodians: 1, Classes: []election.ClassSpec{
+		{ID: "north", Title: "North", Weight: 1, OpenVotes: true}, {ID: "south", Title: "South", Weight: 3, OpenVotes: true},
+	}}})
+	c.Stop(1)
+	c.StopPoll()
+	c.Await(1, election.KindClose)
+	c.Check(standIn(c.Ctx, c, 0, 1)())
+	if order := mixtest.Order(c.Verify()); len(c.Boxes) != 2 || !slices.Equal(order, []string{"mixer:1", "mixer:3", "custodian:1"}) {
+		t.Errorf("%d boxes have the links %v", len(c.Boxes), order)
+	}
+}
+
 func TestACustodianWhoNamesOneMixerMoreStillShuffles(t *testing.T) {
 	t.Parallel()
 	c := mixtest.New(t, mixtest.Config{Config: electiontest.Config{Mixers: 7, Custodians: 3}, Ballots: 2})

@@ -88,7 +88,6 @@ func TestAShuffleIsLoggedOnlyAfterItsInput(t *testing.T) {
 	for report.Entry == nil && wait.Sleep(c.Ctx, 10*time.Millisecond) {
 		report, _ = mixerapi.Ask(c.Ctx, c.Officer.Peer(mixtest.Mixer(1)), time.Minute) // It is asked again.
 	}
-	// An honest mixer waits by itself, so this posts the completion as a dishonest one would.
 	brief, cancel := context.WithTimeout(c.Ctx, 2*time.Second)
 	defer cancel()
 	if _, err := c.Officer.Board.Post(brief, report.Entry); err == nil || len(c.Await(0, election.KindCompletion)) > 0 {

@@ -6,8 +6,10 @@ import (
 	"net/http"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"hustings/internal/party/board/blobs"
+	"hustings/internal/protocol/chunk"
 	"hustings/internal/protocol/chunk/chunktest"
 	"hustings/internal/protocol/election"
 	"hustings/internal/server/node"
@@ -53,4 +55,32 @@ func TestAFalseAnswerSpoilsNoCertificate(t *testing.T) {
 	if !blobs.Certifies(c.Election, certificate, raw) {
 		t.Error("the certificate is bad")
 	}
+}
+
+// Before version 7 the ledger logs any shuffle that has a certificate, so only this keeps a dishonest replica from proposing one early.
+func TestInVersion6AReplicaSignsForAShuffleOnlyAfterItsInput(t *testing.T) {
+	c := clustertest.New(t, electiontest.Config{Version: 6, Replicas: 1, Mixers: 2})
+	c.Open()
+	first := c.NewShuffle(0, 0, c.Close(), nil)
+	second := c.NewShuffle(1, 1, first.Output, nil)
+	n := node.New(c.Identity(election.Party{Role: election.Board}), c.Log())
+	n.DataDir = t.TempDir()
+	keeper, err := blobs.Open(n, c.State)
+	c.Check(err)
+	hashes, err := chunk.Named(c.Ctx, c.Chunks, election.Blobs(second))
+	c.Check(err)
+	for _, hash := range hashes {
+		data, err := c.Chunks.Get(c.Ctx, hash)
+		c.Check(err)
+		_, err = keeper.Store.Put(data)
+		c.Check(err)
+	}
+	brief, cancel := context.WithTimeout(c.Ctx, 300*time.Millisecond) // A busy machine can only hide a fault.
+	defer cancel()
+	if _, err := keeper.Hold(brief, c.Sign(second), second); err == nil {
+		t.Error("it signed for a shuffle of a list that is not on the record")
+	}
+	c.PostShuffle(first)
+	_, err = keeper.Hold(c.Ctx, c.Sign(second), second)
+	c.Check(err)
 }

@@ -109,6 +109,33 @@ func TestVoidBatches(t *testing.T) {
 	}
 }
 
+// A dishonest replica proposes a run of completions without the third, whose list is withheld.
+func TestAGapInARunKeepsOutAllLaterCompletions(t *testing.T) {
+	p, _ := openPoll(t, electiontest.Config{Mixers: 5}, 3)
+	list, completions := p.Close(), []election.Entry{}
+	for mixer := range 5 {
+		c := p.NewShuffle(mixer, mixer, list, nil)
+		p.Post(&election.Attempt{Mixer: mixer, Number: 1, Shuffling: c.Shuffling})
+		list, completions = c.Output, append(completions, c)
+	}
+	l, begun := lone(t, p, t.TempDir(), p.Entries), len(p.Entries)
+	p.Post(completions...)
+	propose := func(logged int, mixers ...int) {
+		t.Helper()
+		var batches []*core.Batch
+		for _, mixer := range mixers {
+			batches = append(batches, core.NewBatch(0, 1, ledger.NoticeBatch(p.Entries[begun+mixer], certificate)))
+		}
+		trees, err := l.Apply(t.Context(), batches)
+		check(t, err)
+		if last := trees[len(trees)-1]; last != treeOf(p.Entries[:begun+logged]) {
+			t.Fatalf("the log has %d completions, and not the first %d", last.N-int64(begun), logged)
+		}
+	}
+	propose(2, 0, 1, 3, 4)
+	propose(5, 2, 3, 4)
+}
+
 // An author leaves out what is forged, and what it has no key for, so one voter cannot make the others' entries void.
 func TestPrepare(t *testing.T) {
 	p, setUp := openPoll(t, electiontest.Config{}, 2)
