@@ -52,7 +52,22 @@ With three replicas, issuers and mixers, 1,500 voters of whom 600 came in the la
 - Two of twelve planted bugs first passed the random test: an allowance of five calls was never reached, and nothing checked that an acceptance was in the journal. Both are now caught.
 - A node that closed its local socket removed the file, which could by then be its successor's.
 
+## What a trial of the real programs found
+
+Three groups were run from the guide on loopback, and were killed and restored during calls, mailings and counts. No member got a second code, and no ballot was lost. The faults were nearly all in how a call ends.
+
+- A group that was down at the result came back to a replica of its own that could never catch up, since the others had stopped. It believed that replica, and kept its mixer's secret for ever. It now looks for the result whenever a replica that it asks is silent.
+- Two ways to end a call destroyed the secret of an open poll. `abandon` knew only the manifest's closing time, and not an extension. A registrar whose book had come back empty made its roll again, found that its newer list differed, and gave the call up. Both now ask the replicas first.
+- The journal's note that an election was erased also skipped the folder, which may be an old copy. The folder is now cleared at every start.
+- The slot file was served to anyone, since it is sealed. But the keys are standing ones, so a stranger's copy would have outlived the erasure. A registrar now proves who it is.
+- The check of the disk counted the whole folder as room, with every record that the group keeps.
+- A command that waited at its question called an election again that another had called meanwhile. A call could be approved after its closing time. A registrar that could not reach its mail server passed for healthy.
+
+One guess was wrong: a machine that is lost between making a roll's journal and noting its locator does not block the call, since a journal without a base can be made again.
+
 ## Left out
+
+A refusal travels only through the refusing group's server. If that, or most of the others, are down from then until the opening time, the poll opens although that group's mixer has given it up, and can never be counted.
 
 Elections share a disk. A group refuses a call unless the disk holds all that are under way at their `max_members`, but nothing enforces a quota. A group's journal cannot be moved, since its further journals would have to move with it. After a result the live pages go with the nodes, so a receipt is checked with `hustings verify --seen`. The systemd unit was not run under systemd, nor the image under an engine.
 

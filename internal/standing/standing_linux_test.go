@@ -20,9 +20,11 @@ import (
 
 	"hustings/internal/party/officer"
 	"hustings/internal/protocol/charter"
+	"hustings/internal/protocol/count"
 	"hustings/internal/protocol/election"
 	"hustings/internal/server/node"
 	"hustings/internal/server/partykey"
+	"hustings/internal/server/sizing"
 	"hustings/internal/setup"
 	"hustings/internal/standing/caller"
 	"hustings/internal/standing/daemon"
@@ -72,7 +74,7 @@ func newWorld(t *testing.T) *world {
 	t.Cleanup(standIn.Close)
 	terms := charter.Terms{
 		Version: charter.Version, Suite: election.TestSmall, Title: "Society", ReceiptQuorum: 2, IssuerThreshold: 1, MaxElections: 5,
-		Offices: []charter.Office{{ID: "all", Title: "All", MaxMembers: 10, CallsAYear: 5}},
+		Offices: []charter.Office{{ID: "all", Title: "All", MaxMembers: 10, CallsAYear: 5}, {ID: "huge", Title: "Huge", MaxMembers: election.MaxMembers, CallsAYear: 5}},
 		Groups: []charter.Group{
 			{Name: "First", URL: standIn.URL, Peer: "127.0.0.1:1", Roles: []election.Role{election.Registrar, election.Board, election.Issuer, election.Mixer}},
 			{Name: "Second", URL: "http://127.0.0.1:2", Peer: "127.0.0.1:5", Roles: []election.Role{election.Registrar, election.Board}},
@@ -183,7 +185,7 @@ func TestAnOldCopyOfAFolderLosesWhatHasBeenErased(t *testing.T) {
 	}
 	w.serve()
 	w.await("the erasure", func() bool {
-		_, err := os.Stat(filepath.Join(l.Dir, daemon.ElectionsFolder, name))
+		_, err := os.Stat(filepath.Join(l.Dir, ledger.ElectionsFolder, name))
 		return errors.Is(err, fs.ErrNotExist)
 	})
 }
@@ -244,5 +246,34 @@ func TestABlockedRegistrarDoesNotEndAPollThatMayBeOpen(t *testing.T) {
 	w.await("a second try", func() bool { return w.enrolments.Load() > 1 || ended() })
 	if ended() {
 		t.Error("the group destroys its mixer's secret on the word of one replica in three")
+	}
+}
+
+func TestKeptRecordsAreNoRoomForACall(t *testing.T) {
+	w := newWorld(t)
+	l, o, m := w.groups[0], *w.officer, w.officer.Charter.Sample()
+	o.Office, o.Appointment = "huge", o.Charter.Appoint("huge", o.Key.Card(), o.Key.Signing())
+	m.Closes = time.Now().Add(time.Hour).Unix()
+	for i := range 50 {
+		contest := election.Contest{ID: fmt.Sprint("c", i), Title: fmt.Sprint("Contest ", i), Rule: count.ScottishSTV, Seats: 1}
+		for j := range 100 {
+			contest.Candidates = append(contest.Candidates, election.Candidate{Name: fmt.Sprint("Person ", j)})
+		}
+		m.Contests = append(m.Contests, contest)
+	}
+	called, err := o.Sign(t.Context(), m, time.Now())
+	w.check(err)
+	_, group := l.Group(o.Charter)
+	if sizing.CheckDisk(&called.Election.Manifest, l.Dir, group.Roles...) == nil {
+		t.Skip("this disk holds the largest election")
+	}
+	for i := range 100 {
+		sparse := filepath.Join(l.Dir, "records", fmt.Sprint(i))
+		w.check(errors.Join(os.MkdirAll(filepath.Dir(sparse), 0o700), os.WriteFile(sparse, nil, 0o600), os.Truncate(sparse, 1<<40)))
+	}
+	c, err := l.Take(t.Context(), called, election.Hash{}, time.Now())
+	w.check(err)
+	if !strings.Contains(c.Reason, "disk") {
+		t.Errorf("a call that does not fit is %s. %s", c.Verdict, c.Reason)
 	}
 }

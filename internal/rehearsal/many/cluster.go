@@ -204,7 +204,7 @@ const ProxiedCommand = "proxied-group"
 func (r *run) startServer(ctx context.Context, who election.Party, g charter.Group, mail string, injector *fault.Injector, fail func(error)) (err error) {
 	dir := r.folderOf(who)
 	spec := host.Spec{
-		Command: []string{r.Program, "group"}, Dir: dir, Data: filepath.Join(dir, daemon.ElectionsFolder), Log: filepath.Join(dir, "log"),
+		Command: []string{r.Program, "group"}, Dir: dir, Data: filepath.Join(dir, ledger.ElectionsFolder), Log: filepath.Join(dir, "log"),
 		Crashed: func(err error) { r.problem(fmt.Errorf("%s %w", who, err)) },
 		Failed:  func(err error) { fail(fmt.Errorf("%s %w", who, err)) },
 	}

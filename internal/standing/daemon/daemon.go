@@ -32,11 +32,10 @@ import (
 	"hustings/internal/util/wait"
 )
 
-// The folders in a group's.
+// The folders in a group's, beside ledger.ElectionsFolder.
 const (
-	ElectionsFolder = "elections"
-	recordsFolder   = "records"
-	socketsFolder   = "sockets"
+	recordsFolder = "records"
+	socketsFolder = "sockets"
 )
 
 // Config is how an operator starts a group's server.

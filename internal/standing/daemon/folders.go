@@ -22,7 +22,7 @@ import (
 
 // Folder returns the folder of a group's role in an election. It is laid out as a party's own, so that party's commands work there.
 func Folder(dir, name string, role election.Role) string {
-	return filepath.Join(dir, ElectionsFolder, name, string(role))
+	return filepath.Join(dir, ledger.ElectionsFolder, name, string(role))
 }
 
 // prepare writes whatever a role's folder lacks.
@@ -129,7 +129,7 @@ func (d *daemon) clear(ctx context.Context, name string) error {
 
 // erase destroys the registrar's book, which is all that is left of an ended election but its record.
 func (d *daemon) erase(ctx context.Context, name string) error {
-	c, err := d.caseOf(name), shredAll(filepath.Join(d.ledger.Dir, ElectionsFolder, name))
+	c, err := d.caseOf(name), shredAll(filepath.Join(d.ledger.Dir, ledger.ElectionsFolder, name))
 	if c.Erased {
 		return err
 	}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"path/filepath"
 	"slices"
 	"time"
 
@@ -14,6 +15,7 @@ import (
 	"hustings/internal/server/sizing"
 	"hustings/internal/standing/groupapi"
 	"hustings/internal/transport/addressbook"
+	"hustings/internal/util/durable"
 )
 
 // RoleKey returns a group's standing key for a role.
@@ -82,12 +84,14 @@ func (l *Ledger) allow(s *State, called *charter.Called, page election.Hash, now
 		}
 	}
 	_, group := l.Group(called.Charter)
+	// What this folder holds counts as room, since it is a part of their need. The records that the group keeps are not.
+	data := filepath.Join(l.Dir, ElectionsFolder)
 	switch {
 	case called.Charter.ID != s.Charter().ID:
 		return &charter.Refusal{Rule: "H1", Reason: "this group has joined a later charter, " + s.Charter().Fingerprint()}
 	case group.Has(election.Registrar) && len(s.Lists) == 0:
 		return errors.New("this registrar has imported no member list")
-	case sizing.CheckDisk(&all, l.Dir, group.Roles...) != nil:
+	case durable.MkdirAll(data, 0o700) != nil || sizing.CheckDisk(&all, data, group.Roles...) != nil:
 		return errors.New("this group's disk might not hold this election beside those under way, if each had its office's max_members")
 	}
 	return called.Allow(at)

@@ -33,6 +33,8 @@ const (
 	factVersion = 1
 	locatorFile = "group.journal"
 	folderFile  = "group.json"
+	// ElectionsFolder, in a group's folder, has the data of the elections that are under way.
+	ElectionsFolder = "elections"
 	// BackupSuffix names the sealed locator that lies beside the key's backup.
 	BackupSuffix = ".journal"
 )
