@@ -67,7 +67,7 @@ One guess was wrong: a machine that is lost between making a roll's journal and 
 
 ## Left out
 
-A refusal travels only through the refusing group's server. If that, or most of the others, are down from then until the opening time, the poll opens although that group's mixer has given it up, and can never be counted.
+A refusal travels only through the refusing group's server. If that, or most of the others, are down from then until the opening time, the poll opens although that group's mixer has given it up, and can never be counted. `group refuse` therefore fails unless most replicas' groups have heard.
 
 Elections share a disk. A group refuses a call unless the disk holds all that are under way at their `max_members`, but nothing enforces a quota. A group's journal cannot be moved, since its further journals would have to move with it. After a result the live pages go with the nodes, so a receipt is checked with `hustings verify --seen`. The systemd unit was not run under systemd, nor the image under an engine.
 

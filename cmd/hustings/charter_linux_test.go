@@ -42,7 +42,7 @@ func TestCharter(t *testing.T) {
 
 	c.writeElection("secretary", "Too Soon")
 	c.refused("secretary", "hustings call slow --yes", "the office's least_notice is 24h0m0s, and the poll would open sooner than that (the charter's rule H7)")
-	refused := c.callAndRefuse()
+	refused, refusing := c.callAndRefuse()
 	c.writeElection("north", "Northern Motion")
 	c.importList("scrutineer", "3,Member 3,", "33,Member 33,")
 	c.refused("north", "hustings call north --yes", "The Scrutineer refuses the call: the registrars' lists differ")
@@ -90,6 +90,7 @@ func TestCharter(t *testing.T) {
 	c.await("the end of the refused call", func() bool {
 		return strings.Contains(c.run("society", "hustings group calls"), "The Outsider refuses the call: Not this year")
 	})
+	c.check(refusing.wait())
 	c.checkErased(refused)
 	codes := map[string]bool{}
 	for _, m := range c.mail.Messages() {
@@ -198,8 +199,8 @@ func (c *chartered) writeElection(folder, title string) {
 		"[[contest]]\nid = 'motion'\nrule = 'motion'\ntitle = 'That we meet in May'\n", title, time.Now().Add(48*time.Hour).UTC().Format(time.RFC3339)))
 }
 
-// callAndRefuse returns the name of an election of two constituencies, which a group has refused during its notice.
-func (c *chartered) callAndRefuse() string {
+// callAndRefuse returns the name of an election of two constituencies, which a group refuses during its notice, and that command.
+func (c *chartered) callAndRefuse() (string, *process) {
 	c.write("secretary/wards.csv", "constituency,rule,seats,name,open_votes\nNorth,approval,1,Ada,yes\nNorth,,,Ben,\nSouth,approval,1,Cleo,yes\nSouth,,,Dan,\n")
 	c.send("secretary", "society/members.csv")
 	day := func(n time.Duration) string { return time.Now().Add(n * 24 * time.Hour).UTC().Format(time.RFC3339) }
@@ -212,8 +213,7 @@ func (c *chartered) callAndRefuse() string {
 	c.restart("society")
 	c.await("the wards' codes", func() bool { return len(c.mail.Messages()) == 2*6 })
 	c.contains(c.run("society/elections/"+name+"/registrar", "hustings roll list"), "member6@members.example")
-	c.run("outsider", "hustings group refuse "+name+" 'Not this year'")
-	return name
+	return name, c.start("outsider", "hustings group refuse "+name+" 'Not this year' 2>refusing &")
 }
 
 // callWithConfirmation returns the name of an election that every operator has had to confirm.

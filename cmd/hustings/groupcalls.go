@@ -60,10 +60,16 @@ func newRefuseCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "refuse NAME REASON",
 		Short: "Refuse a call for good, and say why in public",
-		Long:  "That is possible until a minute before its poll opens, and later only while some group has yet to accept it.",
+		Long: "That is possible until a minute before its poll opens, and later only while some group has yet to accept it.\n" +
+			"The others hear of it from this group's server, and the command ends once enough of them have.",
 	}
+	waitFlag(cmd, 5*time.Minute)
+	cmd.Flag("wait").Usage = "how long to wait for the other groups"
 	return inGroup(cmd, cobra.ExactArgs(2), func(l *ledger.Ledger, args []string) error {
-		return l.Refuse(cmd.Context(), args[0], args[1], time.Now())
+		fmt.Fprintln(cmd.ErrOrStderr(), "The other groups need up to a minute to hear of a refusal.")
+		ctx, cancel := startWait(cmd)
+		defer cancel()
+		return daemon.Refuse(ctx, l, args[0], args[1], time.Now())
 	})
 }
 

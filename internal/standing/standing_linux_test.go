@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
-	"net"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -22,6 +21,7 @@ import (
 	"hustings/internal/protocol/charter"
 	"hustings/internal/protocol/count"
 	"hustings/internal/protocol/election"
+	"hustings/internal/rehearsal/host"
 	"hustings/internal/server/node"
 	"hustings/internal/server/partykey"
 	"hustings/internal/server/sizing"
@@ -128,9 +128,10 @@ func (w *world) identity(called *charter.Called, group int) *node.Identity {
 
 // serve runs the first group's server, and returns its URL. Its nodes never start, and its registrar's process finds that it can make no roll.
 func (w *world) serve() (url string) {
-	free, err := net.Listen("tcp", "127.0.0.1:0")
-	w.check(errors.Join(err, free.Close()))
-	config := daemon.Config{Front: node.Front{Listen: free.Addr().String()}, PeerListen: "127.0.0.1:0", Log: slog.New(slog.NewTextHandler(w.Output(), nil))}
+	port, reservation, err := host.Reserve()
+	w.check(err)
+	address := fmt.Sprint("127.0.0.1:", port)
+	config := daemon.Config{Front: node.Front{Listen: address}, PeerListen: "127.0.0.1:0", Log: slog.New(slog.NewTextHandler(w.Output(), nil))}
 	config.Command = func(_ string, role election.Role) *exec.Cmd {
 		if role != election.Registrar {
 			return &exec.Cmd{}
@@ -140,8 +141,8 @@ func (w *world) serve() (url string) {
 	}
 	done := make(chan error, 1)
 	go func() { done <- daemon.Run(w.Context(), w.groups[0], config) }()
-	w.Cleanup(func() { w.check(<-done) })
-	return "http://" + free.Addr().String()
+	w.Cleanup(func() { w.check(errors.Join(<-done, reservation.Close())) })
+	return "http://" + address
 }
 
 func (w *world) await(what string, done func() bool) {
@@ -275,5 +276,19 @@ func TestKeptRecordsAreNoRoomForACall(t *testing.T) {
 	w.check(err)
 	if !strings.Contains(c.Reason, "disk") {
 		t.Errorf("a call that does not fit is %s. %s", c.Verdict, c.Reason)
+	}
+}
+
+func TestARefusalThatNobodyHearsIsReported(t *testing.T) {
+	w := newWorld(t)
+	name := w.accepted(time.Now()).Name
+	l, early := w.groups[0], time.Unix(0, 0).Add(-time.Hour)
+	ctx, giveUp := context.WithCancel(t.Context())
+	done := make(chan error, 1)
+	go func() { done <- daemon.Refuse(ctx, l, name, "Not this year", early) }()
+	w.await("the refusal", func() bool { return l.State().Cases[name].Verdict == charter.Refused })
+	giveUp()
+	if err := <-done; err == nil {
+		t.Error("the operator is not told that the poll could still open")
 	}
 }

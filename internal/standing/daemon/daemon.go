@@ -170,8 +170,13 @@ func (d *daemon) health() error {
 }
 
 // persist repeats a step until it succeeds, and reports false if ctx ends first.
-func (d *daemon) persist(ctx context.Context, subject string, longest time.Duration, step func() error) bool {
-	for pause := firstPause; ctx.Err() == nil; pause = min(2*pause, longest) {
+func (d *daemon) persist(ctx context.Context, subject string, step func() error) bool {
+	return d.persistUpTo(ctx, subject, func() time.Duration { return lastPause }, step)
+}
+
+// persistUpTo is persist with pauses of at most what longest gives.
+func (d *daemon) persistUpTo(ctx context.Context, subject string, longest func() time.Duration, step func() error) bool {
+	for pause := firstPause; ctx.Err() == nil; pause = min(2*pause, longest()) {
 		err := step()
 		d.note(ctx, subject, err)
 		if err == nil {
@@ -183,6 +188,6 @@ func (d *daemon) persist(ctx context.Context, subject string, longest time.Durat
 	return false
 }
 
-// The wait before a failed step or process is tried again doubles from the first to the last. A registrar's grows longer,
+// The wait before a failed step or process is tried again doubles from the first to the last. A mailing's grows longer,
 // since a mail server may lock an account that keeps failing.
-const firstPause, lastPause, lastRegistrarPause = 250 * time.Millisecond, 8 * time.Second, 5 * time.Minute
+const firstPause, lastPause, lastMailingPause = 250 * time.Millisecond, 8 * time.Second, 5 * time.Minute

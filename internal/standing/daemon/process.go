@@ -45,11 +45,13 @@ func (d *daemon) supervise(ctx context.Context, name string, role election.Role)
 	d.routes.Store(groupapi.ServerName(name, role), r)
 	defer d.routes.Delete(groupapi.ServerName(name, role))
 	defer r.transport.CloseIdleConnections()
-	longest := lastPause
-	if role == election.Registrar {
-		longest = lastRegistrarPause
+	longest := func() time.Duration {
+		if role == election.Registrar && d.caseOf(name).Phase >= election.Approved {
+			return lastMailingPause
+		}
+		return lastPause
 	}
-	d.persist(ctx, subject, longest, func() error {
+	d.persistUpTo(ctx, subject, longest, func() error {
 		if err := d.prepare(ctx, name, role); err != nil {
 			return err
 		}

@@ -39,10 +39,10 @@ func (d *daemon) tend(ctx context.Context, name string) {
 	defer publishing.Wait()
 	c := d.caseOf(name)
 	if c.Phase == election.Final {
-		publishing.Go(func() { d.persist(ctx, name+" record", lastPause, func() error { return d.publish(ctx, c) }) })
+		publishing.Go(func() { d.persist(ctx, name+" record", func() error { return d.publish(ctx, c) }) })
 	}
 	// A folder may be an old copy, and so hold what the journal says is gone.
-	if !d.persist(ctx, name, lastPause, func() error { return d.clear(ctx, name) }) {
+	if !d.persist(ctx, name, func() error { return d.clear(ctx, name) }) {
 		return
 	}
 	// The clock is read again and again, since a timer does not count the time for which a machine sleeps.
@@ -51,7 +51,7 @@ func (d *daemon) tend(ctx context.Context, name string) {
 			return
 		}
 	}
-	d.persist(ctx, name, lastPause, func() error { return d.erase(ctx, name) })
+	d.persist(ctx, name, func() error { return d.erase(ctx, name) })
 }
 
 // hold returns once the case has ended or ctx has, and its processes have stopped.

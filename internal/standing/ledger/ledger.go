@@ -33,7 +33,7 @@ const (
 	factVersion = 1
 	locatorFile = "group.journal"
 	folderFile  = "group.json"
-	// ElectionsFolder, in a group's folder, has the data of the elections that are under way.
+	// ElectionsFolder is where a group's folder has the data of the elections that are under way.
 	ElectionsFolder = "elections"
 	// BackupSuffix names the sealed locator that lies beside the key's backup.
 	BackupSuffix = ".journal"
