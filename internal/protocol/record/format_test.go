@@ -179,12 +179,12 @@ func FuzzNetwork(f *testing.F) {
 func TestLaterFormatsAreRefusedForTheirVersion(t *testing.T) {
 	_, e := readVectors(t)
 	_, receipt := record.NewVerifier(e).Receipt([]byte("c2sp.org/tlog-proof@v3\nanything"))
-	_, network := addressbook.ParseNetwork([]byte(`{"mirrors": [], "version": 5}`))
+	_, network := addressbook.ParseNetwork([]byte(`{"mirrors": [], "version": 6}`))
 	_, fork := (&record.Fork{Version: 3}).Check(e)
 	for _, c := range []struct {
 		err  error
 		says string
-	}{{receipt, "has version 3"}, {network, "has version 5"}, {fork, "has version 3"}} {
+	}{{receipt, "has version 3"}, {network, "has version 6"}, {fork, "has version 3"}} {
 		if c.err == nil || !strings.Contains(c.err.Error(), c.says) {
 			t.Errorf("got %v", c.err)
 		}

@@ -40,7 +40,7 @@ func TestBadClassesAreRefusedByName(t *testing.T) {
 		{`["societies"`, `["west"`, "contests[1].classes"},
 		{`["societies", "north"]`, `[]`, "contests[1].classes"},
 		{`"rule": "motion"}`, `"rule": "motion", "classes": ["empty"]}`, "classes[2]: no contest"},
-		{`"classes": [{`, `"classes": [` + strings.Repeat(`{},`, 253) + `{`, "the limit is 256"},
+		{`"classes": [{`, `"classes": [` + strings.Repeat(`{},`, 4997) + `{`, "the limit is 5000"},
 	} {
 		if _, err := Parse([]byte(strings.Replace(federation, c.old, c.new, 1))); err == nil || !strings.Contains(err.Error(), c.want) {
 			t.Errorf("with %.40s: got %v, want an error about %s", c.new, err, c.want)
