@@ -37,6 +37,6 @@ A ticket for a bare slot number would let anyone collect one for every slot, and
 So the stamp now waits for as little as it can, and the tests time all of that.
 
 - A test vote loads `start` from each door, on the same connection and within the same 5 s as the page and the door's word. A slow start is a break, which extends the poll.
-- `hustings vote` and the judge's devices ask for the stamp before they load any key, through `voter.Arrive`. The page already did.
+- `hustings vote` asks for the stamp before it loads any key, through `voter.Arrive`, and the judge's devices keep the same order. The page already did.
 
 A device that is itself too slow, as in the trial that lost 38, can still miss the 12 s. No server can tell it from a latecomer.
