@@ -1,7 +1,7 @@
 # Judging the seventh release
 
 A model that wrote none of this release checked the changes that [the new closing rule](closing-rule.md) made to the judge and the tests, and then made these runs. It fixed what they found, so nobody else has checked those fixes.
-[The last series](judging-the-sixth-release.md) ran nearly every scenario. This one had under an hour on 4 to 13 cores, and took first those that had changed and never run. Most of `standard` and `liars` has not run on this release.
+[The last series](judging-the-sixth-release.md) ran nearly every scenario. This one had under an hour on 4 to 13 cores, and took first those that had changed and never run. A [later series](#mixers-and-liars-after-the-stacks) took the mixers and liars.
 No run that reached a verdict lost a receipt, let anyone vote twice or showed a fork, and every member who was stamped got a receipt. No scenario's timing or load was changed. One was repeated only after a fix, or to find a cause.
 
 ## Three bugs in the product
@@ -67,4 +67,36 @@ One full run of CI failed in `letters.test.ts`, where WebKit answered no script 
 
 ## Four more runs, and an open bug
 
-`pair-kill` and `stale` held on the last code, and `control` failed as it must. `three-lost` broke D10. Of 5,325 stamped members, two had their claims refused as too late. The first had begun 29 s before the stop, during an outage, and the stop came half a second after the nodes were healthy again. No receipt was lost. The cause has not been looked for. The judge's device may have claimed without its stamp, or an issuer that was still catching up may have refused a stamped claim.
+`pair-kill` and `stale` held on the last code, and `control` failed as it must. `three-lost` broke D10. Of 5,325 stamped members, two had their claims refused as too late. The first had begun 29 s before the stop, during an outage, and the stop came half a second after the nodes were healthy again. No receipt was lost. The cause [was found later](a-stamp-outlasts-its-round.md), and fixed.
+
+## Mixers and liars, after the stacks
+
+A model that wrote none of the changes to the mix, the keys, the rounds or the stamps made these runs on 12 cores, in about twenty minutes. Builds shared those cores at times, and other work had the rest of the machine.
+Each scenario had the cores that it asks for, and its own limits and load. None was repeated after a failure.
+
+| product | judge | held | others |
+| --- | --- | --- | --- |
+| 9c416463 | as it stood | `three-lost`, `held`, `mixers`, `slow`, `within-steps`, `halt-as-leader`, `liars-two`, `halt-as-follower`, `two-mixers`, `liar`, `liar-dead`, `forger`, `pair-kill`, `pair-wipe`, `pair-old-disk`, `pair-power`, `pair-rollback`, `custodians`, `middle-both`, `middle-down`, `pair-long`, `false-proof`, `custodians-paired`, `cheats` | `held-control` broke D84, as it must. |
+| 9c416463 | with the additions below | `slices-kill`, `slices-wipe`, `slices-cheats`, `pair-rollback` | |
+| 9c3ab4cd | with the additions below | `pair-pause`, `pair-cut`, `held-clocks`, `pair-one-way`, `middle-one`, `replaced`, `middle-power`, `dripping`, `false-witnesses`, `blackout` |  |
+
+`three-lost` served all of its 5,419 voters. One pass says little of that bug, since two runs also held before its fix. `slow` had its result 112.5 s after the close, against a limit of 150 s.
+This series ran no scenario of `closing` or `backlog`, and neither `control`, `faults`, `splits`, `saved-*` nor the browsers. So it says little of the changes to overload, or of a poll that rests.
+
+### A second reading of the judge's changes
+
+| change | is it as strict as before? |
+| --- | --- |
+| Health is asked from a child process. | Yes. The nodes, the cores, the single round, the 1 s and the limit are the same, and the child's start counts against the limit. A child that fails aborts the run. Only the judge's own delay in reading an answer no longer counts against the product. |
+| A device gets its stamp before its keys. | The checks are the same, but the device is easier to serve. It has 5 s for the manifest and 5 s for the keys, where it had 5 s for both, and slow keys can no longer make it late. That is the order of the real page and command. A stamped device whose keys never come now counts as a failure. It asks for its stamp through a copy of the crowd's client, so the judge's devices do not test `voter.Arrive`. |
+| An attempt is named with its seed. | No. A mixer that drew a fresh seed at each restart could have released two shuffles of one input under one number, and passed. See below. |
+| Two small boxes are one stack. | Yes. The judge still computes the list's name from the ballots, works out for itself whether there is one stack, and compares the weight of every ranking. But of the scenarios above only `within-steps` had two chains at once, where all had before. |
+| Small polls are decrypted in full. | No. The faults of `pair-*` were no longer aimed at the slices, nor as a rule was the cheat in a decryption, though every large poll uses them. See below. |
+
+**Seeds.** The judge now demands one output and one proof for a seed, whatever the attempt's number. Where mixers are hit after each step and keep their key folders, it also demands one for each attempt's input, whatever the seed.
+Elsewhere a new sealing key may rightly give a second seed. I added a false release of each kind to the history of a run that had held, and each broke its own check and not the other.
+
+**Slices.** `slices-kill`, `slices-wipe` and `slices-cheats` go on voting until the list is long enough. In the first two, every victim was hit after all nine steps. In the third, the cheat forced seven full decryptions.
+Custodians and a held result still meet the slices only if their poll happens to pass 4,096 ballots.
+
+A small poll can pass that length while the officer's stop is on its way. `pair-wipe` did, so its last step never came, which used one of the two misses that it allows.
