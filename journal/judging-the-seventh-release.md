@@ -71,16 +71,17 @@ One full run of CI failed in `letters.test.ts`, where WebKit answered no script 
 
 ## Mixers and liars, after the stacks
 
-A model that wrote none of the changes to the mix, the keys, the rounds or the stamps made these runs on 12 cores, in about twenty minutes. Builds shared those cores at times, and other work had the rest of the machine.
+A model that wrote none of the changes to the mix, the keys, the rounds or the stamps made these runs on 12 cores, in about 25 minutes. Builds shared those cores at times, and other work had the rest of the machine.
 Each scenario had the cores that it asks for, and its own limits and load. None was repeated after a failure.
 
 | product | judge | held | others |
 | --- | --- | --- | --- |
 | 9c416463 | as it stood | `three-lost`, `held`, `mixers`, `slow`, `within-steps`, `halt-as-leader`, `liars-two`, `halt-as-follower`, `two-mixers`, `liar`, `liar-dead`, `forger`, `pair-kill`, `pair-wipe`, `pair-old-disk`, `pair-power`, `pair-rollback`, `custodians`, `middle-both`, `middle-down`, `pair-long`, `false-proof`, `custodians-paired`, `cheats` | `held-control` broke D84, as it must. |
 | 9c416463 | with the additions below | `slices-kill`, `slices-wipe`, `slices-cheats`, `pair-rollback` | |
-| 9c3ab4cd | with the additions below | `pair-pause`, `pair-cut`, `held-clocks`, `pair-one-way`, `middle-one`, `replaced`, `middle-power`, `dripping`, `false-witnesses`, `blackout` |  |
+| 9c3ab4cd | with the additions below | `pair-pause`, `pair-cut`, `held-clocks`, `pair-one-way`, `middle-one`, `replaced`, `middle-power`, `dripping`, `false-witnesses`, `blackout`, `narrow`, `old-keys`, `twins-two`, `liar-cut-off`, `liar-stale`, `forger-dead`, `revenant` |  |
 
 `three-lost` served all of its 5,419 voters. One pass says little of that bug, since two runs also held before its fix. `slow` had its result 112.5 s after the close, against a limit of 150 s.
+`revenant` had no result in the 240 s for which a mixer ran twice, as in the sixth release, and that mixer made over 350 attempts. The result came once the copy was stopped.
 This series ran no scenario of `closing` or `backlog`, and neither `control`, `faults`, `splits`, `saved-*` nor the browsers. So it says little of the changes to overload, or of a poll that rests.
 
 ### A second reading of the judge's changes
@@ -90,7 +91,7 @@ This series ran no scenario of `closing` or `backlog`, and neither `control`, `f
 | Health is asked from a child process. | Yes. The nodes, the cores, the single round, the 1 s and the limit are the same, and the child's start counts against the limit. A child that fails aborts the run. Only the judge's own delay in reading an answer no longer counts against the product. |
 | A device gets its stamp before its keys. | The checks are the same, but the device is easier to serve. It has 5 s for the manifest and 5 s for the keys, where it had 5 s for both, and slow keys can no longer make it late. That is the order of the real page and command. A stamped device whose keys never come now counts as a failure. It asks for its stamp through a copy of the crowd's client, so the judge's devices do not test `voter.Arrive`. |
 | An attempt is named with its seed. | No. A mixer that drew a fresh seed at each restart could have released two shuffles of one input under one number, and passed. See below. |
-| Two small boxes are one stack. | Yes. The judge still computes the list's name from the ballots, works out for itself whether there is one stack, and compares the weight of every ranking. But of the scenarios above only `within-steps` had two chains at once, where all had before. |
+| Two small boxes are one stack. | Yes. The judge still computes the list's name from the ballots, works out for itself whether there is one stack, and compares the weight of every ranking. But of the scenarios above only `within-steps` and `revenant` had two chains at once, where all had before. |
 | Small polls are decrypted in full. | No. The faults of `pair-*` were no longer aimed at the slices, nor as a rule was the cheat in a decryption, though every large poll uses them. See below. |
 
 **Seeds.** The judge now demands one output and one proof for a seed, whatever the attempt's number. Where mixers are hit after each step and keep their key folders, it also demands one for each attempt's input, whatever the seed.
