@@ -25,7 +25,7 @@ CORES := $(shell OMP_THREAD_LIMIT=$(QUOTA) nproc 2>/dev/null || echo 4)
 eighths_of_cores = $(shell echo $$((($(CORES) * $1 + 7) / 8)))
 tests_at_once = $(shell echo $$(($(CORES) < $1 ? $(CORES) : $1)))
 # Much of a test's time goes in waiting for a poll to close, so a large machine divides its cores among the suites,
-# and runs them side by side. Give SIDE_BY_SIDE=0 if other work shares it. See journal/the-tests-in-six-minutes.md.
+# and runs them side by side. Give SIDE_BY_SIDE=0 if other work shares it. See journal/testing/the-tests-in-six-minutes.md.
 SIDE_BY_SIDE := $(shell echo $$(($(CORES) >= 16)))
 ifeq ($(SIDE_BY_SIDE),1)
 SUITES_AT_ONCE := 3
@@ -85,7 +85,7 @@ CONCURRENT := $(addprefix ./internal/party/,board registrar registrar/store mixe
 # The simulations, the model of replication and the pictures run each case on one goroutine.
 SEQUENTIAL := simulation|model|picture
 # The detector would spend most of its time on the innermost loops of the curves and of SQLite, so they are compiled without it.
-# Their memory must then come from the general allocator, which tells the detector. See journal/a-shorter-race-run.md.
+# Their memory must then come from the general allocator, which tells the detector. See journal/testing/a-shorter-race-run.md.
 UNWATCHED := $(addprefix hustings/internal/crypto/,group/avx2 group/avx512 group/lanes group/portable group/scalar blindsig/g1) \
 	filippo.io/edwards25519/... crypto/internal/fips140/edwards25519/... github.com/cloudflare/circl/ecc/... \
 	github.com/consensys/gnark-crypto/ecc/... github.com/ncruces/go-sqlite3-wasm/...

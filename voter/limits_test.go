@@ -21,7 +21,7 @@ import (
 )
 
 func TestAMemberWhoKeepsOnlyTheirCodesCanStillVote(t *testing.T) {
-	bugtest.Expect(t, "journal/lost-secret.md", "the member can never vote")
+	bugtest.Expect(t, "journal/voting/lost-secret.md", "the member can never vote")
 	b := newSession(t, votertest.Start(t, election.TestSmall).Open())
 	codes := b.NextMember()
 	must(must(b.Wallet(t.TempDir(), codes)).Claim(b.ctx))
@@ -31,7 +31,7 @@ func TestAMemberWhoKeepsOnlyTheirCodesCanStillVote(t *testing.T) {
 }
 
 func TestThreeIssuersCannotCastForAnUnusedClaim(t *testing.T) {
-	bugtest.Expect(t, "journal/unused-claims.md", "a ballot that no member cast")
+	bugtest.Expect(t, "journal/voting/unused-claims.md", "a ballot that no member cast")
 	p := electiontest.New(t, electiontest.Config{Issuers: 5})
 	p.Open()
 	// Three issuers have signed both credentials. Nobody claims the second.
@@ -45,7 +45,7 @@ func TestThreeIssuersCannotCastForAnUnusedClaim(t *testing.T) {
 
 // The claim leaves the device while the poll is open, and its line is slow.
 func TestAMemberWhoseClaimLeftInTimeCanVote(t *testing.T) {
-	bugtest.Expect(t, "journal/no-deadline-waits-for-all.md", "the member is refused as late")
+	bugtest.Expect(t, "journal/closing/no-deadline-waits-for-all.md", "the member is refused as late")
 	b := newSession(t, votertest.Start(t, election.TestSmall).Open())
 	left, arrives := wait.NewSignal(), make(chan struct{})
 	for i := range b.Issuers {
@@ -70,7 +70,7 @@ func TestAMemberWhoseClaimLeftInTimeCanVote(t *testing.T) {
 
 // The issuers serve one slot, and no other until a ballot has come. They see no member's address.
 func TestAllTheServersTogetherCannotMatchBallotsByTime(t *testing.T) {
-	bugtest.Expect(t, "journal/matching-by-time.md", "the servers matched all 3 ballots")
+	bugtest.Expect(t, "journal/voting/matching-by-time.md", "the servers matched all 3 ballots")
 	const members, nobody = 3, -1
 	b := newSession(t, votertest.Start(t, election.TestSmall).Open())
 	var (

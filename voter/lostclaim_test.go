@@ -15,7 +15,7 @@ import (
 
 // Every replica goes back to a copy from before a member's claim, and every issuer to the backup of its key.
 func TestAClaimThatEveryServerHasForgottenVoidsNothing(t *testing.T) {
-	bugtest.Expect(t, "journal/a-federation-gives-up-a-claim.md", "can have no result")
+	bugtest.Expect(t, "journal/voting/bugs/a-federation-gives-up-a-claim.md", "can have no result")
 	b := newSession(t, votertest.Start(t, election.TestSmall).Open())
 	c, copies := b.Cluster(), t.TempDir()
 	restartBoard := func(meanwhile func(data, spare string) error) {

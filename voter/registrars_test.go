@@ -16,7 +16,7 @@ func registrarsCode(p *votertest.Poll, index, slot, version int) voter.Code {
 }
 
 func TestAllTheRegistrarsTogetherCannotVoteForAMember(t *testing.T) {
-	bugtest.Expect(t, "journal/registrars-vote-for-members.md", "a ballot that no member cast")
+	bugtest.Expect(t, "journal/registrar/registrars-vote-for-members.md", "a ballot that no member cast")
 	b := newSession(t, votertest.Start(t, election.TestSmall).Open())
 	credential := must(b.Obtain(b.ctx, b.claim([]voter.Code{registrarsCode(b.Poll, 0, 3, 0), registrarsCode(b.Poll, 1, 3, 0)}), voter.AnyNode))
 	receipt := must(b.Cast(b.ctx, b.Seal(credential, must(b.Encrypt(someMarks))), voter.AnyNode))
@@ -24,7 +24,7 @@ func TestAllTheRegistrarsTogetherCannotVoteForAMember(t *testing.T) {
 }
 
 func TestOneRegistrarCannotShutAMemberOut(t *testing.T) {
-	bugtest.Expect(t, "journal/one-registrar-shuts-out.md", "the member's codes are refused")
+	bugtest.Expect(t, "journal/registrar/one-registrar-shuts-out.md", "the member's codes are refused")
 	b := newSession(t, votertest.Start(t, election.TestSmall).Open())
 	codes, liar := b.NextMember(), b.Registrar(0)
 	unsent := registrarsCode(b.Poll, 0, codes[0].Slot, 1)

@@ -19,7 +19,7 @@ func Require(cmd *cobra.Command, names ...string) {
 
 // InsecureFlag adds the flag without which test-small is refused.
 func InsecureFlag(cmd *cobra.Command, allow *bool) {
-	// --allow-insecure makes large rehearsals cheap, and is off since test-small protects nothing. Turn it on only for a trial. See journal/rehearsal.md.
+	// --allow-insecure makes large rehearsals cheap, and is off since test-small protects nothing. Turn it on only for a trial. See journal/testing/rehearsal.md.
 	cmd.Flags().BoolVar(allow, "allow-insecure", false, "accept the INSECURE suite test-small")
 }
 
@@ -70,7 +70,7 @@ func NodeCommand(role election.Role, short string, run func(context.Context, *no
 // AsItStandsFlag adds the flag without which nothing starts on an open poll that this release takes no votes for.
 func AsItStandsFlag(cmd *cobra.Command, given *bool) {
 	// --count-as-it-stands lets this release finish an older poll, and is off since no member can vote after it. Turn it on if the old
-	// release cannot finish the voting. See journal/retiring-older-versions.md.
+	// release cannot finish the voting. See journal/operating/retiring-older-versions.md.
 	cmd.Flags().BoolVar(given, retired.Flag, false, "start on an open poll of an older version, which then takes no more votes")
 }
 
@@ -89,16 +89,16 @@ func FrontFlags(cmd *cobra.Command, f *node.Front) {
 	flags.StringVar(&f.TLSCert, "tls-cert", "", "the public listener's certificate chain, a PEM `file`, read again when it is renewed")
 	flags.StringVar(&f.TLSKey, "tls-key", "", "the certificate's private key, a PEM `file`")
 	// --acme saves getting and renewing a certificate by hand, and is off since it accepts an authority's terms. Turn it on if the node has a
-	// public name and port 443. See journal/operations.md.
+	// public name and port 443. See journal/operating/operations.md.
 	flags.BoolVar(&f.ACME, "acme", false, "get and renew a certificate by ACME on port 443, accepting the authority's terms of service")
 	flags.StringVar(&f.ACMEDirectory, "acme-directory", node.LetsEncrypt, "the `URL` of the ACME authority")
 	flags.StringVar(&f.ACMEEmail, "acme-email", "", "an `address` at which the ACME authority can reach you")
 	flags.StringVar(&f.ACMECache, "acme-cache", "", "a `folder` of certificates that this machine's nodes share, so that only one of them needs port 443")
 	// --plain-http lets a proxy end TLS, and is off since claims and ballots would otherwise travel in the clear. Turn it on only behind such a
-	// proxy. See journal/redirects.md.
+	// proxy. See journal/operating/bugs/redirects.md.
 	flags.BoolVar(&f.PlainHTTP, "plain-http", false, "serve without TLS off loopback, behind a proxy that adds it")
 	// --metrics-listen feeds Prometheus, and is off since the counters say when each request came, and a mixer's load can be sampled. Turn it on
-	// at a private address, for alerts. See journal/operations.md.
+	// at a private address, for alerts. See journal/operating/operations.md.
 	flags.StringVar(&f.MetricsListen, "metrics-listen", "", "a private `address` for Prometheus metrics and health, such as 127.0.0.1:9100")
 	cmd.MarkFlagsRequiredTogether("tls-cert", "tls-key")
 	cmd.MarkFlagsMutuallyExclusive("tls-cert", "acme")

@@ -96,21 +96,21 @@ func settingsFlags(cmd *cobra.Command, s *rehearsal.Settings) {
 	flags.DurationVar(&s.MixerDeadline, "mixer-deadline", 0, "how long a silent mixer keeps its turn (default: a minute, and more for long lists)")
 	flags.DurationVar(&s.Patience, "patience", 0, "how long the log may stand still before the run fails (default: 5 minutes, and more for long lists)")
 	// --fresh-tls makes voters cost what real ones do: a handshake is 60% of an intake node's time. It is off since the generators then need more
-	// cores too. Turn it on to size servers. See journal/cost-per-voter.md.
+	// cores too. Turn it on to size servers. See journal/voting/cost-per-voter.md.
 	flags.BoolVar(&s.FreshTLS, "fresh-tls", false, "use TLS with every server, on connections that no two voters share")
 	flags.Float64Var(&s.NewDevices, "new-devices", s.NewDevices, "the `share` of voters who start at the link in their letter, with an empty cache")
 	// --page-elsewhere spares the fronts 86 KB of the 100 that they send a device. It is off since most elections have no content network. Turn it
-	// on to size fronts that stand behind one. See journal/cheap-devices.md.
+	// on to size fronts that stand behind one. See journal/voting/cheap-devices.md.
 	flags.BoolVar(&s.PageElsewhere, "page-elsewhere", false, "leave out the request for the page itself, as if a content network answered it")
 	flags.Uint16Var(&s.ReadRate, "read-rate", 0, "the `MiB` a second to give issuers and their fronts under that flag (default: theirs, which suits a link of 1 Gbit/s)")
 	// --balancer takes a paused front out of use within 0.5 s, where a member would try a spare link after 3 s. It is off since it needs
-	// HAProxy. Turn it on to rehearse faults of fronts. See journal/cheap-devices.md.
+	// HAProxy. Turn it on to rehearse faults of fronts. See journal/voting/cheap-devices.md.
 	flags.Func("balancer", "put HAProxy before each party's fronts, with the settings in this `file`, such as proxy/haproxy.cfg", func(path string) error {
 		text, err := record.ReadFile(path, maxBalancerSize)
 		s.Balancer = string(text)
 		return err
 	})
-	// --downloads shows whether readers slow voters, and is off since a workload describes voters alone. Turn it on to choose --read-rate. See journal/floods.md.
+	// --downloads shows whether readers slow voters, and is off since a workload describes voters alone. Turn it on to choose --read-rate. See journal/voting/floods.md.
 	flags.IntVar(&s.Downloads, "downloads", 0, "the number of readers who download the log while the poll is open")
 }
 
@@ -119,11 +119,11 @@ func optionsFlags(cmd *cobra.Command, o *rehearsal.Options, reportFile *string) 
 	flags.StringVar(&o.Dir, "dir", "", "the `folder` for the nodes' data, the history and the record")
 	flags.StringVar(reportFile, "report", "", "the `file` for the report (default: report.json in the folder)")
 	// --save saves the poll's time in each later run: one from a saved poll of a million voters took 29 s on test-small. It is off since it gives
-	// no result. Turn it on to mix one poll under many faults. See journal/rehearsal.md.
+	// no result. Turn it on to mix one poll under many faults. See journal/testing/rehearsal.md.
 	flags.BoolVar(&o.Save, "save", false, "stop before the close, so that --from can mix this poll again and again")
 	flags.StringVar(&o.From, "from", "", "copy the poll saved in this `folder`, and only close and mix it")
 	// --cores makes one machine's roles stand for separate machines, so that a crowd at the fronts cannot slow the replicas. It is off since it
-	// needs taskset, and leaves cores idle. Turn it on to measure overload. See journal/cheap-devices.md.
+	// needs taskset, and leaves cores idle. Turn it on to measure overload. See journal/voting/cheap-devices.md.
 	flags.Var(&o.Cores, "cores", "hold a role, a node, the voters or the checker to some cores, such as board=0-3; may be repeated")
 	cli.Require(cmd, "dir")
 	cmd.MarkFlagsMutuallyExclusive("save", "from")

@@ -28,7 +28,7 @@ func newChecklistCommand() *cobra.Command {
 	}
 	replicas := replicaFlags(cmd)
 	// --watch shows each party as it joins, and is off since it never exits. Turn it on during the set-up. See
-	// journal/joining.md.
+	// journal/operating/joining.md.
 	watch := cmd.Flags().Bool("watch", false, "keep the list up to date until an interrupt")
 	// --json gives stable fields, and is off since people read plain text. Turn it on for a script.
 	asJSON := cmd.Flags().Bool("json", false, "print the list as one JSON object")

@@ -31,7 +31,7 @@ func goBackToASnapshot(t *testing.T, disk string) *plainClub {
 
 // Every input is that of an honest start, so no design can pass.
 func TestASnapshotThatLeftNoTraceIsNoticed(t *testing.T) {
-	bugtest.Expect(t, "journal/a-club-is-a-cache.md", "starts unasked")
+	bugtest.Expect(t, "journal/club/a-club-is-a-cache.md", "starts unasked")
 	c := goBackToASnapshot(t, wholeDisk)
 	c.restart("Leave this running")
 	t.Error("a snapshot starts unasked")

@@ -43,7 +43,7 @@ func newStandInCommand() *cobra.Command {
 	data := cmd.Flags().String("data", "data", "a `folder` for the lists, which can be deleted afterwards")
 	confirm := yesFlag(cmd)
 	// --poll-confirmed keeps a dishonest mixer from blocking the count, and is off since an honest one gives the same answer on a forked board.
-	// Turn it on once other operators have confirmed the ballots. See journal/custodians-decrypted-a-fork.md.
+	// Turn it on once other operators have confirmed the ballots. See journal/mix/bugs/custodians-decrypted-a-fork.md.
 	confirmed := cmd.Flags().Bool("poll-confirmed", false, "go on although the lost mixer says that it has not seen the close; first compare the ballots with other mixers' operators")
 	cli.Require(cmd, "mixer")
 	return asParty(cmd, election.Custodian, func(p party) error {

@@ -129,7 +129,7 @@ func (j *joinFlags) add(cmd *cobra.Command) {
 	cmd.Flags().StringVar(&j.members, "members", "", "a registrar's member list, a CSV or .xlsx `file`")
 	cmd.Flags().StringVar(&j.Journal, "journal", "", "for a registrar, "+journal.PlaceUsage+" (default: local, or where it is already)")
 	cmd.Flags().StringVar(&j.Fingerprint, "fingerprint", "", "the `fingerprint` that you have heard from the others, in place of being asked for it")
-	// --service saves the command 'hustings service', and is off since it needs root and systemd. Turn it on where you have both. See journal/three-parties.md.
+	// --service saves the command 'hustings service', and is off since it needs root and systemd. Turn it on where you have both. See journal/operating/three-parties.md.
 	cmd.Flags().BoolVar(&j.service, "service", false, "hand the nodes to systemd once they are set up, as 'hustings service' does; needs root")
 	cli.AsItStandsFlag(cmd, &j.AsItStands)
 	j.Confirm = yesFlag(cmd)

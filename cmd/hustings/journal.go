@@ -34,7 +34,7 @@ func newJournalMoveCommand() *cobra.Command {
 	dir := flags.String("dir", "club", "a club's `folder`")
 	backup := flags.String("backup", "", "a club's backup `folder`, which must learn the new place")
 	// --store-is-gone ends the wait for a lost store, and is off since an old copy would then go on without facts that were confirmed.
-	// Turn it on once the store has proved unrecoverable. See journal/one-journal-in-place-of-restores.md.
+	// Turn it on once the store has proved unrecoverable. See journal/club/one-journal-in-place-of-restores.md.
 	gone := flags.Bool("store-is-gone", false, "begin a new journal from this folder, on your word that it is the latest")
 	confirm := yesFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {

@@ -72,10 +72,10 @@ func newBoardCommand() *cobra.Command {
 	flags := cmd.Flags()
 	flags.IntVar(&readMiB, "read-rate", board.DefaultReadRate>>20, "the `MiB` a second of the record that the public may download until the poll closes; about 40% of the link")
 	// --without lets the board go on after replicas are lost for good, and is off since they may be the only holders of saved ballots. Turn it on
-	// only when their disks cannot be recovered. See journal/rejoin.md.
+	// only when their disks cannot be recovered. See journal/board/rejoin.md.
 	flags.IntSliceVar(&without, "without", nil, "go on without the replicas with these `numbers`, which are gone for good")
 	// --new-epoch ends the halt of a board that has lost batches which it had ordered, and is off since they may have receipts. Turn it on
-	// only when no disk that holds them can be recovered. See journal/hotstuff-linking.md.
+	// only when no disk that holds them can be recovered. See journal/board/trials/hotstuff-linking.md.
 	flags.BoolVar(&newEpoch, "new-epoch", false, "give up the entries that the board has ordered and no running replica holds")
 	acceptRiskFlag(cmd, &consent.given, "restart without the mixers and issuers that do not answer, or as --without or --new-epoch says")
 	return cmd

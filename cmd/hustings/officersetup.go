@@ -55,7 +55,7 @@ func newReinviteCommand() *cobra.Command {
 			"and writes the new invitation when it starts again. If a group's line was stolen, name all its parties.",
 		Args: cobra.MinimumNArgs(1),
 	}
-	// --keep saves a party from joining again, and is off since the card may be a thief's. Turn it on once a phone call has confirmed the key. See journal/joining.md.
+	// --keep saves a party from joining again, and is off since the card may be a thief's. Turn it on once a phone call has confirmed the key. See journal/operating/joining.md.
 	keep := cmd.Flags().Bool("keep", false, "keep the card instead, since the party has confirmed by phone that the key on it is theirs")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		var parties []election.Party

@@ -105,7 +105,7 @@ type signing struct {
 }
 
 func newSigning(cmd *cobra.Command) *signing {
-	// --none lets the count go on without papers, and is off so that forgotten files drop no votes. Turn it on if no envelope is to be opened. See journal/paper-ballots.md.
+	// --none lets the count go on without papers, and is off so that forgotten files drop no votes. Turn it on if no envelope is to be opened. See journal/paper/paper-ballots.md.
 	none := cmd.Flags().Bool("none", false, "say that there are no papers at all")
 	missing := cmd.Flags().StringArray("missing", nil, "the `number` of marked envelopes that were found to hold no paper, or CLASS=NUMBER for each class")
 	waitFlag(cmd, rollWait)

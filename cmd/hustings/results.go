@@ -79,7 +79,7 @@ func newResultsCommand() *cobra.Command {
 	flags.IntVar(&leavers, "voted-then-left", 0, "the `number` of members who left after voting, as the registrars give it, to state beside each margin")
 	electionFlag(cmd, &options)
 	flags.StringVar(&files.Manifest, "manifest", "manifest.json", "the election's manifest `file`, in place of --election")
-	// --follow writes the results as soon as there are any, and is off since it waits without end. Turn it on before the close. See journal/close-to-verified.md.
+	// --follow writes the results as soon as there are any, and is off since it waits without end. Turn it on before the close. See journal/mix/trials/close-to-verified.md.
 	flags.BoolVar(&options.Follow, "follow", false, "stay with a live election at a URL until it has a result")
 	cli.InsecureFlag(cmd, &files.AllowInsecure)
 	return cmd

@@ -23,7 +23,7 @@ import (
 // acceptRiskFlag adds --accept-risk.
 func acceptRiskFlag(cmd *cobra.Command, given *string, what string) {
 	// --accept-risk ends a wait or a refusal that guards saved ballots, and is off since the election may then go on from a log that lacks some.
-	// Turn it on once the parties or the data that are missing have proved unrecoverable. See journal/silence-is-not-consent.md.
+	// Turn it on once the parties or the data that are missing have proved unrecoverable. See journal/board/silence-is-not-consent.md.
 	cmd.Flags().StringVar(given, "accept-risk", "", what+", once, from the log whose `name` was printed; the declaration will say so")
 }
 

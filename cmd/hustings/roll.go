@@ -183,7 +183,7 @@ func tellOfEarlierPapers(cmd *cobra.Command, book *registrar.Book) error {
 func newRollReissueCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "reissue ID...", Short: "Replace the code of members who have not used theirs"}
 	// --cancel-paper keeps a thief's envelope from counting, and is off since the member's own may be in the post. Turn it on if a letter has gone astray.
-	// See journal/lost-paper-votes.md.
+	// See journal/paper/lost-paper-votes.md.
 	cancelsPaper := cmd.Flags().Bool("cancel-paper", false, "also cancel the ballot papers of their earlier letters, which someone else may have")
 	reissue := func(book *registrar.Book, ctx context.Context, ids []string) (int, error) {
 		if *cancelsPaper {

@@ -145,7 +145,7 @@ type importer struct {
 func (im *importer) addFlags(cmd *cobra.Command) {
 	cmd.Flags().StringVar(&im.slotFile, "slots", "", "the first registrar's slot `file`, if it was handed over")
 	// --trust-slots restores a roll from an early slot file, and is off since another draw would mail members one another's codes. Turn it on only
-	// if that file's draw is known to be the published one. See journal/slot-file-of-another-draw.md.
+	// if that file's draw is known to be the published one. See journal/registrar/bugs/slot-file-of-another-draw.md.
 	cmd.Flags().BoolVar(&im.TrustSlots, "trust-slots", false, "vouch that a slot file which was written before the roll was published has the published order; if not, members get one another's codes")
 	im.Decide = numberFlags(cmd, "strike", "replace", "readmit", "claimed", "undo", "differ", "namesakes")
 	im.papers = papersFlag(cmd)
@@ -155,7 +155,7 @@ func (im *importer) addFlags(cmd *cobra.Command) {
 
 func papersFlag(cmd *cobra.Command) func() registrar.PaperChoice {
 	// --keep-papers saves the votes that are in the post, and is off since a stranger at a wrong address could vote. Turn it on if
-	// the old details were the members' own, as when postcodes are added. See journal/postcode-cancels-an-envelope.md.
+	// the old details were the members' own, as when postcodes are added. See journal/paper/bugs/postcode-cancels-an-envelope.md.
 	keeps := cmd.Flags().Bool("keep-papers", false, "vouch that the ballot papers which went to the old names and addresses have reached their members, so that they still count")
 	return func() registrar.PaperChoice {
 		if *keeps {

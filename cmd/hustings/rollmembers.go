@@ -53,7 +53,7 @@ func listFlags(cmd *cobra.Command, o *members.Options) {
 
 func skipFlag(cmd *cobra.Command, o *members.Options) {
 	// --skip-problems lets the good rows in, and is off since a member who is left out cannot vote. Turn it on once the problems have been read.
-	// See journal/member-lists.md.
+	// See journal/registrar/member-lists.md.
 	cmd.Flags().BoolVar(&o.Lenient, "skip-problems", false, "leave out the rows that have problems, but give a letter to a member whose email address is bad")
 }
 

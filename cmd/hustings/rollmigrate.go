@@ -15,7 +15,7 @@ import (
 // vouchFlag returns a function that takes the operator's word, if they have given it.
 func vouchFlag(cmd *cobra.Command) func(*registrar.Book) error {
 	// --vouch lets a restored folder mail everyone, and is off since it may have a stranger's address. Turn it on once the later lists and
-	// corrections have been given again. See journal/registrar-journal.md.
+	// corrections have been given again. See journal/registrar/registrar-journal.md.
 	vouches := cmd.Flags().Bool("vouch", false, "after a restore without a journal, say that the folder has the latest list and every correction")
 	return func(book *registrar.Book) error {
 		if !*vouches {

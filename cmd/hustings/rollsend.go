@@ -93,7 +93,7 @@ func letterFlags(cmd *cobra.Command, o *letter.Options) {
 
 func selectionFlags(cmd *cobra.Command, s *registrar.Selection) {
 	cmd.Flags().StringArrayVar(&s.Members, "member", nil, "only the member with this `id`, even if their code has gone out; can be repeated")
-	// --again replaces mails that were lost, and is off since a second copy of a code alarms members. Turn it on if a mailing did not arrive. See journal/mailing-again-restarts.md.
+	// --again replaces mails that were lost, and is off since a second copy of a code alarms members. Turn it on if a mailing did not arrive. See journal/registrar/bugs/mailing-again-restarts.md.
 	cmd.Flags().BoolVar(&s.Again, "again", false, "also the members whose code has gone out, unless they have used it")
 }
 
@@ -101,7 +101,7 @@ func newRollSendCommand() *cobra.Command {
 	var s registrar.Selection
 	cmd := &cobra.Command{Use: "send --smtp URL --from ADDRESS", Short: "Mail their codes to the members who have none yet"}
 	selectionFlags(cmd, &s)
-	// --failed saves letters, and is off since a refused address is mostly refused again. Turn it on once the cause has been mended. See journal/mail-retries.md.
+	// --failed saves letters, and is off since a refused address is mostly refused again. Turn it on once the cause has been mended. See journal/registrar/mail-retries.md.
 	cmd.Flags().BoolVar(&s.Failed, "failed", false, "also try again for the members whose mail was refused")
 	limit := cmd.Flags().Uint32("limit", 0, "send at most this `number` of codes, to stay within a daily quota (default all)")
 	// --test shows the mail before any member gets it, and is off since it sends no code. Turn it on to try a mail server or new wording.
@@ -146,7 +146,7 @@ func withMailing(cmd *cobra.Command, confirm func(string) error, hint string, se
 	m.add(cmd)
 	letterFlags(cmd, &o)
 	// --past-close lets a slow mailing reach some members, and is off since the rest would get no code in time. Turn it on if the poll
-	// will be extended, or the rest get letters. See journal/bounces.md.
+	// will be extended, or the rest get letters. See journal/registrar/bounces.md.
 	pastClose := cmd.Flags().Bool("past-close", false, "go on even if the mailing cannot finish before the poll closes")
 	cli.Require(cmd, "smtp", "from")
 	return withBook(cmd, func(book *registrar.Book, _ []string) error {

@@ -59,7 +59,7 @@ func (s *serveFlags) add(cmd *cobra.Command) {
 	letterFlags(cmd, &s.letter)
 	cmd.MarkFlagsRequiredTogether("smtp", "from")
 	// --no-mail lets a registrar do without a mail server, and is off since mailed members would wait in vain. Turn it on if every code goes on paper.
-	// See journal/code-pages.md.
+	// See journal/registrar/code-pages.md.
 	cmd.Flags().BoolVar(&s.noMail, "no-mail", false, "take requests for letters only, and send no reminders")
 	cmd.MarkFlagsMutuallyExclusive("smtp", "no-mail")
 }

@@ -57,7 +57,7 @@ func newStatusCommand() *cobra.Command {
 	replicas = replicaFlags(cmd)
 	// --json gives stable fields, and is off since people read plain text. Turn it on for a script.
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print the status as one JSON object")
-	// --watch tells of trouble without being asked again, and is off since it runs until the result. Turn it on for the night watch. See journal/cryptography-review.md.
+	// --watch tells of trouble without being asked again, and is off since it runs until the result. Turn it on for the night watch. See journal/mix/trials/cryptography-review.md.
 	cmd.Flags().BoolVar(&watching, "watch", false, "tell of each trouble as it begins and ends, until the result is final")
 	cmd.MarkFlagsMutuallyExclusive("watch", "json")
 	watch.addFlags(cmd)

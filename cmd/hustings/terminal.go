@@ -25,7 +25,7 @@ var (
 // yesFlag adds --yes, and returns a function that asks a question. That function returns
 // an error unless the flag was given, or a person at a terminal answers yes.
 func yesFlag(cmd *cobra.Command) (confirm func(question string) error) {
-	// --yes saves the question, and is off since most of these steps cannot be undone. Turn it on for a script. See journal/silence-is-not-consent.md.
+	// --yes saves the question, and is off since most of these steps cannot be undone. Turn it on for a script. See journal/board/silence-is-not-consent.md.
 	yes := cmd.Flags().Bool("yes", false, "go on without asking; a script needs this")
 	return func(question string) error {
 		if *yes {

@@ -60,7 +60,7 @@ func newVerifyCommand() *cobra.Command {
 	}
 	flags := cmd.Flags()
 	// --follow checks each step as it is published, so little is left at the end, and is off since it waits without end. Turn it on before the
-	// close. See journal/close-to-verified.md.
+	// close. See journal/mix/trials/close-to-verified.md.
 	flags.BoolVar(&options.Follow, "follow", false, "stay with a live election at a URL until it has a result")
 	flags.Bool("every-link", true, "changes nothing: each mixer's proof is always checked alone, against its own two lists")
 	electionFlag(cmd, &options)

@@ -20,7 +20,7 @@ type Machine struct {
 	Fronts []string `json:"fronts,omitempty"`
 
 	// The next three keep the rehearsal's own work off the nodes' machines. Each is off so that a machine plays only the parts that it is given.
-	// Turn each on for a machine that runs no node. See journal/rehearsal.md.
+	// Turn each on for a machine that runs no node. See journal/testing/rehearsal.md.
 
 	// Voters gives it a share of the voters. The first such machine also coordinates.
 	Voters bool `json:"voters,omitempty"`
@@ -29,7 +29,7 @@ type Machine struct {
 	// Downloads gives it a share of those who download the record.
 	Downloads bool `json:"downloads,omitempty"`
 	// Nginx makes it one of the hosts of the voting page, which it serves with nginx.
-	// Turning it on takes the page's load off the replicas, for a rehearsal of static hosts. It is off since it needs nginx. See journal/new-devices.md.
+	// Turning it on takes the page's load off the replicas, for a rehearsal of static hosts. It is off since it needs nginx. See journal/voting/new-devices.md.
 	Nginx bool `json:"nginx,omitempty"`
 }
 

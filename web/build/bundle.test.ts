@@ -11,7 +11,7 @@ import { votingPage } from "./bundle.ts";
 const web = fileURLToPath(new URL("..", import.meta.url));
 const page = await votingPage();
 
-// A new device may receive 115 KB in all, which test/visit.test.ts checks. See journal/the-page-grew-with-its-fixes.md.
+// A new device may receive 115 KB in all, which test/visit.test.ts checks. See journal/pages/bugs/the-page-grew-with-its-fixes.md.
 test("the voting page has at most 100 KB compressed", (t) => {
   const { length } = brotliCompressSync(page);
   t.diagnostic(`${length} bytes compressed, of ${Buffer.byteLength(page)}`);

@@ -37,7 +37,7 @@ async function main(): Promise<boolean> {
     options: {
       election: { type: "string" },
       // --allow-insecure makes trials cheap, and is off since test-small protects nothing. Turn it on only for a trial's
-      // record. See journal/rehearsal.md.
+      // record. See journal/testing/rehearsal.md.
       "allow-insecure": { type: "boolean" },
       "every-link": { type: "boolean" }, // As for `hustings verify`, it changes nothing.
       seen: { type: "string", multiple: true },

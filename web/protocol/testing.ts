@@ -98,7 +98,7 @@ export function mutate(bytes: Uint8Array, below: (bound: number) => number): Uin
 /**
  * How long each test whose name begins with "fuzz" goes on, from a FUZZTIME such as 30s, 10m or 1h. That tries many more
  * inputs, and is off to keep the suite short. Turn it on, as `make fuzz` does, after changing a parser.
- * journal/fuzzing.md counts the inputs that ten minutes try.
+ * journal/testing/fuzzing.md counts the inputs that ten minutes try.
  */
 function fuzzMs(): number {
   const [, amount, unit] = /^(\d+)([smh])$/.exec(process.env["FUZZTIME"] ?? "0s") ?? assert.fail("bad FUZZTIME");

@@ -1,4 +1,4 @@
-/** A withdrawal or correction that meets a Cast (journal/claims-name-changes.md), in all three engines on real nodes. */
+/** A withdrawal or correction that meets a Cast (journal/voting/claims-name-changes.md), in all three engines on real nodes. */
 import assert from "node:assert/strict";
 import { after, test } from "node:test";
 import { en } from "../locale/en.ts";

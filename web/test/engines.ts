@@ -220,7 +220,7 @@ function miniBrowser(): string {
 
 /**
  * The pages' opener policy would move a tab to another process as it comes or goes, and WebKit's driver never answers a
- * script that meets such a move. Chromium and Firefox keep the policy. See journal/webkit-window-with-no-page.md.
+ * script that meets such a move. Chromium and Firefox keep the policy. See journal/testing/bugs/webkit-window-with-no-page.md.
  */
 const WEBKIT_FLAGS = ["--automation", "--features=-CrossOriginOpenerPolicy"];
 

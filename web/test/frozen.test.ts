@@ -22,7 +22,7 @@ async function review({ reopen, press, fact }: Reader, line = newLine(cluster.me
 
 /**
  * Has the browser drop all that the page has stored. The page hears of that once it is done, since Chromium's own storage
- * now and then goes wrong if it is opened meanwhile (journal/read-cut-off-by-clearing.md).
+ * now and then goes wrong if it is opened meanwhile (journal/testing/bugs/read-cut-off-by-clearing.md).
  */
 async function evict({ run, waitFor }: Reader) {
   await run(() => document.body.toggleAttribute("data-evicting", true));

@@ -55,7 +55,7 @@ const { values } = parseArgs({
   options: {
     "at-once": { type: "string", default: String(Math.ceil(availableParallelism() / 2)) },
     // --quick ends within a minute, and is off since it leaves out the browsers and the slow files. Turn it on
-    // between edits, as `make quick` does. See journal/the-tests-in-six-minutes.md.
+    // between edits, as `make quick` does. See journal/testing/the-tests-in-six-minutes.md.
     quick: { type: "boolean", default: false },
   },
 });

@@ -1,4 +1,4 @@
-/** A member of one of many constituencies, whose page loads only their own contests (journal/class-sheets.md). */
+/** A member of one of many constituencies, whose page loads only their own contests (journal/voting/class-sheets.md). */
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import type { Page } from "playwright-core";

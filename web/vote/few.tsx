@@ -1,4 +1,4 @@
-/** Warns a member that so few have voted in one of their boxes that the result may show their vote (journal/thin-boxes.md). */
+/** Warns a member that so few have voted in one of their boxes that the result may show their vote (journal/counting/thin-boxes.md). */
 import { MAX_LIST_SIZE } from "../client/board.ts";
 import { parseJson, within } from "../client/nodes.ts";
 import type { Voter } from "../client/voter.ts";

@@ -214,7 +214,7 @@ func TestFourReplicasBeginAnElectionWithoutTheFifth(t *testing.T) {
 
 // The plain quorum lets four replicas vote without mixers, but not two of them rejoin.
 func TestTwoRestartsBesideADeadReplica(t *testing.T) {
-	bugtest.Expect(t, "journal/two-restarts-beside-a-dead-replica.md", "four replicas run, and give no receipt")
+	bugtest.Expect(t, "journal/board/two-restarts-beside-a-dead-replica.md", "four replicas run, and give no receipt")
 	c := openPoll(t, plainQuorum, Options{})
 	c.keepWitnesses(4)
 	c.stop(2, 3, 4)

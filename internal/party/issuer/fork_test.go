@@ -23,7 +23,7 @@ import (
 
 // The third issuer lies. It signs on one branch, forgets that, and signs on the other, whose issuers are cut off from the first two.
 func TestAForkAndOneLyingIssuerGiveNoSecondCredential(t *testing.T) {
-	bugtest.Expect(t, "journal/fork-and-lying-issuer.md", "the slot has two credentials")
+	bugtest.Expect(t, "journal/voting/fork-and-lying-issuer.md", "the slot has two credentials")
 	b := newLyingBoard(t, electiontest.Config{})
 	first, second := b.request(), b.request()
 	b.follow(b.after(b.claim(1, first)), 0, 1, 2)

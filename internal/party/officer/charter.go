@@ -42,10 +42,10 @@ type charterFile struct {
 		LeastNotice  string   `toml:"least_notice"`
 		ShortestPoll string   `toml:"shortest_poll"`
 		// Classes allows weights and contests for a part of the electorate. It is off since an officer could then choose who outweighs whom,
-		// or make a box so small that it shows votes. Turn it on for an office that needs them. See journal/standing-servers.md.
+		// or make a box so small that it shows votes. Turn it on for an office that needs them. See journal/operating/standing-servers.md.
 		Classes bool `toml:"classes"`
 		// Confirm has every operator look at each call. It is off since a call then waits for them all. Turn it on for the elections
-		// that matter most. See journal/standing-servers.md.
+		// that matter most. See journal/operating/standing-servers.md.
 		Confirm bool `toml:"confirm"`
 	} `toml:"office"`
 }

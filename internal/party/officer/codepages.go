@@ -17,14 +17,14 @@ import (
 const ClubCodePath = "/code"
 
 // A draftResend lets members ask for a registrar's code again without a clerk. It is off since that registrar must then run a public
-// server. Turn it on if the help desk could not keep up. See journal/code-pages.md.
+// server. Turn it on if the help desk could not keep up. See journal/registrar/code-pages.md.
 type draftResend struct {
 	Registrar string `toml:"registrar"`
 	Address   string `toml:"address"`
 }
 
 // A draftSignIn saves members one of their mails. It is off since the portal's owner then has that registrar's codes, and sees who comes
-// to vote. Turn it on if members already have accounts. See journal/code-pages.md.
+// to vote. Turn it on if members already have accounts. See journal/registrar/code-pages.md.
 type draftSignIn struct {
 	Registrar   string `toml:"registrar"`
 	Address     string `toml:"address"`

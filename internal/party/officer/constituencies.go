@@ -21,7 +21,7 @@ type draftConstituencies struct {
 	Members string   `toml:"members"`
 	Columns []string `toml:"columns"`
 	// MayBeEmpty names columns in which a member may have no constituency. It is none by default, since an empty cell usually costs a vote by
-	// mistake. Name a column that only some members have, such as a youth section. See journal/constituencies.md.
+	// mistake. Name a column that only some members have, such as a youth section. See journal/counting/constituencies.md.
 	MayBeEmpty []string `toml:"may_be_empty"`
 	// Ignore names the columns of File that are not read.
 	Ignore []string `toml:"ignore"`

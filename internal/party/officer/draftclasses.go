@@ -17,7 +17,7 @@ type draftClass struct {
 	// Weight is nil if the file leaves it out, which is not the same as 0.
 	Weight *int `toml:"weight"`
 	// OpenVotes allows a box of fewer than 20 members. It is off since such a box keeps little secret. Turn it on if those members accept that.
-	// See journal/classes.md.
+	// See journal/counting/classes.md.
 	OpenVotes bool `toml:"open_votes"`
 }
 

@@ -29,7 +29,7 @@ type draftContest struct {
 	// Options take the place of Candidates in a question.
 	Options []draftCandidate `toml:"option"`
 	// Reopen lets members leave seats unfilled, and DeclareTies keeps a lot from settling the last seat. Each changes who can win, so it is
-	// off unless the organisation's rules ask for it. See journal/a-contests-own-rules.md.
+	// off unless the organisation's rules ask for it. See journal/counting/a-contests-own-rules.md.
 	Reopen           bool         `toml:"reopen"`
 	DeclareTies      bool         `toml:"declare_ties"`
 	LeastMarks       int          `toml:"least_marks"`
@@ -37,10 +37,10 @@ type draftContest struct {
 	Limits           []draftLimit `toml:"limit"`
 	WithoutWinnersOf []string     `toml:"without_winners_of"`
 	// Recommended names the options of a quick vote, which saves a member's time on a long ballot. There is none by default, since it
-	// favours whoever sets it. Give one only if the organisation's rules allow it. See journal/a-contests-own-rules.md.
+	// favours whoever sets it. Give one only if the organisation's rules allow it. See journal/counting/a-contests-own-rules.md.
 	Recommended []string `toml:"recommended"`
 	// ChairDecides lets a member appoint the chair as their proxy in a motion. It is off since it gives one person many votes. Turn it on if
-	// the organisation's rules allow such proxies. See journal/the-seal.md.
+	// the organisation's rules allow such proxies. See journal/closing/the-seal.md.
 	ChairDecides bool `toml:"chair_decides"`
 }
 

@@ -202,7 +202,7 @@ func TestNamesakesAreNotSwappedBetweenListsThatShareNoAddress(t *testing.T) {
 
 // Ann Lee has married and moved, and the membership system has her twice.
 func TestOnePersonInTwoRowsHasOneVote(t *testing.T) {
-	bugtest.Expect(t, "journal/what-no-list-shows.md", "one person has two slots")
+	bugtest.Expect(t, "journal/registrar/what-no-list-shows.md", "one person has two slots")
 	o, _ := offline(t)
 	if _, err := o.Import(list("1,Ann Lee,ann@example.org\n2,Ann Shaw,shaw@example.com\n"), registrar.ImportOptions{}); err == nil {
 		t.Error("one person has two slots")

@@ -11,7 +11,7 @@ import (
 // candidates in order, and then to a continuing one or out of the count. Papers on one route
 // have one value, so the hundreds of distributions in a count read routes, and no papers.
 // A paper is read again only when the candidate at the end of its route is elected or excluded.
-// See journal/meek-by-routes.md.
+// See journal/counting/meek-by-routes.md.
 type routes struct {
 	race *race
 	// trees has one for each core, which holds that core's share of the papers.

@@ -190,7 +190,7 @@ func TestERS97MatchesTheReferenceCounts(t *testing.T) {
 		want := strings.Split(string(must(os.ReadFile(strings.TrimSuffix(path, "blt")+"stages.txt"))), "\nstage ")[1:]
 		stages := len(want)
 		if filepath.Base(path) == "r36.blt" {
-			stages++ // Its counter does not lower the quota under rule 5.4.8, and so stops a stage early. See journal/ers97-falling-quota.md.
+			stages++ // Its counter does not lower the quota under rule 5.4.8, and so stops a stage early. See journal/counting/ers97-falling-quota.md.
 		}
 		if len(r.Stages) != stages {
 			t.Fatalf("%s: %d stages, want %d", path, len(r.Stages), stages)

@@ -6,7 +6,7 @@ import (
 	"strings"
 )
 
-// EnoughBallots is the number of ballots from which a box is no longer thin. See journal/thin-boxes.md.
+// EnoughBallots is the number of ballots from which a box is no longer thin. See journal/counting/thin-boxes.md.
 const EnoughBallots = 10
 
 // A ThinBox holds so few ballots that its published papers may show how a member voted.

@@ -32,7 +32,7 @@ func twoLiarsCanFork(q record.Quorum) bool {
 }
 
 func TestTwoLiarsCannotForkTheLog(t *testing.T) {
-	bugtest.Expect(t, "journal/two-bad-replicas.md", "two logs stand")
+	bugtest.Expect(t, "journal/board/two-bad-replicas.md", "two logs stand")
 	if twoLiarsCanFork(record.NewQuorum(5, 3, 7)) {
 		t.Error("two logs stand, and only the liars have signed both")
 	}

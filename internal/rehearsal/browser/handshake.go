@@ -18,7 +18,7 @@ import (
 // This file is the client's side of a full TLS 1.3 handshake (RFC 8446), with the work left out that makes no
 // difference to a server's. The certificate goes unchecked, and the key shares are those of the secrets 1 and 0, under
 // which the agreed secret can be read off the server's share. The server's arithmetic takes constant time, so it does all that
-// it would for a browser. This is wholly INSECURE, and fit only to make load. See journal/cheap-devices.md.
+// it would for a browser. This is wholly INSECURE, and fit only to make load. See journal/voting/cheap-devices.md.
 
 // The numbers of messages and extensions.
 const (

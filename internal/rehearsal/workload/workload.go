@@ -98,7 +98,7 @@ type Contest struct {
 	Classes []string `json:"classes,omitempty"`
 	// Photos gives each candidate a photograph.
 	// Turning it on shows what pictures cost voters: 25 took the p99 from 0.25 s to 0.77 s on quiet hosts. It is off since the standard workloads
-	// have none, and is for an election that will. See journal/new-devices.md.
+	// have none, and is for an election that will. See journal/voting/new-devices.md.
 	Photos bool `json:"photos,omitempty"`
 	// Zipf gives option k the weight 1/k^Zipf.
 	Zipf float64 `json:"zipf"`

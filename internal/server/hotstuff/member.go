@@ -55,7 +55,7 @@ type Config struct {
 	// Bind marks a replica's folder so that earlier releases refuse it. It is called before the first vote or task of each start.
 	Bind func() error
 	// Without and AcceptRisk are those of [core.Config]. They can lose receipts, so only an operator sets them, when the board
-	// waits for parties that are gone for good. See journal/hotstuff-linking.md.
+	// waits for parties that are gone for good. See journal/board/trials/hotstuff-linking.md.
 	Without    []int
 	AcceptRisk bool
 

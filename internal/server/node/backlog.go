@@ -14,7 +14,7 @@ import (
 )
 
 // A crowd that a node cannot take is left to the kernel, which ignores it. Refusing a connection costs far more than
-// that, and brings its device back sooner. See journal/waiting-room.md.
+// that, and brings its device back sooner. See journal/voting/waiting-room.md.
 
 const (
 	// A crowd stands once the gate has been full for standTime, with no break longer than breakTime.

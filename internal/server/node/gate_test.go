@@ -172,7 +172,7 @@ func TestASlowCrowdIsAcceptedAtTheRolesRate(t *testing.T) {
 
 // A thousand newcomers a second come to a front that can serve a hundred.
 func TestEveryNewcomerInABacklogGetsAnAnswer(t *testing.T) {
-	bugtest.Expect(t, "journal/no-word-outside-the-gate.md", "were left with no answer")
+	bugtest.Expect(t, "journal/voting/bugs/no-word-outside-the-gate.md", "were left with no answer")
 	synctest.Test(t, func(t *testing.T) {
 		g := &gate{wanted: func() float64 { return 100 }}
 		l := &gatedListener{Listener: &steadyListener{backlog: shortBacklog}, gate: g, backlog: shortBacklog, fullUntil: time.Now()}

@@ -36,7 +36,7 @@ const (
 // A rhythm says when a client sends voters' entries: at the multiples of a beat, by the wall clock.
 //
 // All clients then send at one moment, so the board makes one batch at each replica, one block and one checkpoint for them all,
-// and an entry waits for no other pace. A client whose clock is wrong loses only that. See journal/one-beat.md.
+// and an entry waits for no other pace. A client whose clock is wrong loses only that. See journal/board/one-beat.md.
 type rhythm struct {
 	mu sync.Mutex
 	// latest is from the last answer. alone says that the log had grown too little for a beat to gather anything.

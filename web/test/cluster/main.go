@@ -29,13 +29,13 @@ import (
 var (
 	closes = flag.Duration("closes", 72*time.Hour, "the time from now to the closing time")
 	grace  = flag.Int64("grace", 4, "the grace period, in seconds")
-	// -https gives a browser real handshakes, and is off since the browser must then trust the certificate. Turn it on to weigh a vote. See journal/hosting.md.
+	// -https gives a browser real handshakes, and is off since the browser must then trust the certificate. Turn it on to weigh a vote. See journal/pages/hosting.md.
 	https = flag.Bool("https", false, "serve voters over HTTPS, with a certificate of the rehearsal's own")
 	// -photos exercises the pictures, and is off since most tests need none. Turn it on for those that do. See
-	// journal/images.md.
+	// journal/pages/images.md.
 	photos = flag.Bool("photos", false, "give the election a logo, and the audit committee's candidates photographs")
 	// -constituencies makes devices load sheets, and is off since most tests need none. Turn it on, above 16, for those that do. See
-	// journal/class-sheets.md.
+	// journal/voting/class-sheets.md.
 	constituencies = flag.Int("constituencies", 0, "give each of so many constituencies a contest of its own")
 )
 

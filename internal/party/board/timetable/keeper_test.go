@@ -375,7 +375,7 @@ func TestALongOutageDoesNotFillTheLog(t *testing.T) {
 
 // A flood that lets no member through is a break. This one lasts for 2 s in every 4 minutes.
 func TestAFloodDoesNotHoldThePollOpen(t *testing.T) {
-	bugtest.Expect(t, "journal/flood-holds-the-poll-open.md", "hours after the closing time")
+	bugtest.Expect(t, "journal/closing/flood-holds-the-poll-open.md", "hours after the closing time")
 	holdPoll(t, 7, grace, func(c *club) {
 		c.setWorld(func(at time.Duration) services.Test {
 			if at%(4*time.Minute) < testvote.Interval {

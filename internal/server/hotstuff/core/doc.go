@@ -31,5 +31,5 @@
 //     is consistent with its head. This is a round of its own, since a checkpoint names no view.
 //
 // A driver gives a [Node] what it hears, and calls [Node.Step] after each other call and at least every 25 ms, or every [RestTick] while it rests.
-// journal/hotstuff.md has the reasons, and the packages model and simulation test these rules.
+// journal/board/hotstuff.md has the reasons, and the packages model and simulation test these rules.
 package core

@@ -9,7 +9,7 @@ import (
 )
 
 // -all adds the cases of millions of states. It is off since they take minutes and gigabytes.
-// Turn it on, as "make model" does, after a change to the quorums, the votes or the rejoin. See journal/hotstuff-checks.md.
+// Turn it on, as "make model" does, after a change to the quorums, the votes or the rejoin. See journal/board/trials/hotstuff-checks.md.
 var all = flag.Bool("all", false, "search the large cases too")
 
 type option func(*config)

@@ -12,7 +12,7 @@ import (
 )
 
 // -planted shows that the tests catch each of the bugs below. It is off since it builds the package once for each.
-// Turn it on, as "make planted" does, after a change to any rule. See journal/hotstuff-checks.md.
+// Turn it on, as "make planted" does, after a change to any rule. See journal/board/trials/hotstuff-checks.md.
 var planted = flag.Bool("planted", false, "plant bugs in the core, and check that the simulation finds each")
 
 // Each bug replaces one piece of package core. It must be caught by a scenario, or by the seeds of one mix.

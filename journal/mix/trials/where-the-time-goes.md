@@ -1,0 +1,67 @@
+# Where the time goes
+
+## The question
+
+On one machine, the thirteen nodes that check the mix share their cores and have no link between them, so a run there shows only processor time.
+With a machine and a link for each node, what does each of them do between the close and the verified result of 6 million ballots: compute, send, write or wait? Which ones end last, and why?
+The smallest set that answers it has 25 machines: 8 cores for each replica, mixer and checker, 4 for each issuer and intake node, and 32 for the voters who fill the poll.
+
+## The method
+
+The machines were virtual, on AMD EPYC with AVX-512, with round trips of about 1 ms and links held to 1 Gbit/s. Their traffic went through tunnels, which used about 2% of their cores.
+One poll of [six million members](../../../docs/workloads/six-million.json) was filled and saved, and then mixed again and again. Every run passed its history check.
+The phases come from each node's own log. The shares of time come from `/proc/stat`, `/proc/net/dev` and `/proc/diskstats`, read four times a second on each machine.
+An idle core counts as waiting for the link while that link carries 70% of its rate in either direction. With seven mixers, "90%" is the sixth, and with five replicas it is the fourth.
+
+## Before the changes of the seventh release's mix
+
+This is c9a30aa8, whose mix is that of release 6, with 5,949,788 ballots.
+
+**The limit is 52 s for this design on these machines, and 24 s for any design that sends every list to the checker.** The second is the checker's 2,829 MiB at 1 Gbit/s.
+The first is what must happen in a row on eight cores: seven shuffles, the last proof and the last mixer's shares. `hustings bench mix` gave medians of 5.6, 13.0 and 17.6 µs a ballot for those, on the mixers' own machines in the same sitting.
+The same count gives 32 s on quiet Zen 5 cores.
+
+| seconds from the close: half, 90%, last | mixers lose 1% to 24% to other tenants | the sixth mixer loses 53% |
+| --- | --- | --- |
+| a mixer has released its list | 24.1, 35.2, 40.5 | 20.2, 42.0, 52.4 |
+| it has made its proof | 47.4, 50.5, 55.4 | 38.7, 66.3, 113.4 |
+| it has verified the whole chain | 66.7, 69.6, 70.0 | 123.3, 126.4, 141.1 |
+| it has made its shares | 74.2, 82.7, 83.6 | 123.5, 127.3, 170.7 |
+| it has proved the slices | 85.1, 85.5, 85.7 | 172.2, 173.3, 173.6 |
+| a replica has counted | 87.2, 87.5, later than the verdict | 173.9, 174.1, 175.0 |
+| **the checker has verified the result** | **87.4, or 1.7 times the limit** | **174.0, or 3.3 times** |
+| the long tail, from the sixth mixer's shares to the last's | 0.9 | 43.4 |
+
+| % of the cores' time, until six mixers had their shares | computing | in the kernel, for sockets, files and fresh pages | stolen | waiting for the disk | for the link | for other nodes |
+| --- | --: | --: | --: | --: | --: | --: |
+| first run: mixers | 54 | 10 | 12 | 0.1 | 4 | 19 |
+| replicas | 38 | 11 | 10 | 0.4 | 8 | 32 |
+| the checker | 36 | 6 | 1 | 0.1 | 7 | 49 |
+| second run: mixers | 33 | 8 | 12 | 0.1 | 3 | 44 |
+| replicas | 26 | 8 | 10 | 0.3 | 4 | 51 |
+| the checker | 23 | 4 | 1 | 0.0 | 3 | 69 |
+
+A mixer waits for its predecessor's list, and later for the slowest proof. Replicas and the checker wait for proofs, and then for shares.
+
+**Why the last ones were last.**
+
+- In the first run, mixers 2, 3 and 4 ended last. Two had lost 24% of their time, and the third had slower cores, which needed 465 processor seconds where the others needed 367 to 422. Their cores were full for 62 to 69 s. So **the machines were busy, and each needs less to do.**
+- In the second run, one machine was slow. Its cores were full for 167 of the 174 s, and its proof alone took 71 s, since it also fetched, decoded and relayed the other lists meanwhile. Nobody else can do a mixer's work, because that work needs its secrets. It can only be given less, or an earlier turn.
+- A hop took 5.2 to 7.1 s, where the first, which has nothing to download, took 3.9.
+- The last four proofs came within 8 s of one another. A list is weighed only once both its proofs exist, so the replicas then had full cores for 16 s, and the mixers waited for their sums.
+
+### Single requests
+
+The poll ran at 10,000 voters a second on shared connections. Nobody lacked a receipt.
+
+| a voter's wait | median | p99 |
+| --- | --: | --: |
+| at 3,000 a second | 0.14 s | 0.31 s |
+| at 10,000, while all were healthy | 0.24 to 0.63 s | 0.4 to 1.3 s |
+| the 10 s after the leader was killed | 0.69 s | 1.6 s |
+| while one replica lost 60% of its time | 0.55 to 1.1 s | 1.2 to 4.6 s |
+| after a site was paused for 30 s | up to 24 s | up to 36 s |
+| the whole poll | 0.77 s | 30.7 s |
+
+**The paused site is the hard case.** Service fell to 5,500 a second, although the other replicas were under 40% busy, and two of the issuers about 65%. The issuer that 44% of the voters chose first was losing 45% of its time just then.
+Afterwards service reached only 10,000 to 12,700 a second, so the backlog stood for 170 s. The issuers, with 4 cores each and 1.0 ms for a voter among them, were the limit.
