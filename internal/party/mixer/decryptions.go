@@ -15,7 +15,7 @@ import (
 // those fail, or the list is short, it publishes its shares in full. It does that under its own keys, and
 // also under its shares of the keys of any mixer for which the custodians stand in.
 func (b *stack) decryptions(ctx context.Context) error {
-	s, err := b.await(ctx, func(s snapshot) bool { return s.final() || s.Complete })
+	s, err := b.decryptAhead(ctx)
 	if err != nil || s.final() {
 		return err
 	}
@@ -58,6 +58,47 @@ const leastSliced = 128 << 10
 func (b *stack) triesSlices(s snapshot) bool {
 	short := s.Input.Rows*s.Mix.Params.ShareSize() < leastSliced
 	return b.Election.Has(election.KindSlice) && (!short || !b.Election.Rules().ShortListsInFull)
+}
+
+// maxAhead is how many lists one run of a mixer decrypts ahead for a stack. It stores each, and an
+// announcement is no entry, so the last mixer could otherwise fill its disk and leave no evidence.
+const maxAhead = 4
+
+// decryptAhead returns once the chain is complete or the result final. Until then it
+// prepares the shares of whichever list seems to be the last.
+func (b *stack) decryptAhead(ctx context.Context) (snapshot, error) {
+	for guess, guesses := (election.Hash{}), 0; ; {
+		outdated := func(s snapshot) bool { return s.final() || s.Complete || s.likelyLast() != guess }
+		if guess != (election.Hash{}) && guesses < maxAhead {
+			guesses++
+			began := time.Now()
+			working, stop := b.until(ctx, outdated)
+			err := b.DecryptAhead(working, b.index, guess)
+			if err == nil {
+				b.note("decrypted ahead", began)
+			} else if working.Err() == nil && !keyholder.Wrong(err) { // The check of the chain names a wrong list.
+				b.node.Log.Warn("the shares could not be prepared ahead", "box", b.index+1, "error", err)
+			}
+			stop()
+		}
+		s, err := b.await(ctx, outdated)
+		if err != nil || s.final() || s.Complete {
+			return s, err
+		}
+		guess = s.likelyLast()
+	}
+}
+
+// likelyLast returns the list that the last mixer in the order has announced or logged,
+// or the zero hash if it has none.
+func (s snapshot) likelyLast() election.Hash {
+	last := s.Order[len(s.Order)-1]
+	attempts := s.begun(last)
+	if len(attempts) == 0 || attempts[len(attempts)-1].Position != len(s.Order)-1 {
+		return election.Hash{}
+	}
+	list, _ := s.output(last, placeOf(attempts[len(attempts)-1].Attempt))
+	return list
 }
 
 // sharesSteps returns the name under which a decryption's steps are stored. The first

@@ -121,6 +121,9 @@ func (v *View) Decrypt(ctx context.Context, t DecryptionTask, sink chunk.Sink, w
 		return nil, err
 	}
 	work, params := v.Cores.During(work), status.Mix.Params
+	if work.Store != nil && v.isMixer(t.Mixer) {
+		work.Store = stepsAfterAhead{work.Store, &v.ahead, t.Box}
+	}
 	shares, sharesEnd := chunk.NewWriter(sink, params.ShareSize()), 1.0
 	if !t.ForSlices {
 		sharesEnd -= provingShare

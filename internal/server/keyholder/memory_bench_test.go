@@ -7,7 +7,6 @@ import (
 	"testing"
 
 	"hustings/internal/crypto/group"
-	"hustings/internal/crypto/schnorr"
 	"hustings/internal/crypto/shuffle/lists"
 	"hustings/internal/crypto/shuffle/shuffler"
 	"hustings/internal/protocol/chunk"
@@ -63,8 +62,7 @@ func BenchmarkMemory(b *testing.B) {
 		owed := must(mix.Params.ReadObligation(ctx, mix.ShuffleStatement(v.Self, completion), open(proof.Blob)))
 		ended("input", mix.Params.Weigh(ctx, open(input), lists.Work{}, owed.Input()))
 		ended("output", mix.Params.Weigh(ctx, open(output.Blob), lists.Work{}, owed.Output()))
-		secrets := v.Key.BallotSecrets(v.Election)[:mix.Params.Width()]
-		ended("shares", mix.Decryption.Shares(ctx, secrets, schnorr.Publics(p.Group, secrets), open(output.Blob), input.Rows, nil, lists.Work{}))
+		ended("shares", v.DecryptAhead(ctx, 0, output.Blob.Index))
 	}
 	var memory runtime.MemStats
 	runtime.ReadMemStats(&memory)

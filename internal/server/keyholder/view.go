@@ -54,7 +54,7 @@ type View struct {
 	Store    *chunk.Store
 	Swarm    *relay.Swarm
 	Cores    *cores.Priority
-	// Shares holds those that are lent to other mixers.
+	// Shares holds those that are made ahead, and those that are lent to other mixers.
 	Shares *spill.Store
 
 	keyDir string
@@ -66,6 +66,8 @@ type View struct {
 	read wait.Value[record.Checkpoint]
 	// noted is the note in the key folder, which binds the party to one log through any restart.
 	noted wait.Value[savedPoll]
+	// ahead holds the sealed steps of DecryptAhead: a spill.Item for each aheadStep.
+	ahead sync.Map
 	// sending holds a *semaphore.Weighted for each election.Kind, with a place for each such entry on its way to the board.
 	sending sync.Map
 }

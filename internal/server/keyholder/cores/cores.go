@@ -20,13 +20,13 @@ const (
 
 // Priority puts the party's own work first, because others are waiting for it. The checking of others'
 // proofs gets the cores that it leaves idle, and all of them once it is stuck, for example
-// on a list that never comes: the checks may show that the list is wrong, which ends the wait.
+// on a list that never comes: the checks may show that the list is wrong, which ends the
+// wait. Decrypting ahead gets only idle cores.
 type Priority struct {
 	// working has a place for each proof or decryption that may run at once.
-	working chan struct{}
-	until   atomic.Pointer[time.Time]
-	// looking is locked by the one check that is looking for idle cores.
-	looking sync.Mutex
+	working       chan struct{}
+	until         atomic.Pointer[time.Time]
+	checks, ahead idleQueue
 }
 
 // Each proof or decryption uses every core, so more than maxWorking at once would
@@ -57,15 +57,26 @@ func (p *Priority) free() bool {
 	return until == nil || time.Now().After(*until)
 }
 
-// Pause holds back one step of a check while the party has work of its own. It lets one at a time
-// go on while most cores are idle. It leaves some cores to the kernel, which moves the lists.
-func (p *Priority) Pause(ctx context.Context) error {
-	if p.free() {
+// Pause holds back one step of a check.
+func (p *Priority) Pause(ctx context.Context) error { return p.checks.await(ctx, p.free) }
+
+// PauseAhead holds back one step of decrypting ahead.
+func (p *Priority) PauseAhead(ctx context.Context) error {
+	return p.ahead.await(ctx, func() bool { return false })
+}
+
+// An idleQueue is locked by the one task in it that is looking for idle cores.
+type idleQueue struct{ sync.Mutex }
+
+// await lets one caller at a time go on while most cores are idle, and all of them
+// while free holds. It leaves some cores to the kernel, which moves the lists.
+func (q *idleQueue) await(ctx context.Context, free func() bool) error {
+	if free() {
 		return nil
 	}
-	p.looking.Lock()
-	defer p.looking.Unlock()
-	for !p.free() {
+	q.Lock()
+	defer q.Unlock()
+	for !free() {
 		if !wait.Sleep(ctx, priorityPoll) {
 			return ctx.Err()
 		} else if others := parallel.Busy() - 1; others <= parallel.Cores()*3/8 {
