@@ -8,6 +8,7 @@ import (
 	"io"
 	"net/http"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 
@@ -50,7 +51,7 @@ type visitor struct {
 	*voter.Client
 	wallet *voter.Wallet
 	marks  voter.Marks
-	// longest is the size of the longest answer since the keys came.
+	// longest is the size of the longest answer other than the keys, which a hedged request can bring again at any time.
 	longest atomic.Int64
 }
 
@@ -61,7 +62,9 @@ func (v *visitor) RoundTrip(r *http.Request) (*http.Response, error) {
 	}
 	defer answer.Body.Close()
 	body, err := io.ReadAll(answer.Body)
-	v.longest.Store(max(v.longest.Load(), int64(len(body))))
+	if !strings.HasPrefix(r.URL.Path, "/keys/") {
+		v.longest.Store(max(v.longest.Load(), int64(len(body))))
+	}
 	answer.Body = io.NopCloser(bytes.NewReader(body))
 	return answer, err
 }
@@ -80,7 +83,6 @@ func visit(t *testing.T, p *votertest.Poll) *visitor {
 	if known := slices.DeleteFunc(slices.Clone(v.Election().Contests), func(c voter.Contest) bool { return c.ID == "" }); len(known) != 1 {
 		t.Fatalf("the device has %d contests", len(known))
 	}
-	v.longest.Store(0)
 	v.wallet, v.marks[own] = must(v.Wallet(t.TempDir(), codes)), []int{2}
 	v.wallet.Expect(must(v.Wording(ctx, "")), "")
 	return v
