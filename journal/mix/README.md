@@ -21,6 +21,7 @@ The mixers shuffle and decrypt the ballots. This is the time from the close to t
 - [A second reading of hops by halves](trials/halves-second-reading.md)
 - [A second reading of the faster mix](trials/mix-second-reading.md)
 - [Sixty million members on separate machines](trials/sixty-million.md)
+- [Small polls and many boxes](trials/small-polls-and-many-boxes.md)
 - [A second reading of window sums, and of encoding without roots](trials/sums-second-reading.md)
 - [The final code at size](trials/the-final-code-at-size.md)
 - [The mix beside the fourth release's, on the same machines](trials/the-mix-beside-the-fourth.md)

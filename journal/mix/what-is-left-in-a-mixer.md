@@ -55,7 +55,7 @@ Ratios are medians of two variants in one program, which took turns on four busy
 | Roots are taken ahead on all idle cores but one, not on half. | Not timed. On separate machines, the first two mixers had used about four cores for 10 to 20 s after their proofs, while they were lists behind. |
 | Tables are built in place, and lone commitments are spread over the cores. | Not timed by itself. With the other changes, the proof on 32 cores took 1.6 to 1.7 s, against 1.9 to 2.0. |
 
-## Decrypting ahead is removed
+## Decrypting ahead was removed, and put back
 
 A mixer worked out its shares of the likely last list on idle cores. But the mixers that end last have none. In both runs on separate machines, the last had done little or none of that work ahead.
 On 32 otherwise idle vCPUs with AVX2, seven mixers and three replicas each had three cores of their own, and mixed 250,000 ballots. These are seconds to the verified result:
@@ -65,7 +65,7 @@ On 32 otherwise idle vCPUs with AVX2, seven mixers and three replicas each had t
 | all alike | 12.7, 12.8, 14.2 | 12.8, 13.2, 13.4 |
 | the second mixer has two cores | 14.4, 14.6, 15.0 | 14.1, 15.3, 15.4 |
 
-It also slowed the last proof from 2.6 s to 3.6, since a step that had found an idle core kept it. The commit "Stop decrypting ahead" removes it, and no share of an unchecked list now exists anywhere.
+It also slowed the last proof from 2.6 s to 3.6, since a step that had found an idle core kept it. The commit "Stop decrypting ahead" removed it. [Runs on separate machines](trials/where-the-time-goes.md) then showed idle cores that one machine had not, and "Decrypt ahead again" put it back.
 
 Window sums stay: by count they save a mixer 16 of 24 additions for each element of most lists, which is a sixth of its time. Halves stay, though they were not timed again. They move the roots and the download of a column out of each hop, which is about 0.8 s of 6 by count.
 

@@ -65,3 +65,45 @@ The poll ran at 10,000 voters a second on shared connections. Nobody lacked a re
 
 **The paused site is the hard case.** Service fell to 5,500 a second, although the other replicas were under 40% busy, and two of the issuers about 65%. The issuer that 44% of the voters chose first was losing 45% of its time just then.
 Afterwards service reached only 10,000 to 12,700 a second, so the backlog stood for 170 s. The issuers, with 4 cores each and 1.0 ms for a voter among them, were the limit.
+
+## After stacks, derived seeds and lighter own checks
+
+The question was whether 053611d5 is faster than release 6 at this size, and what it then waits for. These were other machines, whose cores were half as fast again. Each release filled a poll of its own, and the two were then mixed in turn.
+In every run the third mixer lost 33% to 49% of its time to other tenants.
+
+**The limit here is 29 s.** That is seven times the first hop's 2.4 s, 6.2 s for a proof by `bench mix`, and the 5.5 s that shares took on idle cores. The wire still needs 24 s.
+
+| seconds from the close: half, 90%, last | 053611d5, its best run | its worst run | release 6, its best run |
+| --- | --- | --- | --- |
+| a mixer has released its list | 21.6, 30.3, 34.2 | 21.5, 31.2, 34.7 | 18.1, 25.8, 29.3 |
+| it has made its proof | 38.8, 41.9, 42.3 | 38.7, 42.3, 46.4 | 31.9, 37.1, 38.4 |
+| it has verified the whole chain | 54.8, 55.3, 57.1 | 58.4, 58.5, 64.3 | 49.9, 51.1, 54.3 |
+| it has made its shares | 61.4, 62.6, 64.8 | 64.2, 65.2, 76.2 | 50.1, 51.8, 61.3 |
+| the checker has verified the result | 67.0, or 2.3 times the limit | 78.6 | 63.6 |
+| the long tail | 2.2 | 11.0 | 9.5 |
+| the mixers' time until 90%: computing, kernel, stolen, disk, link, others | 39, 12, 15, 0.1, 9, 25 | 36, 11, 13, 0.2, 9, 31 | 47, 13, 9, 0.2, 10, 21 |
+| the replicas' | 29, 12, 13, 0.5, 16, 29 | 28, 12, 9, 0.4, 15, 36 | 36, 13, 4, 0.4, 20, 26 |
+
+| in the order of the runs | 053611d5 | release 6 | ratio of medians |
+| --- | --- | --- | --- |
+| seconds to the verified result | 67.0, 78.6, 76.9 | 76.9, 69.1, 63.6 | **1.11** |
+| stolen from the third mixer, % | 40, 49, 46 | 45, 41, 33 | |
+| a mixer's mean processor seconds | 240, 240, 236 | 260, 249, 246 | 0.96 |
+| a replica's | 195, 193, 193 | 201, 194, 192 | 0.99 |
+| 20,000 ballots, round trips of 2 ms | 1.19, 1.34, 1.07 | 1.45, 1.28, 1.78 | 0.82 |
+| 20,000 ballots, 40 ms | 6.45, 5.51, 5.68 | 5.70, 5.37, 6.21 | 1.00 |
+| the poll at 10,000 a second: median and p99 wait, s | 0.27, 0.89 | 0.21, 0.57 | one run each |
+| p99 of the 10 s after the leader was killed, and after a site was paused | 0.64, 0.65 | 0.44, 0.90 | one run each |
+| the nodes' processor time for a voter, ms | 2.40 | 2.23 | 1.07 |
+
+**Nothing was gained at six million.** The result follows what the third mixer lost more closely than it follows the release. That mixer had its shares last in all six runs, because its machine was slower.
+
+One loss was ours. Decrypting ahead had been removed, since it gained under 5% on one machine. Here six mixers were idle for ten seconds while the replicas weighed the last lists, and release 6 made its shares in that time.
+Without it they had their shares 5.5 s after the chain was verified, where release 6 needed 0.3 s. The commit "Decrypt ahead again" puts it back.
+
+### What stands in the way
+
+- **The hops take 30 s, where their arithmetic needs 17.** A mixer downloads its input, and only then re-encrypts it, since its seed must name the whole input.
+- **Twelve seconds pass between the last proof and the verified chain.** A list's weights depend on the proofs on both its sides, so most lists are weighed after the last proofs come. The replicas' cores are full then, and the mixers wait for their sums.
+- **One slow mixer's work cannot be moved,** since it needs that mixer's secrets. About a quarter of a mixer's busy time is in the kernel, for relaying 3 GB and writing 3 GB, and a slow mixer could be spared much of that.
+- **At 40 ms, a hop of 20,000 ballots takes 0.3 to 0.7 s, for 30 ms of arithmetic.** That is 8 to 17 round trips to move 1.3 MB over a cold connection. The seven hops take 3.2 s, and the three rounds of slices 1.1 s. Live meetings need both cut.
