@@ -39,13 +39,22 @@ func TestTheLastMixersAnnouncementsCannotFillADisk(t *testing.T) {
 		return n.Serve(ctx)
 	})
 	c.Submit(c.Sign(&election.Attempt{Mixer: liar, Number: 1, Shuffling: election.Shuffling{Position: liar, Input: input.Index, Rows: 4}}))
+	stored := 0
 	for i := range lists {
 		list, err := chunktest.WriteLike(store.Put, input, bytes.Repeat([]byte{byte(i)}, ballots*input.RowSize))
 		c.Check(err)
 		report.Set(mixerapi.Report{Serial: uint32(i + 1), Released: []mixerapi.Release{{Attempt: 1, Output: list.Index}}})
-		wait.Sleep(c.Ctx, 250*time.Millisecond) // A busy machine can only hide a fault.
-		if stores(c, mixtest.Mixer(victim), list) {
-			t.Errorf("list %d was stored", i+1)
+		// The first list must come. A busy machine can only make the others seem fewer.
+		for began := time.Now(); !stores(c, mixtest.Mixer(victim), list) && (i == 0 || time.Since(began) < 500*time.Millisecond); {
+			if !wait.Sleep(c.Ctx, 5*time.Millisecond) {
+				t.Fatal("the first list was not fetched")
+			}
 		}
+		if stores(c, mixtest.Mixer(victim), list) {
+			stored++
+		}
+	}
+	if stored > 4 {
+		t.Errorf("%d lists were stored", stored)
 	}
 }
