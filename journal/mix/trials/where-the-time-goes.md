@@ -101,6 +101,10 @@ In every run the third mixer lost 33% to 49% of its time to other tenants.
 One loss was ours. Decrypting ahead had been removed, since it gained under 5% on one machine. Here six mixers were idle for ten seconds while the replicas weighed the last lists, and release 6 made its shares in that time.
 Without it they had their shares 5.5 s after the chain was verified, where release 6 needed 0.3 s. The commit "Decrypt ahead again" puts it back.
 
+**Its gain is still inferred, and not measured.** One saved poll was then mixed with it and without it, but the machines that came had only AVX2. Other tenants took at most 2% from any mixer, and the runs took 112.8 and 112.3 s, once each.
+There a mixer needed 530 to 690 processor seconds, so the last ones had no idle cores to use. It stays because it cost nothing there, and because the faster machines had the idle time.
+That poll was filled at 12,000 voters a second, which was more than those machines and their generators could take: the median wait was 37 s, and everyone got a receipt.
+
 ### What stands in the way
 
 - **The hops take 30 s, where their arithmetic needs 17.** A mixer downloads its input, and only then re-encrypts it, since its seed must name the whole input.
