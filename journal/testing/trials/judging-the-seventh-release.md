@@ -101,3 +101,8 @@ Elsewhere a new sealing key may rightly give a second seed. I added a false rele
 Custodians and a held result still meet the slices only if their poll happens to pass 4,096 ballots.
 
 A small poll can pass that length while the officer's stop is on its way. `pair-wipe` did, so its last step never came, which used one of the two misses that it allows.
+
+## After decrypting ahead came back
+
+At d3f61bec, on 32 cores, `false-proof`, `cheats`, `pair-old-disk`, `custodians`, `slices-cheats` and `slices-kill` held, once each. `control` and `held-control` failed as they must.
+I interrupted `faults` after 301 s, so it has no verdict.
