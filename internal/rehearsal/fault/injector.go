@@ -42,6 +42,8 @@ type Environment struct {
 	Cluster workload.Counts
 	// Start gives the start of the first segment, and Close the time of the close entry.
 	Start, Close func(context.Context) (time.Time, error)
+	// Round gives the time at which a workload's round first opened, or first closed.
+	Round func(ctx context.Context, number int, closed bool) (time.Time, error)
 	// Replica gives the leader or follower that a try at a fault hits. Every machine gets the
 	// same answer for one try, even one that asks when another leads.
 	Replica func(ctx context.Context, try int, which string) (election.Party, error)
@@ -124,12 +126,15 @@ func (d *Injector) Run(ctx context.Context) error {
 }
 
 // due returns the moment of a fault that has a time, once that is known.
-func (d *Injector) due(ctx context.Context, f workload.Fault) (time.Time, error) {
-	anchor := d.env.Start
-	if f.Anchor() == workload.AfterClose {
-		anchor = d.env.Close
+func (d *Injector) due(ctx context.Context, f workload.Fault) (at time.Time, err error) {
+	switch f.Anchor() {
+	case workload.AfterClose:
+		at, err = d.env.Close(ctx)
+	case workload.InRound, workload.AfterRound:
+		at, err = d.env.Round(ctx, f.Round(), f.Anchor() == workload.AfterRound)
+	default:
+		at, err = d.env.Start(ctx)
 	}
-	at, err := anchor(ctx)
 	return at.Add(d.w.Offset(f)), err
 }
 

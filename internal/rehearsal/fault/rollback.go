@@ -1,6 +1,7 @@
 package fault
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -63,8 +64,11 @@ func (p *rollback) keep(ctx context.Context, d *Injector, f workload.Fault) {
 		return
 	}
 	due := start.Add(d.w.Offset(f))
-	if anchor := f.Anchor(); anchor.IsStage() || anchor == workload.AfterClose {
+	if anchor := f.Anchor(); !f.FromStart() {
 		earliest := start.Add(d.w.Duration())
+		if len(d.w.Rounds) > 0 {
+			earliest = start.Add(d.w.Rounds[cmp.Or(f.Round(), len(d.w.Rounds))-1].At())
+		}
 		if !wait.Sleep(ctx, time.Until(earliest.Add(-p.age))) {
 			return
 		}

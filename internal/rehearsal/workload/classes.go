@@ -94,14 +94,6 @@ func (w *Workload) validateClasses() error {
 	if total := w.totalShare(); len(w.Classes) > 0 && math.Abs(total-1) > shareTolerance {
 		problems = append(problems, fmt.Errorf("classes: each one's share adds up to %v, not 1", total))
 	}
-	for i, c := range w.Contests {
-		if c.Classes != nil && len(c.Classes) == 0 {
-			problems = append(problems, fmt.Errorf("contests[%d].classes is empty: leave it out to open the contest to all", i))
-		}
-		if j := slices.IndexFunc(c.Classes, func(id string) bool { return !known[id] }); j >= 0 {
-			problems = append(problems, fmt.Errorf("contests[%d].classes: there is no class %.40q", i, c.Classes[j]))
-		}
-	}
 	problems = slices.DeleteFunc(problems, isNil)
 	if len(problems) > 0 || len(w.Constituencies) > 0 { // Each of those weighs 1, and they may be too many to draw.
 		return errors.Join(problems[:min(len(problems), maxProblems)]...)
@@ -111,4 +103,18 @@ func (w *Workload) validateClasses() error {
 		votes += roll.Members(i) * c.Votes()
 	}
 	return inRange("classes: the members' weight in all", votes, 0, count.MaxVotes)
+}
+
+// validateClassesOf checks the classes that the contests in a field name.
+func (w *Workload) validateClassesOf(field string, contests []Contest) error {
+	unknown := func(id string) bool { return !slices.ContainsFunc(w.Classes, func(c Class) bool { return c.ID == id }) }
+	for i, c := range contests {
+		if c.Classes != nil && len(c.Classes) == 0 {
+			return fmt.Errorf("%s[%d].classes is empty: leave it out to open the contest to all", field, i)
+		}
+		if j := slices.IndexFunc(c.Classes, unknown); j >= 0 {
+			return fmt.Errorf("%s[%d].classes: there is no class %.40q", field, i, c.Classes[j])
+		}
+	}
+	return nil
 }

@@ -65,11 +65,13 @@ type Fault struct {
 // Anchor is what a fault's moment is measured from.
 type Anchor string
 
-// The anchors. The last three are the stages of a mixer's own work.
+// The anchors. Those of a round lack its number. The last three are the stages of a mixer's own work.
 const (
 	AfterStart Anchor = "voting+"
 	BeforeEnd  Anchor = "close-"
 	AfterClose Anchor = "close+"
+	InRound    Anchor = "round:+"
+	AfterRound Anchor = "round::close+"
 	Shuffle    Anchor = "shuffle:"
 	Proof      Anchor = "proof:"
 	Decrypt    Anchor = "decrypt:"
@@ -78,19 +80,19 @@ const (
 // IsStage reports whether the anchor is a stage of a mixer's work, not a time.
 func (a Anchor) IsStage() bool { return a == Shuffle || a == Proof || a == Decrypt }
 
-var momentPattern = regexp.MustCompile(`^(voting\+|close-|close\+|shuffle:|proof:|decrypt:)([0-9]*\.?[0-9]+)([s%])$`)
+var momentPattern = regexp.MustCompile(`^(voting\+|close-|close\+|round:([1-9][0-9]{0,5})(?::close)?\+|shuffle:|proof:|decrypt:)([0-9]*\.?[0-9]+)([s%])$`)
 
 // parseMoment returns the anchor, and a number of seconds or a percentage.
 func parseMoment(text string) (Anchor, float64, error) {
 	parts := momentPattern.FindStringSubmatch(text)
-	if parts == nil || Anchor(parts[1]).IsStage() != (parts[3] == "%") {
-		return "", 0, fmt.Errorf("at: %.40q is not voting+Ns, close-Ns, close+Ns, shuffle:P%%, proof:P%% or decrypt:P%%", text)
+	if parts == nil || Anchor(parts[1]).IsStage() != (parts[4] == "%") {
+		return "", 0, fmt.Errorf("at: %.40q is not voting+Ns, close-Ns, close+Ns, round:K+Ns, round:K:close+Ns, shuffle:P%%, proof:P%% or decrypt:P%%", text)
 	}
-	anchor, most := Anchor(parts[1]), float64(maxSeconds)
+	anchor, most := Anchor(strings.Replace(parts[1], parts[2], "", 1)), float64(maxSeconds)
 	if anchor.IsStage() {
 		most = 100
 	}
-	amount, _ := strconv.ParseFloat(parts[2], 64) // Too many digits give infinity, which is out of range.
+	amount, _ := strconv.ParseFloat(parts[3], 64) // Too many digits give infinity, which is out of range.
 	return anchor, amount, inRange("at: the number", amount, 0, most)
 }
 
@@ -100,14 +102,23 @@ func (f Fault) Anchor() Anchor {
 	return anchor
 }
 
+// Round is the number, from 1, of the round from which the fault's moment is measured, or 0.
+func (f Fault) Round() int {
+	number, _ := strconv.Atoi(momentPattern.FindStringSubmatch(f.At)[2]) // Any other anchor has no digits.
+	return number
+}
+
+// FromStart reports whether the fault's time after the start is known beforehand.
+func (f Fault) FromStart() bool { return f.Anchor() == AfterStart || f.Anchor() == BeforeEnd }
+
 // Percent is how far through its stage the mixer is when the fault fires.
 func (f Fault) Percent() float64 {
 	_, percent, _ := parseMoment(f.At)
 	return percent
 }
 
-// Offset is the time of the fault: after the close entry for AfterClose, and
-// otherwise after the start of the first segment. It can be negative.
+// Offset is the time of the fault: after the start of the first segment if it is FromStart,
+// and otherwise after its anchor. It can be negative.
 func (w *Workload) Offset(f Fault) time.Duration {
 	anchor, amount, _ := parseMoment(f.At)
 	if anchor == BeforeEnd {

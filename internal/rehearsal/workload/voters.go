@@ -61,6 +61,7 @@ const (
 	streamFaults
 	streamSizes
 	streamElections
+	streamRounds
 )
 
 func (s Seed) stream(purpose, number int) *rand.Rand {

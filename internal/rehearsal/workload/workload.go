@@ -49,6 +49,8 @@ type Workload struct {
 	Constituencies []Constituencies `json:"constituencies,omitempty"`
 	// Elections take the place of Contests and Arrivals, and are called under one charter.
 	Elections []Elections `json:"elections,omitempty"`
+	// Rounds take the place of Contests, and make the workload a meeting, at which the Arrivals check in.
+	Rounds []Round `json:"rounds,omitempty"`
 	// ThinkSeconds is the mean time between a voter's loading the page and pressing Cast.
 	ThinkSeconds float64 `json:"think_seconds,omitempty"`
 	// GraceSeconds, if it is given, makes the poll close by the clock.
@@ -207,10 +209,13 @@ func (w *Workload) Validate() error {
 		inRange("think_seconds", w.ThinkSeconds, 0, maxSeconds),
 		w.Behaviour.validate(),
 	}
-	if len(w.Elections) > 0 {
+	switch {
+	case len(w.Rounds) > 0:
+		problems = append(problems, w.validateRounds())
+	case len(w.Elections) > 0:
 		problems = append(problems, w.validateElections())
-	} else {
-		problems = append(problems, w.validateContests(), w.validateClasses(), w.validateArrivals())
+	default:
+		problems = append(problems, w.validateContests(), w.validateClasses(), w.validateClassesOf("contests", w.Contests), w.validateArrivals())
 	}
 	if w.ByClock() {
 		problems = append(problems, inRange("grace_seconds", *w.GraceSeconds, minGraceSeconds, maxSeconds))
@@ -218,6 +223,8 @@ func (w *Workload) Validate() error {
 	for i, f := range w.Faults {
 		if err := f.validate(); err != nil {
 			problems = append(problems, fmt.Errorf("faults[%d].%w", i, err))
+		} else if f.Round() > len(w.Rounds) {
+			problems = append(problems, fmt.Errorf("faults[%d].at: the workload has no round %d", i, f.Round()))
 		}
 		problems = slices.DeleteFunc(problems, isNil)
 		if len(problems) >= maxProblems {
