@@ -1,10 +1,10 @@
-// Package web holds the voting page, the public board page and the officer's page.
+// Package web holds the voting page, the meeting page, the public board page and the officer's page.
 //
 // `make build` bundles each from the TypeScript in this folder into one HTML file. The
-// voting page's languages other than English are files of their own, which it names
+// first two keep their languages other than English in files of their own, which they name
 // by hash. A plain `go build` has none of these, and says so.
 //
-// The voting page holds no election's data, and an election's manifest names it by hash.
+// Those two hold no election's data, and a manifest names one of them by hash.
 package web
 
 import (
@@ -34,10 +34,17 @@ func VotingPage() ([]byte, error) { return File("vote.html") }
 // BoardPage returns this program's public board page, or ErrNoPage.
 func BoardPage() ([]byte, error) { return File("board.html") }
 
+// MeetingPage returns the page on which this program's members vote in a meeting, or ErrNoPage.
+func MeetingPage() ([]byte, error) { return File("meeting.html") }
+
 // Hash returns the value of a manifest's page field for this program's voting
 // page: its SHA-256, or zeros if the program has none.
-func Hash() [sha256.Size]byte {
-	page, err := VotingPage()
+func Hash() [sha256.Size]byte { return hashOf(VotingPage()) }
+
+// MeetingHash is like Hash, for the manifest of a meeting.
+func MeetingHash() [sha256.Size]byte { return hashOf(MeetingPage()) }
+
+func hashOf(page []byte, err error) [sha256.Size]byte {
 	if err != nil {
 		return [sha256.Size]byte{}
 	}

@@ -28,7 +28,7 @@ func run(dir string) error {
 	if err != nil {
 		return err
 	}
-	for _, page := range []string{"vote.html", "board.html"} {
+	for _, page := range []string{"vote.html", "meeting.html", "board.html"} {
 		data, err := os.ReadFile(filepath.Join(dir, page))
 		if err != nil {
 			return err

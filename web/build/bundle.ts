@@ -9,6 +9,7 @@ import { ar } from "../locale/ar.ts";
 import { de } from "../locale/de.ts";
 import { es } from "../locale/es.ts";
 import { fr } from "../locale/fr.ts";
+import * as meeting from "../locale/meeting/texts.ts";
 import { pt } from "../locale/pt.ts";
 
 const root = fileURLToPath(new URL("..", import.meta.url));
@@ -38,10 +39,17 @@ const allow = (inline: string) => `'sha256-${createHash("sha256").update(inline)
 
 const hexHash = (text: string) => createHash("sha256").update(text).digest("hex");
 
-const LANGUAGES = Object.entries({ es, fr, de, pt, ar }).map(([tag, texts]) => [tag, JSON.stringify(texts)] as const);
+/** Returns each language's tag and file. English is in the page itself. */
+const languageFiles = (languages: object) =>
+  Object.entries(languages).flatMap(([tag, texts]) => (tag === "en" ? [] : [[tag, JSON.stringify(texts)] as const]));
 
-/** The files that the voting page names by hash, by their paths. */
-export const pageFiles = new Map(LANGUAGES.map(([, text]) => [`file/${hexHash(text)}`, text]));
+const VOTING_LANGUAGES = languageFiles({ es, fr, de, pt, ar });
+const MEETING_LANGUAGES = languageFiles(meeting);
+
+/** The files that the members' pages name by hash, by their paths. */
+export const pageFiles = new Map(
+  [...VOTING_LANGUAGES, ...MEETING_LANGUAGES].map(([, text]) => [`file/${hexHash(text)}`, text]),
+);
 
 async function page(title: string, script: string, style: string, extraPolicy: string[], head = ""): Promise<string> {
   // The frame has the page's policy too.
@@ -96,15 +104,22 @@ const SMALL: BuildOptions = {
   },
 };
 
-/** Builds the voting page. A test may plant bugs in it with `plugins`. */
-export async function votingPage(plugins: BuildOptions["plugins"] = []): Promise<string> {
+/** Builds a page on which members vote, from the sources in a folder. */
+async function membersPage(title: string, folder: string, languages: typeof VOTING_LANGUAGES, options: BuildOptions) {
   const policy = ["require-trusted-types-for 'script'", "trusted-types 'none'"];
-  const head = LANGUAGES.map(([tag, text]) => `<meta name="language-${tag}" content="${hexHash(text)}">\n`).join("");
-  const script = await renamed(await compile("vote/main.tsx", { ...SMALL, plugins }));
+  const head = languages.map(([tag, text]) => `<meta name="language-${tag}" content="${hexHash(text)}">\n`).join("");
+  const script = await renamed(await compile(`${folder}/main.tsx`, options));
   // The licence notices at its end stay, without the list of the files that bear them.
   const code = script.replace(/^@noble\/\S+\.js:\n/gm, "");
-  return page("Vote", code, await compile("vote/style.css"), policy, head);
+  return page(title, code, await compile(`${folder}/style.css`), policy, head);
 }
+
+/** Builds the voting page. A test may plant bugs in it with `plugins`. */
+export const votingPage = (plugins: BuildOptions["plugins"] = []) =>
+  membersPage("Vote", "vote", VOTING_LANGUAGES, { ...SMALL, plugins });
+
+/** Builds the page on which members vote in a meeting. */
+export const meetingPage = () => membersPage("Meeting", "meeting", MEETING_LANGUAGES, { ...SMALL, define: {} });
 
 /** Builds the public board page. */
 export async function boardPage(): Promise<string> {

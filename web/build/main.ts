@@ -1,7 +1,7 @@
 // Writes the pages to dist/, from where the Go package embeds them.
 
 import { mkdir, rm, writeFile } from "node:fs/promises";
-import { boardPage, officerPage, pageFiles, votingPage } from "./bundle.ts";
+import { boardPage, meetingPage, officerPage, pageFiles, votingPage } from "./bundle.ts";
 
 const dist = (path: string) => new URL(`../dist/${path}`, import.meta.url);
 
@@ -9,5 +9,6 @@ await rm(dist("file"), { recursive: true, force: true });
 await mkdir(dist("file"));
 for (const [path, text] of pageFiles) await writeFile(dist(path), text);
 await writeFile(dist("vote.html"), await votingPage());
+await writeFile(dist("meeting.html"), await meetingPage());
 await writeFile(dist("board.html"), await boardPage());
 await writeFile(dist("officer.html"), await officerPage());

@@ -2,10 +2,11 @@ import assert from "node:assert/strict";
 import { readdirSync, readFileSync } from "node:fs";
 import { test } from "node:test";
 import { chooseLanguage, LOCALES, Text, TEXTS, type Key } from "../ui/text.tsx";
+import { ar, de, en, es, fr, pt } from "./all.ts";
 import { en as boardOnly } from "./board/en.ts";
-import { ar, de, en, es, fr, pt } from "./board/texts.ts";
 import { en as voting } from "./en.ts";
 import { jargonIn, type JARGON } from "./jargon.ts";
+import { en as meetingOnly } from "./meeting/en.ts";
 
 Object.assign(TEXTS, { en, es, fr, de, pt, ar });
 
@@ -21,8 +22,8 @@ test("every language has its own words, and the same {names}, for each text", ()
 });
 
 // The page's hash is shown only under "About this page", which is folded.
-test("the voting page has no technical word", () => {
-  const keys = (Object.keys(voting) as Key[]).filter((key) => key !== "pageHash");
+test("the voting page and the meeting page have no technical word", () => {
+  const keys = (Object.keys({ ...voting, ...meetingOnly }) as Key[]).filter((key) => key !== "pageHash");
   for (const language of Object.keys(LOCALES) as (keyof typeof JARGON)[]) {
     for (const key of keys) {
       assert.equal(jargonIn(language, new Text(language).t(key)), undefined, `${language}: ${key}`);
@@ -40,11 +41,12 @@ test("the results page has no technical word", () => {
   }
 });
 
-test("the voting page names no text that only the board page has", () => {
+test("the voting page names no text that only another page has", () => {
   for (const folder of ["../vote/", "../ui/"].map((path) => new URL(path, import.meta.url))) {
     for (const file of readdirSync(folder)) {
       const source = readFileSync(new URL(file, folder), "utf8");
-      for (const key of Object.keys(boardOnly)) assert.ok(!source.includes(`"${key}"`), `${file} names ${key}`);
+      for (const key of Object.keys({ ...boardOnly, ...meetingOnly }))
+        assert.ok(!source.includes(`"${key}"`), `${file} names ${key}`);
     }
   }
 });

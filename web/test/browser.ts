@@ -3,7 +3,7 @@ import assert from "node:assert/strict";
 import { existsSync, readFileSync } from "node:fs";
 import { delimiter, join } from "node:path";
 import { chromium, type Browser, type BrowserContextOptions, type Page, type Route } from "playwright-core";
-import { en } from "../locale/board/texts.ts";
+import { en } from "../locale/all.ts";
 import type { Key } from "../ui/text.tsx";
 
 /** Nothing here waits this long unless it is broken, even on two busy cores. */

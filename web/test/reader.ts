@@ -1,6 +1,6 @@
 /** What a member or an observer does and sees, in any of the three engines. */
 import assert from "node:assert/strict";
-import { en } from "../locale/board/texts.ts";
+import { en } from "../locale/all.ts";
 import type { Key } from "../ui/text.tsx";
 import { ENGINES, until, type Engine } from "./engines.ts";
 

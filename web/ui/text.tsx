@@ -3,11 +3,12 @@ import { createContext } from "preact";
 import { useContext } from "preact/hooks";
 import type { BoardMessages } from "../locale/board/en.ts";
 import { en, type Messages } from "../locale/en.ts";
+import type { MeetingMessages } from "../locale/meeting/en.ts";
 import { Changes } from "../protocol/changes.ts";
 import { at } from "../protocol/lists.ts";
 import type { Contest, Manifest } from "../protocol/manifest.ts";
 
-export type Key = keyof Messages | keyof BoardMessages;
+export type Key = keyof Messages | keyof BoardMessages | keyof MeetingMessages;
 
 type Texts = Partial<Record<Key, string>>;
 
@@ -21,7 +22,7 @@ export const LOCALES: Readonly<Record<string, "ltr" | "rtl" | undefined>> = {
   ar: "rtl",
 };
 
-/** The page's own text, in the languages that are loaded. The board page puts in its larger one. */
+/** The page's own text, in the languages that are loaded. The board page and the meeting page put in their larger ones. */
 export const TEXTS: Record<string, Texts | undefined> = { en };
 
 const MOTION_OPTIONS = ["for", "against", "abstain", "chairDecides"] as const;

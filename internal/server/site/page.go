@@ -43,13 +43,16 @@ func Languages(html []byte) map[string]election.Hash {
 	return hashes
 }
 
-// FindPage returns the voting page with a hash, from this program or from files that Save
+// FindPage returns the voting page or the meeting page with a hash, from this program or from files that Save
 // wrote. It passes over a copy that is missing or damaged.
 func FindPage(hash election.Hash, files ...string) (Page, error) {
 	if hash == (election.Hash{}) {
 		return Page{}, errNoneNamed
 	}
 	own, err := web.VotingPage()
+	if hash == web.MeetingHash() {
+		own, err = web.MeetingPage()
+	}
 	page := Page{firstWith(hash, own, files), map[election.Hash][]byte{}}
 	if page.HTML == nil {
 		return Page{}, cmp.Or(err, errOtherPage)
