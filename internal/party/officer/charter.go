@@ -47,6 +47,11 @@ type charterFile struct {
 		// Confirm has every operator look at each call. It is off since a call then waits for them all. Turn it on for the elections
 		// that matter most. See journal/operating/standing-servers.md.
 		Confirm bool `toml:"confirm"`
+		// Meetings allows votes that take seconds. It is off since they promise less than a poll, and have no notice or least length.
+		// Omission lets a meeting go on without a lost group. It is off since secrecy then needs two honest mixers. Turn both on for
+		// an office whose meetings must not wait for a group. See journal/meetings/design.md.
+		Meetings bool `toml:"meetings"`
+		Omission bool `toml:"omission"`
 	} `toml:"office"`
 }
 
@@ -87,6 +92,7 @@ func ReadTerms(path string) (t charter.Terms, err error) {
 		at := "office/" + strconv.Itoa(i) + "/"
 		t.Offices = append(t.Offices, charter.Office{
 			ID: o.ID, Title: strings.TrimSpace(o.Title), Column: strings.TrimSpace(o.Column), Values: o.Values, Classes: o.Classes, Confirm: o.Confirm,
+			Meetings: o.Meetings, Omission: o.Omission,
 			MaxMembers: cmp.Or(o.MaxMembers, 100_000), CallsAYear: cmp.Or(o.CallsAYear, 24),
 			LeastNoticeSeconds:  d.spanOrNone(at+"least_notice", cmp.Or(o.LeastNotice, "1d")),
 			ShortestPollSeconds: d.spanOrNone(at+"shortest_poll", cmp.Or(o.ShortestPoll, "1d")),
@@ -132,6 +138,12 @@ func WriteCharter(w io.Writer, c *charter.Charter) error {
 			o.ID, o.Title, electorate, o.MaxMembers, o.CallsAYear, formatLength(o.LeastNoticeSeconds), formatLength(o.ShortestPollSeconds))
 		if o.Classes {
 			out.WriteString("    Its officer may give classes weights and ballot boxes of their own.\n")
+		}
+		if o.Meetings {
+			out.WriteString("    It may hold meetings, whose chair puts and closes each vote at any moment.\n")
+		}
+		if o.Omission {
+			out.WriteString("    Their chair may leave out one mixer, so SECRECY IN A MEETING NEEDS TWO HONEST MIXERS.\n")
 		}
 		if o.Confirm {
 			out.WriteString("    Every group's operator must confirm each call.\n")

@@ -42,7 +42,7 @@ func (c *Called) Allow(at Circumstances) error {
 		return refuse("H6", "the call's time is more than %v from this group's clock: check the clocks, and call again", span(Slack))
 	case office.LeastNoticeSeconds > 0 && e.Opens < called+office.LeastNoticeSeconds:
 		return refuse("H7", "the office's least_notice is %v, and the poll would open sooner than that", span(office.LeastNoticeSeconds))
-	case e.Closes <= called || e.Closes-max(e.Opens, called) < office.ShortestPollSeconds:
+	case e.Closes <= called || e.Closes-max(e.Opens, called) < c.shortestPoll():
 		return refuse("H8", "the office's shortest_poll is %v, and the poll would be open for less", span(office.ShortestPollSeconds))
 	case e.ClosesByHand && office.ShortestPollSeconds > 0:
 		return refuse("H8", "closes_by_hand could end the poll before the office's shortest_poll of %v", span(office.ShortestPollSeconds))
@@ -52,6 +52,8 @@ func (c *Called) Allow(at Circumstances) error {
 		return refuse("H9", "%d elections are under way, which is all that max_elections allows", at.UnderWay)
 	case len(e.ClassList) > 0 && !office.Classes:
 		return refuse("H10", "the office may not divide its electorate into classes")
+	case e.IsMeeting() && !office.Meetings:
+		return refuse("H10", "the office may not hold meetings")
 	case unsupported(&e.Manifest) != "":
 		return refuse("H10", "an election under a charter cannot have %s", unsupported(&e.Manifest))
 	case e.Page != at.Page || *e.Rules() != at.Rules:
@@ -78,7 +80,14 @@ func unsupported(m *election.Manifest) string {
 }
 
 // Lapses returns the time at which the groups give the call up unless its roll is approved, so that a late approval cannot shorten the poll.
-func (c *Called) Lapses() int64 { return c.Election.Closes - c.Office.ShortestPollSeconds + Slack }
+func (c *Called) Lapses() int64 { return c.Election.Closes - c.shortestPoll() + Slack }
+
+func (c *Called) shortestPoll() int64 {
+	if c.Election.IsMeeting() {
+		return 0
+	}
+	return c.Office.ShortestPollSeconds
+}
 
 func yearOf(seconds int64) int { return time.Unix(seconds, 0).UTC().Year() }
 

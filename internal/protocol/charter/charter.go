@@ -89,6 +89,9 @@ type Office struct {
 	Classes bool `json:"classes,omitempty"`
 	// Confirm makes each call wait for every group's operator.
 	Confirm bool `json:"confirm,omitempty"`
+	// Meetings lets a call be a meeting, whose votes have no notice or least length. Omission lets its rounds go without a group.
+	Meetings bool `json:"meetings,omitempty"`
+	Omission bool `json:"omission,omitempty"`
 }
 
 // A Charter is checked terms. It must not be changed.
@@ -246,6 +249,9 @@ func (o Office) validate() error {
 		within("max_members", int64(o.MaxMembers), 1, election.MaxMembers), within("calls_a_year", int64(o.CallsAYear), 1, 100_000),
 		within("least_notice", o.LeastNoticeSeconds, 0, maxSeconds), within("shortest_poll", o.ShortestPollSeconds, 0, maxSeconds),
 	}
+	if o.Omission && !o.Meetings {
+		errs = append(errs, errors.New("omission needs meetings"))
+	}
 	if !officeID.MatchString(o.ID) {
 		errs = append(errs, errors.New("its id must be up to 24 small letters and digits, with any hyphens between them"))
 	}
@@ -321,7 +327,10 @@ func (c *Charter) Complete(m election.Manifest, office Office, serial int, offic
 	m.Replicas, m.Issuers, m.Intakes = cards(election.Board), cards(election.Issuer), cards(election.Intake)
 	m.Custodians, m.Chairs = nil, nil
 	m.Sides, m.BoardQuorum, m.ReceiptQuorum, m.IssuerThreshold = c.Sides, c.BoardQuorum, c.ReceiptQuorum, c.IssuerThreshold
-	m.MemberLimit = office.MaxMembers
+	m.MemberLimit, m.Round = office.MaxMembers, nil
+	if m.IsMeeting() {
+		m.Meeting = &election.MeetingTerms{Omission: office.Omission}
+	}
 	m.IntakeAddresses = nil
 	for _, i := range c.Holders(election.Intake) {
 		m.IntakeAddresses = append(m.IntakeAddresses, c.Groups[i].Public(election.Intake, c.Name(office.ID, serial)))

@@ -106,7 +106,7 @@ func (b *Box) Members(inClass []int) (size int) {
 func (e *Election) SmallBoxes(members []int) (small []*Box) {
 	isSecret := func(class int) bool { return !e.Classes[class].OpenVotes }
 	for _, box := range e.Boxes {
-		if len(e.Boxes) > 1 && box.Members(members) < MinBoxMembers && slices.ContainsFunc(box.Classes, isSecret) {
+		if (len(e.Boxes) > 1 || len(box.Classes) < len(e.Classes)) && box.Members(members) < MinBoxMembers && slices.ContainsFunc(box.Classes, isSecret) {
 			small = append(small, box)
 		}
 	}

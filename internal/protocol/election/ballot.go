@@ -24,7 +24,7 @@ type Ballot struct {
 func (*Ballot) Kind() Kind { return KindBallot }
 
 func (x *Ballot) fields(c *codec) {
-	c.class(&x.Class)
+	c.voter(&x.Class)
 	c.fixed(x.Credential[:])
 	c.fixed(x.Signature[:])
 	c.root(&x.Root)

@@ -241,6 +241,9 @@ func (e *Election) sortIntoBoxes() error {
 		named[spec.ID] = &Class{ClassSpec: spec, Index: i, e: e}
 		e.Classes = append(e.Classes, named[spec.ID])
 	}
+	if e.IsMeeting() {
+		e.width = 1 // Its mixers make a key that encrypts nothing, and so show once that their backups restore.
+	}
 	boxOf := map[string]*Box{}
 	for i, contest := range e.Contests {
 		byWeight := map[int][]int{}
@@ -322,7 +325,7 @@ func (e *Election) newLayout(indexes []int) (*count.Layout, error) {
 
 func (e *Election) checkClassSizes() error {
 	for _, class := range e.Classes {
-		if len(class.Contests) == 0 {
+		if len(class.Contests) == 0 && !e.IsMeeting() && !e.IsRound() {
 			return fmt.Errorf("class %.40q may vote in no contest", class.ID)
 		}
 		if n := class.CiphertextSize() / group.ElementSize; n > maxBallotElements {

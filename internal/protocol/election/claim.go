@@ -42,7 +42,7 @@ const (
 func (*Claim) Kind() Kind { return KindClaim }
 
 func (x *Claim) fields(c *codec) {
-	c.class(&x.Class)
+	c.voter(&x.Class)
 	number(c, &x.Slot, claimSlotSize)
 	c.bytes(&x.Versions, len(c.e.Registrars))
 	if c.e.Rules().ClaimsNameChanges {

@@ -13,6 +13,7 @@ import (
 
 	"hustings/internal/crypto/group"
 	"hustings/internal/crypto/schnorr"
+	"hustings/internal/crypto/transcript"
 )
 
 const (
@@ -66,7 +67,8 @@ func (e *Election) FormatCode(c Code) string {
 	for _, b := range append(body, 0, 0) {
 		rest = (rest<<8 | int(b)) % codeModulus
 	}
-	sum := (int(binary.BigEndian.Uint16(e.ID[:])) + codeModulus - rest) % codeModulus
+	id := e.rollID()
+	sum := (int(binary.BigEndian.Uint16(id[:])) + codeModulus - rest) % codeModulus
 	return Spell(binary.BigEndian.AppendUint16(body, uint16(sum)))
 }
 
@@ -128,7 +130,7 @@ func (e *Election) ParseCode(typed string) (Code, error) {
 func (e *Election) codeSecrets(codes []Code) []group.Scalar {
 	secrets := make([]group.Scalar, len(codes))
 	for i, c := range codes {
-		t := e.transcript("code")
+		t := transcript.New(prefix+"code", e.rollID())
 		t.Append("code", e.codeBody(c))
 		secrets[i] = t.Challenge("secret")
 	}

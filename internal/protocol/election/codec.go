@@ -131,6 +131,14 @@ func (c *codec) class(index *int) {
 	}
 }
 
+// voter is class for a claim or a ballot. A round may have no contest for some classes.
+func (c *codec) voter(index *int) {
+	c.class(index)
+	if c.decoding && c.e.IsRound() && len(c.e.Classes[*index].Contests) == 0 {
+		c.fail("is from a class that has no vote in this round")
+	}
+}
+
 // contest encodes or decodes the index of a contest, or WholeElection, which has every bit set. The entry's own rules check it.
 func (c *codec) contest(index *int) {
 	size := c.e.Rules().IndexSize

@@ -77,6 +77,9 @@ func New(m Manifest) (*Election, error) {
 		return nil, fmt.Errorf("manifest: %w", err)
 	}
 
+	if m.Contests == nil { // A meeting's empty list has one encoding.
+		m.Contests = []Contest{}
+	}
 	var out bytes.Buffer
 	encoder := json.NewEncoder(&out)
 	encoder.SetEscapeHTML(false)

@@ -64,6 +64,13 @@ const (
 	KindReport                Kind = 90
 	KindPostpone              Kind = 91
 	KindReplicaEnd            Kind = 92
+	KindNotice                Kind = 100
+	KindCountdown             Kind = 101
+	KindFiled                 Kind = 102
+	KindAdjourn               Kind = 103
+	KindVoid                  Kind = 104
+	KindVoidRequest           Kind = 105
+	KindReplicaVoid           Kind = 106
 )
 
 // kinds says what each kind is called, which version of the record first has it, who
@@ -133,6 +140,13 @@ var kinds = [256]struct {
 	KindReport:                {"report", 7, Board, Voting, Closing, blank[Report]},
 	KindPostpone:              {"postpone", 7, Board, Voting, Voting, blank[Postpone]},
 	KindReplicaEnd:            {"replica-end", 7, Board, Voting, Closing, blank[ReplicaEnd]},
+	KindNotice:                {"notice", 7, Officer, Voting, Voting, blank[RoundNotice]},
+	KindCountdown:             {"countdown", 7, Officer, Voting, Voting, blank[Countdown]},
+	KindFiled:                 {"filed", 7, Board, Voting, Voting, blank[Filed]},
+	KindAdjourn:               {"adjourn", 7, Officer, Voting, Voting, blank[Adjourn]},
+	KindVoid:                  {"void", 7, Officer, Setup, Closing, blank[Void]},
+	KindVoidRequest:           {"void-request", 7, Officer, Mixing, Mixing, blank[VoidRequest]},
+	KindReplicaVoid:           {"replica-void", 7, Board, Mixing, Mixing, blank[ReplicaVoid]},
 }
 
 func blank[T any, P interface {
@@ -153,7 +167,9 @@ func (k Kind) String() string {
 func (k Kind) Author() Role { return kinds[k].author }
 
 // Joint reports whether a majority of the replicas sign entries of this kind together.
-func (k Kind) Joint() bool { return k.Author() == Board && k != KindReplicaRisk && k != KindReport }
+func (k Kind) Joint() bool {
+	return k.Author() == Board && k != KindReplicaRisk && k != KindReport && k != KindFiled
+}
 
 // ParseKind returns the kind that String calls name.
 func ParseKind(name string) (Kind, error) {

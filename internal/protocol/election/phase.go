@@ -54,6 +54,10 @@ func (p *Phase) UnmarshalText(text []byte) error {
 // admits refuses a kind of entry outside its phases.
 func (s *State) admits(kind Kind) *Refusal {
 	switch info, p := &kinds[kind], s.summary.Phase; {
+	case s.summary.Void:
+		return refuse(TooLate, "too late for a %s entry: the round is void", kind)
+	case kind == KindClaim && p < Voting && s.e.IsRound(): // A claim under a lost code must not come before that code's reissue.
+		return refuse(TooEarly, "too early for a claim: the round has not been put")
 	case kind == KindClaim && p == Closing && s.e.HasStamps():
 	case p < info.first:
 		return refuse(TooEarly, "too early for a %s entry: %s", kind, phaseFacts[p])

@@ -124,6 +124,8 @@ type Rules struct {
 
 	// Constituencies: the manifest may name each contest's constituency, and the cells of a member list that choose each class.
 	Constituencies bool
+	// Meetings: the manifest may be a meeting's, or that of one of its rounds.
+	Meetings bool
 
 	// OlderCount names the ways in which the count is not today's.
 	OlderCount count.Older
@@ -204,6 +206,7 @@ func newRules(version int) Rules {
 		Rests:              version >= 7,
 
 		Constituencies: version >= 7,
+		Meetings:       version >= 7,
 		JointKeys:      version >= 7,
 		Sheets:         version >= 7,
 		OwnChanges:     version >= 7,
@@ -291,6 +294,9 @@ func (m *Manifest) hasKnownVersion() bool { return m.Version >= 1 && m.Version <
 
 // Has reports whether the election has a kind of entry.
 func (e *Election) Has(kind Kind) bool {
+	if !e.meetingHas(kind) {
+		return false
+	}
 	switch kind {
 	case KindDeal, KindConfirm:
 		return !e.MakesKeysTogether()

@@ -122,7 +122,7 @@ func (s *State) missing() []Owed {
 	for i, key := range s.setup.mixers {
 		if key == nil {
 			owed = append(owed, Owed{Party{Mixer, i}, "post its part of the ballot key"})
-		} else if !s.has(keyOf(&Backup{Mixer: i})) {
+		} else if s.e.Has(KindBackup) && !s.has(keyOf(&Backup{Mixer: i})) {
 			owed = append(owed, Owed{Party{Mixer, i}, "show that its backup restores"})
 		}
 	}

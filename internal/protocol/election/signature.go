@@ -9,7 +9,11 @@ import (
 
 // message is what a party or a replica signs, for an entry's encoding.
 func (e *Election) message(encoded []byte) []byte {
-	return slices.Concat([]byte(prefix+"entry\x00"), e.ID[:], encoded)
+	id := e.ID
+	if Kind(encoded[0]).Author() == Registrar {
+		id = e.rollID()
+	}
+	return slices.Concat([]byte(prefix+"entry\x00"), id[:], encoded)
 }
 
 // Sign returns a party's entry with its signature, ready for the board.

@@ -110,7 +110,7 @@ func (t *Timetable) Follow(n Notice) {
 		}
 	case *Close:
 		t.phase = Mixing
-	case *Result:
+	case *Result, *Adjourn:
 		t.phase = Final
 	}
 }
@@ -218,6 +218,7 @@ func (t *Timetable) postpone(closing, from, until int64) {
 func (t *Timetable) Due(claims, ballots int) Step {
 	untested := !t.e.HasTests()
 	switch {
+	case t.e.IsMeeting():
 	case t.phase == Voting && (untested || t.stopped || t.ended):
 		return Step{&LastCall{t.deadline}, t.deadline}
 	case t.phase == Voting && t.next != nil:

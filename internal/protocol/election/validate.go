@@ -21,13 +21,16 @@ func (m *Manifest) validate() error {
 	if m.Suite != Production && m.Suite != TestSmall {
 		return fmt.Errorf("suite %.40q is not known: want %s or %s", m.Suite, Production, TestSmall)
 	}
-	if err := errors.Join(m.validateContests(), m.validateClasses(), m.validateConstituencies(), m.validateTexts(), m.validatePresentation(), m.validateTimes(), m.validateSeal(), m.validateMemberLimit(), m.validateZone(), m.validateParties()); err != nil {
+	if err := errors.Join(m.validateMeeting(), m.validateContests(), m.validateClasses(), m.validateConstituencies(), m.validateTexts(), m.validatePresentation(), m.validateTimes(), m.validateSeal(), m.validateMemberLimit(), m.validateZone(), m.validateParties()); err != nil {
 		return err
 	}
 	return errors.Join(m.validateAddresses(), m.CheckCodePages(), m.CheckReminders(), m.CheckSides()) // They compare lists whose lengths are now known to be small.
 }
 
 func (m *Manifest) validateContests() error {
+	if m.IsMeeting() && len(m.Contests) == 0 {
+		return nil
+	}
 	if n := len(m.Contests); n > m.Rules().MaxContests {
 		return fmt.Errorf("there are %d contests, and the limit is %d", n, m.Rules().MaxContests)
 	}

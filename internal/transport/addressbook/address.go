@@ -54,10 +54,15 @@ func (n *Network) Verify(e *election.Election) error {
 	for _, role := range election.Roles {
 		for i, card := range e.Cards(role) {
 			p := election.Party{Role: role, Index: i}
-			switch a := n.Nodes[p]; {
+			a, signed := n.Nodes[p], n.Nodes[p]
+			inRound := true
+			if e.IsRound() && a.Public != "" { // The party has signed the meeting's URL.
+				signed.Public, inRound = strings.CutSuffix(a.Public, election.RoundPath(e.Round.Number))
+			}
+			switch {
 			case a.Public == "" && ServesVoters(role):
 				errs = append(errs, fmt.Errorf("address book: it has no public URL for %s", p))
-			case !a.SignedBy(role, card.SigningKey):
+			case !inRound || !signed.SignedBy(role, card.SigningKey):
 				errs = append(errs, fmt.Errorf("address book: %s has not signed its public URL", p))
 			case a.Public != "":
 				errs = append(errs, e.CheckURL(p, a.Public))
@@ -65,4 +70,18 @@ func (n *Network) Verify(e *election.Election) error {
 		}
 	}
 	return errors.Join(errs...)
+}
+
+// ForRound returns the book of a round, given that of its meeting.
+func (n *Network) ForRound(meeting, round *election.Election) *Network {
+	book := &Network{n.Version, map[election.Party]Address{}}
+	for p, a := range n.Nodes {
+		if a.Public != "" {
+			a.Public += election.RoundPath(round.Round.Number)
+		}
+		if p, takesPart := meeting.PartyIn(round, p); takesPart {
+			book.Nodes[p] = a
+		}
+	}
+	return book
 }
