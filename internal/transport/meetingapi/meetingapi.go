@@ -16,7 +16,7 @@ const (
 	// Path is that of the news, below an issuer's public URL.
 	Path = "/meeting"
 	// Hold is the longest that an issuer keeps a request waiting.
-	Hold = 15 * time.Second
+	Hold = 10 * time.Second
 	// MaxSize is above that of any news.
 	MaxSize = 1 << 20
 
@@ -41,10 +41,10 @@ type Round struct {
 	// Notice and Countdown are from the meeting's log. News has them only for an open round.
 	Notice    []byte `json:"notice,omitempty"`
 	Countdown []byte `json:"countdown,omitempty"`
-	// Keys and Row are the arguments of Election.ClassKeysFrom for the class that was asked for. They come only for an open round.
+	// Keys and Row are the arguments of Election.ClassKeysFrom for the class that was asked for. News has them only for an open round.
 	Keys [][]byte `json:"keys,omitempty"`
 	Row  []byte   `json:"row,omitempty"`
-	// Entries holds the round's own open, close, void and replica-void entries so far.
+	// Entries holds the round's own entries of the Kinds so far.
 	Entries [][]byte `json:"entries"`
 }
 
@@ -56,6 +56,7 @@ const (
 	Prepared State = iota
 	Open
 	Closed
+	Counted
 	Void
 )
 
@@ -64,7 +65,7 @@ func Next(ctx context.Context, issuer remote.Peer, class, after int) (news News,
 	return news, remote.CallJSON(ctx, issuer, fmt.Sprintf("%s?class=%d&after=%d", Path, class, after), MaxSize, patience, &news)
 }
 
-// Find returns what an issuer has about any round, always with its notice.
+// Find returns what an issuer has about any round, with its notice, and with its keys if it was opened.
 func Find(ctx context.Context, issuer remote.Peer, class, number int) (r Round, err error) {
 	return r, remote.CallJSON(ctx, issuer, fmt.Sprintf("%s/%d?class=%d", Path, number, class), MaxSize, patience, &r)
 }
@@ -95,6 +96,8 @@ func (r Round) State(round *election.Election) (state State, err error) {
 }
 
 // Kinds are those of a Round's Entries.
-var Kinds = []election.Kind{election.KindOpen, election.KindClose, election.KindVoid, election.KindReplicaVoid}
+var Kinds = []election.Kind{election.KindOpen, election.KindClose, election.KindResult, election.KindVoid, election.KindReplicaVoid}
 
-var stateAfter = map[election.Kind]State{election.KindOpen: Open, election.KindClose: Closed, election.KindVoid: Void, election.KindReplicaVoid: Void}
+var stateAfter = map[election.Kind]State{
+	election.KindOpen: Open, election.KindClose: Closed, election.KindResult: Counted, election.KindVoid: Void, election.KindReplicaVoid: Void,
+}

@@ -76,7 +76,7 @@ func (p *Endpoint) Dial(ctx context.Context, member int) (net.Conn, error) {
 
 // request may read past the answer. That loses nothing, since the other side then only shows that it is there.
 func (p *Endpoint) request(conn net.Conn) error {
-	_, err := fmt.Fprintf(conn, "GET %s HTTP/1.1\r\nHost: board\r\nConnection: Upgrade\r\nUpgrade: %s\r\n\r\n", p.path, protocol)
+	_, err := fmt.Fprintf(conn, "GET %s HTTP/1.1\r\nHost: board\r\nConnection: Upgrade\r\nUpgrade: %s\r\n\r\n", p.node.PeerPath()+p.path, protocol)
 	if err != nil {
 		return err
 	}
