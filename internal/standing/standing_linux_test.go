@@ -46,8 +46,10 @@ type world struct {
 	listing atomic.Pointer[groupapi.Listing]
 	// sought says that the stand-in has been asked for its log.
 	sought atomic.Bool
-	// enrolments counts the starts of the registrar's process.
-	enrolments atomic.Int32
+	// enrolments counts the starts of the registrar's process, and looks the statuses that the stand-in has given.
+	enrolments, looks atomic.Int32
+	// second is the second group's server, which answers only with a decision that has been stored here.
+	second atomic.Pointer[charter.Decision]
 }
 
 func (w *world) check(err error) {
@@ -65,6 +67,7 @@ func newWorld(t *testing.T) *world {
 		case r.URL.Path == "/calls":
 			_ = json.NewEncoder(out).Encode(w.listing.Load())
 		case strings.HasSuffix(r.URL.Path, "/status") && status != nil:
+			w.looks.Add(1)
 			_ = json.NewEncoder(out).Encode(status)
 		default:
 			w.sought.CompareAndSwap(false, strings.HasSuffix(r.URL.Path, "/checkpoint"))
@@ -72,12 +75,20 @@ func newWorld(t *testing.T) *world {
 		}
 	}))
 	t.Cleanup(standIn.Close)
+	second := httptest.NewServer(http.HandlerFunc(func(out http.ResponseWriter, r *http.Request) {
+		if d := w.second.Load(); d != nil && strings.HasSuffix(r.URL.Path, "/decision") {
+			_ = json.NewEncoder(out).Encode(d)
+			return
+		}
+		out.WriteHeader(http.StatusBadGateway)
+	}))
+	t.Cleanup(second.Close)
 	terms := charter.Terms{
 		Version: charter.Version, Suite: election.TestSmall, Title: "Society", ReceiptQuorum: 2, IssuerThreshold: 1, MaxElections: 5,
 		Offices: []charter.Office{{ID: "all", Title: "All", MaxMembers: 10, CallsAYear: 5}, {ID: "huge", Title: "Huge", MaxMembers: election.MaxMembers, CallsAYear: 5}},
 		Groups: []charter.Group{
 			{Name: "First", URL: standIn.URL, Peer: "127.0.0.1:1", Roles: []election.Role{election.Registrar, election.Board, election.Issuer, election.Mixer}},
-			{Name: "Second", URL: "http://127.0.0.1:2", Peer: "127.0.0.1:5", Roles: []election.Role{election.Registrar, election.Board}},
+			{Name: "Second", URL: second.URL, Peer: "127.0.0.1:5", Roles: []election.Role{election.Registrar, election.Board}},
 			{Name: "Third", URL: "http://127.0.0.1:6", Peer: "127.0.0.1:7", Roles: []election.Role{election.Board}},
 			{Name: "Last", URL: "http://127.0.0.1:3", BallotURL: "http://localhost:3", Peer: "127.0.0.1:4", Roles: []election.Role{election.Intake, election.Mixer}},
 		},
@@ -243,10 +254,10 @@ func TestABlockedRegistrarDoesNotEndAPollThatMayBeOpen(t *testing.T) {
 	name := w.accepted(time.Now()).Name
 	w.status.Store(&boardapi.Status{Replica: election.Party{Role: election.Board}, Summary: election.Summary{Phase: election.Setup}, Joined: true})
 	w.serve()
-	ended := func() bool { return w.groups[0].State().Cases[name].Ended != 0 }
+	ended := func() bool { return w.groups[0].State().Cases[name].Verdict == charter.Refused }
 	w.await("a second try", func() bool { return w.enrolments.Load() > 1 || ended() })
 	if ended() {
-		t.Error("the group destroys its mixer's secret on the word of one replica in three")
+		t.Error("the group stops its replica for good on the word of one replica in three")
 	}
 }
 
@@ -291,4 +302,25 @@ func TestARefusalThatNobodyHearsIsReported(t *testing.T) {
 	if err := <-done; err == nil {
 		t.Error("the operator is not told that the poll could still open")
 	}
+}
+
+// The other two replicas could open the poll without having heard, and it would then need this group's mixer.
+func TestAMixerKeepsItsSecretUntilMostReplicasHaveRefused(t *testing.T) {
+	w := newWorld(t)
+	name := w.accepted(time.Now()).Name
+	l, early := w.groups[0], time.Unix(0, 0).Add(-time.Hour)
+	w.status.Store(&boardapi.Status{Replica: election.Party{Role: election.Board}, Summary: election.Summary{Phase: election.Approved}, Joined: true})
+	w.serve()
+	keys := setup.FilesIn(daemon.Folder(l.Dir, name, election.Mixer)).KeyDir
+	hasSecret := func() bool { _, err := partykey.Load(keys); return err == nil }
+	w.await("the mixer's secret", hasSecret)
+	w.check(l.Refuse(t.Context(), name, "Not this year", early))
+	ended, looks := func() bool { return l.State().Cases[name].Ended != 0 }, w.looks.Load()
+	w.await("two more looks at the replicas", func() bool { return w.looks.Load() > looks+2 || ended() })
+	if ended() || !hasSecret() {
+		t.Fatal("the group gives up a poll that two of three replicas can still open")
+	}
+	w.check(w.groups[1].Refuse(t.Context(), name, "Nor do we agree", early))
+	w.second.Store(new(w.groups[1].Decision(w.groups[1].State().Cases[name])))
+	w.await("the secret's destruction", func() bool { return l.State().Cases[name].Cleared && !hasSecret() })
 }

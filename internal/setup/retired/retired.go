@@ -7,16 +7,12 @@ package retired
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"io/fs"
-	"path/filepath"
 	"slices"
 	"time"
 
 	"hustings/internal/party/board/logstore"
 	"hustings/internal/protocol/election"
-	"hustings/internal/protocol/record"
 	"hustings/internal/server/node"
 	"hustings/internal/transport/boardapi"
 	"hustings/internal/transport/remote"
@@ -43,7 +39,7 @@ func CheckParty(ctx context.Context, id *node.Identity, dataDir string) error {
 	}
 	deadline := time.Now().Add(patience)
 	if id.Self.Role == election.Board {
-		if closed, err := logHasClose(id.Election, dataDir); closed || err != nil {
+		if closed, err := logstore.HasKind(dataDir, id.Election.ID, election.KindClose); closed || err != nil {
 			return err
 		}
 		deadline = time.Now() // It asks once, in case its own disk is behind.
@@ -61,7 +57,7 @@ func CheckLog(e *election.Election, dataDir string) error {
 	if e.Rules().TakesVotes {
 		return nil
 	}
-	if closed, err := logHasClose(e, dataDir); closed || err != nil {
+	if closed, err := logstore.HasKind(dataDir, e.ID, election.KindClose); closed || err != nil {
 		return err
 	}
 	return stillOpen(e)
@@ -82,26 +78,4 @@ func anySaysClosed(ctx context.Context, e *election.Election, replicas []remote.
 	return slices.ContainsFunc(statuses, func(s *boardapi.Status) bool {
 		return s != nil && s.Election == e.ID && s.Phase >= election.Mixing
 	})
-}
-
-// logHasClose is false for a log that is missing or damaged, which a replica would fetch from the others.
-func logHasClose(e *election.Election, dataDir string) (bool, error) {
-	log, err := logstore.OpenReadOnly(filepath.Join(dataDir, logstore.FileName), e.ID)
-	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, logstore.ErrDamaged) {
-		return false, nil
-	} else if err != nil {
-		return false, err
-	}
-	defer log.Close()
-	// Few entries follow the close, so the search begins at the end.
-	for end := log.Size(); end > 0; end -= record.TileWidth {
-		entries, err := log.Entries(max(0, end-record.TileWidth), end)
-		if err != nil {
-			return false, err
-		}
-		if slices.ContainsFunc(entries, func(raw []byte) bool { return election.Kind(raw[0]) == election.KindClose }) {
-			return true, nil
-		}
-	}
-	return false, nil
 }

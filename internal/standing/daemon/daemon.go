@@ -3,7 +3,7 @@
 //
 //  1. No process runs for a call until every group has accepted it.
 //  2. A mixer's fresh secret is in the journal before its process starts, and is destroyed only once the log
-//     proves the result, the call has been given up before its poll opened, or the operator has abandoned it.
+//     proves the result, most replicas have stopped for good before the opening, or the operator has abandoned it.
 //  3. The folder's elections and records are a cache. Whatever is missing is rebuilt from the journal and the other groups.
 //  4. Each call has a goroutine and processes of its own, and none waits for another call's.
 package daemon

@@ -25,6 +25,10 @@ func Folder(dir, name string, role election.Role) string {
 	return filepath.Join(dir, ledger.ElectionsFolder, name, string(role))
 }
 
+func dataOf(dir, name string, role election.Role) string {
+	return filepath.Join(Folder(dir, name, role), "data")
+}
+
 // prepare writes whatever a role's folder lacks.
 func (d *daemon) prepare(ctx context.Context, name string, role election.Role) (err error) {
 	c, dir := d.caseOf(name), Folder(d.ledger.Dir, name, role)

@@ -91,7 +91,7 @@ func (d *daemon) serveRole(n *node.Node, role election.Role) {
 			// The empty fragment keeps a browser from taking a member's code along.
 			http.Redirect(w, r, d.recordURL(c)+"#", http.StatusSeeOther)
 			return nil
-		case c.Verdict == charter.Refused:
+		case c.Ended != 0 && c.Phase != election.Final:
 			return remote.Problemf(remote.NotFound, "this group has called the election off")
 		case c.Phase == election.Final:
 			return remote.Problemf(remote.NotFound, "this election is over, and its record is at %s", d.recordURL(c))

@@ -15,7 +15,6 @@ import (
 )
 
 // Refuse is the ledger's, and then waits until so many replicas' groups have given the call up that its poll cannot open.
-// One that did open could never be counted, if this group has a mixer.
 func Refuse(ctx context.Context, l *ledger.Ledger, name, reason string, now time.Time) error {
 	if err := l.Refuse(ctx, name, reason, now); err != nil {
 		return err
@@ -29,7 +28,7 @@ func Refuse(ctx context.Context, l *ledger.Ledger, name, reason string, now time
 		if len(left) < election.Majority(len(holders)) {
 			return nil
 		} else if !wait.Sleep(ctx, time.Second) {
-			return errors.New("this group has refused the call, but too few others have heard, so its poll could still open: " +
+			return errors.New("this group has refused the call, but too few others have heard, so its poll could still open, and would then be counted: " +
 				"see that this group's server runs, or have them refuse it too, and give this command again")
 		}
 	}

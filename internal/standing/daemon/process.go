@@ -117,7 +117,7 @@ func Files(name string, role election.Role) node.Files {
 
 // RunNode is the process of a node in an election. It runs in the group's folder.
 func RunNode(ctx context.Context, name string, role election.Role, log *slog.Logger) error {
-	config := node.Config{Files: Files(name, role), DataDir: filepath.Join(Folder(".", name, role), "data")}
+	config := node.Config{Files: Files(name, role), DataDir: dataOf(".", name, role)}
 	config.Socket, config.PeerSocket = sockets(".", name, role)
 	return config.Run(ctx, role, func(ctx context.Context, n *node.Node) error {
 		n.Log = log

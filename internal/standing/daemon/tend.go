@@ -14,8 +14,6 @@ import (
 	"hustings/internal/standing/groupapi"
 	"hustings/internal/standing/ledger"
 	"hustings/internal/transport/boardapi"
-	"hustings/internal/transport/remote"
-	"hustings/internal/util/parallel"
 	"hustings/internal/util/wait"
 )
 
@@ -61,13 +59,20 @@ func (d *daemon) hold(ctx context.Context, name string) {
 	running, stop := context.WithCancel(ctx)
 	defer stop()
 	d.gather(ctx, name)
-	if c := d.caseOf(name); c.Ended == 0 && ctx.Err() == nil {
-		_, group := d.ledger.Group(c.Charter)
-		for _, role := range group.Roles {
+	_, group := d.ledger.Group(d.caseOf(name).Charter)
+	replica := replica{run: func(ctx context.Context) { d.supervise(ctx, name, election.Board) }}
+	defer replica.stop()
+	for _, role := range group.Roles {
+		if role != election.Board && d.caseOf(name).Ended == 0 {
 			processes.Go(func() { d.supervise(running, name, role) })
 		}
 	}
 	for before, since, pause := d.caseOf(name), time.Now(), soonest; before.Ended == 0 && ctx.Err() == nil; {
+		if group.Has(election.Board) && before.Verdict != charter.Refused {
+			replica.start(ctx)
+		} else {
+			replica.stop()
+		}
 		d.awaitChange(ctx, before, pause)
 		c := d.caseOf(name)
 		if c.Phase != before.Phase {
@@ -77,7 +82,7 @@ func (d *daemon) hold(ctx context.Context, name string) {
 		if c.Ended != 0 {
 			break
 		}
-		due, err := d.look(ctx, c)
+		due, err := d.look(ctx, c, &replica)
 		d.note(ctx, name, err)
 		pause = min(max(time.Since(since)/10, soonest), latest)
 		if !due.IsZero() {
@@ -109,7 +114,7 @@ func (d *daemon) gather(ctx context.Context, name string) {
 		case err == nil && c.Verdict == charter.Accepted:
 			err = d.ledger.Update(ctx, name, func(c *ledger.Case) error { c.Acceptances = decisions; return nil })
 		case reason != "" || time.Now().Unix() > c.Lapses():
-			err = d.callOff(ctx, name, cmp.Or(reason, lapse))
+			err = d.refuse(ctx, name, cmp.Or(reason, lapse))
 		case charter.RuleOf(err) != "":
 			err = nil // Some group has yet to accept.
 		}
@@ -132,16 +137,16 @@ func (d *daemon) awaitChange(ctx context.Context, c ledger.Case, pause time.Dura
 	for {
 		state, changed := d.ledger.Watch()
 		now := state.Cases[c.Name]
-		if now.Verdict != c.Verdict || now.Phase != c.Phase || len(now.Acceptances) != len(c.Acceptances) || !wait.For(ctx, changed) {
+		if now.Verdict != c.Verdict || now.Ended != c.Ended || now.Phase != c.Phase || len(now.Acceptances) != len(c.Acceptances) || !wait.For(ctx, changed) {
 			return
 		}
 	}
 }
 
 // look notes how far an election has come. It returns when that should next change, if it knows.
-func (d *daemon) look(ctx context.Context, c ledger.Case) (due time.Time, err error) {
+func (d *daemon) look(ctx context.Context, c ledger.Case, own *replica) (due time.Time, err error) {
 	if c.Phase < election.Voting {
-		return d.lookBeforePoll(ctx, c)
+		return d.lookBeforePoll(ctx, c, own)
 	}
 	replicas := groupapi.Replicas(c.Called)
 	var status *boardapi.Status
@@ -170,64 +175,6 @@ func (d *daemon) look(ctx context.Context, c ledger.Case) (due time.Time, err er
 		return due, d.finish(ctx, c)
 	}
 	return due, nil
-}
-
-func (d *daemon) lookBeforePoll(ctx context.Context, c ledger.Case) (due time.Time, err error) {
-	asking, cancel := context.WithTimeout(ctx, askPatience)
-	defer cancel()
-	decisions, _ := groupapi.AskAll(asking, c.Called) // A group that does not answer has not refused.
-	reason, lapsed := refusalAmong(c, decisions), time.Now().Unix() > c.Lapses()
-
-	// The others may have opened the poll, so only a majority of the replicas can show that it is safe to stop.
-	statuses := askReplicas(ctx, c)
-	holders := c.Charter.Holders(election.Board)
-	most := func(counts func(s *boardapi.Status) bool, orRefused bool) bool {
-		n := 0
-		for i, s := range statuses {
-			if s != nil && counts(s) || orRefused && decisions[holders[i]].Verdict == charter.Refused {
-				n++
-			}
-		}
-		return n >= election.Majority(len(statuses))
-	}
-	for _, phase := range []election.Phase{election.Voting, election.Approved} {
-		if phase > c.Phase && most(func(s *boardapi.Status) bool { return s.Phase >= phase }, false) {
-			return due, d.ledger.Update(ctx, c.Name, func(c *ledger.Case) error { c.Phase = max(c.Phase, phase); return nil })
-		}
-	}
-	switch {
-	case reason != "" && most(func(s *boardapi.Status) bool { return s.Phase < election.Voting }, true):
-		return due, d.callOff(ctx, c.Name, reason)
-	case lapsed && c.Phase < election.Approved && most(func(s *boardapi.Status) bool { return s.Joined && s.Phase < election.Approved }, true):
-		return due, d.callOff(ctx, c.Name, lapse)
-	case slices.Contains(statuses, nil) && (time.Now().Unix() > c.Election.Closes || c.Election.ClosesByHand && time.Now().Unix() > c.Call.Time+charter.Slack):
-		return due, d.finish(ctx, c) // This server may have been down for the whole poll.
-	case c.Phase == election.Approved:
-		due = time.Unix(c.Election.Opens, 0)
-	}
-	return due, nil
-}
-
-// askReplicas returns each replica's status, or nil if it gives none.
-func askReplicas(ctx context.Context, c ledger.Case) []*boardapi.Status {
-	statuses, _ := parallel.Map(groupapi.Replicas(c.Called), func(r remote.Peer) (*boardapi.Status, error) { return boardapi.AskStatus(ctx, r, askPatience) })
-	return statuses
-}
-
-// giveUpRoll ends a call for which this registrar can make no roll. If it has lost one that was approved, the ballots must still be counted.
-func (d *daemon) giveUpRoll(ctx context.Context, name, reason string) error {
-	statuses := askReplicas(ctx, d.caseOf(name))
-	early := slices.DeleteFunc(slices.Clone(statuses), func(s *boardapi.Status) bool { return s == nil || !s.Joined || s.Phase >= election.Approved })
-	if len(early) < election.Majority(len(statuses)) {
-		return fmt.Errorf("%s; the call goes on until most replicas say that no roll is approved", reason)
-	}
-	return d.callOff(ctx, name, reason)
-}
-
-const lapse = "the call has lapsed, since its roll was not approved in time for the office's shortest_poll"
-
-func (d *daemon) callOff(ctx context.Context, name, reason string) error {
-	return d.ledger.Update(ctx, name, func(c *ledger.Case) error { c.CallOff(reason, time.Now()); return nil })
 }
 
 // finish ends a case if the log proves its result. A replica's group first has the record, so that it is never offline.

@@ -120,7 +120,7 @@ func (l *Ledger) Refuse(ctx context.Context, name, reason string, now time.Time)
 		if c.Acceptances != nil && c.Verdict != charter.Refused && (c.Phase >= election.Voting || now.Unix() > c.Election.Opens-lastRefusal) {
 			return errors.New("every group has accepted the call, and its poll is open or opens within a minute, so it can no longer be refused")
 		}
-		c.CallOff(reason, now)
+		c.Refuse(reason, now)
 		return nil
 	})
 }
@@ -139,11 +139,22 @@ func (l *Ledger) Abandon(ctx context.Context, name, reason string, now time.Time
 	})
 }
 
-// CallOff turns the group's verdict into a refusal, unless the case has ended.
-func (p *Progress) CallOff(reason string, now time.Time) {
-	if p.Ended == 0 {
-		p.Verdict, p.Reason, p.Ended = charter.Refused, fmt.Sprintf("%.1000s", reason), now.Unix()
+// Refuse turns the group's verdict into a refusal, after which its replica never runs again. That ends the case only if
+// the group's nodes have never run. Otherwise the others may yet open the poll, and it must then be counted.
+func (p *Progress) Refuse(reason string, now time.Time) {
+	if p.Ended != 0 || p.Verdict == charter.Refused {
+		return
 	}
+	p.Verdict, p.Reason = charter.Refused, fmt.Sprintf("%.1000s", reason)
+	if p.Acceptances == nil {
+		p.Ended = now.Unix()
+	}
+}
+
+// CallOff refuses a call and ends its case, so that the mixer's secret is destroyed.
+func (p *Progress) CallOff(reason string, now time.Time) {
+	p.Refuse(reason, now)
+	p.Ended = cmp.Or(p.Ended, now.Unix())
 }
 
 // Revoke refuses every later call of the officer with a key. Elections that the group has accepted go on.

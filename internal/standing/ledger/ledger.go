@@ -67,7 +67,7 @@ type Progress struct {
 	Roll    Sealed `json:"roll,omitempty"`
 	// Phase is the latest of Approved, Voting and Final that the election is known to have reached.
 	Phase election.Phase `json:"phase,omitzero"`
-	// Ended is when the group saw the result, or refused the call.
+	// Ended is when the group saw the result, or gave the election up.
 	Ended int64 `json:"ended,omitempty"`
 	// Cleared says that the nodes' secrets and data are gone, and Erased that the roll is too.
 	Cleared bool `json:"cleared,omitempty"`
