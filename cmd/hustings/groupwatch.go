@@ -11,7 +11,7 @@ import (
 	"hustings/internal/protocol/charter"
 	"hustings/internal/protocol/record"
 	"hustings/internal/server/checklist"
-	"hustings/internal/server/node"
+	"hustings/internal/server/identity"
 	"hustings/internal/standing/groupapi"
 	"hustings/internal/standing/ledger"
 	"hustings/internal/transport/remote"
@@ -34,7 +34,7 @@ func newGroupWatchCommand() *cobra.Command {
 		}
 		var watching sync.WaitGroup
 		defer watching.Wait()
-		stops, servers, client := map[string]context.CancelFunc{}, serverWatch{}, node.OperatorClient(remote.Guard{})
+		stops, servers, client := map[string]context.CancelFunc{}, serverWatch{}, identity.OperatorClient(remote.Guard{})
 		for ctx, again := cmd.Context(), true; again; again = wait.Sleep(ctx, lookEvery) {
 			servers.note("journal", l.CatchUp(ctx), &watch, cmd)
 			groups := l.State().Charter().Groups

@@ -11,6 +11,7 @@ import (
 
 	"hustings/cmd/cli"
 	"hustings/internal/protocol/election"
+	"hustings/internal/server/identity"
 	"hustings/internal/server/node"
 	"hustings/internal/setup"
 	"hustings/internal/transport/addressbook"
@@ -103,7 +104,7 @@ func replicaFlags(cmd *cobra.Command) func(urls []string) (boardView, error) {
 				guard = id.Guard()
 			}
 		}
-		v.replicas = remote.Servers(node.OperatorClient(guard), urls...)
+		v.replicas = remote.Servers(identity.OperatorClient(guard), urls...)
 		return v, nil
 	}
 }
@@ -138,7 +139,7 @@ func (v boardView) status(ctx context.Context) (*boardapi.Status, error) {
 		return nil, cli.WithHint(err, noBoardHint)
 	}
 	if v.election != (election.Hash{}) && status.Election != v.election {
-		return nil, cli.WithHint(fmt.Errorf("%s: %w than that of %s", status.Replica, node.ErrOtherElection, v.files.Manifest), "'hustings checklist' names each such node")
+		return nil, cli.WithHint(fmt.Errorf("%s: %w than that of %s", status.Replica, identity.ErrOtherElection, v.files.Manifest), "'hustings checklist' names each such node")
 	}
 	return status, nil
 }

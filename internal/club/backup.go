@@ -13,6 +13,7 @@ import (
 	"hustings/internal/party/mixer"
 	"hustings/internal/party/officer"
 	"hustings/internal/protocol/election"
+	"hustings/internal/server/identity"
 	"hustings/internal/server/node"
 	"hustings/internal/server/partykey"
 	"hustings/internal/transport/boardapi"
@@ -93,7 +94,7 @@ func (c *club) backUp(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	restored, err := node.NewIdentity(c.e, c.ids[election.Mixer].Network, key, election.Mixer)
+	restored, err := identity.New(c.e, c.ids[election.Mixer].Network, key, election.Mixer)
 	if err != nil {
 		return err
 	}

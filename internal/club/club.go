@@ -50,6 +50,7 @@ import (
 	"hustings/internal/party/registrar/members"
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
+	"hustings/internal/server/identity"
 	"hustings/internal/server/node"
 	"hustings/internal/server/partykey"
 	"hustings/internal/server/risk"
@@ -280,7 +281,7 @@ func (c *club) address(role election.Role) (a addressbook.Address) {
 func (c *club) offline(role election.Role) (*node.Identity, error) {
 	nowhere := addressbook.Address{Peer: "127.0.0.1:0"}
 	nodes := map[election.Party]addressbook.Address{{Role: election.Board}: nowhere, {Role: election.Mixer}: nowhere}
-	return node.NewIdentity(c.e, &addressbook.Network{Version: addressbook.NetworkVersion, Nodes: nodes}, c.keys[role], role)
+	return identity.New(c.e, &addressbook.Network{Version: addressbook.NetworkVersion, Nodes: nodes}, c.keys[role], role)
 }
 
 func (c *club) ledger() risk.Ledger { return risk.In(c.keyDir(election.Board), c.e) }
@@ -427,7 +428,7 @@ func (c *club) openNodes(log *slog.Logger) (nodes map[election.Role]*node.Node, 
 	}
 	nodes = map[election.Role]*node.Node{}
 	for _, role := range roles {
-		if c.ids[role], err = node.NewIdentity(c.e, network, c.keys[role], role); err != nil {
+		if c.ids[role], err = identity.New(c.e, network, c.keys[role], role); err != nil {
 			return nodes, err
 		}
 		if c.servers()[role] == nil {

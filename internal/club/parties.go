@@ -9,6 +9,7 @@ import (
 	"hustings/internal/party/officer"
 	"hustings/internal/party/registrar"
 	"hustings/internal/protocol/election"
+	"hustings/internal/server/identity"
 	"hustings/internal/server/node"
 	"hustings/internal/server/partykey"
 )
@@ -27,7 +28,7 @@ func Party(role election.Role, other *node.Identity, keys string) (*node.Identit
 	} else if err != nil {
 		return nil, err
 	}
-	return node.NewIdentity(other.Election, other.Network, key, role)
+	return identity.New(other.Election, other.Network, key, role)
 }
 
 // ChangeRoll puts the book's changes on the board. It takes the registrar's and the officer's steps twice,

@@ -9,7 +9,7 @@ import (
 
 	"hustings/internal/club/logjournal"
 	"hustings/internal/protocol/election"
-	"hustings/internal/server/node"
+	"hustings/internal/server/identity"
 	"hustings/internal/transport/remote"
 	"hustings/internal/util/wait"
 )
@@ -62,9 +62,9 @@ func (p inProcess) RoundTrip(r *http.Request) (*http.Response, error) {
 }
 
 // askCondition returns a node's condition. Every node runs in this process, behind the replica's public listener.
-func (c *club) askCondition(ctx context.Context, of election.Party) (node.Condition, error) {
+func (c *club) askCondition(ctx context.Context, of election.Party) (identity.Condition, error) {
 	if c.paused && of.Role != election.Board {
-		return node.Condition{}, errPaused
+		return identity.Condition{}, errPaused
 	}
 	return c.nodes[of.Role].ConditionBehind(c.front), c.reach(ctx)
 }

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"hustings/internal/server/identity"
 	"hustings/internal/server/node"
 	"hustings/internal/transport/remote"
 	"hustings/internal/util/wait"
@@ -26,7 +27,7 @@ func (c *club) serveRun(w http.ResponseWriter, _ *http.Request) error {
 
 // findTwin returns an error only if a twin answers at the public URL.
 func (c *club) findTwin(ctx context.Context) error {
-	client := node.OperatorClient(remote.Guard{})
+	client := identity.OperatorClient(remote.Guard{})
 	defer client.CloseIdleConnections() // The URL's name may come to lead elsewhere.
 	answer, silence := remote.Call(ctx, client, c.Public+runPath, nil, 1<<10, twinWait)
 	run, sameElection := strings.CutPrefix(string(answer), c.e.ID.String())

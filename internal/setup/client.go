@@ -11,6 +11,7 @@ import (
 
 	"hustings/internal/party/officer"
 	"hustings/internal/protocol/election"
+	"hustings/internal/server/identity"
 	"hustings/internal/server/node"
 	"hustings/internal/server/partykey"
 	"hustings/internal/transport/addressbook"
@@ -38,9 +39,9 @@ type Client struct {
 
 // NewClient returns a client that proves key.
 func NewClient(v Invitation, key *partykey.Key) (*Client, error) {
-	certificate, err := node.KeyCertificate(key, "")
-	config := node.PinnedTLS(certificate, func(server *tls.ConnectionState) error {
-		if pinOf(node.ProvedKey(server)) != v.Pin {
+	certificate, err := identity.KeyCertificate(key, "")
+	config := identity.PinnedTLS(certificate, func(server *tls.ConnectionState) error {
+		if pinOf(identity.ProvedKey(server)) != v.Pin {
 			return ErrImpostor
 		}
 		return nil

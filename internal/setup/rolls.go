@@ -16,6 +16,7 @@ import (
 
 	"hustings/internal/party/registrar"
 	"hustings/internal/protocol/election"
+	"hustings/internal/server/identity"
 	"hustings/internal/server/node"
 	"hustings/internal/transport/remote"
 	"hustings/internal/util/durable"
@@ -35,7 +36,7 @@ import (
 // and the others once its next word has the same list.
 
 const (
-	maxSealedWord = 128 + node.ChannelOverhead
+	maxSealedWord = 128 + identity.ChannelOverhead
 	// freshAnswer is the most time that may pass between a challenge and the last of its answers.
 	freshAnswer = time.Minute
 )

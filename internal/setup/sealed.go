@@ -6,7 +6,7 @@ import (
 	"slices"
 
 	"hustings/internal/party/registrar"
-	"hustings/internal/server/node"
+	"hustings/internal/server/identity"
 )
 
 // A slot file is sealed in pieces of pieceSize bytes, and a last one that is shorter. Each is sealed as the
@@ -14,7 +14,7 @@ import (
 const pieceSize = 1 << 20
 
 // SealSlots writes a slot file, sealed for the other end of a channel.
-func SealSlots(w io.Writer, channel node.Channel, slots registrar.SlotFile) error {
+func SealSlots(w io.Writer, channel identity.Channel, slots registrar.SlotFile) error {
 	s := &sealer{to: w, channel: channel}
 	if err := slots(s); err != nil {
 		return err
@@ -24,7 +24,7 @@ func SealSlots(w io.Writer, channel node.Channel, slots registrar.SlotFile) erro
 
 type sealer struct {
 	to            io.Writer
-	channel       node.Channel
+	channel       identity.Channel
 	piece, before []byte
 }
 
@@ -51,8 +51,8 @@ func (s *sealer) sealPiece() error {
 }
 
 // OpenSlots writes the slot file that SealSlots sealed. If that was cut or changed, it writes a part and fails.
-func OpenSlots(w io.Writer, channel node.Channel, sealed io.Reader) error {
-	buffer := make([]byte, pieceSize+node.ChannelOverhead)
+func OpenSlots(w io.Writer, channel identity.Channel, sealed io.Reader) error {
+	buffer := make([]byte, pieceSize+identity.ChannelOverhead)
 	var before []byte
 	for {
 		n, err := io.ReadFull(sealed, buffer)
@@ -67,6 +67,6 @@ func OpenSlots(w io.Writer, channel node.Channel, sealed io.Reader) error {
 		if err != nil || n < len(buffer) {
 			return err
 		}
-		before = slices.Clone(buffer[:node.ChannelOverhead])
+		before = slices.Clone(buffer[:identity.ChannelOverhead])
 	}
 }

@@ -19,7 +19,9 @@ import (
 	"hustings/internal/party/officer"
 	"hustings/internal/protocol/election"
 	"hustings/internal/server/checklist"
+	"hustings/internal/server/identity"
 	"hustings/internal/server/node"
+	"hustings/internal/server/overload"
 	"hustings/internal/server/partykey"
 	"hustings/internal/transport/addressbook"
 	"hustings/internal/transport/boardapi"
@@ -161,14 +163,14 @@ func (s *Server) Fix(cards []officer.Card, makeManifest func() (*node.Identity, 
 
 // Serve answers the parties until ctx ends.
 func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
-	certificate, err := node.KeyCertificate(s.key, "")
+	certificate, err := identity.KeyCertificate(s.key, "")
 	if err != nil {
 		return err
 	}
 	server := node.BoundedServer(ctx, s.routes())
 	server.ErrorLog = log.New(io.Discard, "", 0)                  // Strangers' failed handshakes would bury the checklist.
 	defer context.AfterFunc(ctx, func() { _ = server.Close() })() // Its clients try again.
-	anyKey := node.PinnedTLS(certificate, func(*tls.ConnectionState) error { return nil })
+	anyKey := identity.PinnedTLS(certificate, func(*tls.ConnectionState) error { return nil })
 	if err := server.Serve(tls.NewListener(listener, anyKey)); !errors.Is(err, http.ErrServerClosed) {
 		return err
 	}
@@ -218,11 +220,11 @@ func (s *Server) invited(handle func(http.ResponseWriter, *http.Request, guest) 
 	return func(w http.ResponseWriter, r *http.Request) {
 		var secret Secret
 		_ = secret.UnmarshalText([]byte(strings.TrimPrefix(r.Header.Get("Authorization"), "Bearer "))) // A damaged one matches nobody's.
-		secret = s.secretOf(node.ProvedKey(r.TLS), secret)
+		secret = s.secretOf(identity.ProvedKey(r.TLS), secret)
 		var found guest
 		err := s.change(secret, func(g *guest) error {
 			found = *g
-			return s.limit(sender{secret, g.Card != "" && g.Key == node.ProvedKey(r.TLS)})
+			return s.limit(sender{secret, g.Card != "" && g.Key == identity.ProvedKey(r.TLS)})
 		})
 		if err == nil {
 			err = handle(w, r, found)
@@ -277,7 +279,7 @@ func (s *Server) change(secret Secret, edit func(*guest) error) error {
 
 // admit refuses a request from another key than the one that first used the invitation.
 func (s *Server) admit(g *guest, r *http.Request) error {
-	if node.ProvedKey(r.TLS) != g.Key {
+	if identity.ProvedKey(r.TLS) != g.Key {
 		return remote.Problemf(election.Taken, "THIS INVITATION HAS BEEN USED, by a key that begins %.16s. If that key is not yours, "+
 			"someone has stolen the invitation: phone the officer", election.Hash(g.Key))
 	}
@@ -303,7 +305,7 @@ func (s *Server) joined(handle func(http.ResponseWriter, *http.Request, guest, *
 		} else if fixed == nil {
 			return remote.Problemf(remote.NotFound, "the officer has yet to make the manifest")
 		}
-		node.Release(r.Context())
+		overload.Release(r.Context())
 		return handle(w, r, found, fixed)
 	})
 }
@@ -319,7 +321,7 @@ func (s *Server) takeCard(w http.ResponseWriter, r *http.Request, found guest) e
 	switch {
 	case err != nil:
 		return remote.Problemf(election.Malformed, "%v", err)
-	case card.SigningKey != node.ProvedKey(r.TLS) || card.SigningKey == election.PublicKey{}:
+	case card.SigningKey != identity.ProvedKey(r.TLS) || card.SigningKey == election.PublicKey{}:
 		return remote.Problemf(election.Forged, "the card is not that of the key which sent it")
 	case card.Role != found.Party.Role || card.Name != found.Name:
 		return remote.Problemf(election.Malformed, "the invitation is for the %s of %q, and the key in this folder is that of %q: use an empty folder", found.Party.Role, found.Name, card.Name)

@@ -22,6 +22,7 @@ import (
 	"hustings/internal/party/officer"
 	"hustings/internal/party/registrar"
 	"hustings/internal/protocol/election"
+	"hustings/internal/server/identity"
 	"hustings/internal/server/node"
 	"hustings/internal/server/partykey"
 	"hustings/internal/transport/addressbook"
@@ -116,9 +117,9 @@ func (d *desk) seal(cards []officer.Card) (*election.Election, *addressbook.Netw
 func (d *desk) fix() (ids []*node.Identity) {
 	cards := d.handInAll()
 	e, network := d.seal(cards)
-	must(d.Fix(cards, func() (*node.Identity, error) { return node.NewIdentity(e, network, d.key, election.Officer) }))
+	must(d.Fix(cards, func() (*node.Identity, error) { return identity.New(e, network, d.key, election.Officer) }))
 	for _, p := range d.parties {
-		ids = append(ids, must(node.NewIdentity(e, network, p.key, p.card.Role)))
+		ids = append(ids, must(identity.New(e, network, p.key, p.card.Role)))
 	}
 	return ids
 }
@@ -287,7 +288,7 @@ func pretend(t *testing.T, p party, key *partykey.Key, answers map[string][]byte
 		asked <- r.URL.Path
 		_, _ = w.Write(answers[r.URL.Path])
 	}))
-	server.TLS = &tls.Config{Certificates: []tls.Certificate{must(node.KeyCertificate(key, ""))}}
+	server.TLS = &tls.Config{Certificates: []tls.Certificate{must(identity.KeyCertificate(key, ""))}}
 	server.StartTLS()
 	t.Cleanup(server.Close)
 	v := p.invitation
@@ -349,8 +350,8 @@ func TestTheServerCanNeitherReadNorForgeASlotFile(t *testing.T) {
 
 	path := d.slotsPath(d.fixed, ids[registrar2].Self)
 	sealed := must(os.ReadFile(path))
-	const piece = pieceSize + node.ChannelOverhead
-	seal := func(channel node.Channel) []byte {
+	const piece = pieceSize + identity.ChannelOverhead
+	seal := func(channel identity.Channel) []byte {
 		var file bytes.Buffer
 		check(t, SealSlots(&file, channel, registrar.SlotsIn(slots)))
 		return file.Bytes()

@@ -22,6 +22,7 @@ import (
 	"hustings/internal/protocol/count"
 	"hustings/internal/protocol/election"
 	"hustings/internal/rehearsal/host"
+	"hustings/internal/server/identity"
 	"hustings/internal/server/node"
 	"hustings/internal/server/partykey"
 	"hustings/internal/server/sizing"
@@ -132,7 +133,7 @@ func (w *world) accepted(at time.Time) *charter.Called {
 func (w *world) identity(called *charter.Called, group int) *node.Identity {
 	network, err := groupapi.Network(called, w.groups[0].State().Cases[called.Name].Acceptances)
 	w.check(err)
-	id, err := node.NewIdentity(called.Election, network, ledger.RoleKey(w.groups[group].Key, election.Registrar), election.Registrar)
+	id, err := identity.New(called.Election, network, ledger.RoleKey(w.groups[group].Key, election.Registrar), election.Registrar)
 	w.check(err)
 	return id
 }

@@ -18,7 +18,7 @@ import (
 	"hustings/internal/protocol/count"
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
-	"hustings/internal/server/node"
+	"hustings/internal/server/identity"
 	"hustings/internal/testkit/disktest"
 	"hustings/internal/testkit/electiontest"
 	"hustings/internal/transport/addressbook"
@@ -160,12 +160,12 @@ func (c *cluster) listPublicURLs(role election.Role) {
 }
 
 // unreachable returns an Options.AskCondition for which one node is down.
-func unreachable(down election.Party) func(context.Context, election.Party) (node.Condition, error) {
-	return func(_ context.Context, p election.Party) (node.Condition, error) {
+func unreachable(down election.Party) func(context.Context, election.Party) (identity.Condition, error) {
+	return func(_ context.Context, p election.Party) (identity.Condition, error) {
 		if p == down {
-			return node.Condition{}, errors.New("no route")
+			return identity.Condition{}, errors.New("no route")
 		}
-		return node.Condition{}, nil
+		return identity.Condition{}, nil
 	}
 }
 

@@ -32,7 +32,7 @@ func (r *replica) handle(h node.Handler) http.HandlerFunc {
 func (r *replica) addRoutes(options Options) error {
 	readRate := cmp.Or(options.ReadRate, DefaultReadRate)
 	public, peer := r.node.Public, r.node.Private
-	throttled := throttle.Replica{Node: r.node, Strained: r.node.Strained, State: r.state, Joined: r.joined.Load, Applied: r.appliedSize}
+	throttled := throttle.Replica{Node: r.node, Strained: r.node.Limiter.Strained, State: r.state, Joined: r.joined.Load, Applied: r.appliedSize}
 	readers := throttle.Public(throttled, readRate)
 	reads := reading.New(reading.Replica{
 		Log: r.store, State: r.state, Election: r.e, Checkpoint: &r.checkpoint,

@@ -15,6 +15,7 @@ import (
 	"hustings/internal/protocol/count"
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
+	"hustings/internal/server/identity"
 	"hustings/internal/server/node"
 	"hustings/internal/testkit/electiontest"
 	"hustings/internal/transport/remote"
@@ -34,7 +35,7 @@ func BenchmarkVoters(b *testing.B) {
 	c.Vote(slices.Repeat([]count.Marks{{{1}, {2}, {count.For}}}, b.N)...)
 	var issuers []*node.Identity
 	for i := range c.Issuers {
-		issuers = append(issuers, must(node.NewIdentity(c.Election, c.client.Network, c.Key(election.Issuer, i), election.Issuer)))
+		issuers = append(issuers, must(identity.New(c.Election, c.client.Network, c.Key(election.Issuer, i), election.Issuer)))
 	}
 	ctx, waits, errs := c.context(), make([]time.Duration, b.N), make([]error, b.N)
 	reading, stopReading := context.WithCancel(ctx)

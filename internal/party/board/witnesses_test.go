@@ -14,6 +14,7 @@ import (
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
 	"hustings/internal/server/hotstuff/upgrade"
+	"hustings/internal/server/identity"
 	"hustings/internal/server/node"
 	"hustings/internal/server/witness"
 	"hustings/internal/testkit/bugtest"
@@ -32,7 +33,7 @@ type witnessNode struct {
 
 func (c *cluster) startWitness(i int) {
 	w := c.witnesses[i]
-	id := must(node.NewIdentity(c.Election, c.client.Network, c.Key(election.Mixer, i), election.Mixer))
+	id := must(identity.New(c.Election, c.client.Network, c.Key(election.Mixer, i), election.Mixer))
 	var current atomic.Pointer[node.Node]
 	stop := func() {}
 	w.reload = func() {

@@ -9,6 +9,7 @@ import (
 	"hustings/internal/protocol/election"
 	"hustings/internal/server/admission"
 	"hustings/internal/server/front"
+	"hustings/internal/server/identity"
 	"hustings/internal/server/node"
 	"hustings/internal/testkit/clustertest"
 	"hustings/internal/testkit/electiontest"
@@ -20,7 +21,7 @@ func TestFrontsHearWhenReady(t *testing.T) {
 	c := clustertest.New(t, electiontest.Config{})
 	n := node.New(c.Identity(election.Party{Role: election.Issuer}), c.Log())
 	is := &issuer{Node: n, halted: t.Context(), follower: new(follower), shares: admission.NewAwaited[[]dkg.Scalar]("reading")}
-	is.channels = make([]node.Channel, len(c.Issuers))
+	is.channels = make([]identity.Channel, len(c.Issuers))
 	for other := range is.channels {
 		is.reached[other].Store(true)
 	}

@@ -7,7 +7,9 @@ import (
 	"time"
 
 	"hustings/internal/protocol/election"
+	"hustings/internal/server/identity"
 	"hustings/internal/server/node"
+	"hustings/internal/server/overload"
 	"hustings/internal/transport/remote"
 )
 
@@ -24,7 +26,7 @@ func issuerParty(index int) election.Party {
 func (is *issuer) ask(ctx context.Context, other int, path string, message []byte, limit int, timeout time.Duration) ([]byte, error) {
 	peer, channel := is.PublicPeer(issuerParty(other)), is.channels[other]
 	sealed := channel.Seal([]byte{byte(is.Self.Index)}, message, nil)
-	data, err := remote.Call(ctx, peer.Client, peer.URL+path, sealed, int64(limit+node.ChannelOverhead), timeout)
+	data, err := remote.Call(ctx, peer.Client, peer.URL+path, sealed, int64(limit+identity.ChannelOverhead), timeout)
 	if err != nil {
 		return nil, err
 	}
@@ -33,9 +35,9 @@ func (is *issuer) ask(ctx context.Context, other int, path string, message []byt
 
 // serveSealed returns the handler for other issuers' messages of at most limit bytes.
 func (is *issuer) serveSealed(limit int, answer func(ctx context.Context, message []byte) ([]byte, error)) http.HandlerFunc {
-	limit += 1 + node.ChannelOverhead
+	limit += 1 + identity.ChannelOverhead
 	return is.Answer(func(w http.ResponseWriter, r *http.Request) error {
-		node.Charge(r.Context(), limit)
+		overload.Charge(r.Context(), limit)
 		sealed, err := io.ReadAll(io.LimitReader(r.Body, int64(limit)))
 		if err != nil || len(sealed) == 0 || int(sealed[0]) >= len(is.channels) || int(sealed[0]) == is.Self.Index {
 			return errNoIssuer
@@ -45,7 +47,7 @@ func (is *issuer) serveSealed(limit int, answer func(ctx context.Context, messag
 		if err != nil {
 			return errNoIssuer
 		}
-		node.Favour(r.Context(), issuerParty(other))
+		overload.Favour(r.Context(), issuerParty(other))
 		reply, err := answer(r.Context(), message)
 		if err != nil {
 			return err

@@ -11,7 +11,7 @@ import (
 	"hustings/internal/party/registrar"
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
-	"hustings/internal/server/node"
+	"hustings/internal/server/identity"
 	"hustings/internal/testkit/electiontest"
 	"hustings/internal/transport/addressbook"
 )
@@ -45,7 +45,7 @@ func TestEraseLeavesNoMemberOnceThePollIsOver(t *testing.T) {
 				network.Nodes[election.Party{Role: role, Index: i}] = addressbook.Address{Peer: gone.Listener.Addr().String(), Public: gone.URL}
 			}
 		}
-		o := newOffice(t, must(node.NewIdentity(poll.Election, network, poll.Key(election.Registrar, 0), election.Registrar)))
+		o := newOffice(t, must(identity.New(poll.Election, network, poll.Key(election.Registrar, 0), election.Registrar)))
 		must(o.Import(list(numbered(0, 3)), registrar.ImportOptions{}))
 		must(o.Import(list(numbered(0, 1)+"m1,Member One,\n"+numbered(2, 5)), registrar.ImportOptions{}))
 		wantError(t, registrar.Erase(t.Context(), o.dir, o.keys, o.id, nil, agree), "in use")

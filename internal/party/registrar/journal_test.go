@@ -17,7 +17,7 @@ import (
 	"hustings/internal/party/registrar/smtptest"
 	"hustings/internal/party/registrar/store"
 	"hustings/internal/protocol/election"
-	"hustings/internal/server/node"
+	"hustings/internal/server/identity"
 	"hustings/internal/testkit/electiontest"
 	"hustings/internal/testkit/votertest"
 	"hustings/internal/util/journal"
@@ -170,7 +170,7 @@ func TestHeldPapersOutlastTheirRegistrarsMachine(t *testing.T) {
 	e := *p.first.id.Election
 	e.HeldUntil = 1
 	o, held := p.first, paper.NewBatch(&e)
-	o.id = must(node.NewIdentity(&e, o.id.Network, o.id.Key, election.Registrar))
+	o.id = must(identity.New(&e, o.id.Network, o.id.Key, election.Registrar))
 	o.reopen()
 	var file bytes.Buffer
 	check(paper.WritePapers(&file, &e, []paper.Paper{{Number: 1, Marks: slices.Repeat([][]int{{1}}, len(e.Contests))}}))

@@ -31,7 +31,9 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"hustings/internal/protocol/election"
+	"hustings/internal/server/identity"
 	"hustings/internal/server/node"
+	"hustings/internal/server/overload"
 	"hustings/internal/transport/boardapi"
 	"hustings/internal/transport/hedge"
 	"hustings/internal/transport/remote"
@@ -104,7 +106,7 @@ func New[E election.Entry](n *node.Node, kind election.Kind, size int, contentTy
 		node: n, kind: kind, size: size, contentType: []string{contentType}, work: work,
 		running: map[election.Hash]*job{},
 		final:   recent.Map[election.Hash, *job]{Size: cachedAnswers},
-		queue:   queue{asking: map[*wait.Place]bool{}, turns: turns{unused: map[node.Connection][]*turn{}}},
+		queue:   queue{asking: map[*wait.Place]bool{}, turns: turns{unused: map[overload.Connection][]*turn{}}},
 	}
 	factory := promauto.With(n.Metrics)
 	h.answers = factory.NewCounterVec(prometheus.CounterOpts{
@@ -152,9 +154,9 @@ func (h *Handler[E]) answer(r *http.Request) ([]byte, error) {
 		a.since = a.since.Add(-waited)
 	}
 	var j *job
-	node.Exempt(r.Context(), func() {
+	overload.Exempt(r.Context(), func() {
 		var mine bool
-		j, mine = h.join(r.Context(), a, node.ConnectionOf(r))
+		j, mine = h.join(r.Context(), a, overload.ConnectionOf(r))
 		if mine {
 			h.run(context.WithoutCancel(r.Context()), j, a)
 		}
@@ -178,7 +180,7 @@ func Waited(r *http.Request) (time.Duration, error) {
 
 func (h *Handler[E]) read(r *http.Request) (entry E, raw []byte, err error) {
 	if r.ContentLength <= int64(h.size) {
-		node.Charge(r.Context(), h.size)
+		overload.Charge(r.Context(), h.size)
 		raw = make([]byte, h.size+1)
 		n, _ := io.ReadFull(r.Body, raw) // A body that is cut short fails below.
 		raw = raw[:n]
@@ -255,10 +257,10 @@ func (h *Handler[E]) behind() bool {
 }
 
 // Crowd says how the voters who come here are faring.
-func (h *Handler[E]) Crowd() node.Crowd {
+func (h *Handler[E]) Crowd() identity.Crowd {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	return node.Crowd{
+	return identity.Crowd{
 		Unserved: time.Since(h.unserved) < unservedTime, Overloaded: time.Since(h.refused) < recoveryTime, Slow: h.behind(),
 		Answered: h.answered,
 	}

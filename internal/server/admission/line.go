@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"hustings/internal/protocol/election"
-	"hustings/internal/server/node"
+	"hustings/internal/server/overload"
 	"hustings/internal/transport/hedge"
 	"hustings/internal/util/wait"
 )
@@ -24,7 +24,7 @@ type arrival[E election.Entry] struct {
 }
 
 // join finds the job for an entry, or makes one that the caller must run. It returns nil if there is no place in time.
-func (h *Handler[E]) join(ctx context.Context, a arrival[E], from node.Connection) (j *job, mine bool) {
+func (h *Handler[E]) join(ctx context.Context, a arrival[E], from overload.Connection) (j *job, mine bool) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if asked := h.turns.use(from); asked.Before(a.since) {

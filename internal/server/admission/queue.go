@@ -4,7 +4,7 @@ import (
 	"sync"
 	"time"
 
-	"hustings/internal/server/node"
+	"hustings/internal/server/overload"
 	"hustings/internal/transport/hedge"
 	"hustings/internal/util/wait"
 )
@@ -33,7 +33,7 @@ func (q *queue) isFirst(since time.Time) bool {
 
 // A turn was given on a connection, to a member who had waited since some time.
 type turn struct {
-	connection   node.Connection
+	connection   overload.Connection
 	since, given time.Time
 }
 
@@ -41,10 +41,10 @@ type turn struct {
 // wait for the turn, and would otherwise go to the back of the line again.
 type turns struct {
 	all    []*turn
-	unused map[node.Connection][]*turn
+	unused map[overload.Connection][]*turn
 }
 
-func (t *turns) give(connection node.Connection, since time.Time) {
+func (t *turns) give(connection overload.Connection, since time.Time) {
 	t.forget()
 	given := &turn{connection: connection, since: since, given: time.Now()}
 	t.all = append(t.all, given)
@@ -52,7 +52,7 @@ func (t *turns) give(connection node.Connection, since time.Time) {
 }
 
 // use takes a connection's first turn, and returns since when its member has waited. Without a turn, that is now.
-func (t *turns) use(connection node.Connection) time.Time {
+func (t *turns) use(connection overload.Connection) time.Time {
 	t.forget()
 	unused := t.unused[connection]
 	if len(unused) == 0 {

@@ -8,7 +8,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"hustings/internal/server/node"
+	"hustings/internal/server/identity"
+	"hustings/internal/server/overload"
 	"hustings/internal/transport/hedge"
 	"hustings/internal/util/wait"
 )
@@ -89,7 +90,7 @@ func (r *Room) Wanted() float64 {
 func served(size int) float64 { return float64(size) / hedge.AnswerTime.Seconds() }
 
 // Admit gives a member their turn, if that needs no wait.
-func (r *Room) Admit(from node.Connection, waited time.Duration) bool {
+func (r *Room) Admit(from overload.Connection, waited time.Duration) bool {
 	w := r.window()
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -101,7 +102,7 @@ func (r *Room) Admit(from node.Connection, waited time.Duration) bool {
 }
 
 // Wait holds a member who has already waited for some time, here or elsewhere. It reports whether their turn came before ctx ended.
-func (r *Room) Wait(ctx context.Context, from node.Connection, waited time.Duration) bool {
+func (r *Room) Wait(ctx context.Context, from overload.Connection, waited time.Duration) bool {
 	place := r.join(time.Now().Add(-waited))
 	wait.For(ctx, place.Called)
 	r.mu.Lock()
@@ -172,7 +173,7 @@ func (r *Room) call(w Window, elapsed time.Duration) {
 }
 
 // With adds those who wait here to the crowd behind the room.
-func (r *Room) With(c node.Crowd) node.Crowd {
+func (r *Room) With(c identity.Crowd) identity.Crowd {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	c.Slow = c.Slow || time.Since(r.stood) < recoveryTime

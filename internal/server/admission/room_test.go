@@ -14,13 +14,13 @@ import (
 	"golang.org/x/time/rate"
 
 	"hustings/internal/server/admission"
-	"hustings/internal/server/node"
+	"hustings/internal/server/overload"
 	"hustings/internal/transport/hedge"
 	"hustings/internal/util/wait"
 )
 
 // proxy is the connection of every request in these tests.
-var proxy node.Connection
+var proxy overload.Connection
 
 // A crowdModel is a node that answers limit claims a second, each after at least latency.
 type crowdModel struct {

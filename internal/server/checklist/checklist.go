@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"hustings/internal/protocol/election"
+	"hustings/internal/server/identity"
 	"hustings/internal/server/node"
 	"hustings/internal/transport/remote"
 	"hustings/internal/util/parallel"
@@ -157,7 +158,7 @@ func Fetch(ctx context.Context, replicas []remote.Peer, want election.Hash) (*Li
 			err = json.Unmarshal(data, &list)
 		}
 		if err == nil && want != (election.Hash{}) && list.Election != want {
-			err = fmt.Errorf("%s: %w", replica.URL, node.ErrOtherElection)
+			err = fmt.Errorf("%s: %w", replica.URL, identity.ErrOtherElection)
 		}
 		return list, err
 	})

@@ -14,6 +14,7 @@ import (
 	"unicode"
 
 	"hustings/internal/protocol/election"
+	"hustings/internal/server/identity"
 	"hustings/internal/server/node"
 	"hustings/internal/testkit/electiontest"
 	"hustings/internal/transport/boardapi"
@@ -92,7 +93,7 @@ func TestProbes(t *testing.T) {
 	mux := http.NewServeMux()
 	mux.HandleFunc("/node/healthz", func(w http.ResponseWriter, _ *http.Request) {
 		w.Header().Set(node.ClockHeader, strconv.FormatInt(time.Now().Add(ahead).UnixMilli(), 10))
-		w.Header().Set(node.ElectionHeader, id.Election.Fingerprint())
+		w.Header().Set(identity.ElectionHeader, id.Election.Fingerprint())
 		w.WriteHeader(http.StatusServiceUnavailable)
 	})
 	mux.HandleFunc("/parked/healthz", func(http.ResponseWriter, *http.Request) {})
@@ -147,7 +148,7 @@ func TestANodeThatSaysThatItIsNotHealthyIsNotReady(t *testing.T) {
 	id := &node.Identity{Election: electiontest.New(t, electiontest.Config{}).Election}
 	const lack = "this replica lacks the election's voting page"
 	replica := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		w.Header().Set(node.ElectionHeader, id.Election.Fingerprint())
+		w.Header().Set(identity.ElectionHeader, id.Election.Fingerprint())
 		if r.URL.Path == "/lacking/healthz" {
 			boardapi.WriteProblem(w, remote.Problemf(remote.Busy, lack))
 		}

@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"hustings/internal/protocol/election"
+	"hustings/internal/server/identity"
 	"hustings/internal/server/node"
 	"hustings/internal/server/site"
 	"hustings/internal/testkit/electiontest"
@@ -40,7 +41,7 @@ func TestASilentFrontIsListed(t *testing.T) {
 	defer group.Close()
 	p := electiontest.New(t, electiontest.Config{Replicas: 1, Mixers: 1})
 	key := p.Key(election.Issuer, 0)
-	id, err := node.NewIdentity(p.Election, &addressbook.Network{Nodes: map[election.Party]addressbook.Address{
+	id, err := identity.New(p.Election, &addressbook.Network{Nodes: map[election.Party]addressbook.Address{
 		first(election.Board):  {Peer: group.Listener.Addr().String()},
 		first(election.Mixer):  {Peer: group.Listener.Addr().String()},
 		first(election.Issuer): addressbook.Address{Public: group.URL}.Signed(election.Issuer, key.Signing()),

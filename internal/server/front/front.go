@@ -10,6 +10,7 @@ import (
 
 	"hustings/internal/protocol/election"
 	"hustings/internal/server/admission"
+	"hustings/internal/server/identity"
 	"hustings/internal/server/node"
 	"hustings/internal/server/site"
 	"hustings/internal/transport/addressbook"
@@ -61,9 +62,9 @@ func New(n *node.Node, backend Backend) *Front {
 		return backend.Claim(ctx, raw)
 	})
 	f.room = f.claims.NewRoom(f.window)
-	n.Crowd = func() node.Crowd { return f.room.With(f.claims.Crowd()) }
+	n.Crowd = func() identity.Crowd { return f.room.With(f.claims.Crowd()) }
 	n.HoldHandshakes(f.room.Full)
-	n.SpareHandshakes(func() float64 { return f.wanted(n.Connections()) })
+	n.SpareHandshakes(func() float64 { return f.wanted(n.Limiter.Connections()) })
 
 	n.Public.Handle("POST /claim", f.claims)
 	f.handle("GET /start", f.serveStart)

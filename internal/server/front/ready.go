@@ -7,6 +7,7 @@ import (
 
 	"hustings/internal/server/admission"
 	"hustings/internal/server/node"
+	"hustings/internal/server/overload"
 	"hustings/internal/transport/frontapi"
 	"hustings/internal/transport/hedge"
 	"hustings/internal/transport/remote"
@@ -67,11 +68,11 @@ func (f *Front) serveReady(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	admitted := f.room.Admit(node.ConnectionOf(r), waited)
+	admitted := f.room.Admit(overload.ConnectionOf(r), waited)
 	if !admitted && query.Has("waited") && v.CanCast {
 		ctx, cancel := context.WithTimeout(r.Context(), hedge.HoldTime)
 		defer cancel()
-		admitted = f.room.Wait(ctx, node.ConnectionOf(r), waited)
+		admitted = f.room.Wait(ctx, overload.ConnectionOf(r), waited)
 		v, err = f.usableView()
 		if err != nil {
 			return err

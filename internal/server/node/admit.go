@@ -1,6 +1,7 @@
 package node
 
 import (
+	"crypto/sha256"
 	"crypto/tls"
 	"errors"
 	"net/http"
@@ -12,6 +13,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"hustings/internal/protocol/election"
+	"hustings/internal/server/identity"
 	"hustings/internal/transport/addressbook"
 	"hustings/internal/transport/boardapi"
 	"hustings/internal/transport/remote"
@@ -52,18 +54,18 @@ func (n *Node) guardFronts() {
 	}))
 	n.Fronts.Handle("GET "+workingPath, n.Private)
 	n.Fronts.Handle("GET "+restingPath, n.Private)
-	n.Fronts.Handle("GET "+ConditionPath, n.Private)
+	n.Fronts.Handle("GET "+identity.ConditionPath, n.Private)
 	if n.Self.Role != election.Board {
-		n.Fronts.HandleFunc("GET "+bookPath, n.Answer(n.servePublicBook))
+		n.Fronts.HandleFunc("GET "+identity.BookPath, n.Answer(n.servePublicBook))
 		return
 	}
 	n.guard.quotas = map[election.Party]quota{}
 	for i := range n.Election.Intakes {
 		n.guard.quotas[election.Party{Role: election.Intake, Index: i}] = quota{semaphore.NewWeighted(quotaHeld), rate.NewLimiter(quotaRate, quotaRate)}
 	}
-	n.Private.HandleFunc("POST "+rostersPath, n.Answer(n.serveRosters))
+	n.Private.HandleFunc("POST "+identity.RostersPath, n.Answer(n.serveRosters))
 	n.Fronts.Handle("GET /", n.Public)
-	for _, pattern := range []string{"POST /submit", "GET /outlook", "POST " + movesPath} {
+	for _, pattern := range []string{"POST /submit", "GET /outlook", "POST " + identity.MovesPath} {
 		n.Fronts.Handle(pattern, n.Private)
 	}
 }
@@ -81,7 +83,7 @@ func frontsParty(state *tls.ConnectionState) (election.Party, bool) {
 func (n *Node) admit(state *tls.ConnectionState) error {
 	party, isFront := frontsParty(state)
 	if !isFront {
-		return n.checkParty(state, func(election.Party) bool { return HasData(n.Self.Role) })
+		return n.CheckParty(state, func(election.Party) bool { return HasData(n.Self.Role) })
 	}
 	subject := state.PeerCertificates[0].Subject
 	_, hasQuota := n.guard.quotas[party]
@@ -92,11 +94,11 @@ func (n *Node) admit(state *tls.ConnectionState) error {
 	if err != nil {
 		return err
 	}
-	if err := n.hearRosters(roster); err != nil {
+	if err := n.HearRosters(roster); err != nil {
 		return err
 	}
 	// A front that has since been removed may connect, or it could never hear of that. servePeer gives it nothing else.
-	if roster.Party != party || roster.Index(ProvedKey(state)) < 0 {
+	if roster.Party != party || roster.Index(identity.ProvedKey(state)) < 0 {
 		return errNotOnRoster
 	}
 	return nil
@@ -110,10 +112,10 @@ func (n *Node) servePeer(w http.ResponseWriter, r *http.Request) error {
 		return nil
 	}
 	count := func(outcome string) { n.guard.requests.WithLabelValues(party.String(), outcome).Inc() }
-	if roster := n.Roster(party); roster.Index(ProvedKey(r.TLS)) < 0 {
+	if roster := n.Roster(party); roster.Index(identity.ProvedKey(r.TLS)) < 0 {
 		count("removed")
 		w.Header().Set("Connection", "close")
-		if r.URL.Path == rostersPath { // The proof lets the front stop.
+		if r.URL.Path == identity.RostersPath { // The proof lets the front stop.
 			return ReplyJSON(w, r, []addressbook.Roster{roster})
 		}
 		return errNotOnRoster
@@ -127,9 +129,17 @@ func (n *Node) servePeer(w http.ResponseWriter, r *http.Request) error {
 		defer quota.held.Release(size)
 	}
 	count("taken")
-	if r.URL.Path == rostersPath {
+	if r.URL.Path == identity.RostersPath {
 		return n.serveRosters(w, r)
 	}
 	n.Fronts.ServeHTTP(w, r)
 	return nil
+}
+
+// holderOf returns the key under which a connection is counted. All the fronts of a party share one, which is not the party's own.
+func holderOf(state *tls.ConnectionState) election.PublicKey {
+	if party, isFront := frontsParty(state); isFront {
+		return sha256.Sum256([]byte(party.String()))
+	}
+	return identity.ProvedKey(state)
 }

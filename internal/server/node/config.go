@@ -10,66 +10,13 @@ import (
 	"log/slog"
 	"net"
 	"os"
-	"time"
 
 	"hustings/internal/protocol/election"
-	"hustings/internal/protocol/record"
-	"hustings/internal/server/partykey"
+	"hustings/internal/server/overload"
 	"hustings/internal/server/sizing"
 	"hustings/internal/transport/addressbook"
 	"hustings/internal/util/durable"
 )
-
-// Files names what any party needs, online or not.
-type Files struct {
-	Manifest, Network, KeyDir string
-	// AllowInsecure accepts a manifest with the test-small suite.
-	AllowInsecure bool
-}
-
-// Load reads the files of a party, which must have role unless that is empty.
-func (f Files) Load(role election.Role) (*Identity, error) {
-	key, err := partykey.Load(f.KeyDir)
-	if err != nil {
-		return nil, err
-	}
-	return f.LoadWith(key, role)
-}
-
-// Election reads the manifest.
-func (f Files) Election() (*election.Election, error) {
-	data, err := record.ReadFile(f.Manifest, election.MaxManifestSize)
-	if err != nil {
-		return nil, err
-	}
-	return election.Load(data, f.AllowInsecure)
-}
-
-// LoadWith is Load with a key from elsewhere than the key folder.
-func (f Files) LoadWith(key *partykey.Key, role election.Role) (*Identity, error) {
-	e, err := f.Election()
-	if err != nil {
-		return nil, err
-	}
-	network, err := addressbook.ReadNetwork(f.Network)
-	if err != nil {
-		return nil, err
-	}
-	self, _ := e.Find(key.Card().SigningKey)
-	id, err := NewIdentity(e, network, key, cmp.Or(role, self.Role))
-	if err == nil {
-		id.keepIn(f)
-	}
-	return id, err
-}
-
-// keepIn makes the identity store what it hears of moves and of its party's fronts.
-func (id *Identity) keepIn(f Files) {
-	id.book.file = f.Network
-	id.book.keyDir = f.KeyDir
-	id.book.suspected.Interval = 2 * swapTimeout
-	id.rosters.file = rosterFile(f.KeyDir, id.Election)
-}
 
 // Config is how an operator starts a node.
 type Config struct {
@@ -92,7 +39,7 @@ type Config struct {
 // Open loads a node's files, locks its data folder and opens its listeners. It
 // logs JSON lines to standard error.
 func (c Config) Open(role election.Role) (*Node, error) {
-	if err := checkFileLimit(fileLimit()); err != nil {
+	if err := overload.CheckFileLimit(); err != nil {
 		return nil, err
 	}
 	id, err := c.Load(role)
@@ -103,26 +50,13 @@ func (c Config) Open(role election.Role) (*Node, error) {
 	if err := id.Network.Verify(id.Election); err != nil && role == election.Board {
 		return nil, fmt.Errorf("%w\ndo not edit the address book: a party moves by starting its node with --public", err)
 	}
-	// This is stored before any listener can fail, since the next start may be by a service, which restores nothing.
-	if c.Restored {
-		if id.Network, err = id.Network.TakeOver(id.Election, id.Self, id.Key.Signing(), addressbook.Address{}, time.Now()); err != nil {
-			return nil, err
-		}
-		if err := id.storeBook(); err != nil {
-			return nil, err
-		}
-	}
-	stored := id.Network.Nodes[id.Self].Moved
-	if id.Network, err = id.Network.Move(id.Election, id.Self, id.Key.Signing(), c.Address, time.Now()); err != nil {
-		return nil, err
-	}
-	if err := errors.Join(id.checkSuperseded(stored), durable.Settle(c.KeyDir)); err != nil {
+	if err := errors.Join(id.StartAt(c.Address, c.Restored), durable.Settle(c.KeyDir)); err != nil {
 		return nil, err
 	}
 	n := New(id, slog.New(slog.NewJSONHandler(os.Stderr, nil)))
 	n.KeyDir = c.KeyDir
 	n.DataDir = c.DataDir
-	n.tasks = append(n.tasks, n.followMoves, n.stopIfSuperseded)
+	n.tasks = append(n.tasks, n.followMoves, n.StopIfSuperseded)
 	if HasData(role) {
 		if n.lock, err = durable.Lock(c.DataDir); err != nil {
 			return nil, err
@@ -141,7 +75,7 @@ func (c Config) Open(role election.Role) (*Node, error) {
 	}
 	// A port that only root may have says nothing against the new addresses.
 	if (c.Restored || c.ForService) && errors.Is(err, fs.ErrPermission) {
-		err = errors.Join(err, id.storeBook())
+		err = errors.Join(err, id.StoreBook())
 	}
 	if err != nil {
 		n.Close()
@@ -155,7 +89,7 @@ const MixerJob = "mixer"
 
 // OpenAsFront is Open for a front, which has only a public listener.
 func (c Config) OpenAsFront() (*Node, error) {
-	if err := checkFileLimit(fileLimit()); err != nil {
+	if err := overload.CheckFileLimit(); err != nil {
 		return nil, err
 	}
 	id, err := c.LoadFront()
@@ -164,7 +98,7 @@ func (c Config) OpenAsFront() (*Node, error) {
 	}
 	n := New(id, slog.New(slog.NewJSONHandler(os.Stderr, nil)).With("front", id.FrontName))
 	n.KeyDir = c.KeyDir
-	if !id.isClaimFront() {
+	if !id.IsClaimFront() {
 		n.tasks = append(n.tasks, n.followMoves)
 	}
 	if err := n.OpenFront(c.Front); err != nil {

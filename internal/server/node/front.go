@@ -2,7 +2,6 @@ package node
 
 import (
 	"cmp"
-	"context"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -12,6 +11,8 @@ import (
 	"strings"
 
 	"hustings/internal/protocol/election"
+	"hustings/internal/server/identity"
+	"hustings/internal/server/overload"
 )
 
 // Front configures a node's public listener and its metrics listener.
@@ -71,7 +72,8 @@ func (n *Node) OpenFront(f Front) (err error) {
 	if n.PublicTLS == nil && !f.PlainHTTP && !address.IP.IsLoopback() {
 		return fmt.Errorf("%s would serve voters in plain text: give --tls-cert and --tls-key, or --acme, or --plain-http behind a proxy that adds TLS", listen)
 	}
-	return n.listenPublic(address.String())
+	n.PublicListener, err = overload.Listen(address.String(), n.Log)
+	return err
 }
 
 // listenLocally takes a socket's path over. It leaves the file at its close, since a successor may have made another by then.
@@ -93,21 +95,7 @@ func (f Front) ListenAddress(publicURL string) string {
 	if err != nil || public.Host == "" {
 		return f.Listen
 	}
-	return cmp.Or(f.Listen, ListenAddress(net.JoinHostPort(public.Hostname(), cmp.Or(public.Port(), defaultPorts[public.Scheme]))))
-}
-
-// listenPublic opens a listener that is tuned for many short connections.
-func (n *Node) listenPublic(address string) (err error) {
-	// The server's own timeouts end a dead connection, so it needs no keep-alive probes.
-	config := net.ListenConfig{KeepAlive: -1}
-	config.SetMultipathTCP(false) // A multipath socket cannot delay its acknowledgements.
-	if n.PublicListener, err = config.Listen(context.Background(), "tcp", address); err != nil {
-		return err
-	}
-	if n.PublicListener, err = savePackets(n.PublicListener.(*net.TCPListener)); err != nil {
-		n.Log.Warn("cannot delay acknowledgements, so each connection takes a few more packets", "error", err)
-	}
-	return nil
+	return cmp.Or(f.Listen, ListenAddress(net.JoinHostPort(public.Hostname(), cmp.Or(public.Port(), identity.DefaultPorts[public.Scheme]))))
 }
 
 // CheckCertificate returns an error if these settings give no certificate for a public
@@ -128,8 +116,6 @@ func (f Front) CheckCertificate(public string) error {
 func needsCertificate(url string) error {
 	return errors.New(url + " needs a certificate: give --tls-cert and --tls-key, or --acme, or --listen behind a proxy that adds TLS")
 }
-
-var defaultPorts = map[string]string{"http": "80", "https": "443"}
 
 // IsLoopback reports whether a host's name or address is that of this machine alone.
 func IsLoopback(host string) bool { return host == "localhost" || net.ParseIP(host).IsLoopback() }

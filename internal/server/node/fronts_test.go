@@ -6,6 +6,7 @@ import (
 	"crypto/x509/pkix"
 	"errors"
 	"log/slog"
+	"maps"
 	"net/http"
 	"net/http/httptest"
 	"sync/atomic"
@@ -13,25 +14,35 @@ import (
 	"time"
 
 	"hustings/internal/protocol/election"
+	"hustings/internal/server/identity"
 	"hustings/internal/server/partykey"
 	"hustings/internal/testkit/electiontest"
 	"hustings/internal/transport/addressbook"
 	"hustings/internal/transport/boardapi"
 )
 
+// identityAmong returns the first party of a role. Each replica and mixer that the address book lacks gets an address that is never dialled.
+func identityAmong(p *electiontest.Poll, network *addressbook.Network, role election.Role) *Identity {
+	nodes := map[election.Party]addressbook.Address{}
+	for _, listener := range []election.Role{election.Board, election.Mixer} {
+		for i := range p.Cards(listener) {
+			nodes[election.Party{Role: listener, Index: i}] = addressbook.Address{Peer: "unused.invalid:1"}
+		}
+	}
+	maps.Copy(nodes, network.Nodes)
+	return must(identity.New(p.Election, &addressbook.Network{Nodes: nodes}, p.Key(role, 0), role))
+}
+
 // replicaWithFronts returns a replica that knows one front of each of two intake nodes, and a request from each front.
 func replicaWithFronts(t *testing.T, network *addressbook.Network) (*Node, []*http.Request) {
 	p := electiontest.New(t, electiontest.Config{Intakes: 2})
-	id, err := newIdentity(p.Election, network, p.Key(election.Board, 0), election.Party{Role: election.Board}, pkix.Name{})
-	if err != nil {
-		t.Fatal(err)
-	}
+	id := identityAmong(p, network, election.Board)
 	var requests []*http.Request
 	for i := range p.Intakes {
 		party, key := election.Party{Role: election.Intake, Index: i}, partykey.Generate("a")
 		fronts := []addressbook.Front{{Name: "a", Key: key.Card().SigningKey}}
 		roster, err := id.Roster(party).With(p.Election, fronts, p.Key(election.Intake, i).Signing(), time.Now())
-		if err := errors.Join(err, id.hearRosters(roster)); err != nil {
+		if err := errors.Join(err, id.HearRosters(roster)); err != nil {
 			t.Fatal(err)
 		}
 		request := httptest.NewRequest(http.MethodPost, "/submit", nil)
@@ -73,7 +84,7 @@ func TestHealthPassesASilentFront(t *testing.T) {
 		if first.Load() == r.RemoteAddr {
 			<-r.Context().Done()
 		}
-		w.Header().Set(ElectionHeader, n.Election.Fingerprint())
+		w.Header().Set(identity.ElectionHeader, n.Election.Fingerprint())
 	}))
 	party, address := election.Party{Role: election.Intake}, addressbook.Address{Public: "https://" + group.Listener.Addr().String()}
 	n, _ = replicaWithFronts(t, &addressbook.Network{Nodes: map[election.Party]addressbook.Address{party: address}})
@@ -88,7 +99,7 @@ func TestHealthPassesASilentFront(t *testing.T) {
 // An issuer that has just started is not healthy until others have reached it, so its balancer must not wait for its health.
 func TestAliveIgnoresHealth(t *testing.T) {
 	n, _ := replicaWithFronts(t, new(addressbook.Network))
-	n.Health = func() error { return errOverloaded }
+	n.Health = func() error { return errNoBoard }
 	if err := n.alive(); err != nil {
 		t.Error(err)
 	}

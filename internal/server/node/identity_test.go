@@ -1,6 +1,8 @@
 package node
 
 import (
+	"bytes"
+	"crypto/ed25519"
 	"errors"
 	"net/http"
 	"net/http/httptest"
@@ -9,6 +11,8 @@ import (
 	"time"
 
 	"hustings/internal/protocol/election"
+	"hustings/internal/server/identity"
+	"hustings/internal/testkit/electiontest"
 	"hustings/internal/transport/addressbook"
 	"hustings/internal/transport/remote"
 )
@@ -50,6 +54,20 @@ func TestANewNameThatLeadsToThisMachineIsNotDialled(t *testing.T) {
 		_, err := remote.Call(t.Context(), command.Guard().Direct(), "http://"+name, nil, 100, time.Minute)
 		if errors.Is(err, remote.ErrTooLocal) != refused {
 			t.Errorf("a command of %s gave %v", self, err)
+		}
+	}
+}
+
+func TestOnlyAPartyGetsThePeerAddresses(t *testing.T) {
+	p := newPlace(t)
+	n := p.node(election.Board, "")
+	named, stranger := p.poll.Key(election.Mixer, 0), electiontest.New(t, electiontest.Config{}).Key(election.Issuer, 0)
+	for signer, want := range map[string]bool{string(named.Signing()): true, string(stranger.Signing()): false} {
+		key, answer := named.Card().SigningKey, httptest.NewRecorder()
+		proof := append(key[:], ed25519.Sign([]byte(signer), []byte("hustings/v3/address-book\x00"+n.Election.ID.String()))...)
+		n.Answer(n.serveBook)(answer, httptest.NewRequest(http.MethodPost, identity.BookPath, bytes.NewReader(proof)))
+		if bytes.Contains(answer.Body.Bytes(), []byte(n.PeerListener.Addr().String())) != want {
+			t.Errorf("got %d %.80s", answer.Code, answer.Body)
 		}
 	}
 }

@@ -16,6 +16,7 @@ import (
 
 	"hustings/internal/crypto/group"
 	"hustings/internal/protocol/election"
+	"hustings/internal/server/identity"
 	"hustings/internal/transport/boardapi"
 	"hustings/internal/transport/relay"
 	"hustings/internal/transport/remote"
@@ -143,14 +144,11 @@ func ReadClock(header http.Header) (time.Time, bool) {
 // workingPath is like /healthz, but ignores what the node Lacks, and a crowd at its public port.
 const workingPath = "/working"
 
-// ElectionHeader gives the fingerprint of a node's election, in its answers about its health.
-const ElectionHeader = "Hustings-Election"
-
 func (n *Node) serveHealth(health func() error) http.HandlerFunc {
 	fingerprint := n.Election.Fingerprint()
 	return func(w http.ResponseWriter, _ *http.Request) {
 		w.Header().Set("Cache-Control", "no-store")
-		w.Header().Set(ElectionHeader, fingerprint)
+		w.Header().Set(identity.ElectionHeader, fingerprint)
 		err := health()
 		StampClock(w.Header())
 		if err != nil {

@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"hustings/internal/protocol/election"
+	"hustings/internal/server/identity"
 	"hustings/internal/server/node/selfsigned"
 	"hustings/internal/testkit/electiontest"
 	"hustings/internal/transport/addressbook"
@@ -59,7 +60,7 @@ func newPlaceFor(t testing.TB) *place {
 func (p *place) node(role election.Role, public string) *Node {
 	who := election.Party{Role: role}
 	p.network.Nodes[who] = addressbook.Address{Public: public, Peer: p.network.Nodes[who].Peer}
-	n := New(must(NewIdentity(p.poll.Election, p.network, p.poll.Key(role, 0), role)), slog.New(slog.DiscardHandler))
+	n := New(must(identity.New(p.poll.Election, p.network, p.poll.Key(role, 0), role)), slog.New(slog.DiscardHandler))
 	n.KeyDir = p.t.TempDir()
 	n.PeerListener = p.peers[role]
 	return n
@@ -149,9 +150,9 @@ func TestPeersMustHoldThePinnedKeys(t *testing.T) {
 	if err := ask(officer(), board); err != nil {
 		t.Fatal(err)
 	}
-	stranger := officer()
-	stranger.certificate = must(NewIdentity(other.Election, p.network, other.Key(election.Officer, 0), election.Officer)).certificate
-	if ask(stranger, board) == nil {
+	certificate := must(identity.KeyCertificate(other.Key(election.Officer, 0), other.Fingerprint()))
+	stranger := &http.Client{Transport: &http.Transport{TLSClientConfig: identity.PinnedTLS(certificate, func(*tls.ConnectionState) error { return nil })}}
+	if _, err := remote.Call(t.Context(), stranger, "https://"+p.network.Nodes[board].Peer+"/healthz", nil, 100, time.Minute); err == nil {
 		t.Error("the replica served a key that the manifest lacks")
 	}
 	mixer := election.Party{Role: election.Mixer}

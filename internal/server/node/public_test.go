@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"hustings/internal/protocol/election"
+	"hustings/internal/server/identity"
 	"hustings/internal/util/wait"
 )
 
@@ -54,7 +55,7 @@ func TestAnOldConnectionDoesNotHideThatNoNewOneIsTaken(t *testing.T) {
 		expired atomic.Bool
 	)
 	server := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
-		w.Header().Set(ElectionHeader, prober.Election.Fingerprint())
+		w.Header().Set(identity.ElectionHeader, prober.Election.Fingerprint())
 		fmt.Fprint(w, "{}")
 	}))
 	server.EnableHTTP2 = true

@@ -8,6 +8,7 @@ import (
 	"strconv"
 
 	"hustings/internal/protocol/election"
+	"hustings/internal/server/overload"
 	"hustings/internal/transport/remote"
 )
 
@@ -60,7 +61,7 @@ func ReplyJSON(w http.ResponseWriter, req *http.Request, v any) error {
 	if err != nil {
 		return err
 	}
-	Charge(req.Context(), len(body))
+	overload.Charge(req.Context(), len(body))
 	return Reply(w, JSONType, append(body, '\n'))
 }
 

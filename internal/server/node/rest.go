@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"hustings/internal/protocol/election"
+	"hustings/internal/server/identity"
 	"hustings/internal/transport/boardapi"
 	"hustings/internal/transport/hedge"
 	"hustings/internal/transport/remote"
@@ -42,7 +43,7 @@ func (n *Node) serveResting(w http.ResponseWriter, r *http.Request) error {
 func (n *Node) watchBoard(ctx context.Context) error {
 	for turn, failures := n.Self.Index, 0; ctx.Err() == nil; turn++ {
 		asking, cancel := context.WithTimeout(ctx, hedge.Linger)
-		_, err := boardapi.Get(asking, n.Board, workingPath, maxHealthSize, func(answer []byte) ([]byte, error) { return answer, nil })
+		_, err := boardapi.Get(asking, n.Board, workingPath, identity.MaxHealthSize, func(answer []byte) ([]byte, error) { return answer, nil })
 		cancel()
 		n.boardUp.Store(err == nil)
 		if err == nil {
@@ -67,7 +68,7 @@ func (n *Node) restWith(ctx context.Context, first int) {
 		}
 		var resting bool
 		replica := election.Party{Role: election.Board, Index: turn % len(n.Election.Replicas)}
-		err := remote.CallJSON(ctx, n.Peer(replica), path, maxHealthSize, patience, &resting)
+		err := remote.CallJSON(ctx, n.Peer(replica), path, identity.MaxHealthSize, patience, &resting)
 		if err != nil || !resting {
 			return // The next question to the board shows whether a failure matters.
 		}

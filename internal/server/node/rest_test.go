@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"crypto/tls"
 	"log/slog"
 	"net/http"
 	"net/http/httptest"
@@ -10,22 +11,24 @@ import (
 	"testing"
 
 	"hustings/internal/protocol/election"
-	"hustings/internal/transport/remote"
+	"hustings/internal/server/identity"
+	"hustings/internal/testkit/electiontest"
+	"hustings/internal/transport/addressbook"
 )
 
 // One replica always says that it rests. The node asks on only while the others say so too.
 func TestOneReplicaCanNeitherBeginNorProlongARest(t *testing.T) {
 	t.Parallel()
 	const liar, patience = 2, 20
-	p, network := books(t, nil)
+	p := electiontest.New(t, electiontest.Config{Replicas: 5})
 	var rested []bool
 	for _, restsFor := range []int64{0, 7} { // questions
 		for first := range p.Replicas {
-			n := New(must(NewIdentity(p.Election, network, p.Key(election.Issuer, 0), election.Issuer)), slog.New(slog.DiscardHandler))
+			n := New(identityAmong(p, new(addressbook.Network), election.Issuer), slog.New(slog.DiscardHandler))
 			ctx, cancel := context.WithCancel(t.Context())
 			var asked, askedAtRest atomic.Int64
 			for i := range p.Replicas {
-				server := httptest.NewServer(n.Answer(func(w http.ResponseWriter, r *http.Request) error {
+				server := httptest.NewUnstartedServer(n.Answer(func(w http.ResponseWriter, r *http.Request) error {
 					if n.Rest.Resting() {
 						askedAtRest.Add(1)
 					}
@@ -34,8 +37,10 @@ func TestOneReplicaCanNeitherBeginNorProlongARest(t *testing.T) {
 					}
 					return ReplyJSON(w, r, i == liar || asked.Load() <= restsFor)
 				}))
+				server.TLS = identity.PinnedTLS(must(identity.KeyCertificate(p.Key(election.Board, i), p.Fingerprint())), func(*tls.ConnectionState) error { return nil })
+				server.StartTLS()
 				t.Cleanup(server.Close)
-				n.peers.Store(election.Party{Role: election.Board, Index: i}, remote.Peer{URL: server.URL, Client: server.Client()})
+				n.Network.Nodes[election.Party{Role: election.Board, Index: i}] = addressbook.Address{Peer: server.Listener.Addr().String()}
 			}
 			n.restWith(ctx, first)
 			cancel()

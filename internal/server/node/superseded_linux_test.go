@@ -19,7 +19,7 @@ func TestARestoreThatIsRefusedItsPortKeepsItsNewAddresses(t *testing.T) {
 	restore.Restored = true
 	restore.PeerListen = "127.0.0.1:3"
 	restore.Address.Peer = "127.0.0.1:3"
-	if err := os.Remove(must(config.Load(election.Mixer)).supersededPath()); err != nil {
+	if err := os.Remove(markOf(config)); err != nil {
 		t.Fatal(err)
 	}
 	failed := make(chan error)

@@ -10,6 +10,7 @@ import (
 
 	"hustings/internal/protocol/election"
 	"hustings/internal/server/node"
+	"hustings/internal/server/overload"
 	"hustings/internal/transport/remote"
 	"hustings/web"
 )
@@ -35,7 +36,7 @@ func (s *Site) Handler(bytesPerSecond int) node.Handler {
 		if err != nil {
 			return err
 		}
-		if f.picture && (node.Strained(req.Context()) || !budget.AllowN(time.Now(), len(f.plain))) {
+		if f.picture && (overload.Strained(req.Context()) || !budget.AllowN(time.Now(), len(f.plain))) {
 			return errShed
 		}
 		send := func() error {
@@ -50,7 +51,7 @@ func (s *Site) Handler(bytesPerSecond int) node.Handler {
 			return send()
 		}
 		size := len(f.formFor(req).data)
-		return node.Pace(req.Context(), time.Duration(float64(size)/(pageShare*float64(bytesPerSecond))*float64(time.Second)), send)
+		return overload.Pace(req.Context(), time.Duration(float64(size)/(pageShare*float64(bytesPerSecond))*float64(time.Second)), send)
 	}
 }
 

@@ -8,7 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"hustings/internal/server/node"
+	"hustings/internal/server/identity"
 	"hustings/internal/util/wait"
 )
 
@@ -34,7 +34,7 @@ func (f *fleet) outlast(ctx context.Context, err error) error {
 	switch {
 	case err == nil || left == 0 || ctx.Err() != nil:
 		return err
-	case errors.Is(err, node.ErrSuperseded):
+	case errors.Is(err, identity.ErrSuperseded):
 		f.warn(fmt.Errorf("%w\nThat node has stopped, and the other nodes go on", err))
 	case f.isSetUp.Load():
 		f.warn(fmt.Errorf("%w\nThat node has stopped, and the other nodes go on. Put that right, and give the same command again in another terminal", err))

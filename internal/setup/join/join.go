@@ -18,6 +18,7 @@ import (
 	"hustings/internal/party/registrar"
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
+	"hustings/internal/server/identity"
 	"hustings/internal/server/node"
 	"hustings/internal/server/partykey"
 	"hustings/internal/setup"
@@ -144,7 +145,7 @@ func (c *Config) withoutGone(seats []*joining) (kept []*joining, err error) {
 		case err != nil:
 			return nil, err
 		case moved && len(c.Seats) > 1 && !j.Elsewhere:
-			c.Warn(fmt.Errorf("your %s is left out, since it %w", j.Role, node.ErrSuperseded))
+			c.Warn(fmt.Errorf("your %s is left out, since it %w", j.Role, identity.ErrSuperseded))
 		case (Joined{j.progress.Steps, j.Dir}).IsErased():
 			c.Warn(errors.New("your mixer is left out, since its key is gone: unless you have erased it after the result, use 'hustings restore'"))
 		default:

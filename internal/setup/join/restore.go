@@ -14,6 +14,7 @@ import (
 	"hustings/internal/party/officer"
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
+	"hustings/internal/server/identity"
 	"hustings/internal/server/node"
 	"hustings/internal/server/partykey"
 	"hustings/internal/server/site"
@@ -109,7 +110,7 @@ func (c *Config) fetch(ctx context.Context, url string, backups map[string]party
 	if err := e.CheckIdentity(c.Fingerprint); err != nil {
 		return nil, err
 	}
-	r.network, err = node.FetchAddresses(ctx, e, r.keys[0].Key, url)
+	r.network, err = identity.FetchAddresses(ctx, e, r.keys[0].Key, url)
 	return r, err
 }
 
@@ -183,7 +184,7 @@ func (c *Config) restoreFront(ctx context.Context, r *recovered) (err error) {
 		if key.role != election.Issuer && key.role != election.Intake {
 			continue
 		}
-		id, err := node.NewIdentity(r.election, r.network, key.Key, key.role)
+		id, err := identity.New(r.election, r.network, key.Key, key.role)
 		if err != nil {
 			return err
 		}

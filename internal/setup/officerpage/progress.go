@@ -12,7 +12,7 @@ import (
 	"hustings/internal/protocol/count"
 	"hustings/internal/protocol/election"
 	"hustings/internal/server/checklist"
-	"hustings/internal/server/node"
+	"hustings/internal/server/identity"
 	"hustings/internal/setup"
 	"hustings/internal/transport/addressbook"
 	"hustings/internal/transport/boardapi"
@@ -77,7 +77,7 @@ func askBoard(ctx context.Context, book string, e *election.Election, p *progres
 	if err != nil {
 		return err
 	}
-	client := node.OperatorClient(network.Guard())
+	client := identity.OperatorClient(network.Guard())
 	defer client.CloseIdleConnections()
 	replicas := remote.Servers(client, network.URLs(e, election.Board)...)
 	list, err := checklist.Fetch(ctx, replicas, e.ID)
@@ -90,7 +90,7 @@ func askBoard(ctx context.Context, book string, e *election.Election, p *progres
 	if err != nil {
 		return err
 	} else if status.Election != e.ID {
-		return fmt.Errorf("%s: %w", status.Replica, node.ErrOtherElection)
+		return fmt.Errorf("%s: %w", status.Replica, identity.ErrOtherElection)
 	}
 	p.Waiting = status.Waiting
 	for i, figures := range status.Classes[:min(len(status.Classes), len(e.Classes))] {

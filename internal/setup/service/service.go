@@ -18,6 +18,7 @@ import (
 	"strings"
 	"time"
 
+	"hustings/internal/server/identity"
 	"hustings/internal/server/node"
 	"hustings/internal/server/partykey"
 	"hustings/internal/setup"
@@ -110,7 +111,7 @@ func (s *Systemd) Install(ctx context.Context) (units []Unit, err error) {
 		units = append(units, unit)
 	}
 	if len(units) == 0 && !front.Done {
-		return nil, fmt.Errorf("%w, since each that joined in this folder %w", ErrNoNode, node.ErrSuperseded)
+		return nil, fmt.Errorf("%w, since each that joined in this folder %w", ErrNoNode, identity.ErrSuperseded)
 	}
 	if front.Done && !s.LeaveRunning {
 		unit, err := s.copyFront(ctx, join.FrontFolder, front.Options)

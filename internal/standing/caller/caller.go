@@ -15,6 +15,7 @@ import (
 	"hustings/internal/party/officer"
 	"hustings/internal/protocol/charter"
 	"hustings/internal/protocol/election"
+	"hustings/internal/server/identity"
 	"hustings/internal/server/node"
 	"hustings/internal/server/partykey"
 	"hustings/internal/standing/groupapi"
@@ -96,7 +97,7 @@ func (o *Officer) Gather(ctx context.Context, c *charter.Called) (*node.Identity
 			if err != nil {
 				return nil, err
 			}
-			return node.NewIdentity(c.Election, network, o.Key, election.Officer)
+			return identity.New(c.Election, network, o.Key, election.Officer)
 		}
 		o.tell(&told, strings.Join(awaited, "\n"))
 		if !wait.Sleep(ctx, pause) {

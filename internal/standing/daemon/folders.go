@@ -11,6 +11,7 @@ import (
 	"hustings/internal/party/registrar"
 	"hustings/internal/protocol/charter"
 	"hustings/internal/protocol/election"
+	"hustings/internal/server/identity"
 	"hustings/internal/server/node"
 	"hustings/internal/server/partykey"
 	"hustings/internal/setup"
@@ -40,7 +41,7 @@ func (d *daemon) prepare(ctx context.Context, name string, role election.Role) (
 	if err := errors.Join(durable.WriteFile(files.Manifest, c.Election.Bytes, 0o600), durable.WriteFile(files.Network, network.Bytes(), 0o600)); err != nil {
 		return err
 	}
-	id, err := node.NewIdentity(c.Election, network, key, role)
+	id, err := identity.New(c.Election, network, key, role)
 	if err == nil && role == election.Registrar {
 		err = d.prepareRoll(ctx, c, dir, id)
 	}

@@ -15,7 +15,9 @@ import (
 
 	"hustings/internal/protocol/charter"
 	"hustings/internal/protocol/election"
+	"hustings/internal/server/identity"
 	"hustings/internal/server/node"
+	"hustings/internal/server/overload"
 	"hustings/internal/standing/enrol"
 	"hustings/internal/standing/groupapi"
 	"hustings/internal/standing/ledger"
@@ -133,7 +135,7 @@ func (d *daemon) serveGroup(n *node.Node) {
 		if r.ContentLength < 0 || r.ContentLength > charter.MaxCallSize {
 			return remote.Problemf(election.TooLarge, "a call must state its length, which is at most %d bytes", charter.MaxCallSize)
 		}
-		node.Charge(r.Context(), 2*int(r.ContentLength))
+		overload.Charge(r.Context(), 2*int(r.ContentLength))
 		return node.Answering(charter.MaxCallSize, d.take)(w, r)
 	})
 	ofCase("", func(w http.ResponseWriter, r *http.Request, c ledger.Case) error {
@@ -160,7 +162,7 @@ func (d *daemon) serveSlots(w http.ResponseWriter, r *http.Request) error {
 	}
 	first := node.Identity{Election: c.Election, Key: ledger.RoleKey(d.ledger.Key, election.Registrar), Self: election.Party{Role: election.Registrar}}
 	channel, errChannel := first.Channel(election.Party{Role: election.Registrar, Index: index})
-	request, err := io.ReadAll(io.LimitReader(r.Body, node.ChannelOverhead))
+	request, err := io.ReadAll(io.LimitReader(r.Body, identity.ChannelOverhead))
 	if err = errors.Join(err, errChannel); err == nil {
 		_, err = channel.Open(request, nil)
 	}

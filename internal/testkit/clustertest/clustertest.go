@@ -20,6 +20,7 @@ import (
 	"hustings/internal/party/board"
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
+	"hustings/internal/server/identity"
 	"hustings/internal/server/node"
 	"hustings/internal/testkit/electiontest"
 	"hustings/internal/transport/addressbook"
@@ -106,7 +107,7 @@ func (c *Cluster) Check(err error) {
 
 // Identity returns a party of the election.
 func (c *Cluster) Identity(p election.Party) *node.Identity {
-	id, err := node.NewIdentity(c.Election, c.Network, c.Key(p.Role, p.Index), p.Role)
+	id, err := identity.New(c.Election, c.Network, c.Key(p.Role, p.Index), p.Role)
 	c.Check(err)
 	return id
 }
@@ -178,9 +179,9 @@ func (c *Cluster) StartReplica(i int) {
 	})
 }
 
-func (c *Cluster) askCondition(ctx context.Context, p election.Party) (condition node.Condition, err error) {
+func (c *Cluster) askCondition(ctx context.Context, p election.Party) (condition identity.Condition, err error) {
 	err = c.visit(ctx, p, func(itself remote.Peer) error {
-		return remote.CallJSON(ctx, itself, node.ConditionPath, 4<<10, patience, &condition)
+		return remote.CallJSON(ctx, itself, identity.ConditionPath, 4<<10, patience, &condition)
 	})
 	return condition, err
 }

@@ -15,6 +15,7 @@ import (
 	"hustings/internal/protocol/count"
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/replay"
+	"hustings/internal/server/identity"
 	"hustings/internal/server/node"
 	"hustings/internal/testkit/electiontest"
 	"hustings/internal/transport/addressbook"
@@ -95,7 +96,7 @@ func (p *Poll) Identity(role election.Role) *node.Identity {
 			network.Nodes[election.Party{Role: role, Index: i}] = addressbook.Address{Peer: "127.0.0.1:0"}
 		}
 	}
-	id, err := node.NewIdentity(p.Election, network, p.Key(role, 0), role)
+	id, err := identity.New(p.Election, network, p.Key(role, 0), role)
 	p.Check(err)
 	return id
 }

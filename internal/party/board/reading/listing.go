@@ -16,6 +16,7 @@ import (
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
 	"hustings/internal/server/node"
+	"hustings/internal/server/overload"
 	"hustings/internal/transport/boardapi"
 	"hustings/internal/transport/remote"
 )
@@ -58,7 +59,7 @@ func (s *Server) serveEntries(w http.ResponseWriter, req *http.Request) error {
 	if len(indexes) == 0 {
 		return node.Reply(w, node.JSONType, []byte("[]\n"))
 	}
-	node.Charge(req.Context(), listingBuffer+8*len(indexes))
+	overload.Charge(req.Context(), listingBuffer+8*len(indexes))
 	w.Header().Set("Content-Type", node.JSONType)
 	w.Header().Set("Cache-Control", "no-store")
 	// If part of the answer has been sent before an error, the client sees invalid JSON and tries again.

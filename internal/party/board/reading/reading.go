@@ -18,6 +18,7 @@ import (
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
 	"hustings/internal/server/node"
+	"hustings/internal/server/overload"
 	"hustings/internal/transport/boardapi"
 	"hustings/internal/transport/remote"
 	"hustings/internal/util/wait"
@@ -151,7 +152,7 @@ func (s *Server) serveTile(w http.ResponseWriter, req *http.Request) error {
 	if err != nil {
 		return err
 	}
-	node.Charge(req.Context(), len(data))
+	overload.Charge(req.Context(), len(data))
 	skip, err := strconv.ParseUint(cmp.Or(req.URL.Query().Get(remote.SkipQuery), "0"), 10, 31)
 	if err != nil {
 		return remote.Problemf(election.Malformed, "%s is no number of bytes", remote.SkipQuery)
@@ -179,7 +180,7 @@ func (s *Server) receipt(ctx context.Context, index int64) ([]byte, error) {
 		return nil, err
 	}
 	text, err := receiptText(s.Log, c, index)
-	node.Charge(ctx, len(text))
+	overload.Charge(ctx, len(text))
 	return text, err
 }
 

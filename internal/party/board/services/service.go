@@ -8,7 +8,7 @@ import (
 
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
-	"hustings/internal/server/node"
+	"hustings/internal/server/identity"
 	"hustings/internal/transport/boardapi"
 	"hustings/internal/util/wait"
 )
@@ -32,7 +32,7 @@ type serviceNode struct {
 type answer struct {
 	asked      time.Time
 	life, took time.Duration
-	node.Condition
+	identity.Condition
 	err error
 }
 

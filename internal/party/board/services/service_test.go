@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"hustings/internal/protocol/election"
-	"hustings/internal/server/node"
+	"hustings/internal/server/identity"
 	"hustings/internal/testkit/electiontest"
 	"hustings/internal/util/wait"
 )
@@ -16,9 +16,9 @@ func TestANodeOnASlowLinkWorksUntilItFallsSilent(t *testing.T) {
 	state := election.NewState(electiontest.New(t, electiontest.Config{}).Election)
 	for _, roundTrip := range []time.Duration{0, 1300 * time.Millisecond} {
 		synctest.Test(t, func(t *testing.T) {
-			w := &Watch{state: state, ask: func(ctx context.Context, _ election.Party) (node.Condition, error) {
+			w := &Watch{state: state, ask: func(ctx context.Context, _ election.Party) (identity.Condition, error) {
 				wait.Sleep(ctx, roundTrip)
-				return node.Condition{}, ctx.Err()
+				return identity.Condition{}, ctx.Err()
 			}}
 			n := &serviceNode{party: election.Party{Role: election.Intake}, listed: true}
 			w.look(t.Context(), n, false)

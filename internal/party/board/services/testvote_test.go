@@ -18,6 +18,7 @@ import (
 	"golang.org/x/mod/sumdb/tlog"
 
 	"hustings/internal/protocol/election"
+	"hustings/internal/server/identity"
 	"hustings/internal/server/node"
 	"hustings/internal/testkit/electiontest"
 	"hustings/internal/testkit/planttest"
@@ -126,7 +127,7 @@ func (w *world) newWatch(t *testing.T) *Watch {
 	for p := range w.Parties() {
 		network.Nodes[p] = addressbook.Address{Peer: "peer.example:1", Public: "https://node.example"}
 	}
-	id, err := node.NewIdentity(w.Election, network, w.Key(election.Board, 0), election.Board)
+	id, err := identity.New(w.Election, network, w.Key(election.Board, 0), election.Board)
 	if err != nil {
 		t.Fatal(err)
 	}

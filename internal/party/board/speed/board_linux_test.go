@@ -22,6 +22,7 @@ import (
 	"hustings/internal/party/board/logstore"
 	"hustings/internal/protocol/chunk"
 	"hustings/internal/protocol/election"
+	"hustings/internal/server/identity"
 	"hustings/internal/server/node"
 	"hustings/internal/server/witness"
 	"hustings/internal/testkit/electiontest"
@@ -207,7 +208,7 @@ func (c *board) await(index int, holds func(*boardapi.Status) bool) {
 
 // client returns a party with connections of its own.
 func (c *board) client() *node.Identity {
-	id, err := node.NewIdentity(c.Election, c.network, c.Key(election.Intake, 0), election.Intake)
+	id, err := identity.New(c.Election, c.network, c.Key(election.Intake, 0), election.Intake)
 	c.check(err)
 	return id
 }

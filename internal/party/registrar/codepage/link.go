@@ -14,6 +14,7 @@ import (
 
 	"hustings/internal/protocol/election"
 	"hustings/internal/server/node"
+	"hustings/internal/server/overload"
 	"hustings/internal/transport/remote"
 	"hustings/internal/util/batch"
 )
@@ -76,8 +77,8 @@ func (p *Page) takeCall(w http.ResponseWriter, r *http.Request) (requests []Requ
 		err = errors.Join(err, p.Answer(r.Context(), a))
 	}
 	if c.Offer != nil && err == nil {
-		node.Favour(r.Context(), election.Party{Role: election.Registrar, Index: p.spec.Registrar})
-		node.Exempt(r.Context(), func() { requests, err = p.Collect(r.Context(), *c.Offer) })
+		overload.Favour(r.Context(), election.Party{Role: election.Registrar, Index: p.spec.Registrar})
+		overload.Exempt(r.Context(), func() { requests, err = p.Collect(r.Context(), *c.Offer) })
 	}
 	return requests, err
 }

@@ -14,7 +14,7 @@ import (
 	"golang.org/x/oauth2"
 
 	"hustings/internal/protocol/election"
-	"hustings/internal/server/node"
+	"hustings/internal/server/overload"
 )
 
 const (
@@ -173,7 +173,7 @@ func (p *Page) askRegistrar(r *http.Request, s SignIn) (link string, failure scr
 	ctx, cancel := context.WithTimeout(r.Context(), AnswerTime)
 	defer cancel()
 	var answer Answer
-	node.Exempt(ctx, func() {
+	overload.Exempt(ctx, func() {
 		select {
 		case answer = <-answered:
 		case <-ctx.Done():

@@ -12,7 +12,9 @@ import (
 
 	"hustings/internal/protocol/election"
 	"hustings/internal/server/front"
+	"hustings/internal/server/identity"
 	"hustings/internal/server/node"
+	"hustings/internal/server/overload"
 	"hustings/internal/transport/hedge"
 	"hustings/internal/transport/remote"
 	"hustings/internal/util/wait"
@@ -33,9 +35,9 @@ func RunFront(ctx context.Context, n *node.Node, readRate int) error {
 	for _, pattern := range passedOn {
 		n.Public.HandleFunc(pattern, n.Answer(c.passOn))
 	}
-	var latest wait.Value[node.Condition]
+	var latest wait.Value[identity.Condition]
 	asking := rate.Sometimes{Interval: conditionLife}
-	issuer := func() node.Condition {
+	issuer := func() identity.Condition {
 		asking.Do(func() { latest.Set(c.askCondition()) })
 		return latest.Load()
 	}
@@ -59,11 +61,11 @@ func RunFront(ctx context.Context, n *node.Node, readRate int) error {
 	})
 }
 
-func (c *client) askCondition() (condition node.Condition) {
+func (c *client) askCondition() (condition identity.Condition) {
 	ctx, cancel := context.WithTimeout(context.Background(), hedge.AnswerTime)
 	defer cancel()
-	if err := c.callJSON(ctx, node.ConditionPath, nil, &condition); err != nil {
-		return node.Condition{Fault: err.Error()}
+	if err := c.callJSON(ctx, identity.ConditionPath, nil, &condition); err != nil {
+		return identity.Condition{Fault: err.Error()}
 	}
 	return condition
 }
@@ -72,7 +74,7 @@ func (c *client) askCondition() (condition node.Condition) {
 func (c *client) passOn(w http.ResponseWriter, r *http.Request) (err error) {
 	var sealed []byte
 	if r.Method == http.MethodPost {
-		node.Charge(r.Context(), maxPassedOn)
+		overload.Charge(r.Context(), maxPassedOn)
 		sealed, err = io.ReadAll(http.MaxBytesReader(w, r.Body, maxPassedOn))
 		if err != nil {
 			return remote.Problemf(election.Malformed, "the request is cut short, or too long")
@@ -86,6 +88,6 @@ func (c *client) passOn(w http.ResponseWriter, r *http.Request) (err error) {
 		return node.Reply(w, node.TextType, answer)
 	}
 	// The issuer has opened the request, so its first byte names the sender truly.
-	node.Favour(r.Context(), election.Party{Role: election.Issuer, Index: int(sealed[0])})
+	overload.Favour(r.Context(), election.Party{Role: election.Issuer, Index: int(sealed[0])})
 	return node.Reply(w, node.BinaryType, answer)
 }

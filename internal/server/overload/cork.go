@@ -1,4 +1,4 @@
-package node
+package overload
 
 import "net"
 
@@ -8,7 +8,7 @@ type corkedSocket interface{ uncork() }
 // sendAtOnce ends that for a public connection which is no member's own: another party's, or one
 // without TLS, which is a proxy's. Those have few packets to save, and many voters wait for each.
 func sendAtOnce(conn net.Conn) {
-	gated, ok := beneathTLS(conn).(*gatedConn)
+	gated, ok := BeneathTLS(conn).(*gatedConn)
 	if !ok {
 		return
 	}

@@ -1,4 +1,4 @@
-package node
+package overload
 
 import (
 	"bufio"
@@ -50,7 +50,7 @@ func (v visitor) isServed() bool {
 func TestAFullListenerDropsItsStalestConnection(t *testing.T) {
 	l := newLimiter(publicMemory, 1)
 	l.maxConnections = 3
-	visit := crowdedServer(t, l.limit)
+	visit := crowdedServer(t, l.Limit)
 	regular, silent, other := visit(), visit(), visit()
 	if !other.isServed() || !regular.isServed() {
 		t.Fatal("a connection within the limit was dropped")
@@ -77,7 +77,7 @@ func TestStrangersCannotDisplaceAParty(t *testing.T) {
 
 func TestAReleasedConnectionOutlastsAnyFlood(t *testing.T) {
 	l, uploading := newLimiter(4*connectionMemory, 1), make(chan bool)
-	server := guardedServer(t, l.limit, func(w http.ResponseWriter, r *http.Request) {
+	server := guardedServer(t, l.Limit, func(w http.ResponseWriter, r *http.Request) {
 		if r.Method == http.MethodPost {
 			Release(r.Context())
 			uploading <- true
@@ -160,7 +160,7 @@ func TestStalledRequestsMakeRoomForAVoter(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			l, began, ended, working := newLimiter(room, 1), make(chan bool), make(chan bool, floods*each), make(chan bool)
-			server := guardedServer(t, l.limit, func(w http.ResponseWriter, r *http.Request) {
+			server := guardedServer(t, l.Limit, func(w http.ResponseWriter, r *http.Request) {
 				switch r.URL.Path {
 				case "/stall":
 					began <- true
@@ -247,7 +247,7 @@ func TestRequestsThatHaveBeenReadDoNotWaitAtTheGate(t *testing.T) {
 		l.gate.room = func(int) int { return 0 }
 		var begun atomic.Int64
 		server := &http.Server{Handler: http.HandlerFunc(func(http.ResponseWriter, *http.Request) { begun.Add(1); <-answer })}
-		l.limit(server)
+		l.Limit(server)
 		conn, _ := net.Pipe()
 		ctx := l.accept(t.Context(), conn)
 		for range burst {
@@ -281,7 +281,7 @@ func TestUnreadBodiesAreCounted(t *testing.T) {
 	l.window = issuerWindow
 	held := 0
 	server := &http.Server{Handler: http.HandlerFunc(func(http.ResponseWriter, *http.Request) { held = l.memory })}
-	l.limit(server)
+	l.Limit(server)
 	conn, _ := net.Pipe()
 	request := httptest.NewRequestWithContext(l.accept(t.Context(), conn), http.MethodPost, "/", nil)
 	request.ProtoMajor = 2
@@ -292,4 +292,11 @@ func TestUnreadBodiesAreCounted(t *testing.T) {
 			t.Errorf("with a body of length %d, the listener counts %d bytes", length, held)
 		}
 	}
+}
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
 }

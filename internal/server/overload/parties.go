@@ -1,7 +1,6 @@
-package node
+package overload
 
 import (
-	"crypto/sha256"
 	"crypto/tls"
 	"net"
 	"net/http"
@@ -17,7 +16,8 @@ const maxPartyConnections = 4096
 // partyConnections bounds the connections to a peer listener that have proved a key. Beyond the bound, the party
 // that holds most loses its oldest. So no party can use up the node's files, or push out one that needs fewer.
 type partyConnections struct {
-	most int
+	most   int
+	holder func(*tls.ConnectionState) election.PublicKey
 
 	mu    sync.Mutex
 	keys  map[net.Conn]election.PublicKey
@@ -25,13 +25,13 @@ type partyConnections struct {
 }
 
 // limitParties adds such a bound to a server.
-func limitParties(server *http.Server, most int) {
-	p := &partyConnections{most: most, keys: map[net.Conn]election.PublicKey{}, byKey: map[election.PublicKey][]net.Conn{}}
+func limitParties(server *http.Server, most int, holder func(*tls.ConnectionState) election.PublicKey) {
+	p := &partyConnections{most: most, holder: holder, keys: map[net.Conn]election.PublicKey{}, byKey: map[election.PublicKey][]net.Conn{}}
 	next := server.ConnState
 	server.ConnState = func(conn net.Conn, state http.ConnState) {
 		next(conn, state)
 		if surplus := p.note(conn, state); surplus != nil {
-			_ = beneathTLS(surplus).Close() // The party may have closed it first.
+			_ = BeneathTLS(surplus).Close() // The party may have closed it first.
 		}
 	}
 }
@@ -45,7 +45,7 @@ func (p *partyConnections) note(conn net.Conn, state http.ConnState) (surplus ne
 	case state == http.StateClosed, state == http.StateHijacked: // A replica has only a few streams with each other one.
 		p.forget(conn)
 	case state == http.StateActive && !known:
-		key := holderOf(new(conn.(*tls.Conn).ConnectionState()))
+		key := p.holder(new(conn.(*tls.Conn).ConnectionState()))
 		p.keys[conn] = key
 		p.byKey[key] = append(p.byKey[key], conn)
 	}
@@ -68,12 +68,4 @@ func (p *partyConnections) forget(conn net.Conn) {
 		p.byKey[key] = slices.DeleteFunc(p.byKey[key], func(held net.Conn) bool { return held == conn })
 		delete(p.keys, conn)
 	}
-}
-
-// holderOf returns the key under which a connection is counted. All the fronts of a party share one, which is not the party's own.
-func holderOf(state *tls.ConnectionState) election.PublicKey {
-	if party, isFront := frontsParty(state); isFront {
-		return sha256.Sum256([]byte(party.String()))
-	}
-	return ProvedKey(state)
 }

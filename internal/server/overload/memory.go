@@ -1,8 +1,4 @@
-package node
-
-import (
-	"github.com/KimMachineGun/automemlimit/memlimit"
-)
+package overload
 
 const (
 	// A node that takes members' connections has no peer listener and serves no chunks, so they get those files too.
@@ -16,13 +12,4 @@ const (
 func memberMemory(machine uint64, connections int) int {
 	needed := uint64(connections) * (connectionMemory + requestMemory)
 	return int(max(min(machine/memberParts, needed), publicMemory))
-}
-
-// newMemberLimiter sizes a limiter by the memory of the node's container, or else of its machine.
-func (n *Node) newMemberLimiter() *limiter {
-	machine, err := memlimit.ApplyFallback(memlimit.FromCgroup, memlimit.FromSystem)()
-	if err != nil {
-		n.Log.Warn("cannot tell how much memory it has, and keeps few connections", "error", err)
-	}
-	return newLimiter(memberMemory(machine, share(memberFiles)), memberFiles)
 }

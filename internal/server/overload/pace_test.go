@@ -1,4 +1,4 @@
-package node
+package overload
 
 import (
 	"context"
@@ -12,13 +12,13 @@ import (
 )
 
 // onNewConnection returns the context of a request on a connection of its own.
-func onNewConnection(ctx context.Context, l *limiter) context.Context {
+func onNewConnection(ctx context.Context, l *Limiter) context.Context {
 	return context.WithValue(ctx, requestKey{}, &queueItem{limiter: l, conn: &connection{pacing: make(chan struct{}, 1)}})
 }
 
 func TestPacedAnswersKeepToTheLinkAndHoldNewcomersBack(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		l := &limiter{gate: gate{room: func(int) int { return 1000 }}}
+		l := &Limiter{gate: gate{room: func(int) int { return 1000 }}}
 		leavers, leave := context.WithCancel(t.Context())
 		var sent, admitted atomic.Int64
 		ask := func(ctx context.Context, n int) {
@@ -51,7 +51,7 @@ func TestPacedAnswersKeepToTheLinkAndHoldNewcomersBack(t *testing.T) {
 func TestPagesThatOneClientLeavesUnreadDoNotHoldUpAVoter(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const connections, each = 20, 200
-		l := &limiter{gate: gate{room: func(int) int { return 1000 }}}
+		l := &Limiter{gate: gate{room: func(int) int { return 1000 }}}
 		for range connections {
 			ctx := onNewConnection(t.Context(), l)
 			for range each {
@@ -72,14 +72,15 @@ func TestTheStreamsOfOneRealConnectionShareATurn(t *testing.T) {
 	l, page := newLimiter(publicMemory, 1), make([]byte, 80<<10)
 	var opened, asked, sending atomic.Int64
 	var crowded atomic.Bool
-	server := guardedServer(t, l.limit, func(w http.ResponseWriter, r *http.Request) {
+	server := guardedServer(t, l.Limit, func(w http.ResponseWriter, r *http.Request) {
 		asked.Add(1)
 		_ = Pace(r.Context(), time.Millisecond, func() error {
 			defer sending.Add(-1)
 			if sending.Add(1) > opened.Load()+1 {
 				crowded.Store(true)
 			}
-			return Reply(w, BinaryType, page)
+			_, err := w.Write(page)
+			return err
 		})
 	})
 	get := func(client *http.Client) (*http.Response, error) {

@@ -1,4 +1,4 @@
-package node
+package overload
 
 import (
 	"container/list"
@@ -45,9 +45,10 @@ const (
 	strainedBatches = 3
 	// The line of handshakes has so many places for each core. Each waits for at most handshakeWait.
 	handshakePlaces, handshakeWait = 2 * gateDepth, 3 * time.Second
-	// A node that calls another's public listener offers nodeProtocol beside HTTP, and so passes the gate at once.
+	// NodeProtocol is offered beside HTTP by a node that calls another's public listener, which so passes the gate at once.
+	NodeProtocol = "hustings-node"
 	// Anyone can offer it, so only nodeRate handshakes a second do, and the rest wait with the voters'.
-	nodeProtocol, nodeRate = "hustings-node", 50
+	nodeRate = 50
 )
 
 var errOverloaded = errors.New("the node is overloaded, and turns new connections away")
@@ -101,19 +102,11 @@ func processorRoom(line int) int {
 
 // HoldHandshakes makes the public listener put off TLS handshakes while full reports true. A device that is
 // kept out before its handshake costs the node a small part of one that is refused after it.
-func (n *Node) HoldHandshakes(full func() bool) {
-	if n.PublicTLS != nil {
-		n.limiter.gate.full = full
-	}
-}
+func (l *Limiter) HoldHandshakes(full func() bool) { l.gate.full = full }
 
 // SpareHandshakes holds a node that is Strained to the handshakes a second that its role wants. One that is short of processor
 // time would otherwise spend it on greeting a crowd, and have none left to serve that crowd.
-func (n *Node) SpareHandshakes(wanted func() float64) {
-	if n.PublicTLS != nil {
-		n.limiter.gate.wanted = wanted
-	}
-}
+func (l *Limiter) SpareHandshakes(wanted func() float64) { l.gate.wanted = wanted }
 
 // free returns how many of a line may pass now, and the number of ticks in which one passes anyway.
 // The caller holds the lock.
@@ -243,7 +236,9 @@ func (g *gate) noteRefusal() {
 	g.refused = time.Now()
 }
 
-// health fails for a while after a connection was turned away.
+// Health fails for a while after a connection was turned away.
+func (l *Limiter) Health() error { return l.gate.health() }
+
 func (g *gate) health() error {
 	g.mu.Lock()
 	defer g.mu.Unlock()
@@ -255,7 +250,7 @@ func (g *gate) health() error {
 
 // Strained reports whether the node has lately kept new connections waiting. It should then
 // put off what a vote does not need.
-func (n *Node) Strained() bool { return n.limiter.gate.strained() }
+func (l *Limiter) Strained() bool { return l.gate.strained() }
 
 // Strained is the same for the node that serves a public request.
 func Strained(ctx context.Context) bool {
@@ -271,8 +266,8 @@ func (g *gate) strained() bool {
 
 // BatchTime returns the time to leave between two batches of work, given the usual one. Large batches cost less for
 // each entry, so it is longer while the node keeps voters waiting.
-func (n *Node) BatchTime(usual time.Duration) time.Duration {
-	if n.Strained() {
+func (l *Limiter) BatchTime(usual time.Duration) time.Duration {
+	if l.Strained() {
 		return strainedBatches * usual
 	}
 	return usual
@@ -331,7 +326,7 @@ func (g *gate) guard(config *tls.Config) *tls.Config {
 		if hasLeft(hello.Conn) {
 			return nil, net.ErrClosed
 		}
-		isNode := slices.Contains(hello.SupportedProtos, nodeProtocol) && g.nodes.Allow()
+		isNode := slices.Contains(hello.SupportedProtos, NodeProtocol) && g.nodes.Allow()
 		if !isNode && !g.admitNewcomer(hello.Context()) {
 			return nil, errOverloaded
 		}

@@ -1,10 +1,8 @@
-package node
+package identity
 
 import (
 	"bytes"
-	"crypto/ed25519"
 	"fmt"
-	"log/slog"
 	"maps"
 	"net/http"
 	"net/http/httptest"
@@ -24,7 +22,7 @@ func books(t *testing.T, lie func(*addressbook.Network)) (*electiontest.Poll, *a
 	network := &addressbook.Network{Version: addressbook.NetworkVersion, Nodes: map[election.Party]addressbook.Address{}}
 	host := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		book := &addressbook.Network{Version: network.Version, Nodes: maps.Clone(network.Nodes)}
-		if r.URL.Path == "/board-1"+bookPath {
+		if r.URL.Path == "/board-1"+BookPath {
 			lie(book)
 		}
 		_, _ = w.Write(book.Bytes())
@@ -38,7 +36,7 @@ func books(t *testing.T, lie func(*addressbook.Network)) (*electiontest.Poll, *a
 			} else if addressbook.ServesVoters(role) {
 				address.Public = fmt.Sprintf("%s/%s-%d", host.URL, role, i+1)
 			}
-			if HasData(role) {
+			if role == election.Board || role == election.Mixer {
 				address.Peer = "true.invalid:1"
 			}
 			network.Nodes[who] = address.Signed(role, p.Key(role, i).Signing())
@@ -62,23 +60,9 @@ func TestARestoredPartyTakesNoAddressOnOneReplicasWord(t *testing.T) {
 	}
 }
 
-func TestOnlyAPartyGetsThePeerAddresses(t *testing.T) {
-	p, network := books(t, nil)
-	n := New(must(NewIdentity(p.Election, network, p.Key(election.Board, 0), election.Board)), slog.New(slog.DiscardHandler))
-	named, stranger := p.Key(election.Mixer, 0), electiontest.New(t, electiontest.Config{}).Key(election.Issuer, 0)
-	for signer, want := range map[string]bool{string(named.Signing()): true, string(stranger.Signing()): false} {
-		key, answer := named.Card().SigningKey, httptest.NewRecorder()
-		proof := append(key[:], ed25519.Sign([]byte(signer), bookRequest(p.Election))...)
-		n.Answer(n.serveBook)(answer, httptest.NewRequest(http.MethodPost, bookPath, bytes.NewReader(proof)))
-		if bytes.Contains(answer.Body.Bytes(), []byte("true.invalid")) != want {
-			t.Errorf("got %d %.80s", answer.Code, answer.Body)
-		}
-	}
-}
-
 func TestAPartyWithoutANodeLearnsOfMovesAtPublicURLs(t *testing.T) {
 	p, network := books(t, func(*addressbook.Network) {})
-	officer := must(NewIdentity(p.Election, must(addressbook.ParseNetwork(network.Bytes())), p.Key(election.Officer, 0), election.Officer))
+	officer := must(New(p.Election, must(addressbook.ParseNetwork(network.Bytes())), p.Key(election.Officer, 0), election.Officer))
 	officer.book.file = filepath.Join(t.TempDir(), "network.json")
 	mover := election.Party{Role: election.Board, Index: 2}
 	to := addressbook.Address{Public: network.Nodes[mover].Public + "-moved"}
@@ -90,10 +74,17 @@ func TestAPartyWithoutANodeLearnsOfMovesAtPublicURLs(t *testing.T) {
 
 func TestABookThatIsStoredIsNotWrittenAgain(t *testing.T) {
 	p, network := books(t, nil)
-	id := must(NewIdentity(p.Election, network, p.Key(election.Intake, 0), election.Intake))
+	id := must(New(p.Election, network, p.Key(election.Intake, 0), election.Intake))
 	id.book.file = filepath.Join(t.TempDir(), "network.json")
-	store := func() os.FileInfo { return must(os.Stat(must(id.book.file, id.storeBook()))) }
+	store := func() os.FileInfo { return must(os.Stat(must(id.book.file, id.StoreBook()))) }
 	if first, second := store(), store(); !os.SameFile(first, second) {
 		t.Error("it is, so a full disk would stop the node")
 	}
+}
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
 }

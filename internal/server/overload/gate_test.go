@@ -1,4 +1,4 @@
-package node
+package overload
 
 import (
 	"context"
@@ -20,7 +20,7 @@ import (
 
 func TestTheGateServesHandshakesFirstAndInOrder(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		l, order := &limiter{gate: gate{room: func(int) int { return 0 }}}, make(chan int, 1000)
+		l, order := &Limiter{gate: gate{room: func(int) int { return 0 }}}, make(chan int, 1000)
 		g, request := &l.gate, context.WithValue(t.Context(), requestKey{}, &queueItem{limiter: l})
 		for i := range cap(order) {
 			go func() {
@@ -250,7 +250,7 @@ func TestABusyNodeServesAnOpenConnectionWhileAHandshakeWaits(t *testing.T) {
 	l := newLimiter(publicMemory, 1)
 	server := httptest.NewUnstartedServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}))
 	server.Config.TLSConfig = new(tls.Config)
-	l.limit(server.Config)
+	l.Limit(server.Config)
 	server.TLS = server.Config.TLSConfig
 	server.StartTLS()
 	defer server.Close()
@@ -284,7 +284,7 @@ func TestABusyNodeServesAnOpenConnectionWhileAHandshakeWaits(t *testing.T) {
 func TestANodeInsists(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var tries atomic.Int64
-		dial := insistent(func(ctx context.Context, _, address string) (net.Conn, error) {
+		dial := Insistent(func(ctx context.Context, _, address string) (net.Conn, error) {
 			if address == "closed" {
 				return nil, net.ErrClosed
 			}

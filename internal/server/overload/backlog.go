@@ -1,4 +1,4 @@
-package node
+package overload
 
 import (
 	"cmp"
@@ -119,11 +119,12 @@ const (
 	insistRate             = 50
 )
 
-type dialFunc = func(ctx context.Context, network, address string) (net.Conn, error)
+// A DialFunc is the DialContext of a net.Dialer.
+type DialFunc = func(ctx context.Context, network, address string) (net.Conn, error)
 
-// insistent returns a dial that gets through a crowd, for a node or operator that needs another node's public listener.
+// Insistent returns a dial that gets through a crowd, for a node or operator that needs another node's public listener.
 // The kernel there ignores most tries, and would be asked again only after seconds. All of its calls share one rate.
-func insistent(dial dialFunc) dialFunc {
+func Insistent(dial DialFunc) DialFunc {
 	pace := rate.NewLimiter(insistRate, 1)
 	return func(ctx context.Context, network, address string) (net.Conn, error) {
 		ctx, end := context.WithCancelCause(ctx)

@@ -1,4 +1,4 @@
-package node
+package identity
 
 import (
 	"crypto/x509/pkix"
@@ -37,7 +37,7 @@ func (id *Identity) AddFront(name string, to Files) error {
 	if err := id.writeFront(key, roster, to); err != nil {
 		return err
 	}
-	return errors.Join(id.hearRosters(roster), id.syncRoster())
+	return errors.Join(id.HearRosters(roster), id.SyncRoster())
 }
 
 // RestoreFront writes the files of a front on the party's roster again. The roster stays as it is, so many can be restored at once.
@@ -75,7 +75,7 @@ func (id *Identity) RemoveFront(name string) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(id.hearRosters(roster), id.syncRoster())
+	return errors.Join(id.HearRosters(roster), id.SyncRoster())
 }
 
 // LoadFront reads the files that AddFront wrote. The identity's Self is the front's party, and its Key is the front's own.
@@ -112,7 +112,16 @@ func (f Files) LoadFront() (*Identity, error) {
 	id.FrontName = roster.Fronts[place].Name
 	id.Board.Home += (1 + place) * len(e.Intakes)
 	id.keepIn(f)
-	return id, id.hearRosters(roster)
+	return id, id.HearRosters(roster)
 }
 
-func (id *Identity) isClaimFront() bool { return id.FrontName != "" && id.Self.Role == election.Issuer }
+// IsClaimFront reports whether this is an issuer's front.
+func (id *Identity) IsClaimFront() bool { return id.FrontName != "" && id.Self.Role == election.Issuer }
+
+// CheckOnRoster fails for a front that has heard of its removal.
+func (id *Identity) CheckOnRoster() error {
+	if id.FrontName != "" && id.Roster(id.Self).Index(id.Key.Card().SigningKey) < 0 {
+		return errRemoved(id.Self)
+	}
+	return nil
+}

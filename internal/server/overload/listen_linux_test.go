@@ -1,52 +1,17 @@
-package node
+package overload
 
 import (
 	"context"
 	"crypto/tls"
 	"errors"
 	"net"
-	"net/http"
 	"os"
-	"path/filepath"
 	"syscall"
 	"testing"
 	"time"
 
 	"hustings/internal/protocol/election"
-	"hustings/internal/server/node/selfsigned"
-	"hustings/internal/transport/addressbook"
-	"hustings/internal/transport/remote"
 )
-
-func TestANodeGetsThroughAGateThatTurnsVotersAway(t *testing.T) {
-	p := newPlace(t)
-	pem := filepath.Join(t.TempDir(), "pem")
-	if err := os.WriteFile(pem, must(selfsigned.New("127.0.0.1")), 0o600); err != nil {
-		t.Fatal(err)
-	}
-	n := p.node(election.Board, "https://127.0.0.1:0")
-	g := &n.limiter.gate
-	g.serving = true // Nothing serves the line, so the gate stays shut.
-	g.room = func(int) int { return 0 }
-	p.serve(n, Front{TLSCert: pem, TLSKey: pem})
-	if _, err := handshake(n.PublicListener, &tls.Config{InsecureSkipVerify: true}); err == nil {
-		t.Fatal("a voter got in")
-	}
-	p.network.Nodes[n.Self] = addressbook.Address{Public: "https://" + n.PublicListener.Addr().String(), Peer: p.network.Nodes[n.Self].Peer}
-	prober := p.node(election.Mixer, "")
-	p.await("an answer", func() bool {
-		problem, _ := prober.AskHealth(t.Context(), n.Self).(*remote.Problem) //nolint:errorlint // It is not wrapped.
-		g.noteRefusal()
-		return problem != nil && problem.Message == errOverloaded.Error()
-	})
-	operator := OperatorClient(remote.Guard{})
-	defer operator.CloseIdleConnections()
-	operator.Transport.(*http.Transport).TLSClientConfig.InsecureSkipVerify = true
-	p.await("an answer to an operator", func() bool {
-		_, err := remote.Call(t.Context(), operator, p.network.Nodes[n.Self].Public+"/healthz", nil, maxHealthSize, time.Minute)
-		return err == nil || errors.As(err, new(*remote.Problem))
-	})
-}
 
 // The listener accepts nothing, so the kernel holds a few connections and ignores all further tries.
 func TestAShortBacklogIgnoresTheRest(t *testing.T) {

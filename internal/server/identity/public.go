@@ -1,4 +1,4 @@
-package node
+package identity
 
 import (
 	"cmp"
@@ -10,12 +10,13 @@ import (
 	"time"
 
 	"hustings/internal/protocol/election"
+	"hustings/internal/server/overload"
 	"hustings/internal/transport/hedge"
 	"hustings/internal/transport/remote"
 )
 
-// maxHealthSize is above the size of any answer from GET /healthz.
-const maxHealthSize = 4 << 10
+// MaxHealthSize is above the size of any answer from GET /healthz.
+const MaxHealthSize = 4 << 10
 
 // A connection that is silent for pingAfter is pinged, and given up if it stays so for pingTimeout.
 const pingAfter, pingTimeout = time.Second, 4 * time.Second
@@ -35,13 +36,13 @@ func (id *Identity) publicPeerAt(to election.Party, address string, unapproved b
 	config.NextProtos = nodeProtocols()
 	dial := id.PublicDialer(to, unapproved).DialContext
 	if id.Self.Role == election.Issuer { // No claim is answered until issuers reach one another.
-		dial = insistent(dial)
+		dial = overload.Insistent(dial)
 		config.NextProtos = append(config.NextProtos, directProtocol)
 	}
 	peer := remote.Peer{URL: address, Client: &http.Client{
 		Transport: &http.Transport{
-			DialContext: dial, TLSClientConfig: config, TLSHandshakeTimeout: headerTimeout,
-			MaxIdleConnsPerHost: 32, IdleConnTimeout: idleTimeout / 2, DisableCompression: true,
+			DialContext: dial, TLSClientConfig: config, TLSHandshakeTimeout: HeaderTimeout,
+			MaxIdleConnsPerHost: 32, IdleConnTimeout: IdleTimeout / 2, DisableCompression: true,
 			// A crowded node takes few new connections. One that speaks HTTP/2 carries every request, and outlives those that time out.
 			ForceAttemptHTTP2: true, HTTP2: &http.HTTP2Config{SendPingTimeout: pingAfter, PingTimeout: pingTimeout},
 		},
@@ -51,14 +52,14 @@ func (id *Identity) publicPeerAt(to election.Party, address string, unapproved b
 	return peer
 }
 
-func nodeProtocols() []string { return []string{"h2", "http/1.1", nodeProtocol} }
+func nodeProtocols() []string { return []string{"h2", "http/1.1", overload.NodeProtocol} }
 
 // Visit calls use with a client of a node's public URL. It comes as a member does: on a new connection, which waits at the gate.
 func (id *Identity) Visit(_ context.Context, to election.Party, use func(remote.Peer) error) error {
 	listed := id.Addresses().Nodes[to]
 	transport := &http.Transport{
 		DialContext: id.PublicDialer(to, listed.Unapproved()).DialContext, TLSClientConfig: remote.AnyAuthority(listed.Public),
-		TLSHandshakeTimeout: headerTimeout, ForceAttemptHTTP2: true, IdleConnTimeout: hedge.RoundTime,
+		TLSHandshakeTimeout: HeaderTimeout, ForceAttemptHTTP2: true, IdleConnTimeout: hedge.RoundTime,
 	}
 	defer transport.CloseIdleConnections()
 	return use(remote.Peer{URL: listed.Public, Client: &http.Client{Transport: transport, CheckRedirect: remote.NoRedirect}})
@@ -67,8 +68,8 @@ func (id *Identity) Visit(_ context.Context, to election.Party, use func(remote.
 // OperatorClient returns a client for public URLs that passes a full gate as a node does, since operators need a status most in an outage.
 func OperatorClient(guard remote.Guard) *http.Client {
 	return &http.Client{CheckRedirect: remote.NoRedirect, Transport: &http.Transport{
-		Proxy: http.ProxyFromEnvironment, DialContext: insistent(guard.DialContext), TLSClientConfig: &tls.Config{NextProtos: nodeProtocols()},
-		TLSHandshakeTimeout: headerTimeout, IdleConnTimeout: idleTimeout / 2,
+		Proxy: http.ProxyFromEnvironment, DialContext: overload.Insistent(guard.DialContext), TLSClientConfig: &tls.Config{NextProtos: nodeProtocols()},
+		TLSHandshakeTimeout: HeaderTimeout, IdleConnTimeout: IdleTimeout / 2,
 		ForceAttemptHTTP2: true, HTTP2: &http.HTTP2Config{SendPingTimeout: pingAfter, PingTimeout: pingTimeout},
 	}}
 }
@@ -84,7 +85,7 @@ func (id *Identity) askNode(ctx context.Context, of election.Party, lasting *htt
 	peer := id.PublicPeer(of)
 	ask := func(ctx context.Context, transport http.RoundTripper) ([]byte, error) {
 		client := &http.Client{Transport: sameElection{id, transport}, CheckRedirect: remote.NoRedirect}
-		return remote.Call(ctx, client, peer.URL+path, nil, maxHealthSize, headerTimeout)
+		return remote.Call(ctx, client, peer.URL+path, nil, MaxHealthSize, HeaderTimeout)
 	}
 	if len(id.Roster(of).Fronts) == 0 {
 		return ask(ctx, lasting)

@@ -1,10 +1,9 @@
-// Package node holds what all parties have in common. An [Identity] is a party's place
-// in the manifest, with its connections to the others. A [Node] adds the listeners of a
-// party that stays online.
+// Package identity holds a party's place in the manifest, with its connections to the others and what it
+// has heard of their moves and fronts. It listens on no port: package node does that for a party that stays online.
 //
 // Parties reach one another over TLS 1.3, and each side proves a signing key
 // that the manifest pins. No certificate authority, name or date plays a part.
-package node
+package identity
 
 import (
 	"context"
@@ -20,6 +19,7 @@ import (
 	"net/url"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"hustings/internal/protocol/election"
 	"hustings/internal/server/partykey"
@@ -27,6 +27,13 @@ import (
 	"hustings/internal/transport/boardapi"
 	"hustings/internal/transport/remote"
 	"hustings/internal/util/wait"
+)
+
+// Limits on every listener, which its clients also keep to.
+const (
+	HeaderTimeout = 10 * time.Second
+	IdleTimeout   = 2 * time.Minute
+	MaxHeaderSize = 16 << 10
 )
 
 // Identity is a party in an election, able to reach the others. It is safe for
@@ -54,8 +61,8 @@ type Identity struct {
 	book               addressBook
 }
 
-// NewIdentity finds the party that key is in an election, which must have role.
-func NewIdentity(e *election.Election, network *addressbook.Network, key *partykey.Key, role election.Role) (*Identity, error) {
+// New finds the party that key is in an election, which must have role.
+func New(e *election.Election, network *addressbook.Network, key *partykey.Key, role election.Role) (*Identity, error) {
 	self, err := key.As(e, role)
 	if err != nil {
 		return nil, err
@@ -125,12 +132,18 @@ func ProvedKey(state *tls.ConnectionState) (proved election.PublicKey) {
 	return proved
 }
 
-// tlsConfig accepts the parties for which allow is true, as client or server.
-func (id *Identity) tlsConfig(allow func(election.Party) bool) *tls.Config {
-	return PinnedTLS(id.certificate, func(state *tls.ConnectionState) error { return id.checkParty(state, allow) })
+// TLS is PinnedTLS under this party's own key.
+func (id *Identity) TLS(check func(*tls.ConnectionState) error) *tls.Config {
+	return PinnedTLS(id.certificate, check)
 }
 
-func (id *Identity) checkParty(state *tls.ConnectionState, allow func(election.Party) bool) error {
+// tlsConfig accepts the parties for which allow is true, as client or server.
+func (id *Identity) tlsConfig(allow func(election.Party) bool) *tls.Config {
+	return id.TLS(func(state *tls.ConnectionState) error { return id.CheckParty(state, allow) })
+}
+
+// CheckParty refuses the other side unless it has proved the key of a party of this election for which allow is true.
+func (id *Identity) CheckParty(state *tls.ConnectionState, allow func(election.Party) bool) error {
 	if p, ok := id.partyOf(ProvedKey(state)); !ok || !allow(p) {
 		return errors.New("the other side's key is not the one that the manifest pins")
 	}
@@ -185,7 +198,7 @@ func (id *Identity) Peer(to election.Party) remote.Peer {
 		Client: &http.Client{CheckRedirect: remote.NoRedirect, Transport: &http.Transport{
 			DialTLSContext:      func(ctx context.Context, _, _ string) (net.Conn, error) { return id.Dial(ctx, to) },
 			MaxIdleConnsPerHost: 128,
-			IdleConnTimeout:     idleTimeout / 2,
+			IdleConnTimeout:     IdleTimeout / 2,
 			DisableCompression:  true,
 		}},
 	})

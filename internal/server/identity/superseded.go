@@ -1,4 +1,4 @@
-package node
+package identity
 
 import (
 	"context"
@@ -91,9 +91,10 @@ func (id *Identity) checkSuperseded(stored int64) error {
 	return nil
 }
 
-func (n *Node) stopIfSuperseded(ctx context.Context) error {
-	if _, moved := n.book.superseded.Until(ctx, func(moved bool) bool { return moved }); moved {
-		return n.errSuperseded()
+// StopIfSuperseded fails once the party has moved to another machine. It returns nil when ctx ends first.
+func (id *Identity) StopIfSuperseded(ctx context.Context) error {
+	if _, moved := id.book.superseded.Until(ctx, func(moved bool) bool { return moved }); moved {
+		return id.errSuperseded()
 	}
 	return nil
 }

@@ -1,4 +1,4 @@
-package node
+package overload
 
 import (
 	"container/list"
@@ -32,6 +32,10 @@ const (
 	maxCrowd, crowdLife = 1024, 500 * time.Millisecond
 	// handshakeMemory is the same bound for connections to the peer listener that have not yet proved a key.
 	handshakeMemory = 64 << 20
+	// Under HTTP/2, a frame has at most maxFrameSize bytes, and a body may be maxUnread ahead of its handler.
+	maxFrameSize, maxUnread = 16 << 10, 64 << 10
+	// So may all of a connection's bodies together, except at an issuer. Another can send it only issuerWindow of claims in a round trip.
+	issuerWindow = 1 << 20
 
 	// These fractions of the limit on open files may be used for public connections, other parties' connections,
 	// handshakes, lingering sockets and chunks that are being read. The rest is kept for the disk and for outgoing calls.
@@ -43,7 +47,7 @@ const (
 	lingerTime = 10 * time.Second
 )
 
-// A limiter bounds the memory and the open files that unauthenticated clients hold on
+// A Limiter bounds the memory and the open files that unauthenticated clients hold on
 // a listener. It never refuses a new client, and drops the oldest instead.
 //
 // Connections and requests are kept in one queue. A request joins the back when it
@@ -51,7 +55,7 @@ const (
 // the limiter drops the connection at the front, or that of the request at the front.
 // Stalled bodies, slow readers, long polls and idle connections are therefore dropped
 // first. A voter's request ends long before it reaches the front.
-type limiter struct {
+type Limiter struct {
 	maxMemory, maxConnections int
 	// window is how far the bodies on one HTTP/2 connection may be ahead of their handlers.
 	window int
@@ -107,7 +111,7 @@ func (c *connection) noteMemory() {
 
 // A queueItem is a connection or a request.
 type queueItem struct {
-	limiter *limiter
+	limiter *Limiter
 	conn    *connection
 	memory  int
 	place   *list.Element // nil while it is not in the queue
@@ -119,7 +123,9 @@ type queueItem struct {
 // share returns a part of the limit on open files.
 func share(part float64) int { return max(1, int(part*min(float64(fileLimit()), 1<<20))) }
 
-// checkFileLimit refuses a limit under which a node would run out of files when it is most needed.
+// CheckFileLimit refuses a limit on the process under which a node would run out of files when it is most needed.
+func CheckFileLimit() error { return checkFileLimit(fileLimit()) }
+
 func checkFileLimit(limit uint64) error {
 	if limit < leastFiles {
 		return fmt.Errorf("this process may open only %d files, and a node needs %d: raise the hard limit, with LimitNOFILE under systemd or ulimit -n in a shell", limit, leastFiles)
@@ -127,8 +133,8 @@ func checkFileLimit(limit uint64) error {
 	return nil
 }
 
-func newLimiter(memory int, files float64) *limiter {
-	return &limiter{
+func newLimiter(memory int, files float64) *Limiter {
+	return &Limiter{
 		maxMemory: memory, maxConnections: share(files), window: maxUnread, fileMemory: max(connectionMemory, memory/share(chunkFiles)),
 		lingering: make(chan struct{}, share(lingerFiles)), connections: map[net.Conn]*connection{}, favoured: map[election.Party]*connection{},
 		gate: gate{room: processorRoom, nodes: rate.NewLimiter(nodeRate, nodeRate)},
@@ -141,9 +147,10 @@ type (
 	requestKey    struct{}
 )
 
-// limit puts a server's connections and requests under the bound, and behind the gate.
-func (l *limiter) limit(server *http.Server) {
+// Limit puts a server's connections and requests under the bound, and behind the gate.
+func (l *Limiter) Limit(server *http.Server) {
 	next := server.Handler
+	server.HTTP2 = &http.HTTP2Config{MaxReadFrameSize: maxFrameSize, MaxReceiveBufferPerConnection: l.window, MaxReceiveBufferPerStream: maxUnread}
 	server.ConnContext, server.TLSConfig = l.accept, l.gate.guard(server.TLSConfig)
 	server.ConnState = func(conn net.Conn, state http.ConnState) {
 		if state == http.StateClosed || state == http.StateHijacked {
@@ -170,7 +177,7 @@ func (l *limiter) limit(server *http.Server) {
 
 // unread returns the most bytes of a request's body that the server takes before its handler reads them.
 // It is 0 where the connection as a whole can hold no more than one request could.
-func (l *limiter) unread(r *http.Request) int {
+func (l *Limiter) unread(r *http.Request) int {
 	switch {
 	case r.ProtoMajor != 2 || l.window <= maxUnread:
 		return 0
@@ -181,7 +188,7 @@ func (l *limiter) unread(r *http.Request) int {
 }
 
 // limitHandshakes bounds a peer listener's connections until their first request, which only a party can make.
-func (l *limiter) limitHandshakes(server *http.Server) {
+func (l *Limiter) limitHandshakes(server *http.Server) {
 	server.ConnContext = l.accept
 	server.ConnState = func(conn net.Conn, state http.ConnState) {
 		if state != http.StateNew {
@@ -190,13 +197,13 @@ func (l *limiter) limitHandshakes(server *http.Server) {
 	}
 }
 
-func (l *limiter) accept(ctx context.Context, conn net.Conn) context.Context {
+func (l *Limiter) accept(ctx context.Context, conn net.Conn) context.Context {
 	c := &connection{Conn: conn, pacing: make(chan struct{}, 1)}
-	if gated, ok := beneathTLS(conn).(*gatedConn); ok {
+	if gated, ok := BeneathTLS(conn).(*gatedConn); ok {
 		gated.crowding = &c.crowding
 		gated.plain = conn == gated
 	}
-	if conn == beneathTLS(conn) {
+	if conn == BeneathTLS(conn) {
 		sendAtOnce(conn)
 	}
 	c.self = queueItem{limiter: l, conn: c, memory: connectionMemory}
@@ -207,7 +214,7 @@ func (l *limiter) accept(ctx context.Context, conn net.Conn) context.Context {
 	return context.WithValue(ctx, connectionKey{}, c)
 }
 
-func (l *limiter) forget(conn net.Conn) {
+func (l *Limiter) forget(conn net.Conn) {
 	l.change(func() {
 		if c := l.connections[conn]; c != nil {
 			l.release(c)
@@ -228,14 +235,14 @@ func ConnectionOf(r *http.Request) Connection {
 }
 
 // Connections returns the number of connections to the public listener.
-func (n *Node) Connections() int {
-	n.limiter.mu.Lock()
-	defer n.limiter.mu.Unlock()
-	return len(n.limiter.connections)
+func (l *Limiter) Connections() int {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return len(l.connections)
 }
 
 // change runs edit under the lock, and then drops connections until the rest fit.
-func (l *limiter) change(edit func()) {
+func (l *Limiter) change(edit func()) {
 	l.mu.Lock()
 	edit()
 	var victims []*connection
@@ -254,7 +261,7 @@ func (l *limiter) change(edit func()) {
 }
 
 // surplus returns the item that must give way next, or nil if all fit.
-func (l *limiter) surplus() *queueItem {
+func (l *Limiter) surplus() *queueItem {
 	if l.memory > l.maxMemory || len(l.connections) > l.maxConnections {
 		for range l.queue.Len() {
 			oldest := l.queue.Front().Value.(*queueItem)
@@ -273,7 +280,7 @@ func (l *limiter) surplus() *queueItem {
 }
 
 // release stops counting a connection and its requests.
-func (l *limiter) release(c *connection) {
+func (l *Limiter) release(c *connection) {
 	c.self.leave()
 	l.memory -= c.memory
 	c.dropped = true
@@ -290,15 +297,16 @@ type socket interface {
 }
 
 // close ends a dropped connection.
-func (l *limiter) close(c *connection) {
-	conn := beneathTLS(c.Conn) // Sending TLS's closing alert could block on a client that does not read.
+func (l *Limiter) close(c *connection) {
+	conn := BeneathTLS(c.Conn) // Sending TLS's closing alert could block on a client that does not read.
 	if socket, ok := conn.(socket); ok && c.stalled {
 		l.linger(socket)
 	}
 	_ = conn.Close() // The client may have closed it first.
 }
 
-func beneathTLS(conn net.Conn) net.Conn {
+// BeneathTLS returns the connection that carries a TLS connection, or else conn itself.
+func BeneathTLS(conn net.Conn) net.Conn {
 	if secure, ok := conn.(*tls.Conn); ok {
 		return secure.NetConn()
 	}
@@ -306,7 +314,7 @@ func beneathTLS(conn net.Conn) net.Conn {
 }
 
 // linger keeps a copy of a socket open for a while, if there is a place for it.
-func (l *limiter) linger(socket socket) {
+func (l *Limiter) linger(socket socket) {
 	select {
 	case l.lingering <- struct{}{}:
 	default:
