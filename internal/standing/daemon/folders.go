@@ -11,6 +11,7 @@ import (
 	"hustings/internal/party/registrar"
 	"hustings/internal/protocol/charter"
 	"hustings/internal/protocol/election"
+	"hustings/internal/server/identity"
 	"hustings/internal/server/node"
 	"hustings/internal/server/partykey"
 	"hustings/internal/setup"
@@ -25,6 +26,10 @@ func Folder(dir, name string, role election.Role) string {
 	return filepath.Join(dir, ledger.ElectionsFolder, name, string(role))
 }
 
+func dataOf(dir, name string, role election.Role) string {
+	return filepath.Join(Folder(dir, name, role), "data")
+}
+
 // prepare writes whatever a role's folder lacks.
 func (d *daemon) prepare(ctx context.Context, name string, role election.Role) (err error) {
 	c, dir := d.caseOf(name), Folder(d.ledger.Dir, name, role)
@@ -36,7 +41,7 @@ func (d *daemon) prepare(ctx context.Context, name string, role election.Role) (
 	if err := errors.Join(durable.WriteFile(files.Manifest, c.Election.Bytes, 0o600), durable.WriteFile(files.Network, network.Bytes(), 0o600)); err != nil {
 		return err
 	}
-	id, err := node.NewIdentity(c.Election, network, key, role)
+	id, err := identity.New(c.Election, network, key, role)
 	if err == nil && role == election.Registrar {
 		err = d.prepareRoll(ctx, c, dir, id)
 	}

@@ -15,7 +15,9 @@ import (
 
 	"hustings/internal/protocol/charter"
 	"hustings/internal/protocol/election"
+	"hustings/internal/server/identity"
 	"hustings/internal/server/node"
+	"hustings/internal/server/overload"
 	"hustings/internal/standing/enrol"
 	"hustings/internal/standing/groupapi"
 	"hustings/internal/standing/ledger"
@@ -91,7 +93,7 @@ func (d *daemon) serveRole(n *node.Node, role election.Role) {
 			// The empty fragment keeps a browser from taking a member's code along.
 			http.Redirect(w, r, d.recordURL(c)+"#", http.StatusSeeOther)
 			return nil
-		case c.Verdict == charter.Refused:
+		case c.Ended != 0 && c.Phase != election.Final:
 			return remote.Problemf(remote.NotFound, "this group has called the election off")
 		case c.Phase == election.Final:
 			return remote.Problemf(remote.NotFound, "this election is over, and its record is at %s", d.recordURL(c))
@@ -133,7 +135,7 @@ func (d *daemon) serveGroup(n *node.Node) {
 		if r.ContentLength < 0 || r.ContentLength > charter.MaxCallSize {
 			return remote.Problemf(election.TooLarge, "a call must state its length, which is at most %d bytes", charter.MaxCallSize)
 		}
-		node.Charge(r.Context(), 2*int(r.ContentLength))
+		overload.Charge(r.Context(), 2*int(r.ContentLength))
 		return node.Answering(charter.MaxCallSize, d.take)(w, r)
 	})
 	ofCase("", func(w http.ResponseWriter, r *http.Request, c ledger.Case) error {
@@ -160,7 +162,7 @@ func (d *daemon) serveSlots(w http.ResponseWriter, r *http.Request) error {
 	}
 	first := node.Identity{Election: c.Election, Key: ledger.RoleKey(d.ledger.Key, election.Registrar), Self: election.Party{Role: election.Registrar}}
 	channel, errChannel := first.Channel(election.Party{Role: election.Registrar, Index: index})
-	request, err := io.ReadAll(io.LimitReader(r.Body, node.ChannelOverhead))
+	request, err := io.ReadAll(io.LimitReader(r.Body, identity.ChannelOverhead))
 	if err = errors.Join(err, errChannel); err == nil {
 		_, err = channel.Open(request, nil)
 	}
