@@ -58,7 +58,7 @@ func newRehearseCommand() *cobra.Command {
 			}
 			options.Export = true
 			return perform(cmd, options, reportFile, func(o rehearsal.Options) (*report.Report, error) {
-				if len(w.Elections) > 0 {
+				if w.UnderCharter() {
 					return many.Rehearse(cmd.Context(), w, cluster, settings, o)
 				}
 				return rehearsal.Rehearse(cmd.Context(), w, cluster, settings, o)
@@ -200,6 +200,10 @@ func newPrepareCommand() *cobra.Command {
 			if err != nil {
 				return fmt.Errorf("%s: %w", hostsFile, err)
 			}
+			if w.UnderCharter() {
+				_, err := many.Prepare(dir, w, machines, settings, rehearsal.PortsFrom(port))
+				return err
+			}
 			plan, err := rehearsal.Prepare(dir, w, machines, settings, rehearsal.PortsFrom(port))
 			if err != nil {
 				return err
@@ -226,14 +230,22 @@ func newPlayCommand() *cobra.Command {
 		Short: "Play one machine's parts in a rehearsal across machines",
 		Long: "Run the nodes, voters or checker that a plan gives to HOST, with their faults, until the\n" +
 			"rehearsal ends. Machines may start in any order. The first host with voters writes the report.\n" +
-			"After a power cut, run the same command again on a machine that holds only nodes.",
+			"After a power cut, run the same command again on a machine that holds only nodes.\n\n" +
+			"With elections or rounds, the host with the checker writes the report, and no machine may lose power.",
 		Args: cobra.ExactArgs(2),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			plan, err := rehearsal.LoadPlan(args[0])
-			if err != nil {
-				return err
-			}
 			return perform(cmd, options, reportFile, func(o rehearsal.Options) (*report.Report, error) {
+				if many.IsPlan(args[0]) {
+					plan, err := many.LoadPlan(args[0])
+					if err != nil {
+						return nil, err
+					}
+					return many.Play(cmd.Context(), plan, args[1], o)
+				}
+				plan, err := rehearsal.LoadPlan(args[0])
+				if err != nil {
+					return nil, err
+				}
 				return rehearsal.Play(cmd.Context(), plan, args[1], o)
 			})
 		},
@@ -317,13 +329,16 @@ func newDevicesCommand() *cobra.Command {
 }
 
 func newProxiedGroupCommand() *cobra.Command {
-	return &cobra.Command{
+	var front node.Front
+	cmd := &cobra.Command{
 		Use:    many.ProxiedCommand + " PROGRAM LISTEN [PEER=PROXY...]",
 		Short:  "Run a group's server whose nodes reach their peers through a rehearsal's proxy",
 		Hidden: true,
 		Args:   cobra.MinimumNArgs(2),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			return many.RunProxied(cmd.Context(), args[0], args[1], args[2:])
+			return many.RunProxied(cmd.Context(), front, args[0], args[1], args[2:])
 		},
 	}
+	cli.FrontFlags(cmd, &front)
+	return cmd
 }

@@ -30,13 +30,13 @@ func (p *runner) startBalancer(spec host.Spec, who election.Party) error {
 // balancerConfig gives the plan's settings this balancer's addresses, as its operator would. HAProxy then
 // runs as the rehearsal's user, and takes as many connections as its files allow.
 func (p *Plan) balancerConfig(who election.Party) string {
-	party := p.Machines.counts().Owner(who)
+	party := p.Machines.Counts().Owner(who)
 	var config strings.Builder
 	addServer := func(server election.Party, options ...string) {
 		_, port, _ := net.SplitHostPort(p.Listeners[server.String()].Metrics) // HAProxy refuses a line without one.
-		fmt.Fprintln(&config, "server", folderName(server), p.address(server), "port", port, strings.Join(options, " "))
+		fmt.Fprintln(&config, "server", FolderName(server), p.address(server), "port", port, strings.Join(options, " "))
 	}
-	fronts := p.Machines.counts().FrontsOf(party)
+	fronts := p.Machines.Counts().FrontsOf(party)
 	for line := range strings.Lines(p.Balancer) {
 		keyword, rest, _ := strings.Cut(strings.TrimSpace(line), " ")
 		isNode := keyword == "server" && strings.HasPrefix(rest, "node ")

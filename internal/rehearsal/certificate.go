@@ -9,9 +9,9 @@ import (
 	"hustings/internal/util/durable"
 )
 
-// writeCertificate stores one self-signed certificate for all the machines,
+// WriteCertificate stores one self-signed certificate for all the machines,
 // with its key.
-func writeCertificate(path string, machines Machines) error {
+func WriteCertificate(path string, machines Machines) error {
 	hosts := []string{loopback} // An isolated front reaches its issuer through a proxy there.
 	for _, m := range machines {
 		hosts = append(hosts, m.Host)

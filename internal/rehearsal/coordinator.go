@@ -6,8 +6,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"net"
-	"net/http"
 	"os"
 	"path/filepath"
 	"time"
@@ -59,19 +57,12 @@ func (p *runner) coordinate(ctx context.Context) (*report.Report, error) {
 		return nil, err
 	}
 	defer os.RemoveAll(inbox)
-	listener, err := net.Listen("tcp", node.ListenAddress(p.Coordinator))
+	server, err := event.Serve(node.ListenAddress(p.Coordinator), p.Token, inbox)
 	if err != nil {
 		return nil, err
 	}
-	c := &coordinator{runner: p, server: event.NewServer(p.Token, inbox), began: cmp.Or(p.began, time.Now())}
-	server := &http.Server{Handler: c.server, ReadHeaderTimeout: time.Minute}
-	go func() { _ = server.Serve(listener) }() // It ends with the Close below.
-	defer func() {
-		// The last machine to hand in its part must get its answer before the server closes.
-		answered, cancel := context.WithTimeout(ctx, time.Second)
-		defer cancel()
-		_ = errors.Join(server.Shutdown(answered), server.Close()) // Nobody needs the server any more.
-	}()
+	defer server.Close(ctx)
+	c := &coordinator{runner: p, server: server, began: cmp.Or(p.began, time.Now())}
 
 	finished := make(chan error, 1)
 	go func() { finished <- p.runParts(ctx) }()

@@ -54,9 +54,9 @@ func (p *runner) startFlood(ctx context.Context, i int, who election.Party) erro
 // plan's own nodes. It returns how many requests it sent.
 func (p *Plan) Flood(ctx context.Context, fault int, who election.Party) (sent flood.Size, err error) {
 	faults := p.workload.Faults
-	if fault < 0 || fault >= len(faults) || faults[fault].Do != workload.Flood || !slices.Contains(p.Machines.counts().Victims(faults[fault]), who) {
+	if fault < 0 || fault >= len(faults) || faults[fault].Do != workload.Flood || !slices.Contains(p.Machines.Counts().Victims(faults[fault]), who) {
 		return sent, fmt.Errorf("fault %d of the plan is no flood of %s", fault, who)
 	}
-	target := flood.Target{URL: p.url(who), Role: p.Machines.counts().Owner(who).Role, TLS: p.tls}
+	target := flood.Target{URL: p.url(who), Role: p.Machines.Counts().Owner(who).Role, TLS: p.tls}
 	return flood.Run(ctx, target, flood.Full, faults[fault].Length())
 }

@@ -37,7 +37,7 @@ func (p *Plan) url(who election.Party) string { return p.scheme(who) + p.address
 
 // servers lists the processes that take a party's voters. An issuer that has fronts takes none itself, and an intake node is a front.
 func (p *Plan) servers(party election.Party) []election.Party {
-	fronts := p.Machines.counts().FrontsOf(party)
+	fronts := p.Machines.Counts().FrontsOf(party)
 	if len(fronts) == 0 || party.Role == election.Intake {
 		return append(fronts, party)
 	}
@@ -46,7 +46,7 @@ func (p *Plan) servers(party election.Party) []election.Party {
 
 // names leads devices from a party's URL to its balancer, or else to all its servers.
 func (p *Plan) names() loadgen.Names {
-	names, counts := loadgen.Names{}, p.Machines.counts()
+	names, counts := loadgen.Names{}, p.Machines.Counts()
 	for i, party := range counts.Fronted() {
 		reached := p.servers(party)
 		if i < counts[workload.Balancer] {
@@ -61,7 +61,7 @@ func (p *Plan) names() loadgen.Names {
 
 // addFronts makes each front's folder in the plan, as its group's operator would.
 func (p *Plan) addFronts() error {
-	counts := p.Machines.counts()
+	counts := p.Machines.Counts()
 	for _, party := range counts.Fronted() {
 		id, err := p.identity(party)
 		if err != nil {
@@ -70,7 +70,7 @@ func (p *Plan) addFronts() error {
 		for _, who := range counts.FrontsOf(party) {
 			dir := p.keyDir(who)
 			files := node.Files{Manifest: filepath.Join(dir, record.ManifestFile), Network: filepath.Join(dir, networkFile), KeyDir: filepath.Join(dir, keysFolder)}
-			if err := id.AddFront(folderName(who), files); err != nil {
+			if err := id.AddFront(FolderName(who), files); err != nil {
 				return fmt.Errorf("%s: %w", who, err)
 			}
 		}
@@ -83,7 +83,7 @@ func (p *runner) frontFlags(ctx context.Context, who election.Party, proxy *host
 	if who.Role != workload.Front {
 		return nil, nil
 	}
-	issuer, err := url.Parse(p.url(p.Machines.counts().Owner(who)))
+	issuer, err := url.Parse(p.url(p.Machines.Counts().Owner(who)))
 	if err != nil {
 		return nil, err
 	}

@@ -33,7 +33,7 @@ type Machine struct {
 	Nginx bool `json:"nginx,omitempty"`
 }
 
-// fronts leaves out a name that cannot be read, which validate refuses.
+// fronts leaves out a name that cannot be read, which Validate refuses.
 func (m Machine) fronts() (fronts []election.Party) {
 	for _, name := range m.Fronts {
 		if who, err := workload.ParseNode(name); err == nil {
@@ -60,7 +60,7 @@ func ParseHosts(text string) (Machines, error) {
 		if len(words) == 0 {
 			continue
 		}
-		if _, listed := machines.find(words[0]); listed || len(words) == 1 {
+		if _, listed := machines.Find(words[0]); listed || len(words) == 1 {
 			return nil, fmt.Errorf("line %d: give each host one line, with at least one part", i+1)
 		}
 		m := Machine{Host: words[0]}
@@ -86,14 +86,24 @@ func ParseHosts(text string) (Machines, error) {
 		}
 		machines = append(machines, m)
 	}
-	return machines, machines.validate()
+	return machines, machines.Validate()
 }
 
-func (ms Machines) validate() error {
+// OneMachine gives every part to this machine.
+func OneMachine(counts workload.Counts) Machines {
+	here := Machine{Host: loopback, Nodes: counts.Nodes(), Voters: true, Checker: true}
+	for _, who := range counts.Fronts() {
+		here.Fronts = append(here.Fronts, who.String())
+	}
+	return Machines{here}
+}
+
+// Validate checks that no part is missing.
+func (ms Machines) Validate() error {
 	if hosts := ms.with(func(m Machine) bool { return len(m.fronts()) < len(m.Fronts) }); hosts != nil {
 		return fmt.Errorf("%s has a front whose name cannot be read", hosts[0])
 	}
-	if len(ms.generators()) == 0 {
+	if len(ms.Generators()) == 0 {
 		return errors.New("no host has the part voters")
 	}
 	if len(ms.with(func(m Machine) bool { return m.Checker })) != 1 {
@@ -102,7 +112,8 @@ func (ms Machines) validate() error {
 	return nil
 }
 
-func (ms Machines) find(host string) (Machine, bool) {
+// Find returns the machine with a host name.
+func (ms Machines) Find(host string) (Machine, bool) {
 	if i := slices.IndexFunc(ms, func(m Machine) bool { return m.Host == host }); i >= 0 {
 		return ms[i], true
 	}
@@ -120,7 +131,11 @@ func (ms Machines) with(match func(Machine) bool) []string {
 	return hosts
 }
 
-func (ms Machines) generators() []string { return ms.with(func(m Machine) bool { return m.Voters }) }
+// Hosts lists them all.
+func (ms Machines) Hosts() []string { return ms.with(func(Machine) bool { return true }) }
+
+// Generators lists the hosts with voters.
+func (ms Machines) Generators() []string { return ms.with(func(m Machine) bool { return m.Voters }) }
 
 // downloaders falls back on the checker's machine.
 func (ms Machines) downloaders() []string {
@@ -130,7 +145,8 @@ func (ms Machines) downloaders() []string {
 	return ms.with(func(m Machine) bool { return m.Checker })
 }
 
-func (ms Machines) counts() workload.Counts {
+// Counts adds up their processes.
+func (ms Machines) Counts() workload.Counts {
 	counts := workload.Counts{}
 	for _, m := range ms {
 		for _, p := range m.processes() {

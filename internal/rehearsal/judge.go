@@ -52,7 +52,7 @@ func (c *coordinator) judge(ctx context.Context, failure, unread error) *report.
 		firings = append(firings, part.Firings...)
 		spending = append(spending, part.Spending)
 	}
-	c.judgeFaults(r, fault.JoinGroups(c.workload, c.Machines.counts(), firings))
+	c.judgeFaults(r, fault.JoinGroups(c.workload, c.Machines.Counts(), firings))
 	if err := c.judgeHistory(r); err != nil {
 		violate(fmt.Errorf("the history could not be read: %w", err))
 	}
@@ -65,7 +65,7 @@ func (c *coordinator) judge(ctx context.Context, failure, unread error) *report.
 func (c *coordinator) gather(ctx context.Context, hostName string) (p part, err error) {
 	ctx, abort := context.WithCancelCause(ctx)
 	defer abort(nil)
-	if m, _ := c.Machines.find(hostName); m.Voters || m.Checker { // A machine that has only nodes may come back.
+	if m, _ := c.Machines.Find(hostName); m.Voters || m.Checker { // A machine that has only nodes may come back.
 		go func() { abort(c.awaitLoss(ctx, hostName)) }()
 	}
 	handedIn, err := c.events.Await(ctx, eventPart+hostName)

@@ -16,5 +16,5 @@ func (p *Plan) Needs() string {
 		Registrars: int64(p.Registrars), Mixers: int64(len(p.election.Mixers)), Classes: int64(len(p.election.ClassList)),
 	}
 	return fmt.Sprintf("For %d members and %d voters, allow:\n%s%s gathers the history, which takes %d GiB of disk.\n",
-		poll.Members, poll.Ballots, poll.Table(), p.Machines.generators()[0], 1+poll.Ballots*historyBytes>>30)
+		poll.Members, poll.Ballots, poll.Table(), p.Machines.Generators()[0], 1+poll.Ballots*historyBytes>>30)
 }

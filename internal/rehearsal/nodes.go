@@ -48,7 +48,7 @@ func (p *runner) startNode(ctx context.Context, who election.Party, nextPort fun
 	}
 	hitBy := func(kind func(workload.Fault) bool) bool {
 		return slices.ContainsFunc(p.workload.Faults, func(f workload.Fault) bool {
-			return kind(f) && slices.Contains(p.Machines.counts().Victims(f), who)
+			return kind(f) && slices.Contains(p.Machines.Counts().Victims(f), who)
 		})
 	}
 	target := fault.Target{Scratch: filepath.Join(dir, "past"), Withhold: faultymixer.WithholdFolder(filepath.Join(dir, dataFolder))}
@@ -118,7 +118,7 @@ func (p *runner) launch(who election.Party, spec host.Spec, target fault.Target)
 }
 
 func (p *runner) nodeDir(who election.Party) string {
-	return filepath.Join(p.Dir, nodesFolder, folderName(who))
+	return filepath.Join(p.Dir, nodesFolder, FolderName(who))
 }
 
 func (p *Plan) suiteFlags() []string {
@@ -137,7 +137,7 @@ func (p *runner) prepareFolder(dir string, who election.Party) error {
 		return err
 	}
 	if p.From != "" {
-		return host.ShareFolder(dir, filepath.Join(p.From, nodesFolder, folderName(who)), isChunk)
+		return host.ShareFolder(dir, filepath.Join(p.From, nodesFolder, FolderName(who)), isChunk)
 	}
 	if slices.Contains(p.fronts(), who) {
 		return host.CopyFolder(dir, p.keyDir(who))

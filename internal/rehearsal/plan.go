@@ -94,12 +94,12 @@ type Plan struct {
 // Prepare makes a new election's keys, manifest and address book in the folder
 // dir. nextPort gives each listener its port.
 func Prepare(dir string, w *workload.Workload, machines Machines, s Settings, nextPort func() (int, error)) (*Plan, error) {
-	if err := w.Fits(machines.counts()); err != nil {
+	if err := w.Fits(machines.Counts()); err != nil {
 		return nil, err
-	} else if len(w.Elections) > 0 {
-		return nil, errors.New("elections: such a workload is rehearsed on one machine, by 'hustings rehearse' alone")
+	} else if w.UnderCharter() {
+		return nil, errors.New("a workload with elections or rounds needs a charter")
 	}
-	if (s.Balancer != "") != (machines.counts()[workload.Balancer] > 0) {
+	if (s.Balancer != "") != (machines.Counts()[workload.Balancer] > 0) {
 		return nil, errors.New("balancers need --balancer, and that needs fronts; across machines, it also needs hosts with the part balancer")
 	}
 	if s.Patience < 0 || s.Downloads < 0 {
@@ -120,7 +120,7 @@ func Prepare(dir string, w *workload.Workload, machines Machines, s Settings, ne
 	// The log also stands still while the roll is made and passed round.
 	roll := time.Duration(w.Members) * 10 * time.Microsecond
 	s.Patience = cmp.Or(s.Patience, 5*time.Minute+work/10+roll)
-	s.Quorum = cmp.Or(s.Quorum, election.Majority(machines.counts()[election.Board]))
+	s.Quorum = cmp.Or(s.Quorum, election.Majority(machines.Counts()[election.Board]))
 
 	p := &Plan{Version: planVersion, Settings: s, Machines: machines, Token: rand.Text(), dir: dir, workload: w}
 	keys := map[election.Party]*partykey.Key{}
@@ -137,7 +137,7 @@ func Prepare(dir string, w *workload.Workload, machines Machines, s Settings, ne
 	if err := p.seal(m); err != nil { // A refusal leaves no folder behind.
 		return nil, err
 	}
-	if err := makeEmptyFolder(dir); err != nil {
+	if err := MakeEmptyFolder(dir); err != nil {
 		return nil, err
 	}
 	if err := p.addPictures(&m); err != nil {
@@ -152,7 +152,7 @@ func Prepare(dir string, w *workload.Workload, machines Machines, s Settings, ne
 		}
 	}
 	if s.FreshTLS {
-		if err := writeCertificate(p.path(certificateFile), machines); err != nil {
+		if err := WriteCertificate(p.path(certificateFile), machines); err != nil {
 			return nil, err
 		}
 	}
@@ -188,7 +188,7 @@ func (p *Plan) manifest(keys map[election.Party]*partykey.Key) election.Manifest
 		}
 		return cards
 	}
-	counts, now := p.Machines.counts(), time.Now()
+	counts, now := p.Machines.Counts(), time.Now()
 	m := election.Manifest{
 		Suite: p.Suite, Title: "Rehearsal", Language: "en", Page: web.Hash(),
 		Opens: now.Add(-time.Hour).Unix(), Closes: now.AddDate(1, 0, 0).Unix(), ClosesByHand: true,
@@ -257,7 +257,7 @@ func (p *Plan) place(nextPort func() (int, error)) (err error) {
 		err = cmp.Or(err, failure)
 		return net.JoinHostPort(host, strconv.Itoa(port))
 	}
-	p.Coordinator = address(p.Machines.generators()[0])
+	p.Coordinator = address(p.Machines.Generators()[0])
 	p.network = &addressbook.Network{Version: addressbook.NetworkVersion, Nodes: map[election.Party]addressbook.Address{}}
 	p.Listeners = map[string]Listeners{}
 	for _, m := range p.Machines {
@@ -270,7 +270,7 @@ func (p *Plan) place(nextPort func() (int, error)) (err error) {
 				a.Peer = address(m.Host)
 			}
 			p.network.Nodes[who] = a
-			if slices.Contains(p.Machines.counts().Fronted(), who) {
+			if slices.Contains(p.Machines.Counts().Fronted(), who) {
 				p.Listeners[who.String()] = Listeners{Public: p.address(who), Metrics: address(m.Host)}
 			}
 		}
@@ -280,8 +280,8 @@ func (p *Plan) place(nextPort func() (int, error)) (err error) {
 
 func (p *Plan) save() error {
 	return errors.Join(
-		writeJSON(p.path(planFile), p),
-		writeJSON(p.path(workloadFile), p.workload),
+		WriteJSON(p.path(planFile), p),
+		WriteJSON(p.path(workloadFile), p.workload),
 		durable.WriteFile(p.path(networkFile), p.network.Bytes(), 0o600),
 		durable.WriteFile(p.path(record.ManifestFile), p.election.Bytes, 0o600))
 }
@@ -293,7 +293,7 @@ func LoadPlan(dir string) (*Plan, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := json.Unmarshal(data, p); err != nil || p.Version != planVersion || p.Machines.validate() != nil {
+	if err := json.Unmarshal(data, p); err != nil || p.Version != planVersion || p.Machines.Validate() != nil {
 		return nil, fmt.Errorf("%s is not a plan of version %d", p.path(planFile), planVersion)
 	}
 	if p.workload, err = workload.Load(p.path(workloadFile)); err != nil {
@@ -305,17 +305,17 @@ func LoadPlan(dir string) (*Plan, error) {
 	}
 	p.election = officer.Election
 	p.network = officer.Network
-	return p, errors.Join(p.loadCertificate(), p.workload.Fits(p.Machines.counts()))
+	return p, errors.Join(p.loadCertificate(), p.workload.Fits(p.Machines.Counts()))
 }
 
 func (p *Plan) path(name string) string { return filepath.Join(p.dir, name) }
 
 func (p *Plan) keyDir(who election.Party) string {
-	return filepath.Join(p.dir, keysFolder, folderName(who))
+	return filepath.Join(p.dir, keysFolder, FolderName(who))
 }
 
-// folderName has no colon, which Windows forbids.
-func folderName(who election.Party) string { return strings.Replace(who.String(), ":", "-", 1) }
+// FolderName has no colon, which Windows forbids.
+func FolderName(who election.Party) string { return strings.Replace(who.String(), ":", "-", 1) }
 
 // identity lets the coordinator act as a party.
 func (p *Plan) identity(who election.Party) (*node.Identity, error) {
@@ -335,7 +335,8 @@ func (p *Plan) scheme(who election.Party) string {
 	return "http://"
 }
 
-func writeJSON(path string, v any) error {
+// WriteJSON stores one of a plan's files.
+func WriteJSON(path string, v any) error {
 	data, err := json.MarshalIndent(v, "", " ")
 	if err != nil {
 		return err
@@ -343,7 +344,8 @@ func writeJSON(path string, v any) error {
 	return durable.WriteFile(path, append(data, '\n'), 0o600)
 }
 
-func makeEmptyFolder(dir string) error {
+// MakeEmptyFolder makes the folder of a plan.
+func MakeEmptyFolder(dir string) error {
 	if files, _ := os.ReadDir(dir); len(files) > 0 {
 		return fmt.Errorf("%s is not empty: name a new folder, or delete this one", dir)
 	}

@@ -92,11 +92,7 @@ func Rehearse(ctx context.Context, w *workload.Workload, counts workload.Counts,
 	var plan *Plan
 	var err error
 	if o.From == "" {
-		here := Machine{Host: loopback, Nodes: counts.Nodes(), Voters: true, Checker: true}
-		for _, who := range counts.Fronts() {
-			here.Fronts = append(here.Fronts, who.String())
-		}
-		plan, err = Prepare(dir, w, Machines{here}, s, ports.next)
+		plan, err = Prepare(dir, w, OneMachine(counts), s, ports.next)
 	} else {
 		plan, err = copyPlan(dir, filepath.Join(o.From, planFolder), w, &ports)
 	}
@@ -148,7 +144,7 @@ func copyPlan(to, from string, w *workload.Workload, ports *reservations) (*Plan
 	if err != nil {
 		return nil, err
 	}
-	if err := w.Fits(plan.Machines.counts()); err != nil {
+	if err := w.Fits(plan.Machines.Counts()); err != nil {
 		return nil, err
 	}
 	plan.workload.Faults = w.Faults

@@ -436,7 +436,7 @@ func TestNodesDieWithTheirSupervisor(t *testing.T) {
 	t.Parallel()
 	dir := t.TempDir()
 	file := filepath.Join(dir, "w.json")
-	if err := writeJSON(file, newWorkload(t, 1, 3600)); err != nil {
+	if err := WriteJSON(file, newWorkload(t, 1, 3600)); err != nil {
 		t.Fatal(err)
 	}
 	cmd := exec.CommandContext(t.Context(), program, "rehearse", file, "--dir", dir, "--suite", "test-small",
@@ -495,7 +495,7 @@ func FuzzParseHosts(f *testing.F) {
 	f.Add("a board voters # coordinates\nb checker mixer mixer")
 	f.Fuzz(func(t *testing.T, text string) {
 		machines, err := ParseHosts(text)
-		for _, who := range machines.counts().Nodes() {
+		for _, who := range machines.Counts().Nodes() {
 			if hosts := machines.with(func(m Machine) bool { return slices.Contains(m.Nodes, who) }); err == nil && len(hosts) != 1 {
 				t.Errorf("%s is on the hosts %q", who, hosts)
 			}

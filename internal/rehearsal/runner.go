@@ -78,7 +78,7 @@ type part struct {
 // rehearsal is over. Only the coordinator has a report to return. It returns one
 // whenever the rehearsal got under way, however it went.
 func Play(ctx context.Context, plan *Plan, hostName string, o Options) (*report.Report, error) {
-	machine, ok := plan.Machines.find(hostName)
+	machine, ok := plan.Machines.Find(hostName)
 	if !ok {
 		return nil, fmt.Errorf("the plan has no host %q", hostName)
 	}
@@ -104,7 +104,7 @@ func Play(ctx context.Context, plan *Plan, hostName string, o Options) (*report.
 	return nil, p.runParts(ctx)
 }
 
-func (p *runner) coordinates() bool { return p.Host == p.Machines.generators()[0] }
+func (p *runner) coordinates() bool { return p.Host == p.Machines.Generators()[0] }
 
 // runParts works until the end event, then stops the machine's processes and hands in its part.
 func (p *runner) runParts(ctx context.Context) error {
@@ -134,7 +134,7 @@ func (p *runner) runParts(ctx context.Context) error {
 func (p *runner) work(ctx context.Context, nextPort func() (int, error)) error {
 	p.injector = fault.NewInjector(p.workload, fault.Environment{
 		Start: p.start, Close: p.events.Once(ctx, eventClose), Replica: p.agreeOnReplica, Stray: p.strayEntry, Share: p.shareOutcome, Published: p.board.published,
-		Cluster: p.Machines.counts(), Floods: p.floods, Flood: p.startFlood,
+		Cluster: p.Machines.Counts(), Floods: p.floods, Flood: p.startFlood,
 		Logf: p.Logf, Failed: func(err error) { p.fail(ctx, err) },
 	})
 	for _, who := range p.processes() {

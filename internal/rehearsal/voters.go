@@ -37,7 +37,7 @@ func (p *Plan) generator(ctx context.Context, shared *http.Client) (c *loadgen.G
 
 // vote runs the machine's share of the voters. If each has connections of their own, it takes several processes.
 func (p *runner) vote(ctx context.Context) (err error) {
-	generators := p.Machines.generators()
+	generators := p.Machines.Generators()
 	share := loadgen.Share{Workload: p.workload, Shard: slices.Index(generators, p.Host), Shards: len(generators)}
 	lines, err := history.Append[history.Voter](filepath.Join(p.Dir, historyFile))
 	if err != nil {

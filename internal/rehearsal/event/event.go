@@ -14,6 +14,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"net/url"
 	"os"
@@ -60,6 +61,7 @@ type Server struct {
 	// heard holds the time of each machine's last request.
 	heard sync.Map
 	mux   *http.ServeMux
+	http  *http.Server
 }
 
 // NewServer returns an empty server that stores files in the folder inbox.
@@ -69,6 +71,25 @@ func NewServer(token, inbox string) *Server {
 	s.mux.HandleFunc("PUT /event/{name}", s.announce)
 	s.mux.HandleFunc("PUT /file/{name}", s.store)
 	return s
+}
+
+// Serve runs a new server at an address, until it is closed.
+func Serve(address, token, inbox string) (*Server, error) {
+	listener, err := net.Listen("tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	s := NewServer(token, inbox)
+	s.http = &http.Server{Handler: s, ReadHeaderTimeout: time.Minute}
+	go func() { _ = s.http.Serve(listener) }() // It ends with Close.
+	return s, nil
+}
+
+// Close ends what Serve began. The last machine to hand in its part gets its answer first.
+func (s *Server) Close(ctx context.Context) {
+	answered, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	_ = errors.Join(s.http.Shutdown(answered), s.http.Close()) // Nobody needs the server any more.
 }
 
 func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {

@@ -7,7 +7,6 @@ import (
 
 	"hustings/internal/protocol/count"
 	"hustings/internal/protocol/election"
-	"hustings/internal/rehearsal/workload"
 	"hustings/internal/transport/mixerapi"
 )
 
@@ -50,7 +49,7 @@ type Check struct {
 	e   *election.Election
 	log log
 
-	roll     workload.Roll
+	roll     Roll
 	votes    votes
 	papers   papers
 	readers  map[election.Party]int64
@@ -84,9 +83,12 @@ type Verdict struct {
 	Violations []string
 }
 
+// A Roll gives the index of each slot's class.
+type Roll interface{ Class(slot int) int }
+
 // NewCheck starts the check of an election whose log has size entries, and whose
 // members are in the classes that roll says.
-func NewCheck(e *election.Election, roll workload.Roll, size int64) *Check {
+func NewCheck(e *election.Election, roll Roll, size int64) *Check {
 	return &Check{
 		e: e, log: newLog(e, size), roll: roll, votes: newVotes(e), waits: make([]span, 0, size/2),
 		papers:  papers{slots: map[int]bool{}},

@@ -39,6 +39,8 @@ func (m Millis) Duration() time.Duration {
 
 // Voter is all that one voter did.
 type Voter struct {
+	// Poll names the election or round, in a rehearsal that has several.
+	Poll   string          `json:"poll,omitempty"`
 	Number int             `json:"voter"`
 	Intent workload.Intent `json:"intent"`
 	Slot   int             `json:"slot"`

@@ -175,6 +175,7 @@ func NewHTTPClient(fresh *tls.Config, names Names) *http.Client {
 	}
 	transport.Protocols = new(http.Protocols)
 	transport.Protocols.SetUnencryptedHTTP2(true)
+	transport.Protocols.SetHTTP2(true)
 	transport.MaxConnsPerHost = 256
 	transport.HTTP2 = &http.HTTP2Config{SendPingTimeout: 5 * time.Second, PingTimeout: 10 * time.Second}
 	return &http.Client{Transport: transport}

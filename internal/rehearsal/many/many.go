@@ -1,7 +1,12 @@
-// Package many rehearses a workload's elections under one charter, on this machine.
+// Package many rehearses a workload's elections, or its meeting, under one charter.
 //
 // Each node of the cluster is a group with one role, and runs the real standing server. The registrars import a real list and
-// mail real codes, and each election is called as an officer calls it. Each then has its own voters, checker and check of the history.
+// mail real codes, and each call is made as an officer makes it. Each election or round then has its own voters and check of the history.
+//
+// A Plan gives each machine its parts, and a rehearsal on one machine is a plan with one host. The machine with the checker coordinates,
+// through these events. NAME is that of an election or a round, and each machine announces its own copy of an event that ends in /HOST.
+//
+//	up/HOST → start → (call/NAME → ready/NAME/HOST → open/NAME → voted/NAME/HOST) → settled/HOST → end → part/HOST
 package many
 
 import (
@@ -10,110 +15,233 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"math"
+	"io"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"hustings/internal/protocol/election"
 	"hustings/internal/rehearsal"
+	"hustings/internal/rehearsal/event"
 	"hustings/internal/rehearsal/fault"
 	"hustings/internal/rehearsal/history"
 	"hustings/internal/rehearsal/host"
 	"hustings/internal/rehearsal/report"
 	"hustings/internal/rehearsal/workload"
-	"hustings/internal/standing/groupapi"
-	"hustings/internal/transport/boardapi"
-	"hustings/internal/util/wait"
 )
 
 // What a run leaves in its folder, beside the archive of records.
-const groupsFolder, journalsFolder, pollsFolder, listFile, historyFile = "groups", "journals", "polls", "members.csv", "history.jsonl"
+const planFolder, groupsFolder, journalsFolder, pollsFolder, listFile, historyFile = "plan", "groups", "journals", "polls", "members.csv", "history.jsonl"
 
+// The events. The package comment gives their order.
+const (
+	eventUp, eventStart, eventSettled, eventEnd, eventPart = "up/", "start", "settled/", "end", "part/"
+	eventCall, eventReady, eventOpen, eventVoted           = "call/", "ready/", "open/", "voted/"
+	// eventClose is the first closing time of an election, or the close of a meeting's last round.
+	eventClose = "close"
+	// eventFailed says that a machine cannot go on.
+	eventFailed = "failed"
+	// With a fault's number, eventWhich asks which replica it hits, and eventReplica answers.
+	eventWhich, eventReplica = "which/", "replica/"
+)
+
+// leastPatience is how long a machine waits for a coordinator that it cannot reach.
+const leastPatience = 15 * time.Minute
+
+// A run is one machine's share of a rehearsal.
 type run struct {
-	rehearsal.Settings
+	*Plan
 	rehearsal.Options
-	workload *workload.Workload
-	counts   workload.Counts
-	*cluster
-	polls []*poll
-	// start is when the workload's times count from, and is a whole second.
-	start time.Time
-	// lead, if not 0, is the least time that each poll has left when it opens. Its officer extends it for that, and so departs from the workload.
-	lead time.Duration
+	rehearsal.Machine
+	events  *event.Client
+	servers map[election.Party]*host.Node
+	// held are the reserved ports and the mail server.
+	held  []io.Closer
+	mails atomic.Int64
 
-	mu       sync.Mutex
-	problems []string
+	mu   sync.Mutex
+	part part
 }
 
-func (r *run) problem(err error) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	r.problems = append(r.problems, err.Error())
+// part is what a machine tells the coordinator at the end.
+type part struct {
+	Nodes     map[string]host.Usage
+	Generator host.Usage
+	Firings   []fault.Firing
+	Problems  []string
 }
 
-// Rehearse holds the elections, and leaves their archive in the folder's rehearsal.RecordFolder.
+// Rehearse holds the elections or the meeting on this machine, and leaves their archive in the folder's rehearsal.RecordFolder.
 func Rehearse(ctx context.Context, w *workload.Workload, counts workload.Counts, s rehearsal.Settings, o rehearsal.Options) (*report.Report, error) {
 	return rehearse(ctx, w, counts, s, o, 0)
 }
 
-func rehearse(ctx context.Context, w *workload.Workload, counts workload.Counts, s rehearsal.Settings, o rehearsal.Options, lead time.Duration) (_ *report.Report, err error) {
-	if len(counts.Fronts()) > 0 || s.FreshTLS || s.Downloads > 0 || s.ReadRate > 0 || o.Save || o.From != "" || o.Cores != nil {
-		return nil, errors.New("elections: such a rehearsal has no fronts, --fresh-tls, --downloads, --read-rate, --save, --from or --cores")
-	}
-	if !(s.NewDevices >= 0 && s.NewDevices <= 1) || s.Patience < 0 {
-		return nil, errors.New("the share of new devices must be from 0 to 1, and the patience cannot be negative")
-	}
+func rehearse(ctx context.Context, w *workload.Workload, counts workload.Counts, s rehearsal.Settings, o rehearsal.Options, lead time.Duration) (*report.Report, error) {
 	began := time.Now()
-	r := &run{Settings: s, Options: o, workload: w, counts: counts, lead: lead}
+	r, err := newRun(o)
+	if err != nil {
+		return nil, err
+	}
+	defer r.release()
+	if r.Plan, err = Prepare(r.path(pollsFolder, planFolder), w, rehearsal.OneMachine(counts), s, r.freePort); err != nil {
+		return nil, err
+	}
+	r.Machine = r.Machines[0]
+	return r.play(ctx, began, lead)
+}
+
+// Play plays the parts that a plan gives to one host, and returns when the rehearsal is over. Only the coordinator has a report to return.
+func Play(ctx context.Context, plan *Plan, hostName string, o rehearsal.Options) (*report.Report, error) {
+	machine, found := plan.Machines.Find(hostName)
+	if !found {
+		return nil, fmt.Errorf("the plan has no host %q", hostName)
+	}
+	r, err := newRun(o)
+	if err != nil {
+		return nil, err
+	}
+	defer r.release()
+	r.Plan, r.Machine = plan, machine
+	return r.play(ctx, time.Now(), 0)
+}
+
+func newRun(o rehearsal.Options) (r *run, err error) {
+	if o.Save || o.From != "" || o.Cores != nil {
+		return nil, errors.New("a rehearsal under a charter has no --save, --from or --cores")
+	}
+	r = &run{Options: o, servers: map[election.Party]*host.Node{}}
 	if r.Dir, err = filepath.Abs(o.Dir); err != nil {
 		return nil, err
 	}
-	if err := errors.Join(w.Fits(counts), r.clearEarlierRun()); err != nil {
+	return r, r.clearEarlierRun()
+}
+
+func (r *run) play(ctx context.Context, began time.Time, lead time.Duration) (*report.Report, error) {
+	if err := r.trustCertificate(); err != nil {
 		return nil, err
 	}
-	for i, drawn := range w.DrawElections() {
-		r.polls = append(r.polls, &poll{run: r, Election: drawn, office: fmt.Sprint("e", i+1)})
+	r.events = event.NewClient(r.Coordinator, r.Token, r.Host, max(r.Patience, leastPatience))
+	if r.Checker {
+		return (&coordinator{run: r, began: began, lead: lead}).coordinate(ctx)
 	}
-	running, stop := context.WithCancelCause(ctx)
-	defer stop(nil)
-	injector := fault.NewInjector(w, fault.Environment{
-		Cluster: counts, Logf: o.Logf, Failed: r.problem, Replica: r.findReplica,
-		Start: func(context.Context) (time.Time, error) { return r.start, nil }, Close: r.awaitFirstClose,
+	return nil, r.runParts(ctx)
+}
+
+// runParts works until the end event, then stops the machine's servers and hands in its part.
+func (r *run) runParts(ctx context.Context) error {
+	working, stop := context.WithCancel(ctx)
+	defer stop()
+	injector := fault.NewInjector(r.workload, fault.Environment{
+		Cluster: r.Machines.Counts(), Logf: r.Logf, Failed: r.problem, Replica: r.askForReplica,
+		Start: r.events.Once(working, eventStart), Close: r.events.Once(working, eventClose),
 	})
-	r.cluster = &cluster{servers: map[election.Party]*host.Node{}}
-	defer r.stop()
-	if err := r.setUp(running, injector, stop); err != nil {
-		return nil, cmp.Or(context.Cause(running), err)
-	}
-	r.start = time.Now().Add(time.Second).Truncate(time.Second)
-	o.Logf("%d groups' servers are running, and %d elections will be called", len(r.servers), len(r.polls))
-	var all sync.WaitGroup
-	all.Go(func() { _ = injector.Run(running) }) // It has told Failed.
-	for _, p := range r.polls {
-		all.Go(func() {
-			if err := p.hold(running); err != nil {
-				r.problem(fmt.Errorf("%s: %w", p.office, err))
+	var parts sync.WaitGroup
+	begin := func(task func(context.Context) error) {
+		parts.Go(func() {
+			// An error that comes only from the end of the rehearsal is not a failure.
+			if err := task(working); err != nil && working.Err() == nil {
+				r.fail(working, err)
 			}
 		})
 	}
-	all.Wait()
-	if ctx.Err() != nil {
-		return nil, errors.New("the rehearsal was interrupted, and its servers are stopped")
+	begin(func(ctx context.Context) error { return r.runServers(ctx, injector) })
+	if r.Voters {
+		for i, drawn := range r.workload.DrawElections() {
+			begin(func(ctx context.Context) error { return r.voteIn(ctx, officeOf(i), drawn) })
+		}
 	}
-	out := &report.Report{Name: w.Name, Suite: s.Suite, Election: r.charter.ID.String(), Mix: []report.Event{}, Faults: []report.Fault{}}
-	if err := r.judge(running, out, fault.JoinGroups(w, counts, injector.Firings()), began); err != nil {
-		r.problem(err)
+	_, err := r.events.Await(ctx, eventEnd)
+	stop()
+	parts.Wait()
+	usage := r.stopServers()
+	if err != nil {
+		return err
 	}
-	stop(nil)
-	out.Nodes, out.Generators = r.stop(), map[string]host.Usage{loopback: host.OwnUsage()}
-	o.Logf("the registrars have sent %d mails", r.mails.Load())
-	out.Violations = append([]string{}, r.problems...)
-	out.OK = len(out.Violations) == 0
-	return out, nil
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.part.Nodes, r.part.Generator, r.part.Firings = usage, host.OwnUsage(), injector.Firings()
+	return r.announce(ctx, eventPart+r.Host, r.part)
+}
+
+// runServers starts the machine's servers, and returns when the last fault has hit them.
+func (r *run) runServers(ctx context.Context, injector *fault.Injector) error {
+	if err := r.startServers(ctx, injector); err != nil {
+		return err
+	}
+	if err := r.announce(ctx, eventUp+r.Host, nil); err != nil {
+		return err
+	}
+	_ = injector.Run(ctx) // It has told Failed.
+	return r.announce(ctx, eventSettled+r.Host, nil)
+}
+
+// problem notes something that fails the run, though the run can go on.
+func (r *run) problem(err error) {
+	r.Logf("problem: %v", err)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.part.Problems = append(r.part.Problems, err.Error())
+}
+
+// fail ends the run.
+func (r *run) fail(ctx context.Context, err error) {
+	r.problem(err)
+	_ = r.announce(ctx, eventFailed, nil) // It fails only if the run is over anyway.
+}
+
+func (r *run) announce(ctx context.Context, name string, note any) error {
+	return r.events.Announce(ctx, name, time.Now(), note)
+}
+
+// await returns the time of an event, and reads its note.
+func (r *run) await(ctx context.Context, name string, note any) (time.Time, error) {
+	e, err := r.events.Await(ctx, name)
+	if err == nil && note != nil {
+		err = json.Unmarshal(e.Note, note)
+	}
+	return e.At, err
+}
+
+// awaitEach awaits an event of each of some hosts.
+func (r *run) awaitEach(ctx context.Context, name string, hosts []string) error {
+	for _, host := range hosts {
+		if _, err := r.events.Await(ctx, name+host); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *run) askForReplica(ctx context.Context, fault int, _ string) (hit election.Party, err error) {
+	if err = r.announce(ctx, fmt.Sprint(eventWhich, fault), nil); err == nil {
+		_, err = r.await(ctx, fmt.Sprint(eventReplica, fault), &hit)
+	}
+	return hit, err
+}
+
+// shard returns this machine's place among those with voters, and their number.
+func (r *run) shard() (shard, shards int) {
+	generators := r.Machines.Generators()
+	return slices.Index(generators, r.Host), len(generators)
+}
+
+// recordVoters runs this machine's voters in an election or a round, and gives the coordinator their history.
+func (r *run) recordVoters(ctx context.Context, name string, vote func(*history.Writer[history.Voter]) error) error {
+	path := r.path(pollsFolder, name+".own")
+	lines, err := history.Append[history.Voter](path)
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(vote(lines), lines.Close()); err != nil {
+		return err
+	}
+	if err := errors.Join(r.events.Send(ctx, name+"."+r.Host, path), os.Remove(path)); err != nil {
+		return err
+	}
+	return r.announce(ctx, eventVoted+name+"/"+r.Host, nil)
 }
 
 func (r *run) path(names ...string) string {
@@ -125,7 +253,7 @@ func (r *run) clearEarlierRun() error {
 	_, foreign := os.Stat(r.path(pollsFolder, marker))
 	for _, name := range []string{groupsFolder, journalsFolder, listFile, historyFile, rehearsal.RecordFolder, pollsFolder} {
 		if _, err := os.Lstat(r.path(name)); err == nil && foreign != nil {
-			return fmt.Errorf("%s is in the way, and no rehearsal of many elections made it: name another folder", r.path(name))
+			return fmt.Errorf("%s is in the way, and no rehearsal under a charter made it: name another folder", r.path(name))
 		}
 		if err := os.RemoveAll(r.path(name)); err != nil {
 			return err
@@ -136,118 +264,7 @@ func (r *run) clearEarlierRun() error {
 
 const marker = ".rehearsal"
 
-// findReplica returns the leader or a follower of the largest election that is under way.
-func (r *run) findReplica(ctx context.Context, _ int, which string) (election.Party, error) {
-	polls := slices.SortedFunc(slices.Values(r.polls), func(a, b *poll) int { return b.Members - a.Members })
-	for wait.Sleep(ctx, 10*time.Millisecond) {
-		left := false
-		for _, p := range polls {
-			called, over := p.called.Load(), p.over.Load()
-			left = left || !over
-			for i := 0; called != nil && !over && i < r.counts[election.Board]; i++ {
-				s, err := boardapi.AskStatus(ctx, groupapi.Replicas(called)[i], time.Second)
-				if err == nil && s.Joined && s.Leader > 0 && (s.Leader == i+1) == (which == workload.Leader) {
-					return election.Party{Role: election.Board, Index: i}, nil
-				}
-			}
-		}
-		if !left {
-			return election.Party{}, fmt.Errorf("no election is under way, so there is no %s", which)
-		}
-	}
-	return election.Party{}, context.Cause(ctx)
-}
-
-// awaitFirstClose returns at the next closing time of any election.
-func (r *run) awaitFirstClose(ctx context.Context) (time.Time, error) {
-	first := time.Duration(math.MaxInt64)
-	for _, p := range r.polls {
-		if !p.over.Load() {
-			first = min(first, p.Closes)
-		}
-	}
-	wait.Sleep(ctx, first-time.Since(r.start))
-	return time.Now(), context.Cause(ctx)
-}
-
-// judge exports the records from the groups, has 'hustings verify' check them all, and checks each history against its record.
-func (r *run) judge(ctx context.Context, out *report.Report, firings []fault.Firing, began time.Time) (err error) {
-	for i, f := range r.workload.Faults {
-		line := report.Fault{Fault: f}
-		if at := slices.IndexFunc(firings, func(firing fault.Firing) bool { return firing.Fault == i }); at >= 0 {
-			line.Fired, line.Hit, line.FiredAt = true, firings[at].Node.String(), rounded(firings[at].After)
-		} else {
-			r.problem(fmt.Errorf("not tested: the fault %q on %s at %s never fired", f.Do, f.Node, f.At))
-		}
-		out.Faults = append(out.Faults, line)
-	}
-	polls := slices.DeleteFunc(slices.Clone(r.polls), func(p *poll) bool { return p.verified.IsZero() })
-	if len(polls) == 0 {
-		return errors.New("no election has a result")
-	}
-	verified, err := r.exportAndVerify(ctx, len(polls))
-	if err != nil {
-		return err
-	}
-	lines, err := history.Append[history.Voter](r.path(historyFile))
-	if err != nil {
-		return err
-	}
-	defer func() { err = errors.Join(err, lines.Close()) }()
-	var waits report.Waits
-	firstOpen := time.Now()
-	for _, p := range polls {
-		line, verdict, err := p.judge(ctx, verified.Elections[p.called.Load().Name], func(v *history.Voter) {
-			waits.Add(v)
-			lines.Add(*v)
-		})
-		if err != nil {
-			return fmt.Errorf("%s: %w", p.office, err)
-		}
-		for _, violation := range verdict.Violations {
-			r.problem(fmt.Errorf("%s: %s", p.office, violation))
-		}
-		out.Elections = append(out.Elections, line)
-		out.Voters += verdict.Voters
-		out.Saved += verdict.Saved
-		out.WithoutReceipt += verdict.WithoutReceipt
-		out.TooLate += verdict.TooLate
-		out.CloseToVerified = max(out.CloseToVerified, line.CloseToVerified)
-		out.ClosingTimeToVerified = max(out.ClosingTimeToVerified, line.ClosingTimeToVerified)
-		if p.opened.Before(firstOpen) {
-			firstOpen = p.opened
-		}
-	}
-	out.Counted, out.Setup = verified.Ballots, rounded(firstOpen.Sub(began))
-	waits.Fill(out, nil)
-	return nil
-}
-
-func (r *run) exportAndVerify(ctx context.Context, finished int) (verified groupapi.ArchiveReport, err error) {
-	r.Logf("exporting the records, and checking each history")
-	patient, cancel := context.WithTimeout(ctx, r.patience())
-	defer cancel()
-	for try, names := 0, []string{}; err != nil || len(names) < finished; try++ {
-		if !wait.Sleep(patient, 200*time.Millisecond) {
-			return verified, errors.Join(fmt.Errorf("the groups give %d of the %d finished elections", len(names), finished), err)
-		}
-		names, err = groupapi.Export(patient, r.charter.Groups[try%len(r.charter.Groups)].URL, r.charter, r.path(rehearsal.RecordFolder))
-	}
-	said, failure := exec.CommandContext(ctx, r.Program, r.verifyArguments(r.charter.ID, r.path(rehearsal.RecordFolder))...).Output()
-	if err := json.Unmarshal(said, &verified); err != nil || failure != nil {
-		return verified, errors.Join(fmt.Errorf("the checker did not accept the archive: %s", verified.Error), failure, err)
-	}
-	return verified, nil
-}
-
-func (r *run) verifyArguments(id election.Hash, more ...string) []string {
-	return append([]string{"verify", "--json", "--election", id.String(), fmt.Sprint("--allow-insecure=", r.Suite == election.TestSmall)}, more...)
-}
-
 // patience is how long an election may take over any one step.
 func (r *run) patience() time.Duration {
 	return cmp.Or(r.Patience, 5*time.Minute+time.Duration(r.workload.Members)*time.Millisecond) + r.workload.LongestLull()
 }
-
-// rounded gives seconds, to the millisecond.
-func rounded(d time.Duration) float64 { return math.Round(d.Seconds()*1000) / 1000 }

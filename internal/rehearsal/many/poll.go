@@ -8,39 +8,111 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
-	"path/filepath"
+	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
-	"hustings/audit"
 	"hustings/internal/party/officer"
-	"hustings/internal/party/registrar"
 	"hustings/internal/protocol/charter"
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
 	"hustings/internal/rehearsal"
 	"hustings/internal/rehearsal/history"
 	"hustings/internal/rehearsal/host"
-	"hustings/internal/rehearsal/loadgen"
 	"hustings/internal/rehearsal/report"
 	"hustings/internal/rehearsal/workload"
 	"hustings/internal/server/node"
-	"hustings/internal/server/site"
-	"hustings/internal/standing/caller"
 	"hustings/internal/standing/groupapi"
-	"hustings/internal/standing/ledger"
 	"hustings/internal/transport/boardapi"
-	"hustings/internal/transport/hedge"
+	"hustings/internal/transport/remote"
 	"hustings/internal/util/wait"
-	"hustings/voter"
 	"hustings/web"
 )
 
+// polls is the agenda of a workload with elections.
+type polls struct {
+	*coordinator
+	all []*poll
+}
+
+func newPolls(c *coordinator) *polls {
+	a := &polls{coordinator: c}
+	for i, drawn := range c.workload.DrawElections() {
+		a.all = append(a.all, &poll{run: c, Election: drawn, office: officeOf(i)})
+	}
+	return a
+}
+
+func (a *polls) hold(ctx context.Context) error {
+	if err := a.startClock(ctx); err != nil {
+		return err
+	}
+	var all sync.WaitGroup
+	for _, p := range a.all {
+		all.Go(func() {
+			if err := p.hold(ctx); err != nil && ctx.Err() == nil {
+				a.problem(fmt.Errorf("%s: %w", p.office, err))
+			}
+		})
+	}
+	all.Wait()
+	return a.announce(ctx, eventClose, nil) // It counts if no election came to its closing time.
+}
+
+// replicas returns those of the largest election that is under way.
+func (a *polls) replicas() (now []remote.Peer, later bool) {
+	largest := 0
+	for _, p := range a.all {
+		if p.over.Load() {
+			continue
+		}
+		later = true
+		if called := p.called.Load(); called != nil && p.Members > largest {
+			now, largest = groupapi.Replicas(called), p.Members
+		}
+	}
+	return now, later
+}
+
+func (a *polls) judge(ctx context.Context, out *report.Report) error {
+	held := slices.DeleteFunc(slices.Clone(a.all), func(p *poll) bool { return p.verified.IsZero() })
+	if len(held) == 0 {
+		return errors.New("no election has a result")
+	}
+	verified, err := a.exportAndVerify(ctx, len(held))
+	if err != nil {
+		return err
+	}
+	for _, p := range held {
+		called, w := p.called.Load(), p.own
+		line := report.Election{
+			Name: called.Name, Members: p.Members, CallToOpen: rounded(p.opened.Sub(p.calledAt)),
+			CloseToVerified: rounded(p.verified.Sub(p.closed)), ClosingTimeToVerified: rounded(p.verified.Sub(p.closes)),
+		}
+		line.Saved, line.Wait, err = a.judgeVoters(ctx, count{
+			name: p.office, election: called.Election, folder: a.path(rehearsal.RecordFolder, called.Name, rehearsal.RecordFolder),
+			checked: verified.Elections[called.Name], roll: w.Roll(), voters: p.Voters, since: p.arrivals,
+			clock: history.Clock{InTime: history.MillisOf(w.InTime()), Closes: history.MillisOf(w.Duration()), Grace: history.MillisOf(w.Grace())},
+		}, out)
+		if err != nil {
+			return fmt.Errorf("%s: %w", p.office, err)
+		}
+		line.Counted = verified.Elections[called.Name].Ballots
+		out.Elections = append(out.Elections, line)
+		out.CloseToVerified = max(out.CloseToVerified, line.CloseToVerified)
+		out.ClosingTimeToVerified = max(out.ClosingTimeToVerified, line.ClosingTimeToVerified)
+	}
+	first := slices.MinFunc(held, func(p, q *poll) int { return p.opened.Compare(q.opened) })
+	out.Counted, out.Setup = verified.Ballots, rounded(first.opened.Sub(a.began))
+	return nil
+}
+
 // A poll is one of the elections.
 type poll struct {
-	run *run
+	run *coordinator
 	workload.Election
 	office string
 	called atomic.Pointer[charter.Called]
@@ -76,8 +148,7 @@ func (p *poll) hold(ctx context.Context) error {
 	}
 	calling, cancel := context.WithDeadlineCause(ctx, limit, errors.New("its closing time has come"))
 	defer cancel()
-	generator, err := p.call(calling, m)
-	if err != nil {
+	if err := p.call(calling, m); err != nil {
 		return fmt.Errorf("it did not open: %w", err)
 	}
 	r.Logf("%s is open after %.1f s, with %d members", p.office, p.opened.Sub(p.calledAt).Seconds(), p.Members)
@@ -89,17 +160,21 @@ func (p *poll) hold(ctx context.Context) error {
 	tasks.Go(func() error { return p.check(ctx) })
 	tasks.Go(func() (err error) {
 		wait.Sleep(ctx, time.Until(closes))
-		p.closed, err = p.awaitPhase(ctx, election.Mixing)
+		if err = r.announce(ctx, eventClose, nil); err == nil {
+			p.closed, err = p.awaitPhase(ctx, election.Mixing)
+		}
 		return err
 	})
-	tasks.Go(func() (err error) {
-		if generator.History, err = history.Append[history.Voter](p.path(historyFile)); err != nil {
+	tasks.Go(func() error {
+		if err := r.awaitEach(ctx, eventReady+p.office+"/", r.Machines.Generators()); err != nil {
 			return err
 		}
 		p.arrivals = time.Now()
 		p.own = p.Workload(closes.Sub(p.arrivals))
-		generator.Workload = p.own
-		return errors.Join(generator.Run(ctx, loadgen.Share{Workload: p.own, Shards: 1}, p.arrivals), generator.History.Close())
+		if err := r.events.Announce(ctx, eventOpen+p.office, p.arrivals, closes.Sub(p.arrivals)); err != nil {
+			return err
+		}
+		return r.awaitEach(ctx, eventVoted+p.office+"/", r.Machines.Generators())
 	})
 	if err := tasks.Wait(); err != nil {
 		p.verified = time.Time{}
@@ -109,19 +184,19 @@ func (p *poll) hold(ctx context.Context) error {
 	return nil
 }
 
-// call returns, once the poll is open, a generator that is ready for its voters.
-func (p *poll) call(ctx context.Context, m election.Manifest) (_ *loadgen.Generator, err error) {
+// call returns once the poll is open, and the machines with voters have been told of it.
+func (p *poll) call(ctx context.Context, m election.Manifest) (err error) {
 	r := p.run
-	o := &caller.Officer{Charter: r.charter, Office: p.office, Key: r.secretary, Appointment: r.charter.Appoint(p.office, r.secretary.Card(), r.secretary.Signing())}
+	o := r.officer(p.office)
 	p.calledAt = time.Now()
 	called, err := o.Sign(ctx, m, p.calledAt)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	p.called.Store(called)
 	id, err := o.Gather(ctx, called)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	var extending errgroup.Group
 	opening, opened := context.WithCancel(ctx)
@@ -140,14 +215,14 @@ func (p *poll) call(ctx context.Context, m election.Manifest) (_ *loadgen.Genera
 		return errors.Join(err, officer.PostImages(started, id, p.path(record.ManifestFile)))
 	})
 	if err != nil {
-		return nil, err
+		return err
 	} else if members != p.Members {
-		return nil, fmt.Errorf("its roll has %d members, and its electorate %d", members, p.Members)
+		return fmt.Errorf("its roll has %d members, and its electorate %d", members, p.Members)
 	}
 	if p.opened, err = p.awaitPhase(ctx, election.Voting); err != nil {
-		return nil, err
+		return err
 	}
-	return p.generator(ctx, id)
+	return r.announce(ctx, eventCall+p.office, announcement{called.Call, id.Network.Bytes()})
 }
 
 // keepLead extends the poll until more than the run's lead is left.
@@ -157,30 +232,6 @@ func (p *poll) keepLead(ctx context.Context, id *node.Identity) (err error) {
 		_, err = id.Board.Submit(ctx, id.Sign(&election.Extend{Deadline: p.closes.Unix()}))
 	}
 	return err
-}
-
-// generator derives the members' codes from the registrars' keys, so that no voter waits for the mail.
-func (p *poll) generator(ctx context.Context, id *node.Identity) (*loadgen.Generator, error) {
-	e, network := id.Election, id.Network
-	g := &loadgen.Generator{
-		Election: e, NewDevices: p.run.NewDevices, PageElsewhere: p.run.PageElsewhere, Hosts: site.NewHosts(e, network), Verifier: record.NewVerifier(e),
-		Replicas: network.URLs(e, election.Board), Issuers: network.URLs(e, election.Issuer),
-	}
-	for _, card := range e.Registrars {
-		codes, err := registrar.NewCodes(e, ledger.RoleKey(p.run.keys[card.Name], election.Registrar))
-		if err != nil {
-			return nil, err
-		}
-		g.Registrars = append(g.Registrars, codes)
-	}
-	loaded, err := voter.LoadElection(e.Bytes, true)
-	if err != nil {
-		return nil, err
-	}
-	config := voter.Config{Election: loaded, Network: network, HTTP: loadgen.NewHTTPClient(nil, nil), Voters: p.Voters}
-	client, err := hedge.Retry(ctx, func() (*voter.Client, error) { return voter.Connect(ctx, config) })
-	g.ClientOf = func(int) (*voter.Client, error) { return client, nil }
-	return g, err
 }
 
 // awaitPhase returns the latest moment at which the poll can have opened, or the earliest at which it can have closed, so that no figure comes out too short.
@@ -223,50 +274,4 @@ func (p *poll) check(ctx context.Context) error {
 	p.verified = time.Now()
 	p.checked.Store(true)
 	return nil
-}
-
-// judge checks the history against the exported record, of which checked is the checker's report. It gives each voter to use, with times from the run's start.
-func (p *poll) judge(ctx context.Context, checked *audit.Report, use func(*history.Voter)) (line report.Election, verdict history.Verdict, err error) {
-	called, w := p.called.Load(), p.own
-	if checked == nil {
-		return line, verdict, errors.New("the archive lacks it")
-	}
-	log := record.OpenFolder(called.Election, filepath.Join(p.run.path(rehearsal.RecordFolder), called.Name, rehearsal.RecordFolder))
-	checkpoint, err := log.Latest(ctx)
-	if err != nil {
-		return line, verdict, err
-	}
-	check := history.NewCheck(called.Election, w.Roll(), checkpoint.N)
-	check.LimitStalls(history.MillisOf(p.run.workload.LongestStall()))
-	check.CloseBy(history.Clock{InTime: history.MillisOf(w.InTime()), Closes: history.MillisOf(w.Duration()), Grace: history.MillisOf(w.Grace())})
-	err = log.Read(ctx, checkpoint, 0, func(_ int64, entries [][]byte) error {
-		for _, entry := range entries {
-			check.AddEntry(entry)
-		}
-		return nil
-	})
-	if err != nil {
-		return line, verdict, err
-	}
-	var waits report.Waits
-	err = history.Read(p.path(historyFile), func(v *history.Voter) {
-		check.AddVoter(v)
-		waits.Add(v)
-		shifted := *v
-		shifted.At += history.MillisOf(p.arrivals.Sub(p.run.start))
-		use(&shifted)
-	})
-	verdict = check.Verdict(&history.Outcome{Accepted: true, Ballots: checked.Result.Ballots, Count: checked.Result.Digest(), Seed: checked.Seed})
-	if verdict.Voters != p.Voters {
-		verdict.Violations = append(verdict.Violations, fmt.Sprintf("the history has %d of the %d voters", verdict.Voters, p.Voters))
-	}
-	for _, finding := range checked.Rejected {
-		verdict.Violations = append(verdict.Violations, fmt.Sprintf("the checker blames a mixer that did not cheat: %v", finding))
-	}
-	var own report.Report
-	waits.Fill(&own, nil)
-	return report.Election{
-		Name: called.Name, Members: p.Members, Saved: verdict.Saved, Counted: checked.Ballots, Wait: own.Wait, CallToOpen: rounded(p.opened.Sub(p.calledAt)),
-		CloseToVerified: rounded(p.verified.Sub(p.closed)), ClosingTimeToVerified: rounded(p.verified.Sub(p.closes)),
-	}, verdict, err
 }
