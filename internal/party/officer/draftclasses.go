@@ -22,7 +22,6 @@ type draftClass struct {
 }
 
 func (d *Draft) addClasses(classes []draftClass) {
-	d.classes = map[string]int{}
 	for i, c := range classes {
 		at := fmt.Sprintf("class/%d/", i)
 		_, repeated := d.classes[c.ID]
@@ -62,6 +61,9 @@ func (d *Draft) electorate(path string, ids *[]string) []string {
 
 // checkClassesVote refuses a class that no contest admits.
 func (d *Draft) checkClassesVote() {
+	if d.Manifest.IsRound() {
+		return
+	}
 	admitted := map[string]bool{}
 	for _, c := range d.Manifest.Contests {
 		if c.Classes == nil {

@@ -132,6 +132,9 @@ func (d *Draft) arrange(cards []Card) (election.Manifest, *addressbook.Network, 
 func (d *Draft) Seal(cards []Card, page election.Hash, now time.Time) (*election.Election, *addressbook.Network, error) {
 	m, network, err := d.WithParties(cards)
 	err = errors.Join(d.CheckExamples(), err)
+	if m.IsMeeting() {
+		err = errors.Join(d.errorAt("meeting", errors.New("a meeting needs a charter's standing servers: call it from the desk, or with 'hustings call'")), err)
+	}
 	if m.Closes <= now.Unix() {
 		err = errors.Join(d.errorAt("closes", errors.New("the closing time has passed: choose a later one")), err)
 	}

@@ -47,19 +47,10 @@ func (p Preview) Write(w io.Writer) error {
 	if m.Suite != election.Production {
 		fmt.Fprintf(out, "INSECURE: anyone can break the suite %s.\n\n", m.Suite)
 	}
-	fmt.Fprintf(out, "Opens   %s\nCloses  %s\n", FormatTime(m.Opens, p.Zone), FormatTime(m.Closes, p.Zone))
-	if m.GraceSeconds == 0 {
-		fmt.Fprintf(out, "Length  %s, with NO GRACE PERIOD: the poll closes on members who have started, and even in an outage\n", formatLength(m.Closes-m.Opens))
+	if m.IsMeeting() {
+		p.writeMeeting(out)
 	} else {
-		fmt.Fprintf(out, "Length  %s, then %s for those who have started to finish\n", formatLength(m.Closes-m.Opens), formatLength(m.GraceSeconds))
-	}
-	if m.ClosesByHand {
-		fmt.Fprintln(out, "The officer can extend the poll, and can also END IT EARLY.")
-	} else {
-		fmt.Fprintln(out, "The officer can extend the poll, but cannot end it early.")
-	}
-	if limit := m.EndLimit(); limit != 0 {
-		fmt.Fprintf(out, "If an outage holds the poll open for %s past its closing time, the replicas end it without the officer.\n", formatLength(limit))
+		p.writeTimes(out)
 	}
 	p.writeSeal(out)
 	if len(languages) > 0 {
@@ -81,6 +72,24 @@ func (p Preview) Write(w io.Writer) error {
 	}
 	p.writeTrust(out)
 	return out.Flush()
+}
+
+func (p Preview) writeTimes(out io.Writer) {
+	m := &p.Manifest
+	fmt.Fprintf(out, "Opens   %s\nCloses  %s\n", FormatTime(m.Opens, p.Zone), FormatTime(m.Closes, p.Zone))
+	if m.GraceSeconds == 0 {
+		fmt.Fprintf(out, "Length  %s, with NO GRACE PERIOD: the poll closes on members who have started, and even in an outage\n", formatLength(m.Closes-m.Opens))
+	} else {
+		fmt.Fprintf(out, "Length  %s, then %s for those who have started to finish\n", formatLength(m.Closes-m.Opens), formatLength(m.GraceSeconds))
+	}
+	if m.ClosesByHand {
+		fmt.Fprintln(out, "The officer can extend the poll, and can also END IT EARLY.")
+	} else {
+		fmt.Fprintln(out, "The officer can extend the poll, but cannot end it early.")
+	}
+	if limit := m.EndLimit(); limit != 0 {
+		fmt.Fprintf(out, "If an outage holds the poll open for %s past its closing time, the replicas end it without the officer.\n", formatLength(limit))
+	}
 }
 
 func (p Preview) translate(text string) string {
@@ -108,7 +117,8 @@ func (p Preview) writeClasses(out io.Writer, e *election.Election) {
 		for _, i := range class.Contests {
 			ids = append(ids, e.Contests[i].ID)
 		}
-		fmt.Fprintf(out, "%s (%s): %s each, in %s\n", p.translate(class.Title), class.ID, plural(class.Weight, "vote"), strings.Join(ids, ", "))
+		fmt.Fprintf(out, "%s (%s): %s each, in %s\n", p.translate(class.Title), class.ID, plural(class.Weight, "vote"),
+			cmp.Or(strings.Join(ids, ", "), "the votes to which the chair admits them"))
 		for _, cells := range class.ListedAs {
 			fmt.Fprintf(out, "  Listed as %q.\n", cells)
 		}

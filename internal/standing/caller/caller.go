@@ -22,6 +22,7 @@ import (
 	"hustings/internal/transport/boardapi"
 	"hustings/internal/util/parallel"
 	"hustings/internal/util/wait"
+	"hustings/web"
 )
 
 // An Officer holds one office.
@@ -44,7 +45,7 @@ func (r *Refused) Error() string { return r.Reason }
 // ErrHeld is the error of going on with a call whose election is over.
 var ErrHeld = errors.New("this election has been held, and has its result")
 
-// Sign makes a call with the office's next number. The manifest needs no parties. Sign refuses what the charter plainly forbids, and sends nothing.
+// Sign makes a call with the office's next number. The manifest needs no parties, and a meeting's no page. Sign refuses what the charter plainly forbids, and sends nothing.
 func (o *Officer) Sign(ctx context.Context, m election.Manifest, now time.Time) (*charter.Called, error) {
 	office, found := o.Charter.Office(o.Office)
 	if !found {
@@ -64,6 +65,9 @@ func (o *Officer) Sign(ctx context.Context, m election.Manifest, now time.Time) 
 	serial := 1
 	for taken[serial] {
 		serial++
+	}
+	if m.IsMeeting() {
+		m.Page = web.MeetingHash()
 	}
 	e, err := election.New(o.Charter.Complete(m, office, serial, o.Key.Card()))
 	if err != nil {

@@ -22,6 +22,7 @@ import (
 	"hustings/internal/standing/groupapi"
 	"hustings/internal/standing/ledger"
 	"hustings/internal/transport/remote"
+	"hustings/web"
 )
 
 // A route leads to one node's local sockets.
@@ -187,7 +188,11 @@ func (d *daemon) take(ctx context.Context, body []byte) (charter.Decision, error
 	if c := d.caseOf(called.Name); c.Called != nil && c.ID == called.ID { // Anyone can send a call again, and must not keep the journal busy.
 		return d.ledger.Decision(c), nil
 	}
-	c, err := d.ledger.Take(ctx, called, d.Page, time.Now())
+	page := d.Page
+	if called.Election.IsMeeting() {
+		page = web.MeetingHash()
+	}
+	c, err := d.ledger.Take(ctx, called, page, time.Now())
 	if err != nil {
 		d.note(ctx, "the journal", err)
 		return charter.Decision{}, remote.Problemf(remote.Busy, "this group cannot store a call now")

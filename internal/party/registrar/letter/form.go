@@ -92,12 +92,16 @@ func (f Form) Amended(deadline int64, corrections []*election.Correct) *Form {
 		entries[i] = correction
 	}
 	f.texts = nil
+	phrases := wording.In
+	if e.IsMeeting() {
+		phrases = wording.InMeeting
+	}
 	for _, tag := range e.Languages() {
 		translate := func(text string) string { return cmp.Or(e.Translations[tag][text], text) }
 		f.texts = append(f.texts, &Text{
 			Tag: tag, Title: e.Wording(entries, tag).Title, Introduction: translate(e.Introduction),
 			Opens: FormatTime(e, e.Opens, tag), Closes: FormatTime(e, deadline, tag),
-			phrases: wording.In(tag, e.Language, e.Mail), paperInDoubt: wording.PaperInDoubt(tag, e.Language), afterLoss: wording.AfterLoss(tag, e.Language),
+			phrases: phrases(tag, e.Language, e.Mail), paperInDoubt: wording.PaperInDoubt(tag, e.Language), afterLoss: wording.AfterLoss(tag, e.Language),
 		})
 	}
 	return &f
