@@ -8,6 +8,7 @@ import (
 
 	"hustings/internal/protocol/checker"
 	"hustings/internal/protocol/chunk"
+	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
 	"hustings/internal/transport/remote"
 )
@@ -36,6 +37,8 @@ type Options struct {
 	Client *http.Client
 	// Progress, if set, hears how far a step is, from 0 to 1, from several goroutines.
 	Progress func(step string, fraction float64)
+	// Observe, if set, sees the log's state whenever its entries have been checked as far as a checkpoint. It must not change or keep it.
+	Observe func(*election.State)
 }
 
 // ErrUnavailable marks a run that ended because no server supplied a part of the record.
@@ -58,6 +61,6 @@ func Verify(ctx context.Context, location string, o Options) (*Report, error) {
 	}
 	return checker.Verify(ctx, open, checker.Options{
 		Election: o.Election, EveryLink: o.EveryLink, AllowInsecure: o.AllowInsecure,
-		Seen: o.Seen, Fork: o.Fork, Scratch: o.Scratch, Progress: o.Progress,
+		Seen: o.Seen, Fork: o.Fork, Scratch: o.Scratch, Progress: o.Progress, Observe: o.Observe,
 	})
 }

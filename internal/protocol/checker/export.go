@@ -15,12 +15,18 @@ type Vacancy = count.Vacancy
 
 var errNoResult = errors.New("the record is not verified, so it has no result")
 
+// DropBallots frees the memory of the decrypted ballots, which only a recount or a BLT file needs.
+func (r *Report) DropBallots() { r.poll = nil }
+
 func (r *Report) checkContest(index int) error {
 	if !r.OK {
 		return errNoResult
 	}
 	if r.Incomplete {
 		return count.ErrIncomplete
+	}
+	if r.poll == nil {
+		return errors.New("the report's ballots have been dropped")
 	}
 	if index < 0 || index >= len(r.Contests) {
 		return fmt.Errorf("there is no contest with the index %d", index)

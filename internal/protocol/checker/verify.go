@@ -28,6 +28,7 @@ type Options struct {
 	Fork          []byte
 	Scratch       string
 	Progress      func(step string, fraction float64)
+	Observe       func(*election.State)
 }
 
 // unavailable is an error that matches record.ErrUnavailable and holds no Finding.
@@ -208,6 +209,9 @@ func (c *checker) checkRecord(ctx context.Context, state *election.State) error 
 			beside.Go(func() { c.report.RepeatedRandomness = repeats.groups() })
 		}
 	}}
+	if c.Observe != nil {
+		r.OnRead = func(record.Checkpoint) { c.Observe(state) }
+	}
 	g.Go(func() error {
 		defer stop()
 		if err := c.readLog(working, r, state, live); err != nil {

@@ -1,53 +1,267 @@
-// Package chair conducts a meeting.
+// Package chair conducts a meeting: it puts each round, closes it, and checks its record as that grows.
+//
+//  1. A chair stores nothing. All that it has done is in the meeting's log or a round's, so any step can be
+//     repeated after a crash, or from a second desk that has the same key.
+//  2. It puts no round while it knows another to be open.
+//  3. A round has a result only once this machine has checked its whole record.
 package chair
 
 import (
 	"context"
 	"errors"
+	"fmt"
+	"os"
+	"slices"
 	"time"
 
+	"hustings/internal/party/officer"
 	"hustings/internal/protocol/charter"
 	"hustings/internal/protocol/election"
+	"hustings/internal/server/identity"
+	"hustings/internal/server/node"
+	"hustings/internal/setup"
 	"hustings/internal/standing/caller"
+	"hustings/internal/standing/groupapi"
+	"hustings/internal/transport/addressbook"
+	"hustings/internal/transport/boardapi"
 	"hustings/internal/util/wait"
 )
 
 // A Chair conducts one meeting. It is safe for concurrent use.
 type Chair struct {
-	// State is kept up to date by Run.
+	Called *charter.Called
+	// State is kept up to date by Run, which the other methods need.
 	State wait.Value[State]
+
+	id *node.Identity
 }
 
-// Take returns the chair of a meeting whose roll the officer has approved.
-func Take(ctx context.Context, o *caller.Officer, c *charter.Called) (*Chair, error) {
-	return nil, errors.ErrUnsupported
+// Take returns the chair of a meeting for which the officer's Hold has returned. It asks no server.
+func Take(_ context.Context, o *caller.Officer, c *charter.Called) (*Chair, error) {
+	if !c.Election.IsMeeting() {
+		return nil, fmt.Errorf("%s is not a meeting", c.Name)
+	}
+	data, err := os.ReadFile(setup.FilesIn(o.Folder(c)).Network)
+	if err != nil {
+		return nil, fmt.Errorf("the groups have not all accepted this meeting yet: %w", err)
+	}
+	network, err := addressbook.ParseNetwork(data)
+	if err != nil {
+		return nil, err
+	}
+	id, err := identity.New(c.Election, network, o.Key, election.Officer)
+	if err != nil {
+		return nil, err
+	}
+	chair := &Chair{Called: c, id: id}
+	chair.State.Set(State{rolls: make([]election.Hash, len(c.Election.Registrars))})
+	return chair, nil
 }
 
-// Run follows the meeting and checks each round, until ctx ends. The other methods need it.
-func (c *Chair) Run(ctx context.Context) error { return errors.ErrUnsupported }
+// MembersURL is an address of the members' page, at which they can type their codes.
+func (c *Chair) MembersURL() string {
+	return c.id.Network.URLs(c.id.Election, election.Issuer)[0] + "/"
+}
 
-// Prepare has the next round's keys made, so that a Put of the same contests is quick. It returns the round's number.
+// RecordURL is an address of the meeting's public record.
+func (c *Chair) RecordURL() string { return groupapi.Replicas(c.Called)[0].URL }
+
+// maxPrepared leaves room, among a meeting's live rounds, for one that is being counted and one from the floor.
+const maxPrepared = election.MaxLiveRounds - 2
+
+// Prepare has a round's keys made, so that a later Put of the same contests is quick. It returns the round's number.
 func (c *Chair) Prepare(ctx context.Context, contests []election.Contest) (int, error) {
-	return 0, errors.ErrUnsupported
+	s, err := c.caughtUp(ctx)
+	if err != nil {
+		return 0, err
+	}
+	others := slices.DeleteFunc(slices.Clone(s.Rounds), func(r Round) bool { return !r.waits() || r.has(contests) })
+	if len(others) >= maxPrepared {
+		return 0, fmt.Errorf("%d votes are prepared already: put or withdraw one of them first", len(others))
+	}
+	r, err := c.prepare(ctx, contests)
+	return r.Number, err
 }
 
-// Put opens a round, and returns its number once it is open.
+// Put opens a round, and returns its number once it is open. It goes on with any round that has the same contests and has not closed.
 func (c *Chair) Put(ctx context.Context, contests []election.Contest) (int, error) {
-	return 0, errors.ErrUnsupported
+	s, err := c.caughtUp(ctx)
+	if err == nil {
+		err = s.checkNoneOpen(contests)
+	}
+	if err != nil {
+		return 0, err
+	}
+	r, err := c.prepare(ctx, contests)
+	if err == nil {
+		err = c.State.Load().checkNoneOpen(contests)
+	}
+	if err == nil && !r.Put {
+		err = c.submit(ctx, r, s.approval)
+	}
+	if err == nil {
+		r, err = c.await(ctx, r.Number, func(_ State, r Round) bool { return r.Put })
+	}
+	if err == nil && !r.Put {
+		err = r.endedError()
+	}
+	return r.Number, err
 }
 
-// Close ends a round's poll after a countdown, and returns once the board has the stop.
-func (c *Chair) Close(ctx context.Context, number int, countdown time.Duration) error {
-	return errors.ErrUnsupported
+func (s State) checkNoneOpen(except []election.Contest) error {
+	if i := slices.IndexFunc(s.Rounds, func(r Round) bool { return r.Stage == Open && !r.has(except) }); i >= 0 {
+		return fmt.Errorf("vote %d is still open: close it first", i+1)
+	}
+	return nil
 }
 
-// Void ends a round without a result.
-func (c *Chair) Void(ctx context.Context, number int, reason string) error {
-	return errors.ErrUnsupported
+// prepare returns a round with these contests that lacks only the officer's approval, or has it.
+// If a group is omitted meanwhile, it goes on in a new round.
+func (c *Chair) prepare(ctx context.Context, contests []election.Contest) (Round, error) {
+	for {
+		r, err := c.announce(ctx, contests)
+		if err == nil {
+			r, err = c.await(ctx, r.Number, func(s State, r Round) bool { return r.Stage != Preparing || s.outdates(r) })
+		}
+		switch {
+		case err != nil:
+			return r, err
+		case r.Stage.Ended() && !r.Put:
+			return r, r.endedError()
+		case !c.State.Load().outdates(r):
+			return r, nil
+		}
+	}
 }
 
-// Omit leaves a group's issuer and mixer out of all later rounds.
-func (c *Chair) Omit(ctx context.Context, group string) error { return errors.ErrUnsupported }
+// outdates reports whether a round waits to be put with other groups than the chair now wants.
+func (s State) outdates(r Round) bool {
+	return r.waits() && !r.approved && !slices.Equal(r.Omitted, s.Omitted)
+}
 
-// Adjourn ends the meeting, once every round has ended.
-func (c *Chair) Adjourn(ctx context.Context) error { return errors.ErrUnsupported }
+// announce returns the round for some contests, after posting its notice unless the log has that.
+func (c *Chair) announce(ctx context.Context, contests []election.Contest) (Round, error) {
+	s := c.State.Load()
+	if s.Adjourned {
+		return Round{}, errors.New("the meeting is adjourned")
+	}
+	for _, r := range s.Rounds {
+		switch {
+		case !r.has(contests):
+		case s.outdates(r):
+			if err := c.Void(ctx, r.Number, "It was prepared again, with other groups."); err != nil {
+				return r, err
+			}
+		case r.Stage == Open || r.waits():
+			return r, nil
+		}
+	}
+	notice, _, err := c.id.Election.NewNotice(len(s.Rounds)+1, election.Agenda{Rolls: s.rolls, Omitted: s.Omitted, Contests: contests}, c.id.Key.Signing())
+	if err == nil {
+		_, err = c.id.Board.Post(ctx, c.id.Sign(notice))
+	}
+	if errors.As(err, new(*boardapi.TakenError)) {
+		return Round{}, errors.New("another vote has just been begun: look at it before you go on with this one")
+	} else if err != nil {
+		return Round{}, err
+	}
+	return c.await(ctx, notice.Number, func(_ State, r Round) bool { return r.id != nil })
+}
+
+// submit puts an entry into a round's log. It gives up without an error if the round ends first, since its replicas then stop.
+func (c *Chair) submit(ctx context.Context, r Round, entry election.Entry) error {
+	running, stop := context.WithCancel(ctx)
+	defer stop()
+	hasEnded := func(s State) bool { return s.Round(r.Number).Stage.Ended() }
+	go func() {
+		c.State.Until(running, hasEnded)
+		stop()
+	}()
+	if _, err := r.id.Board.Post(running, r.id.Sign(entry)); err != nil && !hasEnded(c.State.Load()) {
+		return err
+	}
+	return nil
+}
+
+// caughtUp waits until the meeting's log has been read, and that of every round that may be under way.
+func (c *Chair) caughtUp(ctx context.Context) (State, error) {
+	if e := c.id.Election; time.Now().Unix() < e.Opens {
+		return State{}, fmt.Errorf("the meeting does not begin until %s", officer.FormatTime(e.Opens, time.Local))
+	}
+	s, ok := c.State.Until(ctx, func(s State) bool {
+		return s.begun && !slices.ContainsFunc(s.Rounds, func(r Round) bool { return r.size == 0 && !r.isFiled() })
+	})
+	if !ok {
+		return s, fmt.Errorf("the replicas do not answer: %w", context.Cause(ctx))
+	}
+	return s, nil
+}
+
+// await returns a round once it has ended, or done is true of it.
+func (c *Chair) await(ctx context.Context, number int, done func(State, Round) bool) (Round, error) {
+	s, ok := c.State.Until(ctx, func(s State) bool { return s.Round(number).Stage.Ended() || done(s, s.Round(number)) })
+	r := s.Round(number)
+	if !ok {
+		return r, fmt.Errorf("vote %d is still waiting for the servers (%w). %s", number, context.Cause(ctx), r.Waiting)
+	}
+	return r, nil
+}
+
+func (r Round) endedError() error {
+	return fmt.Errorf("vote %d has ended, and is %s. %s", r.Number, r.Stage, r.Reason)
+}
+
+// Omit leaves a group's issuer and mixer out of the rounds that follow, if the charter allows that.
+func (c *Chair) Omit(ctx context.Context, group string) error {
+	if _, err := c.caughtUp(ctx); err != nil {
+		return err
+	}
+	var err error
+	c.State.Update(func(s State) State {
+		if slices.Contains(s.Omitted, group) {
+			return s
+		}
+		sample := election.Agenda{Rolls: s.rolls, Omitted: append(slices.Clip(s.Omitted), group), Contests: c.Called.Charter.Sample().Contests}
+		if _, err = c.id.Election.NewRound(1, sample); err == nil {
+			s.Omitted = sample.Omitted
+		}
+		return s
+	})
+	return err
+}
+
+// Include takes a group back into the rounds that follow.
+func (c *Chair) Include(group string) {
+	c.State.Update(func(s State) State {
+		s.Omitted = slices.DeleteFunc(slices.Clone(s.Omitted), func(name string) bool { return name == group })
+		return s
+	})
+}
+
+// Adjourn ends the meeting. It makes a prepared round void, and waits for any count. A round that is open must be closed first.
+func (c *Chair) Adjourn(ctx context.Context) error {
+	s, err := c.caughtUp(ctx)
+	if err != nil || s.Adjourned {
+		return err
+	}
+	if err := s.checkNoneOpen(nil); err != nil {
+		return err
+	}
+	for _, r := range s.Rounds {
+		if r.waits() {
+			err = c.Void(ctx, r.Number, "It was prepared, and the meeting was adjourned.")
+		} else if !r.isFiled() {
+			_, err = c.await(ctx, r.Number, func(State, Round) bool { return false })
+		}
+		if err != nil {
+			return err
+		}
+	}
+	if _, err := c.id.Board.Post(ctx, c.id.Sign(&election.Adjourn{Rounds: len(s.Rounds)})); err != nil {
+		return err
+	}
+	if _, ok := c.State.Until(ctx, func(s State) bool { return s.Adjourned }); !ok {
+		return context.Cause(ctx)
+	}
+	return nil
+}

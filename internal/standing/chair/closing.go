@@ -1,0 +1,139 @@
+package chair
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"hustings/internal/protocol/election"
+	"hustings/internal/transport/boardapi"
+)
+
+// This file holds the ways in which a round ends.
+
+// ErrKeptOpen is the error of a Close whose countdown was called off.
+var ErrKeptOpen = errors.New("the countdown was called off, and the vote is still open")
+
+// Close ends a round's poll after any countdown, and returns once the poll has closed. The count follows by itself.
+func (c *Chair) Close(ctx context.Context, number int, countdown time.Duration) error {
+	r, err := c.find(ctx, number)
+	switch {
+	case err != nil:
+	case !r.Put:
+		err = fmt.Errorf("vote %d has not been put", number)
+	case r.Stage == Open && countdown == 0:
+		err = c.submit(ctx, r, &election.Stop{})
+	case r.Stage == Open:
+		err = c.CountDown(ctx, number, countdown)
+	}
+	if err == nil {
+		r, err = c.await(ctx, number, func(_ State, r Round) bool { return r.Stage != Open || countdown > 0 && r.ClosesAt.IsZero() })
+	}
+	switch {
+	case err != nil:
+		return err
+	case r.Stage == Open:
+		return ErrKeptOpen
+	case r.Stage == Void:
+		return r.endedError()
+	}
+	return nil
+}
+
+// CountDown tells the hall when an open round will close. Run closes it then, unless members cannot vote at that moment.
+func (c *Chair) CountDown(ctx context.Context, number int, left time.Duration) error {
+	return c.postCountdown(ctx, number, time.Now().Add(left).Round(time.Second).Unix())
+}
+
+// KeepOpen calls a countdown off.
+func (c *Chair) KeepOpen(ctx context.Context, number int) error {
+	// Any time before the meeting will do, but the log takes each only once.
+	return c.postCountdown(ctx, number, int64(c.State.Load().countdowns+1))
+}
+
+func (c *Chair) postCountdown(ctx context.Context, number int, until int64) error {
+	r, err := c.find(ctx, number)
+	if err != nil {
+		return err
+	} else if r.Stage != Open {
+		return fmt.Errorf("vote %d is not open", number)
+	}
+	receipt, err := c.id.Board.Submit(ctx, c.id.Sign(&election.Countdown{Number: number, Until: until}))
+	if err == nil {
+		_, err = c.await(ctx, number, func(s State, _ Round) bool { return s.size > receipt.Index })
+	}
+	return err
+}
+
+// closeWhenDue carries out a round's countdowns until it has closed.
+func (c *Chair) closeWhenDue(ctx context.Context, number int) {
+	for ctx.Err() == nil {
+		s, changed := c.State.Watch()
+		r := s.Round(number)
+		var due <-chan time.Time
+		if r.Stage == Open && !r.ClosesAt.IsZero() {
+			due = time.After(time.Until(r.ClosesAt))
+		}
+		select {
+		case <-ctx.Done():
+			continue
+		case <-changed:
+			continue
+		case <-due:
+		}
+		var err error
+		if r.CanVote {
+			err = c.Close(ctx, number, 0)
+		} else {
+			err = c.KeepOpen(ctx, number)
+		}
+		if err != nil {
+			c.updateRound(number, func(r *Round) {
+				r.ClosesAt, r.Waiting = time.Time{}, fmt.Sprintf("The countdown has failed: %v.", err)
+			})
+		}
+	}
+}
+
+// Void ends a round without a result. After the close, the count gets a few seconds more, and Void fails if the result comes first.
+func (c *Chair) Void(ctx context.Context, number int, reason string) error {
+	reason = strings.TrimSpace(reason)
+	if err := election.CheckLine("the reason", reason); err != nil {
+		return err
+	}
+	r, err := c.find(ctx, number)
+	if err == nil && !r.Stage.Ended() && !r.isFiled() {
+		err = c.submit(ctx, r, &election.Void{Reason: reason})
+		if isTooLate(err) {
+			err = c.submit(ctx, r, &election.VoidRequest{Reason: reason})
+		}
+		if isTooLate(err) || errors.As(err, new(*boardapi.TakenError)) {
+			err = nil // The log has the result, or an earlier void.
+		}
+	}
+	if err == nil {
+		r, err = c.await(ctx, number, func(State, Round) bool { return false })
+	}
+	if err == nil && r.Stage != Void {
+		return r.endedError()
+	}
+	return err
+}
+
+func isTooLate(err error) bool {
+	refusal, ok := errors.AsType[*election.Refusal](err)
+	return ok && refusal.Reason == election.TooLate
+}
+
+func (c *Chair) find(ctx context.Context, number int) (Round, error) {
+	s, err := c.caughtUp(ctx)
+	if err == nil && s.Round(number).id == nil {
+		err = fmt.Errorf("the meeting has no vote %d", number)
+	}
+	if err != nil {
+		return Round{}, err
+	}
+	return c.await(ctx, number, func(_ State, r Round) bool { return r.size > 0 })
+}
