@@ -134,3 +134,12 @@ export async function officerPage(): Promise<string> {
   const policy = ["require-trusted-types-for 'script'", "trusted-types 'none'"];
   return page("The officer's page", await compile("officer/main.tsx"), await compile("officer/style.css"), policy);
 }
+
+/** Builds a meeting's two pages on the desk: the chair's, and the hall's screen. */
+export async function chairPages(): Promise<[chair: string, screen: string]> {
+  const policy = ["require-trusted-types-for 'script'", "trusted-types 'none'"];
+  return [
+    await page("The chair's page", await compile("chair/main.tsx"), await compile("chair/style.css"), policy),
+    await page("The hall's screen", await compile("chair/screen.tsx"), await compile("chair/screen.css"), policy),
+  ];
+}

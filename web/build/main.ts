@@ -1,7 +1,7 @@
 // Writes the pages to dist/, from where the Go package embeds them.
 
 import { mkdir, rm, writeFile } from "node:fs/promises";
-import { boardPage, meetingPage, officerPage, pageFiles, votingPage } from "./bundle.ts";
+import { boardPage, chairPages, meetingPage, officerPage, pageFiles, votingPage } from "./bundle.ts";
 
 const dist = (path: string) => new URL(`../dist/${path}`, import.meta.url);
 
@@ -12,3 +12,6 @@ await writeFile(dist("vote.html"), await votingPage());
 await writeFile(dist("meeting.html"), await meetingPage());
 await writeFile(dist("board.html"), await boardPage());
 await writeFile(dist("officer.html"), await officerPage());
+const [chair, screen] = await chairPages();
+await writeFile(dist("chair.html"), chair);
+await writeFile(dist("screen.html"), screen);
