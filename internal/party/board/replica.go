@@ -89,6 +89,8 @@ type Options struct {
 	AcceptRisk bool
 	// Paused keeps the replica from closing, unsealing or declaring. Parties can still write their entries.
 	Paused bool
+	// MayOpen, if set, keeps the replica from endorsing the opening while it is false. It is first called after the approval.
+	MayOpen func(*election.State) bool
 	// Known holds checkpoints that have stood. The replica serves none until its log extends them, and a lone one stops if it cannot.
 	Known []record.Checkpoint
 	// Journal, if set, stores each checkpoint before any reader or receipt has it.
@@ -278,7 +280,7 @@ func (r *replica) openRest(options Options) error {
 	r.endorser = &endorsing.Endorser{
 		Election: r.e, Self: r.self, Key: r.key, Now: r.now, State: r.state, Mesh: r.mesh, Pending: r.pending, Counter: r.counter,
 		Keeper: r.keeper, Limits: limits, Health: r.health, Wake: wakeEndorser,
-		RisksLogged: r.risksLogged.Load, Unchecked: r.uncheckedSize, Paused: options.Paused,
+		RisksLogged: r.risksLogged.Load, Unchecked: r.uncheckedSize, Paused: options.Paused, MayOpen: options.MayOpen,
 	}
 	r.reporter = &reporting.Reporter{
 		Monitor: r.health, Node: r.node, Now: r.now, Swarm: r.blobs.Swarm, Counter: r.counter, Chart: r.chart, Limits: limits,

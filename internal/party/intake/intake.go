@@ -32,7 +32,6 @@ type intake struct {
 	precheck precheck
 	changes  *boardapi.Watch
 	sieve    *boardapi.Sieve
-	lookups  *semaphore.Weighted
 }
 
 // Run serves ballots and their look-ups until ctx ends.
@@ -42,11 +41,11 @@ func Run(ctx context.Context, n *node.Node) error {
 	n.HoldHandshakes(handler.Full)
 	in.changes = n.Board.NewWatch(election.KindWithdraw, election.KindCorrect)
 	in.sieve = boardapi.NewSieve(n.Election)
-	in.lookups = semaphore.NewWeighted(maxLookups)
+	lookups := finder{n.Board, semaphore.NewWeighted(maxLookups)}
 	n.Public.Handle("POST /ballot", in.withChanges(handler))
 	n.Public.HandleFunc("GET /changes", n.Answer(in.serveChanges))
-	n.Public.HandleFunc("GET /ballot/{credential}", n.Answer(in.serveBallot))
-	n.Public.HandleFunc("GET /entry/{index}", n.Answer(in.serveEntry))
+	n.Public.HandleFunc("GET /ballot/{credential}", n.Answer(lookups.serveBallot))
+	n.Public.HandleFunc("GET /entry/{index}", n.Answer(lookups.serveEntry))
 	n.Public.HandleFunc("GET "+testvote.BallotPath, n.Answer(in.serveTest))
 	n.Health = in.checking.Ready
 	n.Crowd = handler.Crowd

@@ -6,6 +6,8 @@ import (
 	"net/http"
 	"strconv"
 
+	"golang.org/x/sync/semaphore"
+
 	"hustings/internal/crypto/group"
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
@@ -21,40 +23,56 @@ import (
 // maxLookups is the most look-ups that a node has at the replicas at once, so that they cannot crowd ballots out.
 const maxLookups = 8
 
-func (in *intake) serveBallot(w http.ResponseWriter, r *http.Request) error {
+// A finder makes the look-ups in one election.
+type finder struct {
+	board   *boardapi.Client
+	lookups *semaphore.Weighted
+}
+
+var errNoEntry = remote.Problemf(remote.NotFound, "most replicas have no such entry")
+
+func (f finder) serveBallot(w http.ResponseWriter, r *http.Request) error {
 	credential, err := election.ParseHash(r.PathValue("credential"))
 	if err != nil {
 		return remote.Problemf(election.Malformed, "the credential: %v", err)
 	}
-	return in.lookUp(w, r, func(ctx context.Context) (*record.Receipt, error) {
-		return in.Board.Ballot(ctx, group.Element(credential))
+	return f.serve(w, r, func(ctx context.Context) (*record.Receipt, error) {
+		return f.board.Ballot(ctx, group.Element(credential))
 	})
 }
 
-func (in *intake) serveEntry(w http.ResponseWriter, r *http.Request) error {
+func (f finder) serveEntry(w http.ResponseWriter, r *http.Request) error {
 	index, err := strconv.ParseUint(r.PathValue("index"), 10, 32)
 	if err != nil {
 		return remote.Problemf(election.Malformed, "the index must be a whole number below 2^32")
 	}
-	return in.lookUp(w, r, func(ctx context.Context) (*record.Receipt, error) { return in.Board.Entry(ctx, int64(index)) })
+	return f.serve(w, r, func(ctx context.Context) (*record.Receipt, error) { return f.board.Entry(ctx, int64(index)) })
 }
 
-func (in *intake) lookUp(w http.ResponseWriter, r *http.Request, find func(context.Context) (*record.Receipt, error)) error {
-	if err := in.CheckAsked(r); err != nil {
+func (f finder) serve(w http.ResponseWriter, r *http.Request, find func(context.Context) (*record.Receipt, error)) error {
+	receipt, err := f.lookUp(r, find)
+	if err != nil {
 		return err
+	}
+	return node.Reply(w, node.TextType, receipt.Text())
+}
+
+func (f finder) lookUp(r *http.Request, find func(context.Context) (*record.Receipt, error)) (*record.Receipt, error) {
+	if err := node.CheckAsked(f.board.Election(), r); err != nil {
+		return nil, err
 	}
 	ctx, cancel := context.WithTimeout(r.Context(), hedge.Linger)
 	defer cancel()
-	if err := in.lookups.Acquire(ctx, 1); err != nil {
-		return remote.Problemf(remote.Busy, "this node has too many look-ups under way")
+	if err := f.lookups.Acquire(ctx, 1); err != nil {
+		return nil, remote.Problemf(remote.Busy, "this node has too many look-ups under way")
 	}
-	defer in.lookups.Release(1)
+	defer f.lookups.Release(1)
 	receipt, err := find(ctx)
 	switch {
 	case errors.Is(err, boardapi.ErrNone):
-		return remote.Problemf(remote.NotFound, "most replicas have no such entry")
+		return nil, errNoEntry
 	case err != nil: // Its text would name the replicas' peer addresses.
-		return remote.Problemf(remote.Busy, "too few replicas answer this node")
+		return nil, remote.Problemf(remote.Busy, "too few replicas answer this node")
 	}
-	return node.Reply(w, node.TextType, receipt.Text())
+	return receipt, nil
 }

@@ -81,7 +81,7 @@ func FinalCheckpoint(ctx context.Context, e *election.Election, log *record.Log)
 	final := false
 	err = log.Read(ctx, latest, max(latest.N-1, 0), func(_ int64, entries [][]byte) error {
 		entry, err := e.Authenticate(entries[len(entries)-1])
-		final = err == nil && entry.Kind() == election.KindResult
+		final = err == nil && entry.Kind().Ends()
 		return nil
 	})
 	if err == nil && !final {

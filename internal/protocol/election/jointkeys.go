@@ -237,6 +237,19 @@ func (s *State) PublicShares(batch int) (all []dkg.PublicShares[blindsig.Key]) {
 	return all
 }
 
+// KeyTableFrom returns the table that the entries of the KeyKinds give.
+func (e *Election) KeyTableFrom(entries [][]byte) (*KeyTable, error) {
+	parts, err := e.readKeyParts(entries)
+	if err != nil {
+		return nil, err
+	}
+	table, refusal := parts.joint.confirmedTable()
+	if refusal != nil {
+		return nil, refusal
+	}
+	return table, nil
+}
+
 // KeyTable returns the table that the log's public shares give. The error is a *Refusal.
 func (s *State) KeyTable() (*KeyTable, error) {
 	s.mu.RLock()

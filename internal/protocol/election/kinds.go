@@ -1,6 +1,9 @@
 package election
 
-import "fmt"
+import (
+"fmt"
+"slices"
+)
 
 // Kind is the first byte of an entry.
 type Kind byte
@@ -170,6 +173,12 @@ func (k Kind) Author() Role { return kinds[k].author }
 func (k Kind) Joint() bool {
 	return k.Author() == Board && k != KindReplicaRisk && k != KindReport && k != KindFiled
 }
+
+// Endings are the kinds of entry that no other can follow.
+var Endings = []Kind{KindResult, KindAdjourn, KindVoid, KindReplicaVoid}
+
+// Ends reports whether the kind is one of the Endings.
+func (k Kind) Ends() bool { return slices.Contains(Endings, k) }
 
 // ParseKind returns the kind that String calls name.
 func ParseKind(name string) (Kind, error) {

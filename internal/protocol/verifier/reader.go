@@ -66,7 +66,7 @@ func (r *Reader) Follow(ctx context.Context) error {
 	if r.Log.Seen().N > 0 {
 		next = r.Log.Latest
 	}
-	for state := r.Verifier.config.State; state.Summary().Phase != election.Final; next = r.Log.Next {
+	for state := r.Verifier.config.State; !state.Summary().Over(); next = r.Log.Next {
 		checkpoint, err := next(ctx)
 		if err != nil {
 			return err

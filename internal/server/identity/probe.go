@@ -40,7 +40,8 @@ func (id *Identity) AskCondition(ctx context.Context, of election.Party) (c Cond
 	transport := peer.Client.Transport.(*http.Transport)
 
 	p.mu.Lock()
-	if !p.renewing && (p.failure != nil || time.Since(p.renewed) >= life) {
+	// A round leaves the trial of new connections to its meeting.
+	if id.meeting == nil && !p.renewing && (p.failure != nil || time.Since(p.renewed) >= life) {
 		p.renewing = true
 		go id.renew(context.WithoutCancel(ctx), p, of, peer.URL, transport.Clone())
 	}

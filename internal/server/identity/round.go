@@ -2,6 +2,7 @@ package identity
 
 import (
 	"hustings/internal/protocol/election"
+	"hustings/internal/transport/addressbook"
 	"hustings/internal/transport/boardapi"
 	"hustings/internal/transport/remote"
 )
@@ -14,19 +15,25 @@ func (id *Identity) InRound(round *election.Election) (*Identity, error) {
 		return nil, err
 	}
 	inRound := &Identity{Election: round, Network: id.Addresses().ForRound(id.Election, round), Key: id.Key, Self: self, meeting: id}
+	inRound.rosters.byParty = map[election.Party]addressbook.Roster{}
 	inRound.Board = id.RoundBoard(round)
 	return inRound, nil
 }
 
 // RoundBoard returns a meeting's party's client of a round's replicas, which answer it even if it is omitted.
 func (id *Identity) RoundBoard(round *election.Election) *boardapi.Client {
+	client := boardapi.NewClient(round, id.RoundReplicas(round))
+	client.Home = id.Board.Home
+	return client
+}
+
+// RoundReplicas returns the replicas' peer listeners as they are in a round.
+func (id *Identity) RoundReplicas(round *election.Election) []remote.Peer {
 	replicas := id.Peers(election.Board)
 	for i := range replicas {
 		replicas[i] = below(round, replicas[i])
 	}
-	client := boardapi.NewClient(round, replicas)
-	client.Home = id.Board.Home
-	return client
+	return replicas
 }
 
 func below(round *election.Election, peer remote.Peer) remote.Peer {

@@ -35,10 +35,13 @@ func (n *Node) Answer(h Handler) http.HandlerFunc {
 }
 
 // CheckAsked refuses a request that names another election. A page that was left open must not take a later election's answers for its own.
-func (n *Node) CheckAsked(r *http.Request) error {
+func (n *Node) CheckAsked(r *http.Request) error { return CheckAsked(n.Election, r) }
+
+// CheckAsked is the Node's, for any election.
+func CheckAsked(e *election.Election, r *http.Request) error {
 	wanted := r.URL.Query().Get(remote.ElectionQuery)
-	if wanted != "" && wanted != n.Election.ID.String() {
-		return remote.Problemf(remote.OtherElection, "this node holds another election, %s", n.Election.ID)
+	if wanted != "" && wanted != e.ID.String() {
+		return remote.Problemf(remote.OtherElection, "this node holds another election, %s", e.ID)
 	}
 	return nil
 }

@@ -90,10 +90,13 @@ func (r Round) State(round *election.Election) (state State, err error) {
 		if err != nil {
 			return 0, err
 		}
-		state = max(state, stateAfter[entry.Kind()])
+		state = state.After(entry.Kind())
 	}
 	return state, nil
 }
+
+// After returns the state that follows from one more entry.
+func (s State) After(kind election.Kind) State { return max(s, stateAfter[kind]) }
 
 // Kinds are those of a Round's Entries.
 var Kinds = []election.Kind{election.KindOpen, election.KindClose, election.KindResult, election.KindVoid, election.KindReplicaVoid}

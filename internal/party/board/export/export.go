@@ -87,6 +87,9 @@ func Write(ctx context.Context, e *election.Election, from Source, dir string) (
 	if err == nil {
 		err = syncAll(ctx, dir)
 	}
+	if err == nil {
+		err = x.copyRounds(ctx)
+	}
 	if err != nil {
 		return c, err
 	}
@@ -129,7 +132,7 @@ func isExport(e *election.Election, dir string, held []os.DirEntry) bool {
 	manifest, err := durable.ReadFile(filepath.Join(dir, record.ManifestFile), election.MaxManifestSize)
 	cutShort := len(held) == 1 && bytes.HasPrefix(e.Bytes, manifest) // It is written first, and a full disk can end that.
 	return err == nil && (cutShort || bytes.Equal(manifest, e.Bytes)) && !slices.ContainsFunc(held, func(file os.DirEntry) bool {
-		return !slices.Contains([]string{record.ManifestFile, record.CheckpointFile, record.IndexFile, "tile", "chunk"}, file.Name()) && !durable.IsTemp(file.Name())
+		return !slices.Contains([]string{record.ManifestFile, record.CheckpointFile, record.IndexFile, "tile", "chunk", "r"}, file.Name()) && !durable.IsTemp(file.Name())
 	})
 }
 
@@ -231,7 +234,7 @@ func (x *exporter) add(entries [][]byte) error {
 		entry, _ := x.e.Parse(raw) // What does not parse is for a checker to find.
 		x.named = append(x.named, election.Blobs(entry)...)
 		x.notices = append(x.notices, election.Notice{Entry: entry})
-		x.final = election.Kind(raw[0]) == election.KindResult
+		x.final = election.Kind(raw[0]).Ends()
 	}
 	x.pending = append(x.pending, entries...)
 	first, full := len(x.roots), len(x.pending)/record.TileWidth

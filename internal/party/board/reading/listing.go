@@ -11,6 +11,7 @@ import (
 	"sort"
 	"strings"
 	"sync"
+	"time"
 
 	"hustings/internal/party/board/logstore"
 	"hustings/internal/protocol/election"
@@ -26,6 +27,8 @@ const (
 	maxListingCache = 16 << 20
 	// listingBuffer is how much of an answer gathers before it is written.
 	listingBuffer = 16 << 10
+	// listWait is how long a request may wait for the first entry of its list.
+	listWait = 5 * time.Second
 )
 
 // A listing is what the answers to GET /entries share. Every voter asks for the entries
@@ -51,6 +54,14 @@ func (s *Server) serveEntries(w http.ResponseWriter, req *http.Request) error {
 	indexes, err := s.selected(req)
 	if err != nil {
 		return err
+	}
+	if len(indexes) == 0 && req.FormValue(boardapi.WaitQuery) != "" {
+		ctx, cancel := context.WithTimeout(req.Context(), listWait)
+		defer cancel()
+		s.Checkpoint.Until(ctx, func(*record.Checkpoint) bool {
+			indexes, _ = s.selected(req) // The request has passed once.
+			return len(indexes) > 0
+		})
 	}
 	cache, err := s.cacheOver(req.Context(), indexes)
 	if err != nil {
