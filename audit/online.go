@@ -91,7 +91,11 @@ func (r *online) Manifest(ctx context.Context, parse checker.ManifestParser) (*e
 func (r *online) Open(ctx context.Context, e *election.Election) (*record.Log, chunk.Source) {
 	asking, stop := context.WithTimeout(ctx, bookWait)
 	defer stop()
-	network, err := download(asking, r.servers, "network", addressbook.MaxNetworkSize, bookRetries, addressbook.ParseNetwork)
+	tries := bookRetries
+	if e.IsRound() && !r.follow { // Only a live round has a book.
+		tries = 0
+	}
+	network, err := download(asking, r.servers, "network", addressbook.MaxNetworkSize, tries, addressbook.ParseNetwork)
 	if err != nil {
 		network = new(addressbook.Network) // A mirror has none.
 	}
@@ -141,12 +145,24 @@ func (r *online) Run(ctx context.Context) error {
 // signedURLs returns the public URL of each party of a role, or an empty one if the party has not signed it.
 func signedURLs(e *election.Election, network *addressbook.Network, role election.Role) []string {
 	urls := network.URLs(e, role)
-	for i, card := range e.Cards(role) {
-		if e.Rules().SignedAddresses && !network.Nodes[election.Party{Role: role, Index: i}].SignedBy(role, card.SigningKey) {
+	for i := range urls {
+		if e.Rules().SignedAddresses && !network.IsSigned(e, election.Party{Role: role, Index: i}) {
 			urls[i] = ""
 		}
 	}
 	return urls
+}
+
+func (r *online) Round(number int, scratch *chunk.Store) (checker.Copy, error) {
+	round := &online{client: r.client, scratch: scratch}
+	for _, server := range r.servers {
+		server.URL += election.RoundPath(number)
+		round.servers = append(round.servers, server)
+	}
+	for _, replica := range r.peers[len(r.servers):r.logCopies] {
+		round.servers = append(round.servers, remote.Peer{URL: replica.URL + election.RoundPath(number), Client: replica.Client})
+	}
+	return round, nil
 }
 
 func (r *online) Follows() bool { return r.follow }

@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 
 	"hustings/internal/protocol/chunk"
@@ -67,6 +68,14 @@ func (f *folder) Open(_ context.Context, e *election.Election) (*record.Log, chu
 	return record.OpenFolder(e, f.dir), f
 }
 
+func (f *folder) Round(number int, scratch *chunk.Store) (Copy, error) {
+	dir := filepath.Join(f.dir, election.RoundPath(number))
+	if _, err := os.Stat(dir); err != nil {
+		return nil, verifier.Unreadable(verifier.CheckManifest, err)
+	}
+	return OpenFolder(dir, scratch)
+}
+
 // Get implements chunk.Source.
 func (f *folder) Get(ctx context.Context, h election.Hash) ([]byte, error) {
 	if f.scratch.Has(h) {
@@ -110,9 +119,14 @@ func (f *folder) checkChunks(ctx context.Context, notices []election.Notice) ([]
 	})
 }
 
-// checkFiles shows that the folder holds nothing but a log of some size and the given chunks.
-func (f *folder) checkFiles(size int64, hashes []election.Hash) error {
+// checkFiles shows that the folder holds nothing but a log of some size, the given chunks, and the folders of so many rounds.
+func (f *folder) checkFiles(size int64, hashes []election.Hash, rounds int) error {
 	strays := maps.Clone(f.files)
+	maps.DeleteFunc(strays, func(path string, _ bool) bool {
+		var number int
+		_, err := fmt.Sscanf(path, "r/%d/", &number)
+		return err == nil && number >= 1 && number <= rounds && strings.HasPrefix("/"+path, election.RoundPath(number)+"/")
+	})
 	delete(strays, record.ManifestFile)
 	delete(strays, record.CheckpointFile)
 	delete(strays, record.IndexFile)

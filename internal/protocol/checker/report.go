@@ -73,6 +73,13 @@ type Report struct {
 	Checkpoint string         `json:"checkpoint,omitempty"`
 	Phase      election.Phase `json:"phase,omitzero"`
 
+	// Rounds holds a meeting's, by number. Its Claims and Ballots are then the sums over those that were counted, and it has no Result.
+	Rounds []*Report `json:"rounds,omitzero"`
+	// Round is a round's number, and Omitted names the groups that had no part in it. A round that is Void has no Result.
+	Round   int      `json:"round,omitempty"`
+	Omitted []string `json:"omitted,omitempty"`
+	Void    *Void    `json:"void,omitempty"`
+
 	Members  int `json:"members"`
 	Struck   int `json:"struck"`
 	Reissues int `json:"reissues"`
@@ -135,6 +142,9 @@ func (r *Report) describe(e *election.Election) {
 	r.Manifest, r.Election, r.Fingerprint, r.Title = &e.Manifest, e.ID, e.Fingerprint(), e.Title
 	r.Suite, r.Groups, r.Insecure = e.Suite, []string{e.Group.Name(), e.Blind.Name()}, e.Insecure()
 	r.noteElectorates(e)
+	if e.IsRound() {
+		r.Round, r.Omitted = e.Round.Number, e.Round.Omitted
+	}
 }
 
 func (r *Report) summarise(s election.Summary, c record.Checkpoint, status verifier.Status) {
@@ -169,7 +179,7 @@ func (r *Report) conclude(err error) {
 		r.Failure, _ = errors.AsType[*Finding](err)
 	}
 	// These checks fail for any election that is still running.
-	early := []string{verifier.CheckChain, verifier.CheckDecrypted, verifier.CheckFinished}
+	early := []string{verifier.CheckChain, verifier.CheckDecrypted, verifier.CheckFinished, checkAdjourned}
 	switch {
 	case r.OK:
 		r.Verdict = Verified
@@ -200,9 +210,9 @@ func (r *Report) WriteText(w io.Writer, stages bool) error {
 		fmt.Fprintf(out, "\n%s\n", IncompleteCaveat)
 	}
 	if r.OK {
-		r.writeCount(out, stages)
+		r.writeOutcome(out, stages)
 	}
-	if r.OK && r.LinksChecked != nil {
+	if r.Result != nil && r.LinksChecked != nil {
 		fmt.Fprintf(out, "\n%d of %d shuffles have passed alone, each against its own two lists.\n", *r.LinksChecked, len(r.Chain))
 	}
 	for _, f := range r.Rejected {
@@ -216,6 +226,8 @@ func (r *Report) WriteText(w io.Writer, stages bool) error {
 	if caveats := r.MixCaveats(); r.OK && len(caveats) > 0 {
 		fmt.Fprintf(out, "\n%s\n\nVerified: every claim and ballot, the mix as a whole, the decryption and the count. Only %d of %d shuffles have passed alone.\n",
 			strings.Join(caveats, "\n"), len(r.Chain)-len(caveats), len(r.Chain))
+	} else if r.OK && r.Void != nil {
+		fmt.Fprintln(out, "\nVerified: every claim and ballot, and that the round is void. It has NO RESULT.")
 	} else {
 		fmt.Fprintf(out, "\n%s\n", lastWords[r.Verdict])
 	}

@@ -1,7 +1,6 @@
 package checker
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"encoding/json"
@@ -45,6 +44,8 @@ type Copy interface {
 	Open(context.Context, *election.Election) (*record.Log, chunk.Source)
 	// Obtain returns nil if the whole of a list can be read, and chunk.ErrMissing if some of it is nowhere.
 	Obtain(context.Context, election.Blob) error
+	// Round returns the copy of one of a meeting's rounds.
+	Round(number int, scratch *chunk.Store) (Copy, error)
 }
 
 // Servers are a Copy on other machines. Nothing that they give is trusted.
@@ -70,6 +71,8 @@ type checker struct {
 	scratch  *chunk.Store
 	copy     Copy
 	recalled []record.Checkpoint // those of Options.Seen
+	// ofRounds holds those of a meeting's Options.Seen that are not of its own log, and that no round has taken yet.
+	ofRounds [][]byte
 }
 
 // Verify checks the copy that open returns, which keeps its lists in scratch. The report is never nil, and is OK exactly when
@@ -217,6 +220,9 @@ func (c *checker) checkRecord(ctx context.Context, state *election.State) error 
 		if err := c.readLog(working, r, state, live); err != nil {
 			return err
 		}
+		if state.Summary().Void {
+			return nil
+		}
 		status, err := mix.Wait(working, func(s verifier.Status) bool { return s.Settled })
 		if err == nil && c.EveryLink && status.Complete {
 			err = c.checkEveryLink(working, mix, status)
@@ -240,18 +246,24 @@ func (c *checker) checkRecord(ctx context.Context, state *election.State) error 
 			return err
 		}
 	}
-	if err := checkExcess(state); err != nil {
+	c.report.Void = VoidOf(state)
+	counted := c.report.Void == nil && !state.Election().IsMeeting()
+	switch {
+	case counted:
+		err = cmp.Or(checkExcess(state), checkOutcome(state, status))
+	case state.Election().IsMeeting():
+		err = c.checkRounds(ctx, state)
+	}
+	if err == nil && isFolder {
+		err = f.checkFiles(r.Checkpoint.N, named, len(state.Rounds()))
+	}
+	if err != nil {
+		c.report.Void, c.report.Rounds = nil, nil
 		return err
 	}
-	if err := checkOutcome(state, status); err != nil {
-		return err
+	if counted {
+		c.report.accept(status.Count)
 	}
-	if isFolder {
-		if err := f.checkFiles(r.Checkpoint.N, named); err != nil {
-			return err
-		}
-	}
-	c.report.accept(status.Count)
 	c.report.noteChanges(state)
 	c.report.noteExtensions(state)
 	c.report.noteRisks(state)
@@ -265,14 +277,11 @@ func (c *checker) recall(e *election.Election, log *record.Log) error {
 		if record.CountReceipts(e, file) > 1 {
 			return fmt.Errorf("file %d of %d holds several receipts or checkpoints: give each in a file of its own", i+1, len(c.Seen))
 		}
-		seen, err := record.OpenCheckpoint(e, file)
-		if text := record.FindReceipt(file); bytes.HasPrefix(text, []byte("c2sp.org/tlog-proof")) {
-			var receipt *record.Receipt
-			if receipt, err = record.NewVerifier(e).Receipt(text); err == nil {
-				seen = receipt.Checkpoint
-			}
-		}
-		if err != nil {
+		seen, err := openSeen(e, file)
+		if err != nil && e.IsMeeting() {
+			c.ofRounds = append(c.ofRounds, file)
+			continue
+		} else if err != nil {
 			return fmt.Errorf("file %d of %d is no checkpoint or receipt of this election: %w", i+1, len(c.Seen), err)
 		}
 		c.recalled = append(c.recalled, seen)
@@ -305,7 +314,7 @@ func (c *checker) readLog(ctx context.Context, r *verifier.Reader, state *electi
 	if live {
 		return r.Follow(ctx)
 	}
-	if len(c.report.Servers) > 1 && state.Summary().Phase != election.Final {
+	if len(c.report.Servers) > 1 && !state.Summary().Over() {
 		return readFurther(ctx, r)
 	}
 	return nil

@@ -1,8 +1,8 @@
 package election
 
 import (
-"fmt"
-"slices"
+	"fmt"
+	"slices"
 )
 
 // Kind is the first byte of an entry.

@@ -52,7 +52,7 @@ var (
 	ErrIncomplete = errors.New("refusing to decrypt before the whole chain of shuffles is verified")
 	ErrSealed     = errors.New("refusing to decrypt before the replicas have unsealed the ballots")
 	ErrHeld       = errors.New("refusing to decrypt before this machine's clock shows the time until which the result is held")
-	ErrVoid = errors.New("refusing to decrypt a round that is void")
+	ErrVoid       = errors.New("refusing to decrypt a round that is void")
 	ErrNotInChain = errors.New("refusing to decrypt a chain that lacks this mixer's own shuffle")
 	ErrNotLost    = errors.New("refusing to decrypt for a mixer that no majority of custodians has voted to stand in for")
 )

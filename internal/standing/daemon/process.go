@@ -22,6 +22,7 @@ import (
 	"hustings/internal/server/node"
 	"hustings/internal/setup"
 	"hustings/internal/standing/groupapi"
+	"hustings/internal/standing/meeting"
 	"hustings/internal/transport/boardapi"
 	"hustings/internal/util/wait"
 )
@@ -121,23 +122,33 @@ func RunNode(ctx context.Context, name string, role election.Role, log *slog.Log
 	config.Socket, config.PeerSocket = sockets(".", name, role)
 	return config.Run(ctx, role, func(ctx context.Context, n *node.Node) error {
 		n.Log = log
-		switch role {
-		case election.Board:
-			return board.Run(ctx, n, board.Options{ReadRate: board.DefaultReadRate})
-		case election.Issuer:
-			return issuer.Run(ctx, n)
-		case election.Intake:
-			return intake.Run(ctx, n)
-		case election.Mixer:
-			var showing sync.WaitGroup
-			defer showing.Wait()
-			ctx, cancel := context.WithCancel(ctx)
-			defer cancel()
-			showing.Go(func() { showBackup(ctx, n) })
-			return mixer.Run(ctx, n)
+		if n.Election.IsMeeting() {
+			return meeting.Run(ctx, n, runRole)
 		}
-		return fmt.Errorf("a group runs no node for the role %q", role)
+		return runRole(ctx, n, board.Options{})
 	})
+}
+
+// runRole implements meeting.Role.
+func runRole(ctx context.Context, n *node.Node, options board.Options) error {
+	switch n.Self.Role {
+	case election.Board:
+		return board.Run(ctx, n, options)
+	case election.Issuer:
+		return issuer.Run(ctx, n)
+	case election.Intake:
+		return intake.Run(ctx, n)
+	case election.Mixer:
+		var showing sync.WaitGroup
+		defer showing.Wait()
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		if n.Election.Has(election.KindBackup) {
+			showing.Go(func() { showBackup(ctx, n) })
+		}
+		return mixer.Run(ctx, n)
+	}
+	return fmt.Errorf("a group runs no node for the role %q", n.Self.Role)
 }
 
 // showBackup proves on the board that the key, which came from the journal, gives the mixer's part of the ballot key.

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strconv"
 	"sync"
+	"time"
 
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
@@ -120,7 +121,12 @@ func (d *newsDesk) serveNews(w http.ResponseWriter, r *http.Request) error {
 			body, _ := json.Marshal(news) // Every field can be marshalled.
 			return node.Reply(w, node.JSONType, body)
 		}
+		// An issuer that is cut off must not keep its part of the hall from the next motion.
+		if fault := d.Condition().Fault; fault != "" {
+			return remote.Problemf(remote.Busy, "%s", fault)
+		}
 		select {
+		case <-wait.Beat(time.Second):
 		case <-roundChanged:
 		case <-logChanged:
 		case <-ctx.Done():

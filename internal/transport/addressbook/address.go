@@ -43,6 +43,17 @@ func (n *Network) Sign(p election.Party, key ed25519.PrivateKey) {
 	}
 }
 
+// IsSigned reports whether a party has signed its public URL, or has none. In a round, it has signed the meeting's.
+func (n *Network) IsSigned(e *election.Election, p election.Party) bool {
+	a, inRound := n.Nodes[p], true
+	if e.IsRound() && a.Public != "" {
+		a.Public, inRound = strings.CutSuffix(a.Public, election.RoundPath(e.Round.Number))
+		inRound = inRound && a.Public != ""
+	}
+	card, _ := e.Card(p)
+	return inRound && a.SignedBy(p.Role, card.SigningKey)
+}
+
 // Verify refuses a book that lacks a node which voters need, or that gives a URL which
 // its party has not signed or may not have. Whoever chose a voter's addresses could route both the claim
 // and the cast to themselves, and so learn which encrypted ballot is that voter's.
@@ -52,17 +63,12 @@ func (n *Network) Verify(e *election.Election) error {
 	}
 	var errs []error
 	for _, role := range election.Roles {
-		for i, card := range e.Cards(role) {
+		for i := range e.Cards(role) {
 			p := election.Party{Role: role, Index: i}
-			a, signed := n.Nodes[p], n.Nodes[p]
-			inRound := true
-			if e.IsRound() && a.Public != "" { // The party has signed the meeting's URL.
-				signed.Public, inRound = strings.CutSuffix(a.Public, election.RoundPath(e.Round.Number))
-			}
-			switch {
+			switch a := n.Nodes[p]; {
 			case a.Public == "" && ServesVoters(role):
 				errs = append(errs, fmt.Errorf("address book: it has no public URL for %s", p))
-			case !inRound || !signed.SignedBy(role, card.SigningKey):
+			case !n.IsSigned(e, p):
 				errs = append(errs, fmt.Errorf("address book: %s has not signed its public URL", p))
 			case a.Public != "":
 				errs = append(errs, e.CheckURL(p, a.Public))

@@ -7,24 +7,28 @@ import (
 	"path/filepath"
 
 	"hustings/internal/protocol/election"
-	"hustings/internal/protocol/record"
+	"hustings/internal/transport/remote"
 )
 
 // copyRounds adds the record of each round to that of a meeting which has adjourned.
 func (x *exporter) copyRounds(ctx context.Context) error {
+	sizes := map[int]int64{}
 	for _, n := range x.notices {
-		notice, isNotice := n.Entry.(*election.RoundNotice)
-		if !isNotice || !x.final {
-			continue
+		if filed, ok := n.Entry.(*election.Filed); ok { // A round's last completes the majority.
+			sizes[filed.Number] = filed.Size
 		}
-		if err := x.copyRound(ctx, notice); err != nil && !errors.Is(err, ErrCopied) {
-			return fmt.Errorf("round %d: %w", notice.Number, err)
+	}
+	for _, n := range x.notices {
+		if notice, ok := n.Entry.(*election.RoundNotice); ok && x.final {
+			if err := x.copyRound(ctx, notice, sizes[notice.Number]); err != nil && !errors.Is(err, ErrCopied) {
+				return fmt.Errorf("round %d: %w", notice.Number, err)
+			}
 		}
 	}
 	return nil
 }
 
-func (x *exporter) copyRound(ctx context.Context, notice *election.RoundNotice) error {
+func (x *exporter) copyRound(ctx context.Context, notice *election.RoundNotice, size int64) error {
 	round, err := x.e.RoundOf(notice)
 	if err != nil {
 		return err
@@ -37,12 +41,16 @@ func (x *exporter) copyRound(ctx context.Context, notice *election.RoundNotice) 
 		server.URL += path
 		from.Servers = append(from.Servers, server)
 	}
-	// One server may have only the start of the round's log.
-	last, err := boardapi.NewClient(round, from.Servers).AwaitEnd(ctx)
+	asking, cancel := context.WithTimeout(ctx, standstill)
+	defer cancel()
+	log := remote.NewLog(round, from.Servers)
+	for err == nil && log.Seen().N < size { // One server may have only the start of the log.
+		_, err = log.Next(asking)
+	}
 	if err != nil {
 		return err
 	}
-	from.Reach = &last.Checkpoint
+	from.Reach = new(log.Seen())
 	_, err = Write(ctx, round, from, filepath.Join(x.dir, path))
 	return err
 }
