@@ -46,6 +46,9 @@ func WriteIndex(dir string, r *audit.Report) error {
 	if !r.OK {
 		return errUnverified
 	}
+	if r.Result == nil {
+		return durable.WriteStream(filepath.Join(dir, record.IndexFile), 0o644, func(w io.Writer) error { return writeRounds(w, r) })
+	}
 	s := summarise(r)
 	s.Index = true
 	return durable.WriteStream(filepath.Join(dir, record.IndexFile), 0o644, s.writeHTML)
@@ -55,6 +58,8 @@ func WriteIndex(dir string, r *audit.Report) error {
 func Write(dir string, r *audit.Report) (paths []string, err error) {
 	if !r.OK {
 		return nil, errUnverified
+	} else if r.Result == nil {
+		return nil, errors.New("a meeting or a void round has no result of its own: give the folder r/NUMBER of a round that was counted, or use 'hustings meeting minutes'")
 	}
 	type file struct {
 		name string
