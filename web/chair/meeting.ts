@@ -26,8 +26,8 @@ export interface Total {
 
 export interface Outcome {
   readonly summary: string;
-  /** Says what the totals are. */
-  readonly caption: string;
+  /** Says what the totals are, unless they are simply the votes. */
+  readonly caption?: string;
   readonly totals: readonly Total[];
   readonly notes: readonly string[] | null;
   /** Those whom a run-off would be between. */

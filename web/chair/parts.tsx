@@ -21,7 +21,7 @@ export function Countdown({ until, ahead }: { until: number; ahead: number }) {
 }
 
 /** Shows the first `most` totals. */
-export function Chart({ outcome: { caption, totals }, most }: { outcome: Outcome; most: number }) {
+export function Chart({ outcome: { caption, totals, notes }, most }: { outcome: Outcome; most: number }) {
   const longest = Math.max(1, ...totals.map(({ votes }) => Number(votes)));
   return (
     <figure class="chart">
@@ -40,7 +40,7 @@ export function Chart({ outcome: { caption, totals }, most }: { outcome: Outcome
       </dl>
       <figcaption>
         {caption}
-        {totals.length > most && ` The minutes give the other ${figure(totals.length - most)}.`}
+        {totals.length > most && ` The minutes give the other ${figure(totals.length - most)}.`} {notes?.join(" ")}
       </figcaption>
     </figure>
   );

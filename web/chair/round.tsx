@@ -64,7 +64,6 @@ function ContestView({ contest, round, write }: Props & { contest: Contest }) {
             {outcome.summary}
           </p>
           <Chart outcome={outcome} most={MOST_TOTALS} />
-          <p class="muted">{outcome.notes?.join(" ")}</p>
         </>
       )}
       {runOff && write && (

@@ -8,7 +8,7 @@ import { describe, figure, listed, putRounds, useMeeting, type Contest, type Mee
 import { Badge, Chart, Countdown } from "./parts.tsx";
 
 const TURN_MS = 8000;
-const MOST_TOTALS = 12;
+const MOST_TOTALS = 8;
 const SCALES = [1, 0.9, 0.8, 0.7, 0.6, 0.5, 0.42];
 
 /** Makes its text smaller until it fits, and says so if it still does not. */

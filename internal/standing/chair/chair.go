@@ -10,53 +10,37 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
 	"slices"
 	"time"
 
 	"hustings/internal/party/officer"
-	"hustings/internal/protocol/charter"
+	"hustings/internal/protocol/count"
 	"hustings/internal/protocol/election"
-	"hustings/internal/server/identity"
 	"hustings/internal/server/node"
-	"hustings/internal/setup"
-	"hustings/internal/standing/caller"
-	"hustings/internal/standing/groupapi"
-	"hustings/internal/transport/addressbook"
 	"hustings/internal/transport/boardapi"
 	"hustings/internal/util/wait"
 )
 
 // A Chair conducts one meeting. It is safe for concurrent use.
 type Chair struct {
-	Called *charter.Called
 	// State is kept up to date by Run, which the other methods need.
 	State wait.Value[State]
 
 	id *node.Identity
 }
 
-// Take returns the chair of a meeting for which the officer's Hold has returned. It asks no server.
-func Take(_ context.Context, o *caller.Officer, c *charter.Called) (*Chair, error) {
-	if !c.Election.IsMeeting() {
-		return nil, fmt.Errorf("%s is not a meeting", c.Name)
+// New returns the chair of the meeting whose officer id is. It asks no server.
+func New(id *node.Identity) (*Chair, error) {
+	if !id.Election.IsMeeting() {
+		return nil, errors.New("this election is not a meeting")
 	}
-	data, err := os.ReadFile(setup.FilesIn(o.Folder(c)).Network)
-	if err != nil {
-		return nil, fmt.Errorf("the groups have not all accepted this meeting yet: %w", err)
-	}
-	network, err := addressbook.ParseNetwork(data)
-	if err != nil {
-		return nil, err
-	}
-	id, err := identity.New(c.Election, network, o.Key, election.Officer)
-	if err != nil {
-		return nil, err
-	}
-	chair := &Chair{Called: c, id: id}
-	chair.State.Set(State{rolls: make([]election.Hash, len(c.Election.Registrars))})
-	return chair, nil
+	c := &Chair{id: id}
+	c.State.Set(State{rolls: make([]election.Hash, len(id.Election.Registrars))})
+	return c, nil
 }
+
+// Meeting returns the meeting's own manifest.
+func (c *Chair) Meeting() *election.Election { return c.id.Election }
 
 // MembersURL is an address of the members' page, at which they can type their codes.
 func (c *Chair) MembersURL() string {
@@ -64,7 +48,7 @@ func (c *Chair) MembersURL() string {
 }
 
 // RecordURL is an address of the meeting's public record.
-func (c *Chair) RecordURL() string { return groupapi.Replicas(c.Called)[0].URL }
+func (c *Chair) RecordURL() string { return c.id.Network.URLs(c.id.Election, election.Board)[0] }
 
 // maxPrepared leaves room, among a meeting's live rounds, for one that is being counted and one from the floor.
 const maxPrepared = election.MaxLiveRounds - 2
@@ -211,6 +195,8 @@ func (r Round) endedError() error {
 	return fmt.Errorf("vote %d has ended, and is %s. %s", r.Number, r.Stage, r.Reason)
 }
 
+var anyMotion = []election.Contest{{ID: "motion", Rule: count.Motion, Title: "A motion"}}
+
 // Omit leaves a group's issuer and mixer out of the rounds that follow, if the charter allows that.
 func (c *Chair) Omit(ctx context.Context, group string) error {
 	if _, err := c.caughtUp(ctx); err != nil {
@@ -221,7 +207,7 @@ func (c *Chair) Omit(ctx context.Context, group string) error {
 		if slices.Contains(s.Omitted, group) {
 			return s
 		}
-		sample := election.Agenda{Rolls: s.rolls, Omitted: append(slices.Clip(s.Omitted), group), Contests: c.Called.Charter.Sample().Contests}
+		sample := election.Agenda{Rolls: s.rolls, Omitted: append(slices.Clip(s.Omitted), group), Contests: anyMotion}
 		if _, err = c.id.Election.NewRound(1, sample); err == nil {
 			s.Omitted = sample.Omitted
 		}
@@ -251,7 +237,7 @@ func (c *Chair) Adjourn(ctx context.Context) error {
 		if r.waits() {
 			err = c.Void(ctx, r.Number, "It was prepared, and the meeting was adjourned.")
 		} else if !r.isFiled() {
-			_, err = c.await(ctx, r.Number, func(State, Round) bool { return false })
+			_, err = c.awaitEnd(ctx, r.Number)
 		}
 		if err != nil {
 			return err

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"hustings/audit"
 	"hustings/internal/protocol/election"
 	"hustings/internal/transport/boardapi"
 )
@@ -114,7 +115,7 @@ func (c *Chair) Void(ctx context.Context, number int, reason string) error {
 		}
 	}
 	if err == nil {
-		r, err = c.await(ctx, number, func(State, Round) bool { return false })
+		r, err = c.awaitEnd(ctx, number)
 	}
 	if err == nil && r.Stage != Void {
 		return r.endedError()
@@ -136,4 +137,28 @@ func (c *Chair) find(ctx context.Context, number int) (Round, error) {
 		return Round{}, err
 	}
 	return c.await(ctx, number, func(_ State, r Round) bool { return r.size > 0 })
+}
+
+// Result waits for the end of a round, and returns its report if it is verified.
+func (c *Chair) Result(ctx context.Context, number int) (*audit.Report, error) {
+	r, err := c.awaitEnd(ctx, number)
+	if err == nil && r.Stage != Verified {
+		err = r.endedError()
+	}
+	return r.Report, err
+}
+
+// AwaitCounts waits until every round that has closed so far has been checked.
+func (c *Chair) AwaitCounts(ctx context.Context) error {
+	s, err := c.caughtUp(ctx)
+	for _, r := range s.Rounds {
+		if err == nil && r.Stage == Counting {
+			_, err = c.awaitEnd(ctx, r.Number)
+		}
+	}
+	return err
+}
+
+func (c *Chair) awaitEnd(ctx context.Context, number int) (Round, error) {
+	return c.await(ctx, number, func(State, Round) bool { return false })
 }

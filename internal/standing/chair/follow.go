@@ -34,7 +34,7 @@ func (c *Chair) Run(ctx context.Context) error {
 
 // follow reads the meeting's log to its end, and starts the check of each round that it finds.
 func (c *Chair) follow(ctx context.Context, tasks *errgroup.Group) error {
-	log := remote.NewLog(c.id.Election, groupapi.Replicas(c.Called))
+	log := remote.NewLog(c.id.Election, remote.Servers(client, c.id.Network.URLs(c.id.Election, election.Board)...))
 	log.Patient = true
 	// After a restart, the rounds that are over are checked one at a time, beside those that are under way.
 	backlog := semaphore.NewWeighted(1)
@@ -139,7 +139,7 @@ func (c *Chair) check(ctx context.Context, r Round) error {
 	urls := r.id.Network.URLs(r.id.Election, election.Board)
 	o := audit.Options{
 		Election: r.id.Election.ID.String(), Follow: true, Mirrors: urls[1:], AllowInsecure: true, // The charter fixes the suite.
-		Client: &http.Client{Transport: byOrigin{}, CheckRedirect: remote.NoRedirect},
+		Client: client,
 		Observe: func(log *election.State) {
 			c.updateRound(r.Number, func(r *Round) { r.observe(log) })
 			if log.Summary().Void {
@@ -160,7 +160,9 @@ func (c *Chair) check(ctx context.Context, r Round) error {
 	return ctx.Err()
 }
 
-// byOrigin lets all rounds share the connections to a group's server.
+// client lets all rounds share the connections to a group's server.
+var client = &http.Client{Transport: byOrigin{}, CheckRedirect: remote.NoRedirect}
+
 type byOrigin struct{}
 
 func (byOrigin) RoundTrip(r *http.Request) (*http.Response, error) {

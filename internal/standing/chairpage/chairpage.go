@@ -133,7 +133,7 @@ func (s *server) writing(step func(context.Context, []election.Contest) (int, er
 	return func(ctx context.Context, o orders) (err error) {
 		contests := s.chair.State.Load().Round(o.Number).Contests
 		if o.Number == 0 {
-			contests, err = contestsOf(o.Questions, &s.chair.Called.Election.Manifest)
+			contests, err = contestsOf(o.Questions, &s.chair.Meeting().Manifest)
 		}
 		if err == nil {
 			_, err = step(ctx, contests)

@@ -45,7 +45,7 @@ type contest struct {
 
 type outcome struct {
 	Summary string   `json:"summary"`
-	Caption string   `json:"caption"`
+	Caption string   `json:"caption,omitempty"`
 	Totals  []total  `json:"totals"`
 	Notes   []string `json:"notes"`
 	RunOff  []string `json:"run_off,omitempty"`
@@ -63,11 +63,14 @@ type total struct {
 }
 
 func viewOf(c *chair.Chair, s chair.State) view {
-	e := c.Called.Election
+	e := c.Meeting()
 	v := view{Title: e.Title, Fingerprint: e.Fingerprint(), Insecure: e.Insecure(), Classes: e.ClassList, Adjourned: s.Adjourned}
-	for _, g := range c.Called.Charter.Groups {
-		mayOmit := e.Meeting.Omission && (g.Has(election.Issuer) || g.Has(election.Mixer))
-		v.Groups = append(v.Groups, group{g.Name, slices.Contains(s.Lost, g.Name), slices.Contains(s.Omitted, g.Name), mayOmit})
+	for _, card := range slices.Concat(e.Replicas, e.Issuers, e.Intakes, e.Mixers) {
+		named := func(other election.Card) bool { return other.Name == card.Name }
+		mayOmit := e.Meeting.Omission && (slices.ContainsFunc(e.Issuers, named) || slices.ContainsFunc(e.Mixers, named))
+		if g := (group{card.Name, slices.Contains(s.Lost, card.Name), slices.Contains(s.Omitted, card.Name), mayOmit}); !slices.Contains(v.Groups, g) {
+			v.Groups = append(v.Groups, g)
+		}
 	}
 	for _, r := range s.Rounds {
 		shown := round{Round: r, PutAt: max(r.PutAt.UnixMilli(), 0), ClosesAt: max(r.ClosesAt.UnixMilli(), 0)}
@@ -87,7 +90,7 @@ func viewOf(c *chair.Chair, s chair.State) view {
 func outcomeOf(r *audit.Report, index int) *outcome {
 	c, result := r.Contests[index], &r.Result.Contests[index]
 	names := result.Labels(c.OptionNames())
-	o := &outcome{Summary: strings.TrimSuffix(result.Outcome(names), ".") + ".", Caption: "Votes.", Notes: result.Notes(names), Margin: r.DescribeMargin(c)}
+	o := &outcome{Summary: strings.TrimSuffix(result.Outcome(names), ".") + ".", Notes: result.Notes(names), Margin: r.DescribeMargin(c)}
 	if margin := r.Margins[c.ID]; margin != nil {
 		o.Close = margin.ByUnused
 	}
