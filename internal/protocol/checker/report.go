@@ -211,6 +211,7 @@ func (r *Report) WriteText(w io.Writer, stages bool) error {
 	}
 	if r.OK {
 		r.writeOutcome(out, stages)
+		fmt.Fprintf(out, "\n%s\n", ForgeryCaveat)
 	}
 	if r.Result != nil && r.LinksChecked != nil {
 		fmt.Fprintf(out, "\n%d of %d shuffles have passed alone, each against its own two lists.\n", *r.LinksChecked, len(r.Chain))
@@ -299,5 +300,4 @@ func (r *Report) writeCount(out io.Writer, stages bool) {
 			fmt.Fprintf(out, "Changes to its electorate after the approval: %s.\n", change)
 		}
 	}
-	fmt.Fprintf(out, "\n%s\n", ForgeryCaveat)
 }

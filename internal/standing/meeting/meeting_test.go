@@ -109,7 +109,7 @@ func TestAMeetingCountsEachRoundUnderOneSetOfCodes(t *testing.T) {
 		}
 		var text bytes.Buffer
 		h.Check(report.WriteText(&text, false))
-		if !slices.Equal(outcomes, []string{"1 to 2", "2 to 0", "Withdrawn"}) || report.Ballots != 5 || !strings.Contains(text.String(), "VOID") {
+		if !slices.Equal(outcomes, []string{"1.00000 to 2.00000", "2.00000 to 0.00000", "Withdrawn"}) || report.Ballots != 5 || !strings.Contains(text.String(), "VOID") {
 			t.Errorf("%s gave %q:\n%s", location, outcomes, &text)
 		}
 	}
