@@ -104,7 +104,9 @@ func (r *Report) describeChange(state *election.State, entry election.Entry, was
 	case *election.Extend:
 		text = "Extended to " + r.FormatTime(x.Deadline) + "."
 	case *election.Stop:
-		text = "Ended by hand."
+		if !state.Election().IsRound() { // Every round is.
+			text = "Ended by hand."
+		}
 	case *election.End:
 		text = describeEnd(state, x)
 	case *election.Amend:

@@ -101,7 +101,8 @@ func (log *meetingLog) add(e *election.Election, raw []byte) error {
 			return fmt.Errorf("the replicas have filed round %d, which was not live", x.Number)
 		}
 		r := log.rounds[x.Number-1]
-		if r.named[x.Ending]++; r.named[x.Ending] == election.Majority(len(e.Replicas)) {
+		r.named[x.Ending]++
+		if r.named[x.Ending] == election.Majority(len(e.Replicas)) {
 			close(r.filed)
 		}
 	case *election.Adjourn:
