@@ -1,7 +1,7 @@
 /** The making of the issuers' keys and the ballot key (L5 to L9). */
 import { sha256 } from "@noble/hashes/sha2.js";
 import { equalBytes, join, uint, utf8 } from "../protocol/bytes.ts";
-import { makesKeysTogether, type Entry } from "../protocol/entry.ts";
+import { electionHas, makesKeysTogether, type Entry } from "../protocol/entry.ts";
 import { demand, required } from "../protocol/failure.ts";
 import { decodeAllProper, encodeAll, type Point } from "../protocol/group.ts";
 import { ballotKey, keysAfter, mixerKeyContext, type JointKeys } from "../protocol/keys.ts";
@@ -36,9 +36,10 @@ export class Ceremony {
     this.table = new KeyTable(election);
   }
 
-  /** Whether the keys are ready, and every mixer has a backup. */
+  /** Whether the keys are ready, and every mixer has any backup that it needs. */
   get complete(): boolean {
-    return this.keys !== undefined && this.backups === this.election.cards.mixer.length;
+    const needed = electionHas(this.election, "backup") ? this.election.cards.mixer.length : 0;
+    return this.keys !== undefined && this.backups === needed;
   }
 
   get ballotKey(): readonly Point[] | undefined {

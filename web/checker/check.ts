@@ -20,9 +20,11 @@ import { checkSeen, readSeen, reportFork } from "./fork.ts";
 import { Judge } from "./judge.ts";
 import type { Log } from "./log.ts";
 import { lotSeed } from "./lot.ts";
+import { checkFiled, checkFollows, checkRoundLog, isAbout } from "./meeting.ts";
 import { RecordCopy } from "./record.ts";
 import { replay } from "./replay.ts";
 import type { Extension, Progress, Report } from "./report.ts";
+import type { Noticed } from "./rounds.ts";
 import { Generators } from "./shuffle.ts";
 import { Unfinished, type Source } from "./sources.ts";
 import { Workers, type Thread } from "./workers.ts";
@@ -45,7 +47,7 @@ export interface Options {
 }
 
 /** The checks that fail for any election that is not over yet. */
-const EARLY = ["A12", "A13", "A14"];
+const EARLY = ["A12", "A13", "A14", "V12"];
 
 function isNamed({ id }: Election, name: string): boolean {
   try {
@@ -72,11 +74,17 @@ function checkManifest(bytes: Uint8Array, options: Options, report: Report): Ele
 }
 
 /** Makes checks A4, A5 and A17, and returns the log's entries. */
-async function readLog(record: RecordCopy, election: Election, options: Options): Promise<Uint8Array[]> {
+async function readLog(
+  record: RecordCopy,
+  election: Election,
+  options: Options,
+  round?: Noticed,
+): Promise<Uint8Array[]> {
   const checkpoints = await record.checkpoints(election);
   const given = (options.seen ?? []).map((text) => readSeen(election, text));
   const least = Math.max(0, ...given.map(({ size }) => size));
   const own = at(checkpoints, 0).size < least ? await record.reach(election, least) : at(checkpoints, 0);
+  if (round) checkFiled(round, own);
   const onProgress = (done: number) => options.onProgress?.({ step: "download", done, total: own.size });
   const { entries, leaves } = await record.log(own, onProgress);
   for (const seen of [...checkpoints, ...given]) if (seen !== own) checkSeen(own, leaves, seen);
@@ -131,21 +139,84 @@ function countPapers(
   });
 }
 
-async function run(record: RecordCopy, options: Options, report: Report): Promise<void> {
+/** A round that is being checked, with its meeting's log. */
+interface Part {
+  readonly meeting: Log;
+  readonly round: Noticed;
+}
+
+/** Checks one log and what follows from it: an election's, a meeting's, or that of a round, which is `part` of a meeting. */
+async function run(record: RecordCopy, options: Options, report: Report, part?: Part): Promise<void> {
   const { onProgress = () => undefined } = options;
-  const [manifest, election] = await record.file("manifest", "A1", (bytes) => {
-    return [bytes, checkManifest(bytes, options, report)] as const;
+  const [manifest, election] = await record.file("manifest", part ? "V13" : "A1", (bytes) => {
+    const election = checkManifest(bytes, options, report);
+    if (part) checkFollows(part.round, election);
+    return [bytes, election] as const;
   });
-  if (options.fork !== undefined) reportFork(election, options.fork);
+  const own = election.manifest.meeting ? evidenceOn(election, options) : options;
+  if (own.fork !== undefined) reportFork(election, own.fork);
   await record.identify(election);
-  const entries = await readLog(record, election, options);
+  const entries = await readLog(record, election, own, part?.round);
   const workers = new Workers(options.threads);
   const log = await replay({ record, election, manifest, workers, onProgress }, entries);
   report.log = summarize(log);
+  if (part) checkRoundLog(part.meeting, part.round, log);
   const { excess } = log.poll;
   if (excess !== undefined) throw new Fault("C8", "issuers", `entry ${excess} is a ballot beyond its class's claims`);
-  if (log.phase !== "mixing" && log.phase !== "final") throw new Fault("A14", "board", "the poll has not closed");
+  const { reason } = log.voiding;
+  if (election.manifest.meeting) await checkRounds(record, log, options, report);
+  else if (reason === undefined) await checkCount(record, log, workers, onProgress, report);
+  else {
+    await record.checkNoOtherFile();
+    report.void = { reason, shares_may_have_left: log.mix.isShuffledByAll };
+  }
+  report.verdict = "verified";
+}
 
+/** Returns the options with only those of the user's receipts, checkpoints and proofs that are about one log. */
+function evidenceOn(election: Election, { seen, fork, ...rest }: Options): Options {
+  const about = (text?: string) => !!text && isAbout(election, text);
+  return { ...rest, seen: seen?.filter(about), fork: about(fork) ? fork : undefined };
+}
+
+/** Checks that a meeting has ended, and then each of its rounds in turn. */
+async function checkRounds(record: RecordCopy, meeting: Log, options: Options, report: Report): Promise<void> {
+  if (meeting.phase !== "final") throw new Fault("V12", "board", "the meeting has not been adjourned");
+  const { noticed } = meeting.rounds;
+  const logs = [meeting.election, ...noticed.map(({ election }) => election)];
+  const isStray = (text: string) => !logs.some((election) => isAbout(election, text));
+  if (options.fork !== undefined && isStray(options.fork)) reportFork(meeting.election, options.fork);
+  for (const text of options.seen?.filter(isStray) ?? []) readSeen(meeting.election, text);
+  report.rounds = [];
+  for (const [index, round] of noticed.entries()) {
+    const { contests, round: terms } = round.election.manifest;
+    const titles = Object.fromEntries(contests.map(({ id, title }) => [id, title]));
+    const number = index + 1;
+    const own: Report = {
+      verdict: "unfinished",
+      rejected: [],
+      round: { number, titles, omitted: terms?.omitted ?? [] },
+    };
+    report.rounds.push(own);
+    const given = { ...evidenceOn(round.election, options), election: undefined };
+    await run(await record.below(`r/${number}/`), given, own, { meeting, round }).catch((error: unknown) => {
+      if (error instanceof Error) error.message = `round ${number}: ${error.message}`;
+      throw error;
+    });
+  }
+  await record.checkNoOtherFile();
+}
+
+/** Checks the mix and the decryption, and counts. */
+async function checkCount(
+  record: RecordCopy,
+  log: Log,
+  workers: Workers,
+  onProgress: (progress: Progress) => void,
+  report: Report,
+): Promise<void> {
+  const { election } = log;
+  if (log.phase !== "mixing" && log.phase !== "final") throw new Fault("A14", "board", "the poll has not closed");
   const judge = new Judge(new Batch(election.suite, workers), record, report.rejected);
   const stacks = [...log.mix.stacks.values()].map((entries) => new MixedStack(log, entries, judge));
   function forEachStack<T>(step: Progress["step"], work: (stack: MixedStack) => Promise<T>): Promise<T[]> {
@@ -188,7 +259,6 @@ async function run(record: RecordCopy, options: Options, report: Report): Promis
   report.seed = hex(seed);
   report.result = result;
   report.margins = margins(election, counted);
-  report.verdict = "verified";
 }
 
 /**

@@ -10,6 +10,7 @@ import { Escrow } from "./escrow.ts";
 import { Mix } from "./mix.ts";
 import { Poll, type VoteChecker } from "./poll.ts";
 import { Roll } from "./roll.ts";
+import { Rounds, Voiding } from "./rounds.ts";
 import { Seal } from "./seal.ts";
 import { Timetable } from "./timetable.ts";
 import { Wording } from "./wording.ts";
@@ -70,6 +71,8 @@ function approve({ ceremony, roll, escrow }: Log, entry: Entry<"approve">): void
 function claim(log: Log, entry: Logged<Entry<"claim">>): void {
   const late = log.phase === "closing";
   const { stamp } = entry;
+  const early = log.election.manifest.round && log.reissuesAtOpening === undefined;
+  demand(!early, "L3", "no claim may stand before a round's opening");
   demand(!late || hasStamps(log.election), "L3", "no claim may stand in the phase closing");
   demand(!late || (stamp && isTimely(stamp, log.timetable.closingTime)), "W1", "the claim has no timely stamp");
   log.poll.claim(entry, log.wording.changesFor(log.election, entry.class));
@@ -181,7 +184,7 @@ const RULES: { readonly [K in Kind]: Rule<Entry<K>> } = {
     apply: (log, e) => log.roll.reissue(e),
   },
   approve: { phases: SETUP, begins: "approved", apply: approve },
-  open: { phases: ["approved"], begins: "voting" },
+  open: { phases: ["approved"], begins: "voting", apply: (log) => (log.reissuesAtOpening = log.roll.reissues.length) },
   claim: { phases: UNTIL_CLOSE, uniqueKey: (e) => [e.slot], apply: claim },
   ballot: {
     phases: ["voting", "closing"],
@@ -266,6 +269,13 @@ const RULES: { readonly [K in Kind]: Rule<Entry<K>> } = {
   },
   postpone: { phases: ["voting"], uniqueKey: forDeadline, apply: postpone },
   "replica-end": { phases: ["voting", "closing"], uniqueKey: forDeadline, apply: end },
+  notice: { phases: ["voting"], uniqueKey: (e) => [e.number], apply: (log, e) => log.rounds.notice(e) },
+  countdown: { phases: ["voting"], uniqueKey: (e) => [e.number, e.until], apply: (log, e) => log.rounds.countdown(e) },
+  filed: { phases: ["voting"], uniqueKey: (e) => [e.party, e.number], apply: (log, e) => log.rounds.filed(e) },
+  adjourn: { phases: ["voting"], begins: "final", apply: (log, e) => log.rounds.adjourn(e) },
+  void: { phases: UNTIL_CLOSE, apply: (log, e) => log.voiding.void(e) },
+  "void-request": { phases: MIXING, apply: (log, e) => log.voiding.request(e) },
+  "replica-void": { phases: MIXING, apply: (log) => log.voiding.grant() },
 };
 
 export class Log {
@@ -284,6 +294,10 @@ export class Log {
   readonly mix: Mix;
   readonly wording: Wording;
   readonly seal: Seal;
+  readonly rounds: Rounds;
+  readonly voiding = new Voiding();
+  /** It is absent before the opening. */
+  reissuesAtOpening?: number;
   /** It is 0 after a stop, and only then. */
   deadline: number;
   private readonly takenKeys = new Set<string>();
@@ -299,6 +313,7 @@ export class Log {
     this.mix = new Mix(election, this.poll, this.escrow);
     this.wording = new Wording(election.manifest);
     this.seal = new Seal(election, this.roll);
+    this.rounds = new Rounds(election, this.roll);
     this.timetable = new Timetable(election);
     this.stampedClaims = election.cards.issuer.map(() => 0);
     this.deadline = election.manifest.closes;
@@ -311,6 +326,7 @@ export class Log {
       const keyKind = entry.kind === "registrar-papers" ? "papers" : entry.kind;
       const taken = [keyKind, ...(rule.uniqueKey?.(entry) ?? [entry.party])].join();
       demand(!this.takenKeys.has(taken), "L2", `an earlier ${entry.kind} excludes it`);
+      demand(this.voiding.reason === undefined, "V9", "the round is void");
       const phases = this.election.rules.changes ? rule.phases : (rule.oldPhases ?? rule.phases);
       demand(phases.includes(this.phase), "L3", `no ${entry.kind} may stand in the phase ${this.phase}`);
       verifySignatures(this.election, entry);

@@ -72,6 +72,13 @@ export class Mix {
       this.stacks.set(box, new StackEntries(box, width, parts));
   }
 
+  /** Whether every mixer has a completion in some stack. */
+  get isShuffledByAll(): boolean {
+    return [...this.stacks.values()].some(
+      ({ shuffles }) => new Set(shuffles.map(({ party }) => party)).size === this.mixers,
+    );
+  }
+
   attempt(entry: Entry<"attempt">): void {
     this.stackOf(entry);
     demand(!this.open.has(author(entry)), "L25", "the mixer has an open attempt");

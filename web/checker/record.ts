@@ -75,6 +75,20 @@ export class RecordCopy {
     for (const peer of peers.flat()) if (!this.sources.some(({ name }) => name === peer.name)) this.sources.push(peer);
   }
 
+  /** Returns the record in a folder of this one, which must then check that folder's files itself. */
+  async below(folder: string): Promise<RecordCopy> {
+    const own = [...(await this.list())].filter((path) => path.startsWith(folder));
+    for (const path of own) this.paths.add(path);
+    const list = () => Promise.resolve(own.map((path) => path.slice(folder.length)));
+    return new RecordCopy(
+      this.sources.map((source) => ({
+        name: source.name + folder,
+        read: (path, election) => source.read(folder + path, election),
+        list: source.list && list,
+      })),
+    );
+  }
+
   /** Makes check A4. It returns the checkpoints that the sources have, the longest first. */
   async checkpoints(election: Election): Promise<Checkpoint[]> {
     const ask = (source: Source) => this.checkpoint(source, election);

@@ -69,4 +69,14 @@ export interface Report {
   seed?: string;
   result?: Result;
   margins?: Readonly<Record<string, Margin>>;
+  /** A meeting's rounds, as far as the check came. The first has the number 1. */
+  rounds?: Report[];
+  /** A round has its contests' titles by id, and the groups that it went without. */
+  round?: {
+    readonly number: number;
+    readonly titles: Readonly<Record<string, string>>;
+    readonly omitted: readonly string[];
+  };
+  /** A round that was given up has this in place of a result. A mixer may know the outcome if shares may have left. */
+  void?: { readonly reason: string; readonly shares_may_have_left: boolean };
 }

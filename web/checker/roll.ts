@@ -1,11 +1,11 @@
-/** The registrars' code keys, and who is on the roll (L11 to L13, C6, C7 and O1 to O4). */
+/** The registrars' code keys, and who is on the roll (L11 to L13, C6, C7, O1 to O4 and V4). */
 import { sha256 } from "@noble/hashes/sha2.js";
-import { equalBytes, join, utf8 } from "../protocol/bytes.ts";
+import { equalBytes, hex, join, utf8 } from "../protocol/bytes.ts";
 import { rowsPerChunk, type Entry } from "../protocol/entry.ts";
 import { demand } from "../protocol/failure.ts";
 import { decodeProper } from "../protocol/group.ts";
 import { at, sum } from "../protocol/lists.ts";
-import type { Election } from "../protocol/manifest.ts";
+import { partyName, type Election } from "../protocol/manifest.ts";
 
 const SMALLEST_SECRET_BOX = 20;
 
@@ -39,6 +39,10 @@ class KeyList {
 
 export class Roll {
   readonly claimed = new Set<number>();
+  /** Names each reissue, in the log's order. */
+  readonly reissues: string[] = [];
+  /** The index of each registrar's latest blob, in hexadecimal. */
+  readonly indexes: string[] = [];
   /** The number of slots on the roll, by class. */
   members: readonly number[];
   /** The slots below this have joined the roll. */
@@ -87,6 +91,10 @@ export class Roll {
     demand(keys.rows > 0 && first + keys.rows <= most, "L11", "the roll gets no rows, or more than it may hold");
     const room = !this.approved || first + keys.rows <= 2 * this.joined + 100_000;
     demand(room, "L11", "the list grows too far beyond the roll that the officer has agreed to");
+    const { meeting, round } = this.election.manifest;
+    demand(first === 0 || !(meeting ?? round), "V4", "a meeting's roll cannot grow");
+    demand(!round || round.rolls[entry.party] === hex(keys.digest), "V4", "that is not the meeting's roll");
+    this.indexes[entry.party] = hex(keys.digest);
     list.length += keys.rows;
     this.note(entry);
   }
@@ -111,6 +119,7 @@ export class Roll {
     const room = !this.election.rules.boundedRoll || list.reissues < this.joined + 1000;
     demand(room, "L30", "the registrar has reissued too many codes");
     list.reissues++;
+    this.reissues.push(`slot ${slot} by ${partyName("registrar", party)}, version ${version}`);
     list.reissued.set(slot, { version, key });
   }
 
@@ -119,8 +128,7 @@ export class Roll {
     if (!agreed) return;
     const same = equalBytes(agreed.roll, this.hash) && agreed.members === sum(this.members);
     demand(same, "O1", "the officer approves another roll");
-    this.checkVotes(this.members);
-    this.checkBoxes();
+    this.checkFits(this.election);
     this.approved = true;
   }
 
@@ -171,9 +179,10 @@ export class Roll {
     demand(votes <= this.election.rules.mostVotes, "C6", "the members' weights add up to too many votes");
   }
 
-  private checkBoxes(): void {
-    const { classes, boxes } = this.election;
-    for (const box of boxes.length > 1 ? boxes : []) {
+  /** Checks the members against the weights and boxes of this election, or of one of its rounds. */
+  checkFits({ classes, boxes }: Election): void {
+    this.checkVotes(this.members);
+    for (const box of boxes.filter((box) => boxes.length > 1 || box.classes.length < classes.length)) {
       const secret = sum(box.classes.map((index) => at(this.members, index))) >= SMALLEST_SECRET_BOX;
       const open = box.classes.every((index) => at(classes, index).openVotes);
       demand(secret || open, "C7", `box ${box.index} has too few members to keep a vote secret`);

@@ -70,23 +70,10 @@ function describeContest(contest: ContestResult, margin?: Margin): string[] {
   ];
 }
 
-/** Writes a report for people. Its last line is the verdict. */
-export function describe({
-  election,
-  log,
-  chains = [],
-  links_checked,
-  paired = [],
-  rejected,
-  seed,
-  result,
-  margins = {},
-  failure,
-  error,
-  verdict,
-}: Report): string {
+/** Returns the lines on one log, and on what follows from it. */
+function describeLog(report: Report): string[] {
+  const { log, chains = [], links_checked, paired = [], rejected, seed, result, margins = {} } = report;
   const lines: string[] = [];
-  if (election) lines.push(election.title, `election: ${election.fingerprint}`, `groups: ${election.groups}`);
   if (log) {
     lines.push(`log: ${log.entries} entries, ${log.claims} claims, ${log.ballots} ballots`);
     lines.push(
@@ -124,11 +111,35 @@ export function describe({
     for (const contest of result.contests) lines.push(...describeContest(contest, marginsById.get(contest.id)));
     lines.push("");
   }
+  return lines;
+}
+
+function describeRound(report: Report): string[] {
+  const { round, election, void: given } = report;
+  if (!round) return [];
+  return [
+    `ROUND ${round.number}: ${election?.fingerprint ?? "not read"}`,
+    ...Object.entries(round.titles).map(([id, title]) => `${id}: ${title}`),
+    ...(round.omitted.length > 0 ? [`held without: ${round.omitted.join(", ")}`] : []),
+    ...describeLog(report),
+    ...(given ? [`VOID: ${given.reason}`] : []),
+    ...(given?.shares_may_have_left ? ["every mixer had shuffled, so a mixer may know the outcome"] : []),
+    ...(report.result ? [] : [""]),
+  ];
+}
+
+/** Writes a report for people. Its last line is the verdict. */
+export function describe(report: Report): string {
+  const { election, paired = [], result, rounds, failure, error, verdict } = report;
+  const lines = election ? [election.title, `election: ${election.fingerprint}`, `groups: ${election.groups}`] : [];
+  lines.push(...(rounds ? ["", ...rounds.flatMap(describeRound)] : describeLog(report)));
+  if (report.void) lines.push(`VOID: ${report.void.reason}`);
   const why = failure ? `check ${failure.check}, at fault ${failure.party}: ${failure.message}` : error;
   if (verdict === "wrong") lines.push(`FAILED ${why}`);
   else if (verdict === "unfinished")
     lines.push(`COULD NOT FINISH, which does not show that the record is wrong: ${why}`);
   else if (election?.insecure) lines.push("VERIFIED, but on INSECURE groups, whose proofs prove nothing");
+  else if (report.void) lines.push("VERIFIED, but the round is VOID, and has no result");
   else if (result?.incomplete) lines.push("VERIFIED, but the result is INCOMPLETE");
   else lines.push(paired.length > 0 ? `VERIFIED, but ${paired.length} shuffles only as half of a pair` : "VERIFIED");
   return lines.join("\n");

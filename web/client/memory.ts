@@ -98,6 +98,15 @@ export const copiedCode = new Note(() => localStorage, "hustings/v1/copied", MON
 export const knownReplicas = (identity: Uint8Array) =>
   new Note(() => localStorage, `hustings/v1/replicas/${hex(identity.subarray(0, 20))}`, MONTH_MS);
 
+/** The codes of the member who has joined a meeting in this tab. A phone that has discarded the tab gives them back. */
+export const meetingCodes = () => new Note(() => sessionStorage, "hustings/v1/meeting-codes", MONTH_MS);
+
+/** It has a line while this tab leaves the claims of the member with a tag to another device. */
+export const yielding = (tag: string) => new Note(() => sessionStorage, `hustings/v1/yielding/${tag}`, MONTH_MS);
+
+/** It has a line for each round of a meeting in which the member with a tag has pressed Cast in this browser. */
+export const roundsCast = (tag: string) => new Note(() => localStorage, `hustings/v1/rounds/${tag}`, MONTH_MS);
+
 /** The language that the reader chose, and the one that their link named. It outlasts that link. */
 export const chosenLanguage = new Note(() => localStorage, "hustings/v1/language", MONTH_MS);
 

@@ -47,7 +47,7 @@ export interface Class {
 export interface Division {
   readonly classes: readonly Class[];
   readonly boxes: readonly Box[];
-  /** That of the widest box. */
+  /** That of the widest box, or 1 in a meeting, which has none. */
   readonly width: number;
 }
 
@@ -71,7 +71,7 @@ export function newClass(
   return { index, id, title, weight, openVotes: open_votes, contests, boxes, elements };
 }
 
-/** Works out the classes and boxes, and makes checks C1 to C4. */
+/** Works out the classes and boxes, and makes checks C1 to C4, except that each class has a contest. */
 export function divide(
   manifest: { readonly classes?: readonly ClassDescription[]; readonly contests: readonly Contest[] },
   shapes: readonly Shape[],
@@ -104,8 +104,7 @@ export function divide(
   for (const box of boxes) for (const voter of box.classes) at(held, voter).boxes.push(box);
 
   const classes = described.map((each, index) => newClass(each, index, at(held, index).boxes));
-  for (const { id, elements } of classes) demand(elements > 0, "C3", `the class ${id} has no contest`);
-  const width = boxes.reduce((widest, { layout }) => Math.max(widest, layout.width), 0);
+  const width = boxes.reduce((widest, { layout }) => Math.max(widest, layout.width), 1);
   demand(width <= 256 && classes.every(({ elements }) => elements <= 512), "C4", "a ballot would be too wide");
   return { classes, boxes, width };
 }

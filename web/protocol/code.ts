@@ -1,7 +1,7 @@
 /** Voting codes, and the spelling that they share with fingerprints and recovery codes (manifest.md). */
 import { bytesToNumberBE, numberToBytesBE } from "@noble/curves/utils.js";
 import { at, generate } from "./lists.ts";
-import type { Election } from "./manifest.ts";
+import { rollId, type Election } from "./manifest.ts";
 import { Transcript } from "./transcript.ts";
 
 const ALPHABET = "0123456789ABCDEFGHJKMNPQRSTVWXYZ";
@@ -80,7 +80,9 @@ const headOf = (code: Uint8Array) => Number(bytesToNumberBE(code.subarray(0, 5))
 /** Returns the slot that a code names. It needs no election, and so cannot tell a mistyped code. */
 export const slotIn = (typed: string) => Math.floor(headOf(readSpelling(typed)) / 1024);
 
-export function parseCode({ id, suite, classes, rules }: Election, typed: string): Code {
+export function parseCode(election: Election, typed: string): Code {
+  const { suite, classes, rules } = election;
+  const id = rollId(election);
   const bytes = readSpelling(typed);
   const remainder = (bytesToNumberBE(bytes) - bytesToNumberBE(id.subarray(0, 2))) % CHECKSUM_MODULUS;
   const own = classes.length > 1 ? (256 * at(bytes, 5) + at(bytes, 6)) >> (16 - rules.classBits) : 0;

@@ -3,7 +3,7 @@ import { Cursor, fromUtf8, join, utf8 } from "./bytes.ts";
 import { demand, required } from "./failure.ts";
 import { isClub } from "./hosts.ts";
 import { at, generate, majority } from "./lists.ts";
-import { LAST_TIME, type Election, type Role } from "./manifest.ts";
+import { LAST_TIME, rollId, type Election, type Manifest, type Role } from "./manifest.ts";
 import { isSignature } from "./signature.ts";
 import { hasStamps, readStamp, STAMP_SIZE } from "./stamp.ts";
 
@@ -241,6 +241,14 @@ function postpone(f: Fields) {
   return { ...start, from: f.uint(6), until: f.uint(6) };
 }
 
+const reason = (f: Fields) => ({ reason: fromUtf8(f.sized()) });
+
+function filed(f: Fields) {
+  const [number, flag] = [f.uint(2), f.uint(1)];
+  demand(flag <= 1, "L1", "a filed entry has an unknown flag");
+  return { number, isVoid: flag === 1, size: f.uint(4), root: f.take(32) };
+}
+
 /** Each kind's number, its author, and the fields that follow the author's index. */
 type Kinds = Record<string, readonly [number, Role | "voter", (f: Fields) => object]>;
 
@@ -306,6 +314,13 @@ const OTHER_KINDS = {
   "issuer-risk": [82, "issuer", risk],
   report: [90, "board", report],
   "replica-end": [92, "board", deadline],
+  notice: [100, "officer", (f) => ({ number: f.uint(2), agenda: f.sized(), start: f.take(64) })],
+  countdown: [101, "officer", (f) => ({ number: f.uint(2), until: f.uint(6) })],
+  filed: [102, "board", filed],
+  adjourn: [103, "officer", (f) => ({ rounds: f.uint(2) })],
+  void: [104, "officer", reason],
+  "void-request": [105, "officer", reason],
+  "replica-void": [106, "board", nothing],
 } as const satisfies Kinds;
 
 /** The build defines it for the voting page, which then has no code for the other kinds. */
@@ -317,8 +332,30 @@ const KINDS = (
 
 export type Kind = keyof typeof KINDS;
 
+/** Tells whether an election lacks a kind because it is, or is not, a meeting or a round. */
+function meetingLacks({ meeting, round }: Manifest, kind: Kind): boolean {
+  if (["notice", "countdown", "filed", "adjourn"].includes(kind)) return !meeting;
+  if (["void", "void-request", "replica-void"].includes(kind)) return !round;
+  if (["claim", "ballot", "stop", "last-call", "close"].includes(kind)) return !!meeting;
+  if (["backup", "delivery", "image"].includes(kind)) return !!round;
+  const changes = [
+    "strike",
+    "removal",
+    "amend",
+    "extend",
+    "end",
+    "withdraw",
+    "correct",
+    "consent",
+    "direction",
+    "restore",
+  ];
+  return changes.includes(kind) && !!(meeting ?? round);
+}
+
 export function electionHas(election: Election, kind: Kind): boolean {
   const { rules, hasSeal, manifest } = election;
+  if (typeof VOTING_PAGE === "undefined" && meetingLacks(manifest, kind)) return false;
   if (kind === "report" || kind === "postpone" || kind === "replica-end") return hasStamps(election);
   if (kind === "deal" || kind === "confirm") return !makesKeysTogether(election);
   if (kind === "batch-deal" || kind === "public-shares" || kind === "table-confirm") return makesKeysTogether(election);
@@ -367,7 +404,7 @@ export function parseEntry(election: Election, bytes: Uint8Array): Entry {
   const kind = required(KIND_NAMES.get(f.uint(1)), "L1", "the kind of entry is unknown");
   const [, role, read] = KINDS[kind];
   demand(electionHas(election, kind), "L1", "this election has no such kind of entry");
-  const joint = role === "board" && kind !== "replica-risk" && kind !== "report";
+  const joint = role === "board" && !["replica-risk", "report", "filed"].includes(kind);
   const party = role === "officer" || joint || role === "voter" ? 0 : f.index(role);
   const fields = read(f);
   const body = bytes.subarray(0, f.offset);
@@ -379,7 +416,7 @@ export function parseEntry(election: Election, bytes: Uint8Array): Entry {
 /** Makes check L4. */
 export function verifySignatures(election: Election, { role, body, signatures }: Entry): void {
   if (role === "voter") return;
-  const message = join([utf8("hustings/v1/entry\0"), election.id, body]);
+  const message = join([utf8("hustings/v1/entry\0"), role === "registrar" ? rollId(election) : election.id, body]);
   let previous = -1;
   for (const { signer, signature } of signatures) {
     demand(signer > previous, "L4", "the replicas are not in rising order");

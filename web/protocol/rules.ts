@@ -104,6 +104,8 @@ export interface Rules {
   readonly stacks: boolean;
   /** The manifest may name each contest's constituency, and the cells of a member list that choose each class. */
   readonly constituencies: boolean;
+  /** The manifest may be a meeting's, or that of one of its rounds. */
+  readonly meetings: boolean;
 
   /** The most slots in a roll whose manifest gives no limit. */
   readonly defaultSlots: number;
@@ -166,6 +168,7 @@ export function rulesOf(version: number): Rules {
     fixedMotions: version >= 7,
     timeLimits: version >= 7,
     constituencies: version >= 7,
+    meetings: version >= 7,
 
     jointKeys: version >= 7,
     sheets: version >= 7,

@@ -51,6 +51,12 @@ export function list(item: Schema, most: number, check = "M1"): Schema {
   };
 }
 
+/** A list with no items. */
+export const empty: Schema = (value, path) => {
+  demand(Array.isArray(value) && value.length === 0, "M1", `${path} is not an empty list`);
+  return "[]";
+};
+
 /** A field that this version of the document does not have. */
 export const absent: Schema = (_, path) => {
   throw new Failure("M1", `${path} is not a field of this version`);

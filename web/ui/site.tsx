@@ -1,4 +1,4 @@
-/** The frame of both pages: it reads the link, finds the election, and sets the language. */
+/** The frame of the pages that anyone may open: it reads the link, finds the election, and sets the language. */
 import type { ComponentChildren } from "preact";
 import { useLayoutEffect, useMemo, useState } from "preact/hooks";
 import type { Arrival, Board } from "../client/board.ts";
@@ -58,11 +58,13 @@ function guardIfWide({ currentTarget: logo }: { currentTarget: HTMLImageElement 
 interface SiteProps {
   /** Only the voting page has this. */
   arrivalBy?: (link: Link, signal: AbortSignal) => Promise<Arrival>;
+  /** The hook that follows the poll. */
+  watch?: typeof usePoll;
   /** `link` is a new object each time that a link is opened. */
   children: (board: Board, link: Link, live: LivePoll) => ComponentChildren;
 }
 
-export function Site({ arrivalBy, children }: SiteProps) {
+export function Site({ arrivalBy, watch = usePoll, children }: SiteProps) {
   const [link, setLink] = useState(takeLink);
   const [found, setFound] = useState<{ board?: Board; problem?: Key }>();
   const [tries, setTries] = useState(0);
@@ -88,7 +90,7 @@ export function Site({ arrivalBy, children }: SiteProps) {
   }
 
   const manifest = board?.election.manifest;
-  const live = usePoll(board);
+  const live = watch(board);
   const { poll } = live;
   useListeners(watchTaps, []);
   useListeners(() => board && poll && fetchImages(board, [manifest?.logo]), [board, !poll]);

@@ -42,7 +42,7 @@ export interface Question {
 }
 
 /** Returns the member's contests, and the marks to encrypt, which are indexed as the manifest's contests are. */
-export function ballotOf(voter: Marker, { changes }: Sheet["poll"]): { questions: Question[]; marks: Marks } {
+export function ballotOf(voter: Marker, { changes }: Pick<Poll, "changes">): { questions: Question[]; marks: Marks } {
   const marks = [...voter.marks()];
   const questions = voter.class.contests.map((index): Question => {
     const withdrawn = changes.withdrawn(index);

@@ -13,7 +13,7 @@ import { useText } from "../ui/text.tsx";
 import { saveReceipt } from "./keepsakes.ts";
 import { Message } from "./screen.tsx";
 
-const WORDS = {
+export const WORDS = {
   this: { title: "savedTitle", text: "savedText" },
   same: { title: "savedTitle", text: "sameText" },
   earlier: { title: "earlierTitle", text: "earlierText" },
@@ -24,7 +24,7 @@ const WORDS = {
 } as const;
 
 /** Returns the day on which this browser first showed a wallet's receipt, in the reader's zone. */
-function dateOf(tag: string): string {
+export function dateOf(tag: string): string {
   const [noted] = receiptNote(tag).read();
   if (noted) return noted;
   const time = new Date(now());

@@ -14,7 +14,8 @@ import { Candidates } from "./ranking.tsx";
 import { Steps } from "./screen.tsx";
 import { Ticks } from "./ticks.tsx";
 
-function Section({ vote, question }: Pick<Sheet, "vote"> & { question: Question }) {
+/** One contest, under a heading of its own. */
+export function Section({ vote, question }: Pick<Sheet, "vote"> & { question: Question }) {
   const { t, wording } = useText();
   const { voter } = vote;
   const { contest, shape, marked } = question;

@@ -106,7 +106,8 @@ function UsedCode({ vote, poll, claim, onCheck }: StoppedProps & { claim: Proved
   );
 }
 
-function cause(error: unknown) {
+/** Names the texts that explain an error. */
+export function cause(error: unknown) {
   if (error instanceof StorageError) return "storage";
   if (error instanceof BadIssuers) return "fault";
   if (!(error instanceof Refusal)) return "broken";

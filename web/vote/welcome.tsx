@@ -34,6 +34,56 @@ export function completeSet(election: Election, typed: readonly string[]): Typed
   return complete ? codes.sort((a, b) => a.registrar - b.registrar) : undefined;
 }
 
+interface CodeFormProps {
+  election: Election;
+  /** What the member has typed, or their links have given, so far. */
+  given: readonly string[];
+  onEdit: (typed: string[]) => void;
+  onCodes: (codes: TypedCode[]) => void;
+}
+
+export function CodeForm({ election, given, onEdit, onCodes }: CodeFormProps) {
+  const { t } = useText();
+  const typed = election.cards.registrar.map((_, i) => given[i] ?? "");
+  const signsIn = election.manifest.code_pages?.some((page) => page.portal);
+  // What a link gave is judged at once, and what is being typed only when the member goes on.
+  const [editing, setEditing] = useState<readonly number[]>([]);
+  const [tried, setTried] = useState(false);
+
+  function submit() {
+    const codes = completeSet(election, typed);
+    if (codes) onCodes(codes);
+    setTried(true);
+    setEditing([]);
+  }
+  function edit(field: number, value: string) {
+    // Several codes that are pasted into one field go on into the next ones.
+    const codes = splitCodes(value);
+    const values = codes.length > 1 && codes.length <= typed.length ? codes : [value];
+    onEdit(typed.map((text, i) => values[(i - field + typed.length) % typed.length] ?? text));
+    setEditing([...editing, field]);
+  }
+
+  return (
+    <Form onSubmit={submit}>
+      {judge(election, typed).map((verdict, i) => (
+        <Field
+          key={i}
+          label={typed.length > 1 ? t("codeNumbered", { n: i + 1 }) : t("code")}
+          value={typed[i] ?? ""}
+          onInput={(value) => edit(i, value)}
+          hint={verdict === "codeMissing" && !signsIn ? verdict : "codeFormat"}
+          error={typeof verdict === "string" && (tried || typed[i]) && !editing.includes(i) ? verdict : undefined}
+          success={typeof verdict === "string" ? undefined : "codeAccepted"}
+        />
+      ))}
+      <div class="actions">
+        <button class="button primary">{t("continue")}</button>
+      </div>
+    </Form>
+  );
+}
+
 const PROMISES = [
   ["lock", "promiseSecret", "promiseSecretText"],
   ["receipt", "promiseReceipt", "promiseReceiptText"],
@@ -54,45 +104,22 @@ const GREETINGS = {
   closed: ["closedTitle", "welcomeClosed"],
 } as const;
 
-interface WelcomeProps {
+interface WelcomeProps extends Omit<CodeFormProps, "election"> {
   board: Board;
   poll?: Poll;
   greeting: Greeting;
   /** A code that came in a link, if others are still needed. */
   linked?: TypedCode;
-  /** What the member has typed, or their links have given, so far. */
-  given: readonly string[];
-  onEdit: (typed: string[]) => void;
-  onCodes: (codes: TypedCode[]) => void;
   children: ComponentChildren;
 }
 
 export function Welcome({ board, poll, greeting, linked, given, onEdit, onCodes, children }: WelcomeProps) {
   const { t } = useText();
   const { election } = board;
-  const typed = election.cards.registrar.map((_, i) => given[i] ?? "");
-  // What a link gave is judged at once, and what is being typed only when the member goes on.
-  const [editing, setEditing] = useState<readonly number[]>([]);
-  const [tried, setTried] = useState(false);
-
-  function submit() {
-    const codes = completeSet(election, typed);
-    if (codes) onCodes(codes);
-    setTried(true);
-    setEditing([]);
-  }
-  function edit(field: number, value: string) {
-    // Several codes that are pasted into one field go on into the next ones.
-    const codes = splitCodes(value);
-    const values = codes.length > 1 && codes.length <= typed.length ? codes : [value];
-    onEdit(typed.map((text, i) => values[(i - field + typed.length) % typed.length] ?? text));
-    setEditing([...editing, field]);
-  }
-
-  const several = typed.length > 1;
+  const { length: letters } = election.cards.registrar;
   const closed = poll?.phase === "closed";
   const used = useIsUsed(board, linked);
-  const verdicts = judge(election, typed);
+  const verdicts = judge(election, given);
   const pages = election.manifest.code_pages ?? [];
   const portals = pages.filter((page) => page.portal);
   const lacks = ({ registrar }: CodePage) =>
@@ -106,25 +133,8 @@ export function Welcome({ board, poll, greeting, linked, given, onEdit, onCodes,
   const occasion = used ? "used" : closed ? "closed" : closing || arrival;
   const fold = signIns.length > 0 ? "typeInstead" : closed && greeting === "new" && "welcomeLookUp";
   const [title, lead] =
-    occasion === "new" ? (["welcomeTitle", several ? "welcomeMany" : "welcomeOne"] as const) : GREETINGS[occasion];
-  const form = (
-    <Form onSubmit={submit}>
-      {verdicts.map((verdict, i) => (
-        <Field
-          key={i}
-          label={several ? t("codeNumbered", { n: i + 1 }) : t("code")}
-          value={typed[i] ?? ""}
-          onInput={(value) => edit(i, value)}
-          hint={verdict === "codeMissing" && portals.length === 0 ? verdict : "codeFormat"}
-          error={typeof verdict === "string" && (tried || typed[i]) && !editing.includes(i) ? verdict : undefined}
-          success={typeof verdict === "string" ? undefined : "codeAccepted"}
-        />
-      ))}
-      <div class="actions">
-        <button class="button primary">{t("continue")}</button>
-      </div>
-    </Form>
-  );
+    occasion === "new" ? (["welcomeTitle", letters > 1 ? "welcomeMany" : "welcomeOne"] as const) : GREETINGS[occasion];
+  const form = <CodeForm election={election} given={given} onEdit={onEdit} onCodes={onCodes} />;
   return (
     <div class="stack narrow">
       {!closed && !used && <Steps current="stepCode" />}
@@ -135,7 +145,7 @@ export function Welcome({ board, poll, greeting, linked, given, onEdit, onCodes,
             <Own text={election.manifest.introduction} />
           </p>
         )}
-        <p class="lead">{t(lead, { n: typed.length })}</p>
+        <p class="lead">{t(lead, { n: letters })}</p>
       </div>
       <div role="status">{poll?.phase === "early" && <Notice tone="warn" title={t("earlyTitle")} />}</div>
       <div class="card">

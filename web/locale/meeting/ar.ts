@@ -9,6 +9,7 @@ export const ar: MeetingMessages = {
   connecting: "جارٍ الاتصال بالاجتماع…",
   cutOff: "انقطع اتصال هذه الصفحة، وقد تكون متأخرة عن الاجتماع. وهي تواصل المحاولة.",
   roundNumber: "التصويت {n}",
+  alsoOpen: "التصويت {n} مفتوح أيضًا. انتقل إليه",
   roundClosing: "يوشك التصويت أن ينتهي",
   roundSending: "أبقِ هذه الصفحة مفتوحة حتى يصلك الإيصال.",
   roundSaved: "وصلت في الوقت المحدد، وستُحتسب.",
@@ -35,5 +36,7 @@ export const ar: MeetingMessages = {
   pastDoubt: "لم تتأكد بعد",
   pastVoid: "أُلغي التصويت، ولم تُحتسب",
   pastUncast: "لم تُودَع",
-  checkRound: "أي تصويت؟",
+  newCode: "لديّ رمز جديد",
+  checkRound: "رقم التصويت",
+  checkNoRound: "لم تُظهر الخوادم تصويتًا بهذا الرقم. تجده فوق إيصالك.",
 };

@@ -12,6 +12,7 @@ export const de: MeetingMessages = {
   cutOff:
     "Diese Seite hat die Verbindung verloren und ist vielleicht nicht auf dem neuesten Stand. Sie versucht es weiter.",
   roundNumber: "Abstimmung {n}",
+  alsoOpen: "Abstimmung {n} läuft ebenfalls. Dorthin wechseln",
   roundClosing: "Die Abstimmung endet gleich",
   roundSending: "Lassen Sie diese Seite bis zum Beleg offen.",
   roundSaved: "Er kam rechtzeitig an und wird gezählt.",
@@ -40,5 +41,7 @@ export const de: MeetingMessages = {
   pastDoubt: "Noch nicht bestätigt",
   pastVoid: "Ungültig, nicht gezählt",
   pastUncast: "Nicht abgegeben",
-  checkRound: "Welche Abstimmung?",
+  newCode: "Ich habe einen neuen Code",
+  checkRound: "Nummer der Abstimmung",
+  checkNoRound: "Die Server haben keine Abstimmung mit dieser Nummer gezeigt. Sie steht über Ihrem Beleg.",
 };

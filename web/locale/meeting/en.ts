@@ -9,6 +9,7 @@ export const en = {
   connecting: "Connecting to the meeting…",
   cutOff: "This page has lost its connection, so it may be behind the meeting. It keeps trying.",
   roundNumber: "Vote {n}",
+  alsoOpen: "Vote {n} is open too. Go to it",
   roundClosing: "Voting is about to close",
   roundSending: "Keep this page open for your receipt.",
   roundSaved: "It arrived in time, and will be counted.",
@@ -36,7 +37,9 @@ export const en = {
   pastDoubt: "Not confirmed yet",
   pastVoid: "Void, and not counted",
   pastUncast: "Not cast",
-  checkRound: "Which vote?",
+  newCode: "I have a new code",
+  checkRound: "Number of the vote",
+  checkNoRound: "The servers did not show a vote with that number. It stands above your receipt.",
 };
 
 export type MeetingMessages = typeof en;

@@ -10,6 +10,7 @@ export const es: MeetingMessages = {
   connecting: "Conectando con la asamblea…",
   cutOff: "Esta página ha perdido la conexión y puede ir por detrás de la asamblea. Sigue intentándolo.",
   roundNumber: "Votación {n}",
+  alsoOpen: "La votación {n} también está abierta. Ir a ella",
   roundClosing: "La votación está a punto de cerrarse",
   roundSending: "Mantenga esta página abierta hasta tener su recibo.",
   roundSaved: "Llegó a tiempo y se contará.",
@@ -38,5 +39,7 @@ export const es: MeetingMessages = {
   pastDoubt: "Aún sin confirmar",
   pastVoid: "Anulada, no se cuenta",
   pastUncast: "No depositada",
-  checkRound: "¿Qué votación?",
+  newCode: "Tengo un código nuevo",
+  checkRound: "Número de la votación",
+  checkNoRound: "Los servidores no mostraron ninguna votación con ese número. Aparece encima de su recibo.",
 };

@@ -10,6 +10,7 @@ export const fr: MeetingMessages = {
   connecting: "Connexion à l’assemblée…",
   cutOff: "Cette page a perdu la connexion, et peut être en retard sur l’assemblée. Elle continue d’essayer.",
   roundNumber: "Vote nº {n}",
+  alsoOpen: "Le vote nº {n} est ouvert aussi. Y aller",
   roundClosing: "Le vote va être clos",
   roundSending: "Gardez cette page ouverte jusqu’au reçu.",
   roundSaved: "Il est arrivé à temps, et sera compté.",
@@ -38,5 +39,7 @@ export const fr: MeetingMessages = {
   pastDoubt: "Pas encore confirmé",
   pastVoid: "Annulé, non compté",
   pastUncast: "Non déposé",
-  checkRound: "Quel vote ?",
+  newCode: "J’ai un nouveau code",
+  checkRound: "Numéro du vote",
+  checkNoRound: "Les serveurs n’ont montré aucun vote portant ce numéro. Il figure au-dessus de votre reçu.",
 };

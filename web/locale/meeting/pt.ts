@@ -10,6 +10,7 @@ export const pt: MeetingMessages = {
   connecting: "Conectando à assembleia…",
   cutOff: "Esta página perdeu a conexão e pode estar atrasada em relação à assembleia. Ela continua tentando.",
   roundNumber: "Votação {n}",
+  alsoOpen: "A votação {n} também está aberta. Ir para ela",
   roundClosing: "A votação está prestes a se encerrar",
   roundSending: "Mantenha esta página aberta até o comprovante.",
   roundSaved: "Ela chegou a tempo e será contada.",
@@ -38,5 +39,7 @@ export const pt: MeetingMessages = {
   pastDoubt: "Ainda não confirmada",
   pastVoid: "Anulada, não é contada",
   pastUncast: "Não depositada",
-  checkRound: "Qual votação?",
+  newCode: "Tenho um novo código",
+  checkRound: "Número da votação",
+  checkNoRound: "Os servidores não mostraram nenhuma votação com esse número. Ele aparece acima do seu comprovante.",
 };
