@@ -85,7 +85,12 @@ func diff(good files, name string, data []byte) (p patch) {
 }
 
 func makeVectors(t *testing.T, base *poll, good func(*poll) files, cases []recordCase) vectors {
-	v := vectors{Election: base.ID, Seed: base.Seed(), Result: base.Expected(), Files: good(base.Branch(t))}
+	return makeVectorsOf(t, base, base, good, cases)
+}
+
+// makeVectorsOf takes the seed and the result from counted, which may be one of base's rounds.
+func makeVectorsOf(t *testing.T, base, counted *poll, good func(*poll) files, cases []recordCase) vectors {
+	v := vectors{Election: base.ID, Seed: counted.Seed(), Result: counted.Expected(), Files: good(base.Branch(t))}
 	for _, c := range cases {
 		made := vectorCase{Name: c.name, Check: c.check, Party: c.party, Rejected: c.rejectedIn(base.Version), Write: map[string]patch{}}
 		if c.links > 0 {

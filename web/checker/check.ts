@@ -20,7 +20,7 @@ import { checkSeen, readSeen, reportFork } from "./fork.ts";
 import { Judge } from "./judge.ts";
 import type { Log } from "./log.ts";
 import { lotSeed } from "./lot.ts";
-import { checkFiled, checkFollows, checkRoundLog, isAbout } from "./meeting.ts";
+import { checkFiled, checkFollows, checkEnding, isAbout } from "./meeting.ts";
 import { RecordCopy } from "./record.ts";
 import { replay } from "./replay.ts";
 import type { Extension, Progress, Report } from "./report.ts";
@@ -139,28 +139,22 @@ function countPapers(
   });
 }
 
-/** A round that is being checked, with its meeting's log. */
-interface Part {
-  readonly meeting: Log;
-  readonly round: Noticed;
-}
-
-/** Checks one log and what follows from it: an election's, a meeting's, or that of a round, which is `part` of a meeting. */
-async function run(record: RecordCopy, options: Options, report: Report, part?: Part): Promise<void> {
+/** Checks one log and what follows from it: an election's, a meeting's, or that of one `round` of a meeting. */
+async function run(record: RecordCopy, options: Options, report: Report, round?: Noticed): Promise<void> {
   const { onProgress = () => undefined } = options;
-  const [manifest, election] = await record.file("manifest", part ? "V13" : "A1", (bytes) => {
+  const [manifest, election] = await record.file("manifest", round ? "V13" : "A1", (bytes) => {
     const election = checkManifest(bytes, options, report);
-    if (part) checkFollows(part.round, election);
+    if (round) checkFollows(round, election);
     return [bytes, election] as const;
   });
   const own = election.manifest.meeting ? evidenceOn(election, options) : options;
   if (own.fork !== undefined) reportFork(election, own.fork);
   await record.identify(election);
-  const entries = await readLog(record, election, own, part?.round);
+  const entries = await readLog(record, election, own, round);
   const workers = new Workers(options.threads);
   const log = await replay({ record, election, manifest, workers, onProgress }, entries);
   report.log = summarize(log);
-  if (part) checkRoundLog(part.meeting, part.round, log);
+  if (round) checkEnding(round, log);
   const { excess } = log.poll;
   if (excess !== undefined) throw new Fault("C8", "issuers", `entry ${excess} is a ballot beyond its class's claims`);
   const { reason } = log.voiding;
@@ -199,7 +193,7 @@ async function checkRounds(record: RecordCopy, meeting: Log, options: Options, r
     };
     report.rounds.push(own);
     const given = { ...evidenceOn(round.election, options), election: undefined };
-    await run(await record.below(`r/${number}/`), given, own, { meeting, round }).catch((error: unknown) => {
+    await run(await record.below(`r/${number}/`), given, own, round).catch((error: unknown) => {
       if (error instanceof Error) error.message = `round ${number}: ${error.message}`;
       throw error;
     });

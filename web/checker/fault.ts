@@ -1,4 +1,4 @@
-import { Failure } from "../protocol/failure.ts";
+import { citing, Failure } from "../protocol/failure.ts";
 
 /** A failed check of checker.md, with the party at fault. */
 export class Fault extends Failure {
@@ -14,13 +14,7 @@ export class Fault extends Failure {
 /** A folder lacks a file, which shows nothing to be wrong. */
 export class Absence extends Fault {}
 
-/** Runs checks of another chapter as part of `check`. If one fails, so does `check`, and its message cites the other. */
+/** Like `citing`, with the party that is then at fault, if that is known. */
 export function within<T>(check: string, run: () => T, party?: string): T {
-  try {
-    return run();
-  } catch (error) {
-    if (!(error instanceof Failure)) throw error;
-    const message = `${error.check}: ${error.message}`;
-    throw party === undefined ? new Failure(check, message) : new Fault(check, party, message);
-  }
+  return party === undefined ? citing(check, run) : citing(check, run, (message) => new Fault(check, party, message));
 }

@@ -71,7 +71,7 @@ function approve({ ceremony, roll, escrow }: Log, entry: Entry<"approve">): void
 function claim(log: Log, entry: Logged<Entry<"claim">>): void {
   const late = log.phase === "closing";
   const { stamp } = entry;
-  const early = log.election.manifest.round && log.reissuesAtOpening === undefined;
+  const early = log.election.manifest.round && (log.phase === "setup" || log.phase === "approved");
   demand(!early, "L3", "no claim may stand before a round's opening");
   demand(!late || hasStamps(log.election), "L3", "no claim may stand in the phase closing");
   demand(!late || (stamp && isTimely(stamp, log.timetable.closingTime)), "W1", "the claim has no timely stamp");
@@ -184,7 +184,7 @@ const RULES: { readonly [K in Kind]: Rule<Entry<K>> } = {
     apply: (log, e) => log.roll.reissue(e),
   },
   approve: { phases: SETUP, begins: "approved", apply: approve },
-  open: { phases: ["approved"], begins: "voting", apply: (log) => (log.reissuesAtOpening = log.roll.reissues.length) },
+  open: { phases: ["approved"], begins: "voting" },
   claim: { phases: UNTIL_CLOSE, uniqueKey: (e) => [e.slot], apply: claim },
   ballot: {
     phases: ["voting", "closing"],
@@ -296,8 +296,6 @@ export class Log {
   readonly seal: Seal;
   readonly rounds: Rounds;
   readonly voiding = new Voiding();
-  /** It is absent before the opening. */
-  reissuesAtOpening?: number;
   /** It is 0 after a stop, and only then. */
   deadline: number;
   private readonly takenKeys = new Set<string>();

@@ -1,6 +1,5 @@
-/** The checks that tie a meeting's rounds to its log (V12 to V15). Each round's own record is checked as any election's. */
+/** The checks that tie a meeting's rounds to its log (V13 and V14). Each round's own record is checked as any election's. */
 import { equalBytes, hex } from "../protocol/bytes.ts";
-import { at } from "../protocol/lists.ts";
 import type { Election } from "../protocol/manifest.ts";
 import type { Tree } from "../protocol/merkle.ts";
 import { squeeze } from "../protocol/receipt.ts";
@@ -24,17 +23,8 @@ export function checkFiled({ filed }: Noticed, { size, root }: Tree): void {
   throw new Fault("V14", party, "the log is not the one under which the round was filed");
 }
 
-/** Makes the rest of V14, and V15, on a round's log. */
-export function checkRoundLog(
-  meeting: Log,
-  { filed, reissues }: Noticed,
-  { voiding, result, reissuesAtOpening, roll }: Log,
-): void {
+/** Makes the rest of V14, on a round's log. */
+export function checkEnding({ filed }: Noticed, { voiding, result }: Log): void {
   if (filed?.isVoid ? voiding.reason === undefined : !result)
     throw new Fault("V14", "board", `the round was filed as ${filed?.isVoid ? "void" : "counted"}, and its log is not`);
-  if (reissuesAtOpening === undefined) return;
-  const copied = new Set(roll.reissues.slice(0, reissuesAtOpening));
-  const missing = meeting.roll.reissues.slice(0, reissues).findIndex((reissue) => !copied.has(reissue));
-  if (missing >= 0)
-    throw new Fault("V15", "board", `the round opened without the reissue of ${at(meeting.roll.reissues, missing)}`);
 }

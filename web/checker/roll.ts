@@ -5,7 +5,7 @@ import { rowsPerChunk, type Entry } from "../protocol/entry.ts";
 import { demand } from "../protocol/failure.ts";
 import { decodeProper } from "../protocol/group.ts";
 import { at, sum } from "../protocol/lists.ts";
-import { partyName, type Election } from "../protocol/manifest.ts";
+import type { Election } from "../protocol/manifest.ts";
 
 const SMALLEST_SECRET_BOX = 20;
 
@@ -39,8 +39,6 @@ class KeyList {
 
 export class Roll {
   readonly claimed = new Set<number>();
-  /** Names each reissue, in the log's order. */
-  readonly reissues: string[] = [];
   /** The index of each registrar's latest blob, in hexadecimal. */
   readonly indexes: string[] = [];
   /** The number of slots on the roll, by class. */
@@ -119,7 +117,6 @@ export class Roll {
     const room = !this.election.rules.boundedRoll || list.reissues < this.joined + 1000;
     demand(room, "L30", "the registrar has reissued too many codes");
     list.reissues++;
-    this.reissues.push(`slot ${slot} by ${partyName("registrar", party)}, version ${version}`);
     list.reissued.set(slot, { version, key });
   }
 

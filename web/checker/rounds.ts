@@ -13,8 +13,6 @@ const MOST_LIVE = 4;
 /** What a meeting's log says of one round. */
 export interface Noticed {
   readonly election: Election;
-  /** The number of the meeting's reissues that came before the notice. */
-  readonly reissues: number;
   /** Each replica's word so far. */
   readonly words: Entry<"filed">[];
   /** The word of a majority. The round is live until it has one. */
@@ -35,14 +33,10 @@ export class Rounds {
   notice(entry: Entry<"notice">): void {
     demand(entry.number === this.noticed.length + 1, "V5", `the number ${entry.number} is not the next`);
     demand(this.live < MOST_LIVE, "V5", `${MOST_LIVE} rounds are live`);
-    const election = within("V6", () => {
-      const round = roundOf(this.meeting, entry);
-      checkTheRest(round);
-      this.roll.checkFits(round);
-      return round;
-    });
+    const election = roundOf(this.meeting, entry, checkTheRest);
+    within("V6", () => this.roll.checkFits(election));
     demand(election.manifest.round?.rolls.join() === this.roll.indexes.join(), "V6", "the notice names another roll");
-    this.noticed.push({ election, reissues: this.roll.reissues.length, words: [] });
+    this.noticed.push({ election, words: [] });
   }
 
   countdown({ number }: Entry<"countdown">): void {

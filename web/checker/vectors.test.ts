@@ -361,7 +361,12 @@ test("C6: neither an approval nor an amendment may make the roll heavier than th
   let [roll, hash]: [Roll, Uint8Array] = [new Roll(election), new Uint8Array(32)];
   function list(first: number, rows: number) {
     for (const party of election.cards.registrar.keys()) {
-      const entry = { party, first, keys: { rows, rowSize: 32 }, body: new Uint8Array() } as Entry<"roll">;
+      const entry = {
+        party,
+        first,
+        keys: { rows, rowSize: 32, digest: hash },
+        body: new Uint8Array(),
+      } as Entry<"roll">;
       roll.extend(entry);
       roll.supply(entry, [new Uint8Array(32 * rows)]);
       hash = sha256(join([utf8("hustings/v2/roll"), hash]));

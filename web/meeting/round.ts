@@ -60,7 +60,7 @@ export class Round {
     if (!countdown || this.heard.has(countdown)) return;
     const { number, until } = authenticate(this.meeting, ["countdown"], countdown);
     if (number !== this.number) throw new RangeError("the countdown is another round's");
-    this.until = until;
+    this.until = until < this.meeting.manifest.opens ? undefined : until; // Such a time calls the countdown off.
     this.heard.add(countdown);
   }
 

@@ -7,6 +7,9 @@ import { LAST_TIME, rollId, type Election, type Manifest, type Role } from "./ma
 import { isSignature } from "./signature.ts";
 import { hasStamps, readStamp, STAMP_SIZE } from "./stamp.ts";
 
+/** The build defines it for the voting page, which then has no code for meetings, or for kinds that no device reads. */
+declare const VOTING_PAGE: true | undefined;
+
 /** What a correct entry has in place of a contest, for the election's title. */
 export const NO_CONTEST = 65535;
 
@@ -45,6 +48,14 @@ class Fields extends Cursor {
   class(): number {
     const index = this.election.rules.classes ? this.uint(this.election.rules.indexSize) : 0;
     demand(index < this.election.classes.length, "L1", `the manifest has no class with the index ${index}`);
+    return index;
+  }
+
+  /** Reads the class of a claim or ballot. A round may have no contest for some classes. */
+  voter(): number {
+    const index = this.class();
+    if (typeof VOTING_PAGE === "undefined" && this.election.manifest.round)
+      demand(at(this.election.classes, index).elements > 0, "L1", "the class has no vote in this round");
     return index;
   }
 
@@ -158,7 +169,7 @@ function publicShares(f: Fields) {
 
 function claim(f: Fields) {
   const start = {
-    class: f.class(),
+    class: f.voter(),
     slot: f.uint(4),
     versions: f.take(f.election.cards.registrar.length),
     changes: f.election.rules.claimsNameChanges ? f.uint(4) : 0,
@@ -175,7 +186,7 @@ function claim(f: Fields) {
 }
 
 function ballot(f: Fields) {
-  const { index, elements } = at(f.election.classes, f.class());
+  const { index, elements } = at(f.election.classes, f.voter());
   const [credential, signature, root] = [f.take(32), f.take(48), f.root()];
   const size = 32 * elements || f.left - 64; // A device may check a receipt of a class whose sheet it lacks.
   return { class: index, credential, signature, root, ciphertext: f.take(size), proof: f.take(64) };
@@ -322,9 +333,6 @@ const OTHER_KINDS = {
   "void-request": [105, "officer", reason],
   "replica-void": [106, "board", nothing],
 } as const satisfies Kinds;
-
-/** The build defines it for the voting page, which then has no code for the other kinds. */
-declare const VOTING_PAGE: true | undefined;
 
 const KINDS = (
   typeof VOTING_PAGE === "undefined" ? { ...DEVICE_KINDS, ...OTHER_KINDS } : DEVICE_KINDS

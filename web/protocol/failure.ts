@@ -19,3 +19,12 @@ export function required<T>(value: T | undefined, check: string, message: string
   demand(value !== undefined, check, message);
   return value;
 }
+
+/** Runs checks of another chapter as part of `check`. If one fails, so does `check`, and its message cites the other. */
+export function citing<T>(check: string, run: () => T, fail = (message: string) => new Failure(check, message)): T {
+  try {
+    return run();
+  } catch (error) {
+    throw error instanceof Failure ? fail(`${error.check}: ${error.message}`) : error;
+  }
+}

@@ -1,9 +1,17 @@
 /** How a round's manifest follows from its meeting and its notice (meetings.md). */
 import { equalBytes, fromUtf8, hex, join, utf8 } from "./bytes.ts";
 import { kindNumber, parseEntry, verifySignatures, type Entry } from "./entry.ts";
-import { demand, Failure } from "./failure.ts";
+import { citing, demand, Failure } from "./failure.ts";
 import { distinct, majority } from "./lists.ts";
-import { encodeManifest, loadElection, YEAR, type Card, type Contest, type Election } from "./manifest.ts";
+import {
+  encodeManifest,
+  loadElection,
+  YEAR,
+  type Card,
+  type Contest,
+  type Election,
+  type Manifest,
+} from "./manifest.ts";
 
 /** All that the chair says about a round. */
 interface Agenda {
@@ -35,30 +43,39 @@ function checkOmission({ manifest, cards }: Election, omitted: readonly string[]
   demand(left(issuer) >= manifest.issuer_threshold, "V3", "too few issuers are left");
 }
 
-/** Returns the election that a notice begins. The chair chooses nothing of it but the agenda, and has signed all of it. */
-export function roundOf(meeting: Election, notice: Entry<"notice">): Election {
-  const { number } = notice;
-  const { rolls, omitted, contests } = parseAgenda(notice.agenda);
-  const { manifest } = meeting;
+function manifestOf({ id, manifest }: Election, number: number, { rolls, omitted, contests }: Agenda): Manifest {
   const present = ({ name }: Card) => !omitted?.includes(name);
-  checkOmission(meeting, omitted);
-  const round = loadElection(
-    encodeManifest({
-      ...manifest,
-      ...{ meeting: undefined, introduction: undefined, logo: undefined, translations: undefined, mail: undefined },
-      contests,
-      closes: manifest.closes + YEAR,
-      closes_by_hand: true,
-      page: "0".repeat(64),
-      intake_addresses: manifest.intake_addresses?.map((url) => url + roundPath(number)),
-      issuers: manifest.issuers.filter(present),
-      mixers: manifest.mixers.filter(present),
-      round: { meeting: hex(meeting.id), number, rolls, omitted },
-    }),
-  );
-  const own = round.manifest;
-  const canonical = JSON.stringify({ rolls: own.round?.rolls, omitted: own.round?.omitted, contests: own.contests });
+  return {
+    ...manifest,
+    ...{ meeting: undefined, introduction: undefined, logo: undefined, translations: undefined, mail: undefined },
+    contests,
+    closes: manifest.closes + YEAR,
+    closes_by_hand: true,
+    page: "0".repeat(64),
+    intake_addresses: manifest.intake_addresses?.map((url) => url + roundPath(number)),
+    issuers: manifest.issuers.filter(present),
+    mixers: manifest.mixers.filter(present),
+    round: { meeting: hex(id), number, rolls, omitted },
+  };
+}
+
+/**
+ * Returns the election that a notice begins. The chair chooses nothing of it but the agenda, and has signed all of it.
+ * A checker gives `checkFurther`. A device needs none, since the replicas sign the opening of no invalid round.
+ */
+export function roundOf(
+  meeting: Election,
+  notice: Entry<"notice">,
+  checkFurther?: (round: Election) => void,
+): Election {
+  const agenda = parseAgenda(notice.agenda);
+  checkOmission(meeting, agenda.omitted);
+  const round = citing("V2", () => loadElection(encodeManifest(manifestOf(meeting, notice.number, agenda))));
+  citing("V2", () => checkFurther?.(round));
+  const { contests, round: terms } = round.manifest;
+  const canonical = JSON.stringify({ rolls: terms?.rolls, omitted: terms?.omitted, contests });
   demand(equalBytes(utf8(canonical), notice.agenda), "V2", "the agenda is not in its one encoding");
-  verifySignatures(round, parseEntry(round, join([Uint8Array.of(kindNumber("start")), notice.start])));
+  const start = parseEntry(round, join([Uint8Array.of(kindNumber("start")), notice.start]));
+  citing("V6", () => verifySignatures(round, start));
   return round;
 }

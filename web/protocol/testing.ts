@@ -68,9 +68,11 @@ export const LOGS = [
   "v6/dropped",
   "v7/closing",
   "v7/joint-keys",
+  "v7/meeting",
   "v7/no-grace",
   "v7/overdue",
   "v7/registrar-papers",
+  "v7/round",
 ];
 
 /** Returns a repeatable source of whole numbers below a bound. */

@@ -254,7 +254,10 @@ func (p *Poll) PostKeys() {
 	p.t.Helper()
 	p.PostIssuerKeys()
 	for i := range p.Mixers {
-		p.Post(p.NewMixerKey(i, p.MixerSecrets(i)), p.NewBackup(i, p.MixerSecrets(i)))
+		p.Post(p.NewMixerKey(i, p.MixerSecrets(i)))
+		if p.Has(election.KindBackup) {
+			p.Post(p.NewBackup(i, p.MixerSecrets(i)))
+		}
 	}
 	if len(p.Custodians) > 0 {
 		p.PostEscrows()
@@ -327,9 +330,12 @@ func (p *Poll) MixerSecrets(mixer int) []group.Scalar {
 
 // Codes returns a member's voting code from each registrar.
 func (p *Poll) Codes(slot int) []election.Code {
-	codes := make([]election.Code, len(p.Registrars))
+	codes, id := make([]election.Code, len(p.Registrars)), p.ID
+	if p.IsRound() {
+		id = p.Round.Meeting
+	}
 	for i := range codes {
-		secret := sha256.Sum256(fmt.Append(nil, p.ID, i, slot))
+		secret := sha256.Sum256(fmt.Append(nil, id, i, slot))
 		codes[i] = election.Code{Slot: slot, Registrar: i, Class: p.ClassOf(slot).Index, Secret: [election.CodeSecretSize]byte(secret[:])}
 	}
 	return codes
