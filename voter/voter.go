@@ -4,6 +4,7 @@
 // credential of a roll slot from the issuers, under the voting codes. It then
 // casts an encrypted ballot under that credential, through an intake node.
 // Start begins a visit, Arrive notes that it began in time, and Connect loads the keys. Wallet.Vote does both and keeps what must survive a crash. Client has the steps.
+// At a meeting, Enter takes the place of Connect, and Meeting.Follow gives a Client for each round.
 // Afterwards another device can show what the saved ballot holds, with Client.Check.
 //
 // The client trusts the manifest and nothing else:
@@ -84,6 +85,9 @@ type connection struct {
 // Connect fetches the keys of one class, unless Start has them, and checks them against
 // the manifest. It asks each node once, and fails while the keys are not ready.
 func Connect(ctx context.Context, config Config) (*Client, error) {
+	if config.Election.IsMeeting() {
+		return nil, errors.New("this is a meeting, whose votes the chair puts one by one")
+	}
 	c, err := newKeylessClient(config)
 	if err != nil {
 		return nil, err
@@ -91,11 +95,14 @@ func Connect(ctx context.Context, config Config) (*Client, error) {
 	if c, err = c.ForClass(ctx, config.Class); err != nil {
 		return nil, err
 	}
-	if c.ballotKey, err = elgamal.NewPublicKey(c.e.Group, c.keys.Ballot, max(1, config.Voters)); err != nil {
-		return nil, err
-	}
+	return c, c.prepare(config.Voters)
+}
+
+// prepare makes what the clients of all classes share, once one has its keys.
+func (c *Client) prepare(voters int) (err error) {
 	c.blinding = batch.New(batch.Options{Size: 64, Pace: 4 * time.Millisecond}, c.blindBatch)
-	return c, nil
+	c.ballotKey, err = elgamal.NewPublicKey(c.e.Group, c.keys.Ballot, max(1, voters))
+	return err
 }
 
 // newKeylessClient asks no node. Its client can get a stamp and read the log, and nothing else.
@@ -159,10 +166,14 @@ func (c *Client) ForClass(ctx context.Context, class int) (*Client, error) {
 	if err := conn.followRestore(ctx); err != nil {
 		return nil, fmt.Errorf("fetch the changes to the ballot paper: %w", err)
 	}
-	other := &Client{connection: conn, keys: keys.Class(class), checkBallots: keys.CheckBallots}
+	return conn.withKeys(keys, class), nil
+}
+
+func (c *connection) withKeys(keys *election.Keys, class int) *Client {
+	other := &Client{connection: c, keys: keys.Class(class), checkBallots: keys.CheckBallots}
 	// The issuers answer in bursts, and each batch has the fixed cost of a pairing check.
 	other.unblinding = batch.New(batch.Options{Size: 128, Pace: 2 * time.Millisecond}, other.unblindBatch)
-	return other, nil
+	return other
 }
 
 // withSheet returns a connection that shares this one's nodes, and has a class's contests and news.
