@@ -215,9 +215,13 @@ func checkVectors(t *testing.T, name string, afresh func() vectors) {
 	for _, c := range v.Cases {
 		t.Run(c.Name, func(t *testing.T) {
 			r, _ := audit.Verify(t.Context(), save(t, c.apply(v.Files)), audit.Options{}) // The report holds the error.
+			counted := r
+			if len(r.Rounds) > 0 {
+				counted = r.Rounds[len(r.Rounds)-1]
+			}
 			if c.Check != "" {
 				wantFailure(t, r, c.Check, c.Party)
-			} else if r.Election != v.Election || r.Seed != v.Seed || string(must(json.Marshal(r.Result))) != string(must(json.Marshal(v.Result))) {
+			} else if r.Election != v.Election || counted.Seed != v.Seed || string(must(json.Marshal(counted.Result))) != string(must(json.Marshal(v.Result))) {
 				t.Errorf("got %+v", r)
 			}
 			if got := rejections(r.Rejected); !slices.Equal(got, c.Rejected) {

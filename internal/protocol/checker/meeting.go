@@ -2,6 +2,7 @@ package checker
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -119,13 +120,15 @@ func (c *checker) checkRound(ctx context.Context, meeting *election.Election, lo
 	if finding, found := errors.AsType[*Finding](err); found && (finding.Check == verifier.CheckManifest || finding.Check == verifier.CheckIdentity) {
 		finding.Check = checkRound
 	}
-	if err != nil {
-		return report, err
-	}
 	report.DropBallots()
-	checkpoint, err := record.OpenCheckpoint(round, []byte(report.Checkpoint))
-	if err == nil && *logged.Ending != (election.Ending{Void: report.Void != nil, Size: checkpoint.N, Root: election.Hash(checkpoint.Hash)}) {
-		err = verifier.Failf(checkFiled, verifier.TheBoard, "its log is not the one that the replicas have filed")
+	read, unread := record.OpenCheckpoint(round, []byte(report.Checkpoint))
+	switch filed := logged.Ending; {
+	case unread != nil:
+		return report, cmp.Or(err, unread)
+	case read.N < filed.Size:
+		return report, verifier.Failf(checkFiled, verifier.ThePublisher, "its log has %d entries, and was filed with %d", read.N, filed.Size)
+	case read.N != filed.Size || election.Hash(read.Hash) != filed.Root || err == nil && filed.Void != (report.Void != nil):
+		return report, verifier.Failf(checkFiled, verifier.TheBoard, "its log is not the one that the replicas have filed")
 	}
 	return report, err
 }
