@@ -118,7 +118,7 @@ func motion(title string, classes ...string) []election.Contest {
 // notice signs one with any number, and posts nothing.
 func (h *hall) notice(number int, contests []election.Contest, omitted ...string) ([]byte, *election.Election) {
 	h.t.Helper()
-	notice, e, err := h.NewNotice(number, election.Agenda{Rolls: h.rolls, Omitted: omitted, Contests: contests}, h.Officer.Key.Signing())
+	notice, e, err := h.Election.NewNotice(number, election.Agenda{Rolls: h.rolls, Omitted: omitted, Contests: contests}, h.Officer.Key.Signing())
 	h.Check(err)
 	return h.Sign(notice), e
 }
