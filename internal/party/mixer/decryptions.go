@@ -52,8 +52,8 @@ func (b *stack) decryptions(ctx context.Context) error {
 	}
 }
 
-// leastSliced is the size of a mixer's shares from which checking everyone's takes longer than the two further entries of the slices.
-const leastSliced = 128 << 10
+// leastSliced is the size of a mixer's shares from which slices are worth their two further entries. A shorter list is one slice anyway.
+const leastSliced = election.ChunkSize
 
 func (b *stack) triesSlices(s snapshot) bool {
 	short := s.Input.Rows*s.Mix.Params.ShareSize() < leastSliced

@@ -140,7 +140,7 @@ func RunWith(ctx context.Context, n *node.Node, options Options) error {
 		m.prover = options.Wrap(honest)
 	}
 	m.heardOf = make([]wait.Value[announcements], len(n.Election.Boxes))
-	tasks := append(view.Tasks(), m.setUp, m.listen, m.mix, m.finish)
+	tasks := append(view.Tasks(), m.setUp, m.listen, m.warmUp, m.mix, m.finish)
 	n.WatchSwarm(view.Swarm, view.State.Summary)
 	n.WatchState(view.State.Summary)
 	var public, private relay.Routes = n.Public, n.Private

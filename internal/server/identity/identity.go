@@ -191,16 +191,19 @@ func (id *Identity) Dial(ctx context.Context, to election.Party) (net.Conn, erro
 // Peer returns the HTTP client of a party's peer listener. It speaks HTTP/1.1,
 // so bulk data never delays a small request on a shared connection.
 func (id *Identity) Peer(to election.Party) remote.Peer {
-	peer, _ := id.peers.LoadOrStore(to, remote.Peer{
-		Name:  to.String(),
-		URL:   "https://" + id.Network.Nodes[to].Peer, // This is only a name: Dial knows where the party is now.
-		Mixer: to.Role == election.Mixer,
-		Client: &http.Client{CheckRedirect: remote.NoRedirect, Transport: &http.Transport{
+	client := func() *http.Client {
+		return &http.Client{CheckRedirect: remote.NoRedirect, Transport: &http.Transport{
 			DialTLSContext:      func(ctx context.Context, _, _ string) (net.Conn, error) { return id.Dial(ctx, to) },
 			MaxIdleConnsPerHost: 128,
 			IdleConnTimeout:     IdleTimeout / 2,
 			DisableCompression:  true,
-		}},
+		}}
+	}
+	peer, _ := id.peers.LoadOrStore(to, remote.Peer{
+		Name:   to.String(),
+		URL:    "https://" + id.Network.Nodes[to].Peer, // This is only a name: Dial knows where the party is now.
+		Mixer:  to.Role == election.Mixer,
+		Client: client(), Urgent: client(),
 	})
 	return peer.(remote.Peer)
 }

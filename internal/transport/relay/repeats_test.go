@@ -22,3 +22,18 @@ func TestAPartyCannotKeepAChunkFromTheOthersForGood(t *testing.T) {
 		t.Error("another node was refused each time")
 	})
 }
+
+// The first piece of such a chunk leaves an end that is shorter than a piece.
+func TestNobodyWaitsForTheShortEndOfAChunk(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		nodes := newNetwork(t, 6)
+		hashes := []election.Hash{must(nodes[0].store.Put(noise(1, firstWindow-1000)))}
+		for _, nd := range nodes[1:] {
+			began := time.Now()
+			must(nd.swarm.Borrow(nodes[0].Peer).Get(t.Context(), hashes[0]))
+			if took := time.Since(began); took >= errorRest {
+				t.Errorf("a node waited for %v", took)
+			}
+		}
+	})
+}

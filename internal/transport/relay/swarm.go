@@ -259,7 +259,7 @@ func (s *Swarm) settle(w *want, data []byte) {
 	w.apart = nil
 	close(w.done)
 	for _, f := range w.flights {
-		f.cancel()
+		time.AfterFunc(2*f.peer.roundTrip, f.cancel) // To end a request closes its connection, and a short answer is about to come.
 	}
 }
 

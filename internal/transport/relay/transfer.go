@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math/bits"
@@ -102,7 +103,7 @@ func (s *Swarm) pieceSize(p *peer, have partial, priority Priority) int {
 		left = have.total - len(have.data)
 	}
 	if 2*left <= 3*size {
-		return left
+		return max(left, size) // To ask for only a short end would look like trickling: see [Server.repeats].
 	}
 	return size
 }
@@ -114,7 +115,11 @@ func (s *Swarm) fetch(ctx context.Context, f *flight, w *want, have *partial, as
 		return nil
 	}
 	at := len(have.data)
-	r := request{to: f.peer.Peer, path: "/chunk/" + w.hash.String(), header: have.ask(asked, f.priority), moved: func(bytes int) {
+	from := f.peer.Peer
+	if f.priority == First {
+		from.Client = cmp.Or(from.Urgent, from.Client)
+	}
+	r := request{to: from, path: "/chunk/" + w.hash.String(), header: have.ask(asked, f.priority), moved: func(bytes int) {
 		f.got.Add(int64(bytes))
 		s.mu.Lock()
 		defer s.mu.Unlock()

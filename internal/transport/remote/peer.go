@@ -11,4 +11,6 @@ type Peer struct {
 	Client *http.Client
 	// Mixer says that the peer's hints are worth following.
 	Mixer bool
+	// Urgent, if set, is a client with connections of its own, which no long wait takes from bulk data once they are up to speed.
+	Urgent *http.Client
 }
