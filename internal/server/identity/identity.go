@@ -199,16 +199,19 @@ func (id *Identity) Peer(to election.Party) remote.Peer {
 	if id.meeting != nil {
 		return below(id.Election, id.meeting.Peer(id.inMeeting(to)))
 	}
-	peer, _ := id.peers.LoadOrStore(to, remote.Peer{
-		Name:  to.String(),
-		URL:   "https://" + id.Network.Nodes[to].Peer, // This is only a name: Dial knows where the party is now.
-		Mixer: to.Role == election.Mixer,
-		Client: &http.Client{CheckRedirect: remote.NoRedirect, Transport: &http.Transport{
+	client := func() *http.Client {
+		return &http.Client{CheckRedirect: remote.NoRedirect, Transport: &http.Transport{
 			DialTLSContext:      func(ctx context.Context, _, _ string) (net.Conn, error) { return id.Dial(ctx, to) },
 			MaxIdleConnsPerHost: 128,
 			IdleConnTimeout:     IdleTimeout / 2,
 			DisableCompression:  true,
-		}},
+		}}
+	}
+	peer, _ := id.peers.LoadOrStore(to, remote.Peer{
+		Name:   to.String(),
+		URL:    "https://" + id.Network.Nodes[to].Peer, // This is only a name: Dial knows where the party is now.
+		Mixer:  to.Role == election.Mixer,
+		Client: client(), Urgent: client(),
 	})
 	return peer.(remote.Peer)
 }
