@@ -81,7 +81,7 @@ func (c *Chair) Put(ctx context.Context, contests []election.Contest) (int, erro
 		err = c.State.Load().checkNoneOpen(contests)
 	}
 	if err == nil && !r.Put {
-		err = c.submit(ctx, r, s.approval)
+		err = c.submit(ctx, r, r.approval)
 	}
 	if err == nil {
 		r, err = c.await(ctx, r.Number, func(_ State, r Round) bool { return r.Put })

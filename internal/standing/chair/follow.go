@@ -86,8 +86,6 @@ func (c *Chair) apply(s *State, raw []byte) error {
 	case *election.Roll:
 		s.rolls = slices.Clone(s.rolls)
 		s.rolls[x.Registrar] = x.Keys.Index
-	case *election.Approve:
-		s.approval = x
 	case *election.Open:
 		s.begun = true
 	case *election.RoundNotice:
@@ -188,7 +186,7 @@ func (r *Round) observe(log *election.State) {
 	case r.Put:
 		r.Stage, r.Thin = Open, election.ThinWarnings(log.ThinBoxes())
 	case summary.Phase > election.Unstarted && !slices.ContainsFunc(log.Missing(), func(o election.Owed) bool { return o.Party.Role != election.Officer }):
-		r.Stage = Prepared
+		r.Stage, r.approval = Prepared, log.Proposal().Approve()
 	}
 	if r.Stage != before {
 		r.CanVote, r.Waiting, r.since = r.Stage == Open, "", time.Now()

@@ -68,6 +68,8 @@ type Round struct {
 	filings int
 	// approved says that its log has the officer's approval.
 	approved bool
+	// approval is that entry, once the round is prepared. It hashes the registrars' entries in this log's order.
+	approval *election.Approve
 }
 
 func (r Round) has(contests []election.Contest) bool { return reflect.DeepEqual(r.Contests, contests) }
@@ -102,9 +104,8 @@ type State struct {
 	// size is how much of the meeting's log has been read, and begun says that this has its opening.
 	size  int64
 	begun bool
-	// rolls and approval name the meeting's roll, as each round must.
-	rolls    []election.Hash
-	approval *election.Approve
+	// rolls names the meeting's roll, as each round must.
+	rolls []election.Hash
 	// countdowns is the number of those entries.
 	countdowns int
 }

@@ -21,6 +21,7 @@ import (
 	"hustings/internal/standing/enrol"
 	"hustings/internal/standing/groupapi"
 	"hustings/internal/standing/ledger"
+	"hustings/internal/transport/meetingapi"
 	"hustings/internal/transport/remote"
 	"hustings/web"
 )
@@ -90,6 +91,8 @@ func (d *daemon) serveRole(n *node.Node, role election.Role) {
 			}
 			http.StripPrefix(path+name, http.FileServerFS(os.DirFS(recordOf(d.ledger, name)))).ServeHTTP(w, r)
 			return nil
+		case c.Adjournment != nil && r.URL.Path == path+name+meetingapi.Path:
+			return node.ReplyJSON(w, r, meetingapi.News{Rounds: []meetingapi.Round{}, Adjournment: c.Adjournment})
 		case c.Phase == election.Final && (isPage && role != election.Board || isBoardPage):
 			// The empty fragment keeps a browser from taking a member's code along.
 			http.Redirect(w, r, d.recordURL(c)+"#", http.StatusSeeOther)

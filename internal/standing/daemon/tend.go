@@ -11,9 +11,11 @@ import (
 
 	"hustings/internal/protocol/charter"
 	"hustings/internal/protocol/election"
+	"hustings/internal/protocol/record"
 	"hustings/internal/standing/groupapi"
 	"hustings/internal/standing/ledger"
 	"hustings/internal/transport/boardapi"
+	"hustings/internal/transport/remote"
 	"hustings/internal/util/wait"
 )
 
@@ -179,14 +181,30 @@ func (d *daemon) look(ctx context.Context, c ledger.Case, own *replica) (due tim
 
 // finish ends a case if the log proves its result. A replica's group first has the record, so that it is never offline.
 func (d *daemon) finish(ctx context.Context, c ledger.Case) error {
-	if _, err := groupapi.Result(ctx, c.Called); err != nil {
+	final, err := groupapi.Result(ctx, c.Called)
+	if err != nil {
 		return nil //nolint:nilerr // There is no result yet.
+	}
+	adjournment, err := adjournmentOf(ctx, c, final)
+	if err != nil {
+		return err
 	}
 	if err := d.publish(ctx, c); err != nil {
 		return fmt.Errorf("saving the record: %w", err)
 	}
 	return d.ledger.Update(ctx, c.Name, func(c *ledger.Case) error {
-		c.Phase, c.Ended = election.Final, time.Now().Unix()
+		c.Phase, c.Ended, c.Adjournment = election.Final, time.Now().Unix(), adjournment
 		return nil
 	})
+}
+
+// adjournmentOf returns the last entry of a meeting's log, and nil for any other election.
+func adjournmentOf(ctx context.Context, c ledger.Case, final record.Checkpoint) (last []byte, err error) {
+	if c.Election.IsMeeting() {
+		err = remote.NewLog(c.Election, groupapi.Replicas(c.Called)).Read(ctx, final, final.N-1, func(_ int64, entries [][]byte) error {
+			last = entries[len(entries)-1]
+			return nil
+		})
+	}
+	return last, err
 }

@@ -69,6 +69,8 @@ type Progress struct {
 	Phase election.Phase `json:"phase,omitzero"`
 	// Ended is when the group saw the result, or gave the election up.
 	Ended int64 `json:"ended,omitempty"`
+	// Adjournment is the entry that ended a meeting, for phones that were asleep then.
+	Adjournment []byte `json:"adjournment,omitempty"`
 	// Cleared says that the nodes' secrets and data are gone, and Erased that the roll is too.
 	Cleared bool `json:"cleared,omitempty"`
 	Erased  bool `json:"erased,omitempty"`

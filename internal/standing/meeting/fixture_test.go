@@ -142,7 +142,7 @@ func (r round) post(entry election.Entry) {
 // put opens the round, and returns once an issuer's news shows that.
 func (r round) put() round {
 	r.hall.t.Helper()
-	r.post(r.hall.approval)
+	r.post(r.hall.approval) // With one registrar, the rolls have one order.
 	r.awaitNews(meetingapi.Open)
 	return r
 }
