@@ -19,7 +19,8 @@ import { inspect } from "./inspect.ts";
 import { CODE, startMail } from "./mail.ts";
 import { click, serveOfficerPage } from "./officerpage.ts";
 import { enterPortal, goToPortal, startPortal } from "./portal.ts";
-import { freeAddress, REGISTRARS, Three } from "./three.ts";
+import { freeAddress } from "./folders.ts";
+import { REGISTRARS, Three } from "./three.ts";
 
 const CANDIDATES = ["Alder", "Birch", "Cedar"];
 const ANSWERS = ["For", "Against", "Abstain"];
