@@ -77,16 +77,18 @@ func (h *host) copyEntries(ctx context.Context, r *round) {
 // maxPosting is how many entries a replica has on their way to a round at once.
 const maxPosting = 64
 
-// inWaves sorts the registrars' entries so that none depends on another in its own wave or a later one: the rolls, and then the reissues by version.
-func inWaves(e *election.Election, entries [][]byte) (waves [election.MaxCodeVersion + 1][][]byte) {
+// inWaves sorts the registrars' entries so that none depends on another in its own wave or a later one. Each roll is a wave
+// of its own, since the approval hashes them in the meeting's order. The reissues follow, by version.
+func inWaves(e *election.Election, entries [][]byte) (waves [][][]byte) {
+	var reissues [election.MaxCodeVersion + 1][][]byte
 	for _, raw := range entries {
-		version := 0
 		if reissue, ok := e.Vouch(raw).Entry.(*election.Reissue); ok {
-			version = reissue.Version
+			reissues[reissue.Version] = append(reissues[reissue.Version], raw)
+		} else {
+			waves = append(waves, [][]byte{raw})
 		}
-		waves[version] = append(waves[version], raw)
 	}
-	return waves
+	return append(waves, reissues[:]...)
 }
 
 // hasReissues returns a replica's test of whether a round may open. Otherwise a lost code could claim in it before its reissue came.
