@@ -84,7 +84,7 @@ func (s *server) state() (encoded []byte, tag string, changed <-chan struct{}) {
 	defer s.mu.Unlock()
 	state, changed := s.chair.State.Watch()
 	if changed != s.until {
-		s.encoded, _ = json.Marshal(viewOf(s.chair, state)) // Every field can be marshalled.
+		s.encoded, _ = json.Marshal(viewOf(s.chair.Meeting(), state)) // Every field can be marshalled.
 		s.until, s.tag = changed, fmt.Sprintf("%.12x", sha256.Sum256(s.encoded))
 	}
 	return s.encoded, s.tag, changed

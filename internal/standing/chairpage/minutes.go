@@ -24,7 +24,7 @@ func WriteMinutes(w io.Writer, c *chair.Chair) error {
 	return minutes.Execute(w, struct {
 		view
 		Officer, Record string
-	}{viewOf(c, c.State.Load()), c.Meeting().Officer.Name, c.RecordURL()})
+	}{viewOf(c.Meeting(), c.State.Load()), c.Meeting().Officer.Name, c.RecordURL()})
 }
 
 func (s *server) serveMinutes(w http.ResponseWriter, _ *http.Request) {

@@ -35,6 +35,9 @@ func questionOf(c election.Contest) question {
 	return q
 }
 
+// pasted takes out what a word processor puts into a copied text, and a ballot cannot have.
+var pasted = strings.NewReplacer("\t", " ", "\v", "\n", "\r", "")
+
 // contestsOf writes the questions as an election file would have them, so that they meet the same checks.
 func contestsOf(questions []question, meeting *election.Manifest) ([]election.Contest, error) {
 	type contest struct {
@@ -47,9 +50,10 @@ func contestsOf(questions []question, meeting *election.Manifest) ([]election.Co
 	var contests []contest
 	for i, q := range questions {
 		q.Majority, q.Quorum = strings.TrimSpace(q.Majority), strings.TrimSpace(q.Quorum)
+		q.Title, q.Text = pasted.Replace(q.Title), pasted.Replace(q.Text)
 		c := contest{ID: fmt.Sprint("question-", i+1), question: q, DeclareTies: q.Rule != count.Motion}
 		for _, name := range q.Candidates {
-			c.Candidates = append(c.Candidates, map[string]string{"name": name})
+			c.Candidates = append(c.Candidates, map[string]string{"name": pasted.Replace(name)})
 		}
 		contests = append(contests, c)
 	}

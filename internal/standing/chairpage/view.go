@@ -62,8 +62,7 @@ type total struct {
 	exact count.Decimal
 }
 
-func viewOf(c *chair.Chair, s chair.State) view {
-	e := c.Meeting()
+func viewOf(e *election.Election, s chair.State) view {
 	v := view{Title: e.Title, Fingerprint: e.Fingerprint(), Insecure: e.Insecure(), Classes: e.ClassList, Adjourned: s.Adjourned}
 	for _, card := range slices.Concat(e.Replicas, e.Issuers, e.Intakes, e.Mixers) {
 		named := func(other election.Card) bool { return other.Name == card.Name }
