@@ -24,9 +24,7 @@ type chartered struct {
 	fingerprint string
 }
 
-// TestCharter follows docs/charter.md, over TLS and real SMTP. Two elections overlap, and outlast a lost machine and a new charter.
-func TestCharter(t *testing.T) {
-	t.Parallel()
+func newChartered(t *testing.T) *chartered {
 	c := &chartered{world: newWorld(t, "secretary.society", "cast.outsider", "vote.society", "vote.scrutineer", "vote.outsider"), servers: map[string]*process{}}
 	c.mail = smtptest.Start(t, smtptest.Options{})
 	t.Cleanup(func() {
@@ -36,6 +34,13 @@ func TestCharter(t *testing.T) {
 			}
 		}
 	})
+	return c
+}
+
+// TestCharter follows docs/charter.md, over TLS and real SMTP. Two elections overlap, and outlast a lost machine and a new charter.
+func TestCharter(t *testing.T) {
+	t.Parallel()
+	c := newChartered(t)
 	c.found("secretary")
 	c.run("north", "hustings keys create --role officer --name 'Northern Officer'; cp *.card ../secretary/officer.card")
 	c.run("secretary", c.step("secretary", "The secretary appoints an officer")+"; cp north.office ../north")
@@ -138,10 +143,10 @@ func (c *chartered) step(folder, heading string) string {
 	).Replace(strings.TrimSpace(c.guide("charter", heading, "")))
 }
 
-// found makes a charter in a folder. Servers that are running stay so.
-func (c *chartered) found(secretary string) {
+// found makes a charter in a folder. Servers that are running stay so. It takes pairs of old and new text.
+func (c *chartered) found(secretary string, edits ...string) {
 	c.run(secretary, "mkdir -p ../share; "+c.step(secretary, "The secretary makes the charter"))
-	terms := strings.NewReplacer(`"7d"`, `"0s"`, `"1d"`, `"0s"`, `"30d"`, `"0s"`).Replace(c.read(secretary + "/charter.toml"))
+	terms := strings.NewReplacer(append(edits, `"7d"`, `"0s"`, `"1d"`, `"0s"`, `"30d"`, `"0s"`)...).Replace(c.read(secretary + "/charter.toml"))
 	for host, address := range c.hosts {
 		terms = strings.NewReplacer(host+".example:7443", address+peerPort, host+".example:8444", address+publicPort, host+".example", address+publicPort).Replace(terms)
 	}
@@ -251,12 +256,17 @@ func (c *chartered) callTooLate() {
 
 // vote casts a member's ballot with nothing but their two mails, and returns the path of its receipt.
 func (c *chartered) vote(title string, member int, choice string) string {
+	return regexp.MustCompile(`Receipt: +(\S+)`).FindStringSubmatch(c.run("voter", c.voteCommand(title, member, choice)))[1]
+}
+
+// voteCommand uses each registrar's latest code.
+func (c *chartered) voteCommand(title string, member int, choice string) string {
 	var link, manifest string
-	codes := map[string]bool{}
+	codes := map[string]string{} // by the registrar who signs the mail
 	c.await("the codes, and the host of their link", func() bool {
 		for _, m := range c.mail.Messages() {
 			if m.To == fmt.Sprintf("member%d@members.example", member) && strings.Contains(m.Body, title) {
-				codes[" --code "+m.Code()] = true
+				codes[lastLine(m.Body)] = " --code " + m.Code()
 				link = regexp.MustCompile(`(https://\S+)/#`).FindStringSubmatch(m.Body)[1]
 			}
 		}
@@ -264,8 +274,7 @@ func (c *chartered) vote(title string, member int, choice string) string {
 		return len(codes) == 2 && manifest != ""
 	})
 	c.write("voter/manifest.json", manifest)
-	said := c.run("voter", "hustings vote --yes --gap 0s --dir wallets --timeout 4m --manifest manifest.json --board "+link+strings.Join(slices.Collect(maps.Keys(codes)), "")+" --mark motion="+choice)
-	return regexp.MustCompile(`Receipt: +(\S+)`).FindStringSubmatch(said)[1]
+	return "hustings vote --yes --gap 0s --dir wallets --timeout 4m --manifest manifest.json --board " + link + strings.Join(slices.Collect(maps.Values(codes)), "") + " --mark motion=" + choice
 }
 
 // checkErased waits until no group has anything of an election but its record, in its folder or in its journals' place.

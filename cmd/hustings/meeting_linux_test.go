@@ -1,0 +1,60 @@
+package main
+
+import (
+	"fmt"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+	"time"
+)
+
+// TestMeeting follows docs/meetings.md from a terminal. Each command is a new process, and so a chair that knows only what the logs hold.
+func TestMeeting(t *testing.T) {
+	t.Parallel()
+	c := newChartered(t)
+	c.found("secretary", "id = \"north\"\n", "id = \"north\"\nmeetings = true\nomission = true\n")
+	c.write("secretary/meeting.toml", fmt.Sprintf("version = 6\nmeeting = true\ntitle = 'Annual meeting'\nopens = 2020-01-01T09:00:00Z\ncloses = %s\n",
+		time.Now().Add(time.Hour).UTC().Format(time.RFC3339)))
+	c.refused("secretary", "hustings call slow meeting.toml --yes", "")
+	name := filepath.Base(lastLine(c.run("secretary", "hustings call --yes"+strings.TrimPrefix(c.guide("meetings", "Call the meeting", ""), "hustings call"))))
+	desk := "secretary/calls/" + name
+	for _, file := range []string{"motion", "amendment"} {
+		c.write(desk+"/"+file+".toml", fmt.Sprintf("[[contest]]\nid = 'motion'\nrule = 'motion'\ntitle = 'The %s'\n", file))
+	}
+	put := func(arguments, number string) {
+		t.Helper()
+		if got := lastLine(c.run(desk, "hustings meeting put "+arguments)); got != number {
+			t.Fatalf("%s is vote %s, and not %s", arguments, got, number)
+		}
+	}
+
+	put("motion.toml", "1")
+	put("motion.toml", "1")
+	c.refused(desk, "hustings meeting put amendment.toml", "vote 1 is still open")
+	c.refused(desk, "hustings meeting adjourn", "vote 1 is still open")
+	c.run("voter", c.voteCommand("Annual meeting", 1, "for")+" --vote 1")
+	lost := c.voteCommand("Annual meeting", 3, "against")
+	c.contains(c.mail.Messages()[0].Body, "The meeting begins")
+	c.run("society/elections/"+name+"/registrar", "hustings roll reissue 3 && hustings roll send --from vote@society.example --smtp "+c.mail.URL)
+	c.contains(c.run(desk, "hustings meeting close 1 --countdown 1s"), "The motion is carried", "Verified")
+
+	put("amendment.toml", "2")
+	c.refused("voter", lost+" --vote 2", "replaced this code")
+	c.run("voter", c.voteCommand("Annual meeting", 3, "for")+" --vote 2")
+	c.run(desk, "hustings meeting void 2 'It was misread.'")
+	c.refused(desk, "hustings meeting close 2", "It was misread.")
+	c.refused(desk, "hustings meeting void 1 'Too late'", "is verified")
+
+	c.refused(desk, "hustings meeting put amendment.toml --omit 'The Outsider' --omit 'The Society'", "only one mixer")
+	put("amendment.toml --omit 'The Outsider'", "3")
+	c.run("voter", c.voteCommand("Annual meeting", 3, "against")+" --vote 3")
+	c.contains(c.run(desk, "hustings meeting close 3 --countdown 0s"), "The motion is not carried")
+
+	c.run(desk, "hustings meeting adjourn && hustings meeting adjourn")
+	c.refused(desk, "hustings meeting put motion.toml", "adjourned")
+	c.checkErased(name)
+	minutes := c.run(desk, "hustings meeting minutes")
+	c.contains(minutes, "The motion is carried", "It was misread.", "left out <bdi>The Outsider", "The motion is not carried")
+	c.contains(c.run("auditor", regexp.MustCompile(`hustings verify [^<]+`).FindString(minutes)), "The amendment", "It was misread.")
+}
