@@ -185,7 +185,7 @@ export function RoundView(props: Props) {
             {round.stage === "void" ? "Write it again" : "Copy it into the next vote"}
           </button>
         )}
-        {!hasEnded(round) && <Voiding {...props} />}
+        {round.stage !== "verified" && round.stage !== "void" && <Voiding {...props} />}
       </div>
     </section>
   );

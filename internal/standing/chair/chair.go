@@ -152,16 +152,16 @@ func (c *Chair) announce(ctx context.Context, contests []election.Contest) (Roun
 	return c.await(ctx, notice.Number, func(_ State, r Round) bool { return r.id != nil })
 }
 
-// submit puts an entry into a round's log. It gives up without an error if the round ends first, since its replicas then stop.
+// submit puts an entry into a round's log. It gives up without an error if the round is over first, since its replicas then stop.
 func (c *Chair) submit(ctx context.Context, r Round, entry election.Entry) error {
 	running, stop := context.WithCancel(ctx)
 	defer stop()
-	hasEnded := func(s State) bool { return s.Round(r.Number).Stage.Ended() }
+	isOver := func(s State) bool { return s.Round(r.Number).isOver() }
 	go func() {
-		c.State.Until(running, hasEnded)
+		c.State.Until(running, isOver)
 		stop()
 	}()
-	if _, err := r.id.Board.Post(running, r.id.Sign(entry)); err != nil && !hasEnded(c.State.Load()) {
+	if _, err := r.id.Board.Post(running, r.id.Sign(entry)); err != nil && !isOver(c.State.Load()) {
 		return err
 	}
 	return nil

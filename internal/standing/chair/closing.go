@@ -105,7 +105,7 @@ func (c *Chair) Void(ctx context.Context, number int, reason string) error {
 		return err
 	}
 	r, err := c.find(ctx, number)
-	if err == nil && !r.Stage.Ended() && !r.isFiled() {
+	if err == nil && !r.isOver() {
 		err = c.submit(ctx, r, &election.Void{Reason: reason})
 		if isTooLate(err) {
 			err = c.submit(ctx, r, &election.VoidRequest{Reason: reason})
@@ -117,7 +117,7 @@ func (c *Chair) Void(ctx context.Context, number int, reason string) error {
 	if err == nil {
 		r, err = c.awaitEnd(ctx, number)
 	}
-	if err == nil && r.Stage != Void {
+	if err == nil && r.Stage == Verified {
 		return r.endedError()
 	}
 	return err

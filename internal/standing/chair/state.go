@@ -75,6 +75,9 @@ func (r Round) has(contests []election.Contest) bool { return reflect.DeepEqual(
 // isFiled reports whether the round is over, even if its record has yet to be checked.
 func (r Round) isFiled() bool { return r.filings >= election.Majority(len(r.id.Election.Replicas)) }
 
+// isOver reports whether the round's log takes no more entries. One that is Wrong may still do.
+func (r Round) isOver() bool { return r.Stage == Verified || r.Stage == Void || r.isFiled() }
+
 // waits reports whether the round has yet to open.
 func (r Round) waits() bool { return (r.Stage == Preparing || r.Stage == Prepared) && !r.isFiled() }
 
