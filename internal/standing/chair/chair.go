@@ -80,8 +80,8 @@ func (c *Chair) Put(ctx context.Context, contests []election.Contest) (int, erro
 	if err == nil {
 		err = c.State.Load().checkNoneOpen(contests)
 	}
-	if err == nil && !r.Put {
-		err = c.submit(ctx, r, s.approval)
+	if err == nil && !r.approved {
+		err = c.submit(ctx, r, r.approval)
 	}
 	if err == nil {
 		r, err = c.await(ctx, r.Number, func(_ State, r Round) bool { return r.Put })
@@ -105,7 +105,7 @@ func (c *Chair) prepare(ctx context.Context, contests []election.Contest) (Round
 	for {
 		r, err := c.announce(ctx, contests)
 		if err == nil {
-			r, err = c.await(ctx, r.Number, func(s State, r Round) bool { return r.Stage != Preparing || s.outdates(r) })
+			r, err = c.await(ctx, r.Number, func(s State, r Round) bool { return r.Stage != Preparing || r.approved || s.outdates(r) })
 		}
 		switch {
 		case err != nil:

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"hustings/audit"
+	"hustings/internal/protocol/checker"
 	"hustings/internal/protocol/election"
 	"hustings/internal/standing/groupapi"
 	"hustings/internal/transport/hedge"
@@ -86,8 +87,6 @@ func (c *Chair) apply(s *State, raw []byte) error {
 	case *election.Roll:
 		s.rolls = slices.Clone(s.rolls)
 		s.rolls[x.Registrar] = x.Keys.Index
-	case *election.Approve:
-		s.approval = x
 	case *election.Open:
 		s.begun = true
 	case *election.RoundNotice:
@@ -139,25 +138,22 @@ func (c *Chair) check(ctx context.Context, r Round) error {
 	urls := r.id.Network.URLs(r.id.Election, election.Board)
 	o := audit.Options{
 		Election: r.id.Election.ID.String(), Follow: true, Mirrors: urls[1:], AllowInsecure: true, // The charter fixes the suite.
-		Client: client,
-		Observe: func(log *election.State) {
-			c.updateRound(r.Number, func(r *Round) { r.observe(log) })
-			if log.Summary().Void {
-				stop()
-			}
-		},
+		Client:  client,
+		Observe: func(log *election.State) { c.updateRound(r.Number, func(r *Round) { r.observe(log) }) },
 	}
-	for try := 0; running.Err() == nil; try++ {
-		report, err := audit.Verify(running, urls[0], o)
-		if running.Err() != nil {
-			break
+	for try := 0; ; try++ {
+		report, err := audit.Verify(ctx, urls[0], o)
+		if ctx.Err() != nil {
+			return ctx.Err()
 		}
 		c.updateRound(r.Number, func(r *Round) { r.conclude(report, err) })
-		if report.Verdict != audit.Unfinished || hedge.Pause(ctx, try) != nil {
-			break
+		if report.Verdict != audit.Unfinished {
+			return nil
+		}
+		if err := hedge.Pause(ctx, try); err != nil {
+			return err
 		}
 	}
-	return ctx.Err()
 }
 
 // client lets all rounds share the connections to a group's server.
@@ -181,14 +177,17 @@ func (r *Round) observe(log *election.State) {
 	r.approved, r.Put = summary.Phase >= election.Approved, summary.Phase >= election.Voting
 	switch {
 	case summary.Void:
-		r.Stage = Void
-		r.Reason, r.SharesLeft = describeVoid(log)
+		void := checker.VoidOf(log)
+		r.Stage, r.Reason, r.SharesLeft = Void, void.Reason, void.SharesMayHaveLeft
+		if void.Forged {
+			r.Reason += " It has more ballots than claims, so credentials were forged."
+		}
 	case summary.Phase > election.Voting:
 		r.Stage = Counting
 	case r.Put:
 		r.Stage, r.Thin = Open, election.ThinWarnings(log.ThinBoxes())
 	case summary.Phase > election.Unstarted && !slices.ContainsFunc(log.Missing(), func(o election.Owed) bool { return o.Party.Role != election.Officer }):
-		r.Stage = Prepared
+		r.Stage, r.approval = Prepared, log.Proposal().Approve()
 	}
 	if r.Stage != before {
 		r.CanVote, r.Waiting, r.since = r.Stage == Open, "", time.Now()
@@ -198,29 +197,14 @@ func (r *Round) observe(log *election.State) {
 	}
 }
 
-// describeVoid returns the chair's reason. An honest mixer releases no share until the log has every mixer's shuffle of some stack.
-func describeVoid(log *election.State) (reason string, sharesLeft bool) {
-	shuffled := map[int]bool{}
-	for _, n := range log.Notices(0) {
-		switch x := n.Entry.(type) {
-		case *election.Void:
-			reason = x.Reason
-		case *election.VoidRequest:
-			reason = x.Reason
-		case *election.Completion:
-			shuffled[x.Mixer] = true
-		}
-	}
-	return reason, len(shuffled) == len(log.Election().Mixers)
-}
-
 // conclude notes the end of a check.
 func (r *Round) conclude(report *audit.Report, err error) {
-	switch report.Verdict {
-	case audit.Verified:
+	switch {
+	case report.Void != nil && report.OK:
+	case report.OK:
 		report.DropBallots()
 		r.Stage, r.Report, r.Waiting = Verified, report, ""
-	case audit.Wrong:
+	case report.Verdict == audit.Wrong:
 		r.Stage, r.Reason, r.Waiting, r.CanVote = Wrong, err.Error(), "", false
 	default:
 		r.Waiting = fmt.Sprintf("The check begins again: %v.", err)

@@ -66,7 +66,9 @@ type Round struct {
 	since time.Time
 	// filings counts the replicas that say, in the meeting's log, that they have its whole record.
 	filings int
-	// approved says that its log has the officer's approval.
+	// approval is the entry that puts a Prepared round, and approved says that its log has that.
+	// It is not always the meeting's, since any replica may copy the registrars' entries in another order.
+	approval *election.Approve
 	approved bool
 }
 
@@ -105,9 +107,8 @@ type State struct {
 	// size is how much of the meeting's log has been read, and begun says that this has its opening.
 	size  int64
 	begun bool
-	// rolls and approval name the meeting's roll, as each round must.
-	rolls    []election.Hash
-	approval *election.Approve
+	// rolls names the registrars' blobs, as each notice must.
+	rolls []election.Hash
 	// countdowns is the number of those entries.
 	countdowns int
 }
