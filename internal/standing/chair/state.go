@@ -66,16 +66,19 @@ type Round struct {
 	since time.Time
 	// filings counts the replicas that say, in the meeting's log, that they have its whole record.
 	filings int
-	// approved says that its log has the officer's approval.
-	approved bool
-	// approval is that entry, once the round is prepared. It hashes the registrars' entries in this log's order.
+	// approval is the entry that puts a Prepared round, and approved says that its log has that.
+	// It is not always the meeting's, since any replica may copy the registrars' entries in another order.
 	approval *election.Approve
+	approved bool
 }
 
 func (r Round) has(contests []election.Contest) bool { return reflect.DeepEqual(r.Contests, contests) }
 
 // isFiled reports whether the round is over, even if its record has yet to be checked.
 func (r Round) isFiled() bool { return r.filings >= election.Majority(len(r.id.Election.Replicas)) }
+
+// isOver reports whether the round's log takes no more entries. One that is Wrong may still do.
+func (r Round) isOver() bool { return r.Stage == Verified || r.Stage == Void || r.isFiled() }
 
 // waits reports whether the round has yet to open.
 func (r Round) waits() bool { return (r.Stage == Preparing || r.Stage == Prepared) && !r.isFiled() }
@@ -104,7 +107,7 @@ type State struct {
 	// size is how much of the meeting's log has been read, and begun says that this has its opening.
 	size  int64
 	begun bool
-	// rolls names the meeting's roll, as each round must.
+	// rolls names the registrars' blobs, as each notice must.
 	rolls []election.Hash
 	// countdowns is the number of those entries.
 	countdowns int
