@@ -1,4 +1,4 @@
-// Package web holds the voting page, the public board page and the officer's page.
+// Package web holds the voting page, the public board page, the officer's page and the officers' desk.
 //
 // `make build` bundles each from the TypeScript in this folder into one HTML file. The
 // voting page's languages other than English are files of their own, which it names

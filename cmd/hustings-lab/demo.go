@@ -12,6 +12,7 @@ import (
 
 	"hustings/audit"
 	"hustings/internal/rehearsal"
+	"hustings/internal/rehearsal/opendemo"
 	"hustings/web"
 )
 
@@ -29,17 +30,14 @@ func newDemoCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			if open {
-				if _, err := web.VotingPage(); err != nil {
-					return err
-				}
-				o.Guests = rehearsal.Guests{Members: demoGuests, Pause: hostGuests(cmd)}
-			}
 			if o.Dir == "" {
 				if o.Dir, err = os.MkdirTemp("", "hustings-demo-"); err != nil {
 					return err
 				}
 				defer os.RemoveAll(o.Dir)
+			}
+			if open {
+				return holdOpen(cmd, o)
 			}
 			r, err := rehearsal.Demo(cmd.Context(), o)
 			if err != nil {
@@ -55,10 +53,8 @@ func newDemoCommand() *cobra.Command {
 			if err := errors.Join(err, verified.WriteText(cmd.OutOrStdout(), false)); err != nil {
 				return err
 			}
-			if !open { // The summary is of the history, which lacks the guests.
-				fmt.Fprintln(cmd.OutOrStdout())
-				r.Summarise(cmd.OutOrStdout())
-			}
+			fmt.Fprintln(cmd.OutOrStdout())
+			r.Summarise(cmd.OutOrStdout())
 			if options.Dir != "" {
 				fmt.Fprintf(cmd.OutOrStdout(), "To check it yourself: hustings verify %s --stages\n", folder)
 			}
@@ -66,39 +62,20 @@ func newDemoCommand() *cobra.Command {
 		},
 	}
 	cmd.Flags().StringVar(&options.Dir, "dir", "", "keep the record and the nodes' data in this `folder`")
-	// --open lets a person try the page, and is off so that the demo ends by itself. Turn it on to vote in a browser.
-	cmd.Flags().BoolVar(&open, "open", false, "keep the poll open, and print links with which to vote in a browser")
+	// --open lets a person try the pages, and is off so that the demo ends by itself. Turn it on to call elections and vote in a browser.
+	cmd.Flags().BoolVar(&open, "open", false, "run standing servers instead, and print links to the officers' desk and to members' ballots")
 	return cmd
 }
 
-const demoGuests = 3
-
-// hostGuests holds the poll open, and later the result up, until Enter or the end of the input.
-func hostGuests(cmd *cobra.Command) func(context.Context, rehearsal.Moment, rehearsal.Cluster) error {
-	in, out := bufio.NewReader(cmd.InOrStdin()), cmd.OutOrStdout()
-	return func(ctx context.Context, moment rehearsal.Moment, v rehearsal.Cluster) error {
-		switch moment {
-		case rehearsal.BeforeOpen:
-			return nil
-		case rehearsal.BeforeClose:
-			fmt.Fprint(out, "\nThe poll is open. Each of these links is one member's, and votes once:\n\n")
-			for guest := range v.Codes {
-				fmt.Fprintf(out, "  %s\n\n", v.Link(guest))
-			}
-			fmt.Fprintf(out, "The public board is at %s/board\nPress Enter to close the poll.\n", v.Page())
-		case rehearsal.AfterResult:
-			fmt.Fprintf(out, "\nThe verified result is at %s/board\nPress Enter to stop the nodes.\n", v.Page())
-		}
-		pressed := make(chan struct{})
-		go func() {
-			_, _ = in.ReadString('\n')
-			close(pressed)
-		}()
-		select {
-		case <-pressed:
-			return nil
-		case <-ctx.Done():
-			return ctx.Err()
-		}
+// holdOpen runs until Enter or the end of the input.
+func holdOpen(cmd *cobra.Command, o rehearsal.Options) error {
+	if _, err := web.VotingPage(); err != nil {
+		return err
 	}
+	ctx, stop := context.WithCancel(cmd.Context())
+	go func() {
+		defer stop()
+		_, _ = bufio.NewReader(cmd.InOrStdin()).ReadString('\n')
+	}()
+	return opendemo.Run(ctx, o.Program, o.Dir, cmd.OutOrStdout())
 }

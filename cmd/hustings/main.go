@@ -20,7 +20,7 @@ var commands = []func() *cobra.Command{
 	// Setting up.
 	newInitCommand, newPreviewCommand, newOfficerCommand, newJoinCommand, newKeysCommand, newFingerprintCommand, newRollCommand, newClubCommand, newJournalCommand,
 	// Many elections on standing servers.
-	newCharterCommand, newGroupCommand, newCallCommand,
+	newCharterCommand, newGroupCommand, newCallCommand, newDeskCommand,
 	// Running the nodes.
 	newBoardCommand, newIssuerCommand, newIntakeCommand, newFrontCommand, newCodePageCommand, newMixerCommand, newCustodianCommand, newServiceCommand, newRestoreCommand,
 	newPageCommand, newSiteCommand, newStatusCommand, newChecklistCommand, newVersionCommand,

@@ -29,9 +29,6 @@ func Demo(ctx context.Context, o Options) (*report.Report, error) {
 			{At: "shuffle:50%", Do: workload.Cheat, Node: "mixer:3"},
 		},
 	}
-	if o.Guests.Members > 0 {
-		w.Behaviour.Ineligible = 0 // They try the slots past the roll's end, which are now the guests'.
-	}
 	s := DefaultSettings
 	s.Edit = describeDemo
 	o.Export = true
@@ -39,14 +36,8 @@ func Demo(ctx context.Context, o Options) (*report.Report, error) {
 }
 
 var demoCandidates = []election.Candidate{
-	{Name: "Harbour Pilots", Statement: "Dredge the north channel, and keep it open at every tide."},
-	{Name: "Net Menders", Statement: "A shared loft in each port, and paid places for apprentices."},
-	{Name: "Oyster Growers", Statement: "Test the water every week, and publish what we find."},
-	{Name: "Ferry Crews", Statement: "An early boat to the islands, all the year round."},
-	{Name: "Boat Builders", Statement: "Refit the fleet in members' own yards."},
-	{Name: "Fish Market", Statement: "A new ice plant, and payment on the day of landing."},
-	{Name: "Chandlers", Statement: "Buy fuel and gear together, and pass on the saving."},
-	{Name: "Lighthouse Trust", Statement: "Mend the sea wall before we build anything new."},
+	{Name: "Harbour Pilots"}, {Name: "Net Menders"}, {Name: "Oyster Growers"}, {Name: "Ferry Crews"},
+	{Name: "Boat Builders"}, {Name: "Fish Market"}, {Name: "Chandlers"}, {Name: "Lighthouse Trust"},
 }
 
 func describeDemo(m *election.Manifest) {

@@ -114,8 +114,8 @@ export async function boardPage(): Promise<string> {
   ]);
 }
 
-/** Builds the officer's page. */
-export async function officerPage(): Promise<string> {
+/** Builds the officer's page or the desk, from its folder. */
+export async function officersPage(folder: string, title: string): Promise<string> {
   const policy = ["require-trusted-types-for 'script'", "trusted-types 'none'"];
-  return page("The officer's page", await compile("officer/main.tsx"), await compile("officer/style.css"), policy);
+  return page(title, await compile(`${folder}/main.tsx`), await compile(`${folder}/style.css`), policy);
 }

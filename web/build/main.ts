@@ -1,7 +1,7 @@
 // Writes the pages to dist/, from where the Go package embeds them.
 
 import { mkdir, rm, writeFile } from "node:fs/promises";
-import { boardPage, officerPage, pageFiles, votingPage } from "./bundle.ts";
+import { boardPage, officersPage, pageFiles, votingPage } from "./bundle.ts";
 
 const dist = (path: string) => new URL(`../dist/${path}`, import.meta.url);
 
@@ -10,4 +10,5 @@ await mkdir(dist("file"));
 for (const [path, text] of pageFiles) await writeFile(dist(path), text);
 await writeFile(dist("vote.html"), await votingPage());
 await writeFile(dist("board.html"), await boardPage());
-await writeFile(dist("officer.html"), await officerPage());
+await writeFile(dist("officer.html"), await officersPage("officer", "The officer's page"));
+await writeFile(dist("desk.html"), await officersPage("desk", "The officers' desk"));

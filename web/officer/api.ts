@@ -1,4 +1,4 @@
-/** The calls to `hustings officer page`. internal/setup/officerpage has the other side of each. */
+/** The editor's calls to its server. internal/setup/officerpage has the other side of each. */
 import type { Manifest } from "../protocol/manifest.ts";
 
 /** A table of the election file, as it was written. */
@@ -47,24 +47,47 @@ export interface Progress {
   readonly turnout?: readonly Turnout[];
 }
 
-/** What each call takes and gives. A picture's bytes travel in base64. */
-interface Calls {
+/** What each call takes and gives. A file's bytes travel in base64. */
+export interface Calls {
   open: [null, Content];
   edit: [{ text: string; edits?: readonly Edit[] }, Draft];
   save: [Content, Content];
   picture: [string, string];
+  sheet: [string, string];
   image: [string, string];
+  phrases: [string, Readonly<Record<string, string>>];
   progress: [null, Progress];
 }
 
-export async function ask<Name extends keyof Calls>(name: Name, given: Calls[Name][0]): Promise<Calls[Name][1]> {
-  const headers = { Authorization: `Bearer ${location.hash.slice(1)}` };
-  const request = fetch(`/${name}`, { method: "POST", headers, body: JSON.stringify(given) });
-  const response = await request.catch((cause: unknown) => {
-    throw new Error("The command has stopped. Copy any unsaved work from “The file”, and start it again.", { cause });
-  });
-  if (!response.ok) throw new Error(await response.text());
-  return (await response.json()) as Calls[Name][1];
+export type Ask<All extends Record<keyof All, [unknown, unknown]> = Calls> = <Name extends keyof All & string>(
+  name: Name,
+  given: All[Name][0],
+) => Promise<All[Name][1]>;
+
+/** The error of a call that the server has answered. */
+export class Refusal extends Error {
+  constructor(
+    message: string,
+    readonly status: number,
+  ) {
+    super(message);
+  }
+}
+
+/** Returns the way to make calls below a path. `silence` is what to say if no answer comes. */
+export function asker<All extends Record<keyof All, [unknown, unknown]>>(
+  path: string,
+  silence: string,
+  headers?: HeadersInit,
+): Ask<All> {
+  return async (name, given) => {
+    const request = fetch(path + name, { method: "POST", headers, body: JSON.stringify(given) });
+    const response = await request.catch((cause: unknown) => {
+      throw new Error(silence, { cause });
+    });
+    if (!response.ok) throw new Refusal((await response.text()).trim(), response.status);
+    return (await response.json()) as unknown;
+  };
 }
 
 export const capital = (text: string) => text.charAt(0).toUpperCase() + text.slice(1);

@@ -16,7 +16,7 @@ import { ballotOf, ClassNotices, type Marker, type Sheet } from "../vote/ballot.
 import { ContestScreen } from "../vote/contest.tsx";
 import { Marked } from "../vote/marks.tsx";
 import type { Place } from "../vote/place.ts";
-import { ask } from "./api.ts";
+import type { Ask } from "./api.ts";
 
 const POLL: Sheet["poll"] = { phase: "open", deadline: Infinity, stopped: false, changes: new Changes() };
 
@@ -61,7 +61,15 @@ function Screens({ election, own }: { election: Marker["election"]; own: Class }
   );
 }
 
-export function Ballot({ manifest, onError }: { manifest: Manifest; onError: (error: unknown) => void }) {
+export function Ballot({
+  manifest,
+  ask,
+  onError,
+}: {
+  manifest: Manifest;
+  ask: Ask;
+  onError: (error: unknown) => void;
+}) {
   const [language, setLanguage] = useState(manifest.language);
   const [chosen, setChosen] = useState(0);
   const election = useMemo(() => {

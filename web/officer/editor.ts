@@ -2,7 +2,7 @@
  * The election file while it is being edited. `text` is the one source of truth: every edit starts from it, Save writes
  * it, and it is called saved only while the file holds it. All else that the page shows is the command's reading of it.
  */
-import { ask, explain, type Content, type Draft, type Edit, type Value, type Values } from "./api.ts";
+import { explain, type Ask, type Content, type Draft, type Edit, type Value, type Values } from "./api.ts";
 import { tablesOf } from "./settings.ts";
 
 /** Text that was typed in the form, and that the draft has not taken. It has a `path` until its field may have moved. */
@@ -40,6 +40,9 @@ export class Editor {
   private queue = Promise.resolve();
 
   private constructor(
+    readonly ask: Ask,
+    /** Whether each edit is saved by itself. */
+    readonly savesAlone: boolean,
     private stored: Content,
     private reading: Draft,
     private readonly onChange: () => void,
@@ -47,9 +50,14 @@ export class Editor {
     this.current = stored.text;
   }
 
-  static async open(onChange: () => void): Promise<Editor> {
+  static async open(ask: Ask, savesAlone: boolean, onChange: () => void): Promise<Editor> {
     const stored = await ask("open", null);
-    return new Editor(stored, await ask("edit", stored), onChange);
+    return new Editor(ask, savesAlone, stored, await ask("edit", stored), onChange);
+  }
+
+  /** That of the text which the file holds. */
+  get version(): string {
+    return this.stored.version;
   }
 
   get text(): string {
@@ -121,9 +129,9 @@ export class Editor {
   async follow(): Promise<void> {
     const before = this.stored;
     const isIdle = () => !this.unsaved && this.stored === before;
-    const stored = await ask("open", null);
+    const stored = await this.ask("open", null);
     if (stored.version === before.version || !isIdle()) return;
-    const draft = await ask("edit", stored);
+    const draft = await this.ask("edit", stored);
     if (!isIdle()) return;
     this.stored = stored;
     this.reading = draft;
@@ -135,7 +143,7 @@ export class Editor {
   read(): Promise<void> {
     return this.inTurn(async () => {
       if (this.draft) return;
-      const next = await ask("edit", { text: this.text });
+      const next = await this.ask("edit", { text: this.text });
       this.noteMoves(next);
       this.take(next);
     });
@@ -153,11 +161,15 @@ export class Editor {
   /** The messages in view go, since the officer has seen them, and Save has its own. */
   save(): Promise<void> {
     this.note({ failure: "", saveFailure: "" });
+    return this.store();
+  }
+
+  private store(): Promise<void> {
     return this.inTurn(async () => {
       try {
         await this.settle();
         this.attempted = this.text;
-        this.stored = await ask("save", { text: this.text, version: this.stored.version });
+        this.stored = await this.ask("save", { text: this.text, version: this.stored.version });
         this.attempted = undefined;
       } catch (error) {
         this.saveFailure = explain(error);
@@ -168,7 +180,7 @@ export class Editor {
   /** Finds out whether a failed Save reached the file, since only its answer may have been lost. */
   private async settle(): Promise<void> {
     if (this.attempted === undefined) return;
-    const stored = await ask("open", null);
+    const stored = await this.ask("open", null);
     if (stored.text === this.attempted) this.stored = stored;
     this.attempted = undefined;
   }
@@ -178,7 +190,7 @@ export class Editor {
     const isStale = ({ path }: Edit) => this.hasMoved(path, seen);
     if (edits.some(isStale)) throw new Error("that list was changing, so your last edit was not made");
     const { text } = this;
-    const next = this.draft && (await ask("edit", { text, edits }));
+    const next = this.draft && (await this.ask("edit", { text, edits }));
     if (!next || this.text !== text) throw new Error("the file's text has changed, so your last edit was not made");
     this.take(next);
     this.write(next.text);
@@ -215,6 +227,7 @@ export class Editor {
       .catch((error: unknown) => this.note({ failure: explain(error) }))
       .finally(() => {
         this.waiting--;
+        if (this.savesAlone && !this.busy && !this.saveFailure && this.text !== this.stored.text) void this.store();
         this.note({});
       });
     return this.queue;

@@ -1,8 +1,10 @@
 /** The control for each kind of setting. */
 import { useId, useState } from "preact/hooks";
-import { ask, capital, type Edit, type Value } from "./api.ts";
+import { Icon } from "../ui/parts.tsx";
+import { capital, type Edit, type Value } from "./api.ts";
 import type { Editor } from "./editor.ts";
 import { textOf, textsOf, type Setting } from "./settings.ts";
+import { isWallTime, TimeInput } from "./time.tsx";
 
 interface FieldProps {
   editor: Editor;
@@ -28,11 +30,18 @@ function useEntered<T>(props: FieldProps, held: T, take = (_: T, value?: Value) 
   return { shown: entered ?? held, enter, commit };
 }
 
+function valueOf({ kind }: Setting, text: string): Value | undefined {
+  if (kind === "number" && /^\s*\d+(,\d{3})*\s*$/.test(text)) return Number(text.replaceAll(",", ""));
+  if (kind === "lines" && text.trim()) return text.trim().split(/\s*\n\s*/);
+  return (kind !== "lines" && text) || undefined;
+}
+
 function Typed(props: ControlProps) {
   const { editor, setting, path, ties } = props;
   const refused = editor.refused.find((each) => each.path === path);
+  const held = setting.kind === "lines" ? textsOf(props.value).join("\n") : textOf(props.value);
   const take = (text: string, value?: Value) => editor.enter({ label: setting.label, text, path }, value);
-  const { shown, enter, commit } = useEntered(props, refused?.text ?? textOf(props.value), take);
+  const { shown, enter, commit } = useEntered(props, refused?.text ?? held, take);
   const shared = {
     ...ties,
     value: shown,
@@ -42,13 +51,26 @@ function Typed(props: ControlProps) {
     },
     onBlur({ currentTarget: { value: text } }: { currentTarget: { value: string } }) {
       if (!editor.typing && !refused) return;
-      const isNumber = setting.kind === "number" && /^\s*\d+(,\d{3})*\s*$/.test(text);
-      commit(text, isNumber ? Number(text.replaceAll(",", "")) : text || undefined);
+      commit(text, valueOf(setting, text));
       editor.note({ typing: false });
     },
   };
-  if (setting.kind === "text") return <textarea {...shared} dir="auto" rows={3} />;
+  if (setting.kind === "text" || setting.kind === "lines") return <textarea {...shared} dir="auto" rows={3} />;
   return <input {...shared} dir="auto" type="text" class={setting.kind} autocomplete="off" />;
+}
+
+/** A time that the pickers could not hold is shown as it is written. */
+function Time(props: ControlProps) {
+  const { shown, commit } = useEntered(props, textOf(props.value));
+  if (!isWallTime(shown)) return <Typed {...props} />;
+  return (
+    <TimeInput
+      {...props.ties}
+      name={props.setting.label}
+      value={shown}
+      onChange={(text) => commit(text, text || undefined)}
+    />
+  );
 }
 
 function Yes(props: ControlProps) {
@@ -102,10 +124,15 @@ function inBase64(file: File): Promise<string> {
   });
 }
 
-function Picture(props: ControlProps) {
-  const { editor, path, ties } = props;
+const LARGEST_FILE = 32 * 2 ** 20;
+
+function Upload(props: ControlProps) {
+  const { editor, setting, path, ties } = props;
+  const name = textOf(props.value);
+  const kind = setting.kind === "sheet" ? "sheet" : "picture";
   async function keep(file: File): Promise<Edit[]> {
-    return [{ do: "set", path, value: await ask("picture", await inBase64(file)) }];
+    if (file.size > LARGEST_FILE) throw new Error(`${file.name} has more than 32 MiB`);
+    return [{ do: "set", path, value: await editor.ask(kind, await inBase64(file)) }];
   }
   function choose({ currentTarget: input }: { currentTarget: HTMLInputElement }) {
     const file = input.files?.[0];
@@ -114,17 +141,38 @@ function Picture(props: ControlProps) {
   }
   return (
     <div class="actions">
-      <input {...ties} type="file" accept="image/png,image/jpeg" onChange={choose} />
+      <input
+        {...ties}
+        type="file"
+        accept={kind === "sheet" ? ".csv,.tsv,.txt" : "image/png,image/jpeg"}
+        onChange={choose}
+      />
       {props.value !== undefined && (
-        <button class="link" onClick={() => void set(props)}>
-          Leave out {textOf(props.value)}
-        </button>
+        <>
+          <span class="success">
+            <Icon name="good" /> {/^(pictures|sheets)\/\w{16}\./.test(name) ? "One is in use." : name}
+          </span>
+          <button class="link" onClick={() => void set(props)}>
+            Leave it out
+          </button>
+        </>
       )}
     </div>
   );
 }
 
-const CONTROLS = { line: Typed, text: Typed, number: Typed, yes: Yes, one: One, some: Some, picture: Picture };
+const CONTROLS = {
+  line: Typed,
+  text: Typed,
+  lines: Typed,
+  number: Typed,
+  time: Time,
+  yes: Yes,
+  one: One,
+  some: Some,
+  picture: Upload,
+  sheet: Upload,
+};
 
 const problemsAt = (editor: Editor, path: string) => editor.problems?.filter((each) => each.path === path) ?? [];
 
@@ -142,7 +190,9 @@ export function Field(props: FieldProps) {
   const note = useId();
   const Control = CONTROLS[setting.kind];
   if (setting.kind === "some" && offered(setting, textsOf(value)).length === 0) return null;
-  const ties = { id: path, "aria-describedby": note, "aria-invalid": problemsAt(editor, path).length > 0 };
+  // A field that has just been added is not wrong yet. The list of all problems has it.
+  const isWrong = value !== "" && problemsAt(editor, path).length > 0;
+  const ties = { id: path, "aria-describedby": note, "aria-invalid": isWrong };
   const control = <Control {...props} ties={ties} />;
   return (
     <div class="field">
@@ -160,7 +210,7 @@ export function Field(props: FieldProps) {
         {setting.kind === "number" && typeof value === "string" ? (
           <p class="error">Give a whole number.</p>
         ) : (
-          <Mistakes editor={editor} path={path} />
+          isWrong && <Mistakes editor={editor} path={path} />
         )}
         {setting.hint && <p class="muted">{setting.hint}</p>}
       </div>

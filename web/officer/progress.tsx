@@ -5,7 +5,7 @@ import { Code, Heading, Notice } from "../ui/parts.tsx";
 import { capital, explain, type Progress, type Turnout } from "./api.ts";
 
 /** The first row holds the headings. */
-function Table({ title, rows: [head = [], ...body] }: { title: string; rows: readonly (readonly string[])[] }) {
+export function Table({ title, rows: [head = [], ...body] }: { title: string; rows: readonly (readonly string[])[] }) {
   return (
     <section class="card scrolls" aria-label={title} tabIndex={0}>
       <h2>{title}</h2>
@@ -34,7 +34,7 @@ function Table({ title, rows: [head = [], ...body] }: { title: string; rows: rea
   );
 }
 
-function turnoutRows(classes: readonly Turnout[]): string[][] {
+export function turnoutRows(classes: readonly Turnout[]): string[][] {
   const total = (figure: "members" | "claims" | "ballots") => sum(classes.map((each) => each[figure]));
   const all = { class: "All members", members: total("members"), claims: total("claims"), ballots: total("ballots") };
   const rows = (classes.length > 1 ? [...classes, all] : classes).map(({ class: name, members, claims, ballots }) => [

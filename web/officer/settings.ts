@@ -7,7 +7,7 @@ export type Choices = Readonly<Record<string, string>>;
 export interface Setting {
   readonly name: string;
   readonly label: string;
-  readonly kind: "line" | "text" | "number" | "yes" | "one" | "some" | "picture";
+  readonly kind: "line" | "text" | "lines" | "number" | "time" | "yes" | "one" | "some" | "picture" | "sheet";
   readonly hint?: string;
   readonly choices?: Choices;
 }
@@ -28,6 +28,14 @@ export interface Form {
   /** Those that few elections need. */
   readonly more?: readonly Setting[];
   readonly lists?: readonly List[];
+  /** Settings that belong together, and stay folded until they are needed. */
+  readonly parts?: readonly (Form & { readonly title: string; readonly hint: string })[];
+}
+
+/** What a charter lets an office do. An election with no charter may do all of it, and names its own groups. */
+export interface Powers {
+  readonly classes?: boolean;
+  readonly shortest_poll_seconds: number;
 }
 
 export const textOf = (value: unknown) => (typeof value === "string" || typeof value === "number" ? `${value}` : "");
@@ -75,8 +83,9 @@ const ROLES: Choices = {
 const MOTION: readonly Setting[] = [
   { name: "majority", label: "Special majority", kind: "line", hint: "Such as 2/3 of the votes for and against." },
   { name: "quorum", label: "Quorum", kind: "line", hint: "The members who must take part, such as 100 or 10%." },
-  { name: "chair_decides", label: "Add the answer “The chair decides”", kind: "yes" },
 ];
+
+const CHAIR: Setting = { name: "chair_decides", label: "Add the answer “The chair decides”", kind: "yes" };
 
 const SEATS: readonly Setting[] = [
   { name: "seats", label: "Seats", kind: "number" },
@@ -90,16 +99,16 @@ const OWN_RULES: readonly Setting[] = [
   { name: "most_marks", label: "Most marks", kind: "number" },
 ];
 
-function candidates(contest: Values): List {
-  const name = contest.option ? "option" : "candidate";
+function candidates(contest: Values, name: "candidate" | "option"): List {
   const settings: Setting[] = [
     { name: "name", label: "Name", kind: "line" },
     { name: "statement", label: "Statement", kind: "text" },
     { name: "photo", label: "Photograph", kind: "picture" },
     { name: "tags", label: "Counts towards", kind: "some", choices: choicesOf(tablesOf(contest.limit), "tag") },
   ];
-  const title = contest.option ? "Options" : "Candidates";
-  return { name, noun: name, title, fresh: { name: "" }, form: () => ({ settings }) };
+  const title = name === "option" ? "Options" : "Candidates";
+  const hint = name === "option" ? "A question with several answers has these in place of candidates." : undefined;
+  return { name, noun: name, title, hint, fresh: { name: "" }, form: () => ({ settings }) };
 }
 
 const LIMITS: List = {
@@ -117,12 +126,21 @@ const LIMITS: List = {
   }),
 };
 
-function contestForm(file: Values, contest: Values): Form {
+/** What does not fit stays in view while it has a value, so that it can be cleared. */
+const fitting =
+  (table: Values) =>
+  <Part extends Setting | List>(fits: boolean, parts: readonly Part[]) =>
+    parts.filter(({ name }) => fits || valueAt(table, name) !== undefined);
+
+function contestForm(file: Values, contest: Values, powers?: Powers): Form {
   const motion = contest.rule === "motion";
-  /** What does not fit the rule stays in view while it has a value, so that it can be cleared. */
-  const when = <Part extends Setting | List>(fits: boolean, parts: readonly Part[]) =>
-    parts.filter(({ name }) => fits || name in contest);
+  const when = fitting(contest);
   const classes = choicesOf(tablesOf(file.class), "id", "title");
+  const contests = tablesOf(file.contest);
+  const earlier = contests.slice(0, contests.indexOf(contest)).filter(({ rule }) => rule !== "motion");
+  const answers = motion
+    ? { For: "For", Against: "Against" }
+    : choicesOf(tablesOf(contest.option ?? contest.candidate), "name");
   return {
     settings: [
       { name: "title", label: "Title", kind: "line" },
@@ -130,13 +148,33 @@ function contestForm(file: Values, contest: Values): Form {
       { name: "text", label: motion ? "Wording" : "Explanation", kind: "text" },
       ...when(!motion, SEATS),
       ...when(motion, MOTION),
+      ...when(motion && !powers, [CHAIR]),
       { name: "classes", label: "Only for", kind: "some", choices: classes, hint: "With no tick, everyone votes." },
     ],
     more: [
       { name: "id", label: "Short name", kind: "line", hint: "For commands and the names of files." },
       ...when(!motion, OWN_RULES),
+      ...when<Setting>(!motion, [
+        {
+          name: "without_winners_of",
+          label: "Leave out the winners of",
+          kind: "some",
+          choices: choicesOf(earlier, "id", "title"),
+        },
+      ]),
+      {
+        name: "recommended",
+        label: "What a quick vote marks",
+        kind: "some",
+        choices: answers,
+        hint: "Tick in order of rank, and only if your rules allow a recommendation.",
+      },
     ],
-    lists: when(!motion, [candidates(contest), LIMITS]),
+    lists: [
+      ...when(!motion && !contest.option, [candidates(contest, "candidate")]),
+      ...when(!motion && !contest.candidate, [candidates(contest, "option")]),
+      ...when(!motion, [LIMITS]),
+    ],
   };
 }
 
@@ -156,30 +194,102 @@ const GROUP: Form = {
   ],
 };
 
-export function electionForm(file: Values): Form {
-  const time = "Such as 2030-05-01 09:00 Europe/London.";
+const CONSTITUENCIES = {
+  title: "Constituencies",
+  hint: "Where branches or wards each have their own contests, list those in a spreadsheet, saved as CSV.",
+  settings: [
+    {
+      name: "constituencies/file",
+      label: "Spreadsheet of candidates",
+      kind: "sheet",
+      hint: "It has a row for each candidate, under the headings constituency, contest, rule, seats, name and statement.",
+    },
+    {
+      name: "constituencies/columns",
+      label: "Columns of the member list that choose constituencies",
+      kind: "lines",
+      hint: "One on each line, such as Branch.",
+    },
+    {
+      name: "constituencies/members",
+      label: "Member list",
+      kind: "sheet",
+      hint: "It needs a row for each member who can vote, and only those columns. Leave out names and addresses.",
+    },
+  ],
+  more: [
+    { name: "constituencies/may_be_empty", label: "Columns that a member may have empty", kind: "lines" },
+    { name: "constituencies/ignore", label: "Columns of the spreadsheet to pass over", kind: "lines" },
+    ...[...SEATS, ...OWN_RULES]
+      .filter(({ kind }) => kind === "yes")
+      .map((setting) => ({ ...setting, name: `constituencies/${setting.name}` })),
+  ],
+} as const satisfies NonNullable<Form["parts"]>[number];
+
+const LENGTH = "Such as 90s, 5m, 2h or 14d.";
+
+const CLOSING = {
+  title: "The close and the count",
+  hint: "Leave these empty, unless your rules say otherwise.",
+  settings: [
+    {
+      name: "grace",
+      label: "Time to finish for members who have begun",
+      kind: "line",
+      hint: `${LENGTH} Empty means 5m.`,
+    },
+    { name: "max_delay", label: "Most by which an outage may move the closing time", kind: "line", hint: LENGTH },
+    { name: "end_by", label: "Longest that an outage may hold the poll open", kind: "line", hint: LENGTH },
+    {
+      name: "mixer_deadline",
+      label: "Wait for a mixer that is silent",
+      kind: "line",
+      hint: `${LENGTH} Empty means 15m.`,
+    },
+  ],
+} as const satisfies NonNullable<Form["parts"]>[number];
+
+export function electionForm(file: Values, powers?: Powers): Form {
+  const when = fitting(file);
+  const divides = powers?.classes ?? !powers;
   const intakes = tablesOf(file.group).filter(({ roles }) => textsOf(roles).includes("intake"));
   return {
     settings: [
       { name: "title", label: "Title of the election", kind: "line" },
       { name: "introduction", label: "Introduction", kind: "text", hint: "Members also see it in their mail." },
       { name: "logo", label: "Logo", kind: "picture" },
-      { name: "opens", label: "Opens", kind: "line", hint: time },
-      { name: "closes", label: "Closes", kind: "line", hint: time },
+      { name: "opens", label: "Opens", kind: "time" },
+      { name: "closes", label: "Closes", kind: "time" },
+      ...when<Setting>(!powers?.shortest_poll_seconds, [
+        { name: "closes_by_hand", label: "The officer may stop the poll early", kind: "yes" },
+      ]),
     ],
     more: [
-      { name: "closes_by_hand", label: "The officer may end the poll early, as at a meeting", kind: "yes" },
       {
-        name: "paper/return_address",
-        label: "Address for paper ballots",
-        kind: "text",
-        hint: "With an address, members may also vote by post. Papers are attested, and not proved.",
+        name: "language",
+        label: "Language of these texts",
+        kind: "line",
+        hint: "A tag such as en, es or ar. Empty means English.",
       },
-      { name: "hold_result_until", label: "Hold the result until", kind: "line", hint: time },
-      { name: "language", label: "Language of these texts", kind: "line", hint: "A tag such as en, es or ar." },
-      { name: "max_members", label: "Most members", kind: "number", hint: "Allow twice what you expect." },
-      { name: "no_custodians", label: "Do without custodians, so that any mixer can void the election", kind: "yes" },
-      { name: "ballots_only", label: "Takes ballots only", kind: "some", choices: choicesOf(intakes, "name") },
+      ...when<Setting>(divides, [
+        {
+          name: "open_votes",
+          label: "Allow classes and constituencies of under 20 members, whose votes may then not be secret",
+          kind: "yes",
+        },
+      ]),
+      ...when<Setting>(!powers, [
+        {
+          name: "paper/return_address",
+          label: "Address for paper ballots",
+          kind: "text",
+          hint: "With an address, members may also vote by post. Papers are attested, and not proved.",
+        },
+        { name: "hold_result_until", label: "Hold the result until", kind: "time" },
+        { name: "max_members", label: "Most members", kind: "number", hint: "Allow twice what you expect." },
+        { name: "no_custodians", label: "Do without custodians, so that any mixer can void the election", kind: "yes" },
+        { name: "ballots_only", label: "Takes ballots only", kind: "some", choices: choicesOf(intakes, "name") },
+      ]),
     ],
     lists: [
       {
@@ -187,24 +297,29 @@ export function electionForm(file: Values): Form {
         title: "Contests",
         noun: "contest",
         fresh: { id: freshId(file.contest, "contest"), rule: "motion", title: "" },
-        form: (contest) => contestForm(file, contest),
+        form: (contest) => contestForm(file, contest, powers),
       },
-      {
-        name: "class",
-        title: "Classes of member",
-        noun: "class",
-        hint: "You need these only if members differ in what they vote on, or in how many votes they have.",
-        fresh: { id: freshId(file.class, "class"), title: "" },
-        form: () => CLASS,
-      },
-      {
-        name: "group",
-        title: "Groups",
-        noun: "group",
-        hint: "These organisations run the servers and send the codes. A club needs none.",
-        fresh: { name: "" },
-        form: () => GROUP,
-      },
+      ...when<List>(divides && !file.constituencies, [
+        {
+          name: "class",
+          title: "Classes of member",
+          noun: "class",
+          hint: "You need these only if members differ in what they vote on, or in how many votes they have.",
+          fresh: { id: freshId(file.class, "class"), title: "" },
+          form: () => CLASS,
+        },
+      ]),
+      ...when<List>(!powers, [
+        {
+          name: "group",
+          title: "Groups",
+          noun: "group",
+          hint: "These organisations run the servers and send the codes. A club needs none.",
+          fresh: { name: "" },
+          form: () => GROUP,
+        },
+      ]),
     ],
+    parts: divides || file.constituencies ? [CONSTITUENCIES, CLOSING] : [CLOSING],
   };
 }

@@ -1,9 +1,20 @@
 /** The two ways to write the election: a form, and the file's own text. */
+import { useLayoutEffect } from "preact/hooks";
 import { Heading, Notice } from "../ui/parts.tsx";
 import { capital, type Edit, type Values } from "./api.ts";
 import type { Editor } from "./editor.ts";
 import { Field, Mistakes } from "./fields.tsx";
-import { electionForm, tablesOf, textOf, valueAt, type Form, type List, type Setting } from "./settings.ts";
+import {
+  electionForm,
+  tablesOf,
+  textOf,
+  valueAt,
+  type Form,
+  type List,
+  type Powers,
+  type Setting,
+} from "./settings.ts";
+import { Translations } from "./translations.tsx";
 
 interface TableProps {
   editor: Editor;
@@ -47,6 +58,8 @@ function Item({ editor, prefix, values, list, index }: TableProps & { list: List
   const form = list.form(values);
   const table = { editor, prefix: `${path}/`, values };
   const name = `${list.noun} ${index + 1}`;
+  const title = textOf(values.title ?? values.name ?? values.tag);
+  useLayoutEffect(() => void document.getElementById(path)?.toggleAttribute("open", title === ""), []);
   async function take(step: "raise" | "remove", next: string) {
     await editor.edit([{ do: step, path }]);
     document.getElementById(path)?.removeAttribute("open"); // Another table now has this place.
@@ -55,7 +68,7 @@ function Item({ editor, prefix, values, list, index }: TableProps & { list: List
   return (
     <details id={path} class="item">
       <summary>
-        {capital(name)}: <bdi>{textOf(values.title ?? values.name ?? values.tag)}</bdi>
+        {capital(name)}: <bdi>{title}</bdi>
       </summary>
       <div class="stack" role="group" aria-label={capital(name)}>
         <Mistakes editor={editor} path={path} />
@@ -108,18 +121,25 @@ function Items({ editor, prefix, values, list }: TableProps & { list: List }) {
   );
 }
 
+/** Names the tables on the way to a setting, as in "in contest 1, candidate 2, ". */
+function placeOf(path = ""): string {
+  const tables = [...path.matchAll(/(?:^|\/)([a-z]+)\/(\d+)(?=\/|$)/g)].map(
+    ([, noun, index]) => `${noun} ${Number(index) + 1}`,
+  );
+  return tables.length > 0 ? `in ${tables.join(", ")}, ` : "";
+}
+
 /** Lists all that keeps the file from making an election. In the form, each leads to its setting. */
 export function Problems({ editor, inForm }: { editor: Editor; inForm?: boolean }) {
   const { problems } = editor;
   if (!problems && !editor.draft) return <Notice tone="info">The text is not checked yet.</Notice>;
-  if (!problems) return <Notice tone="good">The file has no mistakes.</Notice>;
+  if (!problems) return <Notice tone="good">There are no mistakes.</Notice>;
   return (
     <Notice tone="warn" title="Still to put right">
       <ul>
         {problems.map(({ text, line, path }, i) => (
           <li key={i}>
-            {line && `Line ${line}: `}
-            {line ? text : capital(text)}{" "}
+            {capital((inForm && path ? placeOf(path) : line ? `line ${line}: ` : "") + text)}{" "}
             {inForm && path && (
               <button class="link" aria-label={`Show line ${line ?? ""}`} onClick={() => reveal(path)}>
                 Show
@@ -149,10 +169,10 @@ export function Unread({ editor }: { editor: Editor }) {
   );
 }
 
-export function FormView({ editor }: { editor: Editor }) {
+export function FormView({ editor, powers }: { editor: Editor; powers?: Powers }) {
   if (!editor.draft) return <Unread editor={editor} />;
   const { values = {} } = editor.draft;
-  const form = electionForm(values);
+  const form = electionForm(values, powers);
   const table = { editor, prefix: "", values };
   return (
     <div class="stack narrow">
@@ -163,8 +183,20 @@ export function FormView({ editor }: { editor: Editor }) {
       {form.lists?.map((list) => (
         <Items key={list.name} {...table} list={list} />
       ))}
+      {form.parts?.map((part) => (
+        <details key={part.title} class="card">
+          <summary>{part.title}</summary>
+          <div class="stack">
+            <p class="muted">{part.hint}</p>
+            <Settings {...table} form={part} />
+          </div>
+        </details>
+      ))}
+      <Translations editor={editor} values={values} />
       <Problems editor={editor} inForm />
-      <p class="muted">Sign-in, translations and every other setting are under “The file”, with notes on each.</p>
+      {!powers && (
+        <p class="muted">Sign-in, reminders and the servers’ settings are under “The file”, with notes on each.</p>
+      )}
     </div>
   );
 }

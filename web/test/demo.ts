@@ -5,28 +5,30 @@ import { createInterface } from "node:readline";
 import type { Page } from "playwright-core";
 import { press } from "./browser.ts";
 import { PROGRAM } from "./cluster.ts";
-
-export const LINK = /http:\S+#e=\S+/;
+import { until } from "./engines.ts";
 
 /** Starts `hustings demo --open`. */
-export function startDemo() {
-  const child = spawn(PROGRAM, ["demo", "--open"], { stdio: ["pipe", "pipe", "ignore"] });
-  const lines = createInterface(child.stdout)[Symbol.asyncIterator]();
-  return {
-    child,
-    exited: once(child, "exit"),
-    /** Reads on until the demo prints a match. */
-    async printed(pattern: RegExp): Promise<string> {
-      for (let line = await lines.next(); !line.done; line = await lines.next()) {
-        const found = pattern.exec(line.value);
-        if (found) return found[0];
-      }
-      assert.fail(`the demo printed nothing like ${String(pattern)}`);
-    },
-  };
+export function startDemo(...flags: string[]) {
+  const child = spawn(PROGRAM, ["demo", "--open", ...flags], { stdio: ["pipe", "pipe", "inherit"] });
+  const lines: string[] = [];
+  createInterface(child.stdout).on("line", (line) => lines.push(line));
+  /** Waits for a match that no earlier call has taken. */
+  async function printed(pattern: RegExp): Promise<string> {
+    await until(`the demo to print ${String(pattern)}`, () =>
+      Promise.resolve(lines.some((line) => pattern.test(line))),
+    );
+    const [line = ""] = lines.splice(
+      lines.findIndex((each) => pattern.test(each)),
+      1,
+    );
+    return pattern.exec(line)?.[0] ?? assert.fail(line);
+  }
+  /** Returns the link of one more member, in an office's first election. */
+  const link = (office: string, serial = 1) => printed(RegExp(`http:\\S+/${office}-${serial}-\\S+#e=\\S+`));
+  return { child, exited: once(child, "exit"), printed, link };
 }
 
-/** Marks the demo's ballot, up to the review. */
+/** Marks the ballot of the demo's first election, up to the review. */
 export async function markDemo(page: Page): Promise<void> {
   await press(page, "start");
   await page.getByRole("button", { name: "Chandlers", exact: true }).click();

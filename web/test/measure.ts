@@ -4,7 +4,7 @@
  */
 import type { CDPSession } from "playwright-core";
 import { cast, device, launch, press, shows } from "./browser.ts";
-import { LINK, markDemo, startDemo } from "./demo.ts";
+import { markDemo, startDemo } from "./demo.ts";
 
 /** Returns the milliseconds that the page's own script runs during some steps. */
 async function scriptTime(session: CDPSession, steps: () => Promise<unknown>): Promise<number> {
@@ -21,7 +21,7 @@ async function scriptTime(session: CDPSession, steps: () => Promise<unknown>): P
 const demo = startDemo();
 const browser = await launch();
 for (let run = 0; run < 3; run++) {
-  const link = await demo.printed(LINK);
+  const link = await demo.link("federation");
   const context = await device(browser);
   const page = await context.newPage();
   const session = await context.newCDPSession(page);

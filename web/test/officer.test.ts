@@ -70,7 +70,7 @@ test("the ballot has each class's contests, with photographs and translations", 
   await page.getByText("Candidate 1:").click();
   const photo = { name: "first.png", mimeType: "image/png", buffer: await page.screenshot() };
   await page.getByLabel("Photograph").first().setInputFiles(photo);
-  await page.getByText("Leave out pictures/").waitFor();
+  await page.getByText("One is in use.").waitFor();
   await click(page, "The file");
   const text = page.getByLabel("Text of the election file");
   const classes = "[[class]]\nid = 'north'\ntitle = 'North'\n[[class]]\nid = 'south'\ntitle = 'South'\n";

@@ -2,13 +2,13 @@ package registrar
 
 import (
 	"crypto/rand"
-	"crypto/sha256"
 	"fmt"
 	"maps"
 	"slices"
 	"strings"
 
 	"hustings/internal/party/registrar/members"
+	"hustings/internal/server/signin"
 )
 
 // Clerks is who may use the help desk.
@@ -66,17 +66,12 @@ func (c *Clerks) edit(change func(hashes map[string]string) error) error {
 	return c.book.SetNotes(map[string][]byte{clerksNote: c.encode(hashes)})
 }
 
-// A clerk's credential is 128 random bits, so its hash needs no salt and no stretching.
-func hashCredential(credential string) string {
-	return fmt.Sprintf("%x", sha256.Sum256([]byte(strings.ToUpper(strings.TrimSpace(credential)))))
-}
-
 // AddClerk returns a new credential for the clerk with a name, which must be one line. Any earlier one stops working.
 func (c *Clerks) AddClerk(name string) (credential string, err error) {
 	credential = rand.Text()
 	return credential, c.edit(func(hashes map[string]string) error {
 		dropClerk(hashes, name)
-		hashes[name] = hashCredential(credential)
+		hashes[name] = signin.Hash(credential)
 		return nil
 	})
 }
@@ -102,7 +97,7 @@ func (c *Clerks) RemoveClerk(name string) error {
 func (c *Clerks) Clerk(credential string) (string, error) {
 	hashes, err := c.read()
 	for name, hash := range hashes {
-		if hash == hashCredential(credential) {
+		if hash == signin.Hash(credential) {
 			return name, nil
 		}
 	}

@@ -35,7 +35,7 @@ type problem struct {
 	Path string `json:"path,omitempty"`
 }
 
-func (s *Server) edit(_ context.Context, c change) (_ *draft, err error) {
+func (e *Editor) edit(ctx context.Context, c change) (_ *draft, err error) {
 	for _, edit := range c.Edits {
 		c.Text, err = apply(edit, c.Text)
 		if err != nil {
@@ -43,37 +43,34 @@ func (s *Server) edit(_ context.Context, c change) (_ *draft, err error) {
 		}
 	}
 	d := &draft{Text: c.Text}
-	mistakes := s.read(d)
+	mistakes := e.fill(ctx, d)
 	var paths map[int]string
 	d.Values, err = officer.Settings(c.Text)
 	if err == nil {
 		paths, err = tomledit.Paths(c.Text)
 	}
-	d.note(cmp.Or(mistakes, err), s.file, paths)
+	d.note(cmp.Or(mistakes, err), e.file, paths)
+	for i := range d.Problems {
+		d.Problems[i].Text = e.WithoutFolder(d.Problems[i].Text)
+	}
 	return d, nil
 }
 
-// read fills in what 'hustings preview' shows, and returns all that it complains of.
-func (s *Server) read(d *draft) error {
-	parsed, err := officer.ParseDraft(s.file, []byte(d.Text))
-	if err != nil {
-		return err
+// fill adds what a draft's text makes, and returns its mistakes.
+func (e *Editor) fill(ctx context.Context, d *draft) error {
+	parsed, preview, mistakes := e.read(ctx, d.Text)
+	if preview == nil {
+		return mistakes
 	}
-	cards, unread := parsed.Cards()
-	m, network, incomplete := parsed.WithParties(parsed.WithInvited(cards))
-	if len(parsed.Groups)+len(cards) == 0 {
-		incomplete = nil // A club needs no parties.
+	var text strings.Builder
+	err := preview.Write(&text)
+	d.Manifest, d.Preview = &parsed.Manifest, text.String()
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	for _, hash := range parsed.Manifest.Images() {
+		e.images.Put(hash, parsed.Image(hash))
 	}
-	var preview strings.Builder
-	err = officer.Preview{Manifest: m, Network: network, Zone: parsed.Zone, Members: parsed.Members()}.Write(&preview)
-	d.Manifest = &parsed.Manifest
-	d.Preview = preview.String()
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	for _, hash := range m.Images() {
-		s.images.Put(hash, parsed.Image(hash))
-	}
-	return errors.Join(err, unread, parsed.CheckExamples(), incomplete)
+	return errors.Join(err, mistakes)
 }
 
 // note adds each of the errors that err joins. paths are those of the lines of the election file.
@@ -89,10 +86,10 @@ func (d *draft) note(err error, file string, paths map[int]string) {
 	}
 }
 
-func (s *Server) image(_ context.Context, hash election.Hash) ([]byte, error) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	data := s.images.Get(hash)
+func (e *Editor) image(_ context.Context, hash election.Hash) ([]byte, error) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	data := e.images.Get(hash)
 	if data == nil {
 		return nil, errors.New("no draft has that picture")
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"net/http"
 	"os"
@@ -18,8 +19,13 @@ import (
 	"hustings/internal/util/durable"
 )
 
-// picturesFolder stands beside the election file, and holds the pictures that were chosen on the page.
-const picturesFolder = "pictures"
+// These folders stand beside the election file, and hold the files that were chosen on the page.
+const (
+	picturesFolder = "pictures"
+	SheetsFolder   = "sheets"
+	// maxChosenSize bounds each.
+	maxChosenSize = 512 << 20
+)
 
 // A content is the election file as the page holds it.
 type content struct {
@@ -47,20 +53,29 @@ func readFile(path string) (content, error) {
 	}, nil
 }
 
-func (s *Server) open(context.Context, struct{}) (content, error) { return readFile(s.file) }
+func (e *Editor) open(context.Context, struct{}) (content, error) { return readFile(e.file) }
+
+// Saved returns the file's text, unless that has changed since the page had a version of it.
+func (e *Editor) Saved(version election.Hash) (string, error) {
+	stored, err := readFile(e.file)
+	if err == nil && stored.Version != version {
+		err = errors.New("somebody else has changed this election meanwhile: reload the page, and read it again")
+	}
+	return stored.Text, err
+}
 
 // save writes a text, with or without mistakes, in UTF-8 and with the file's own line ends.
-func (s *Server) save(_ context.Context, edited content) (content, error) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	path, errPath := filepath.EvalSymlinks(s.file)
-	info, errInfo := os.Stat(s.file)
-	stored, err := readFile(s.file)
+func (e *Editor) save(_ context.Context, edited content) (content, error) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	path, errPath := filepath.EvalSymlinks(e.file)
+	info, errInfo := os.Stat(e.file)
+	stored, err := readFile(e.file)
 	switch err := cmp.Or(err, errPath, errInfo); {
 	case err != nil || stored.Text == edited.Text:
 		return stored, err
 	case stored.Version != edited.Version:
-		return content{}, fmt.Errorf("nothing was saved, since something else has changed %s: copy what you need from this page, and then reload it", s.file)
+		return content{}, fmt.Errorf("nothing was saved, since something else has changed %s: copy what you need from this page, and then reload it", filepath.Base(e.file))
 	}
 	text := edited.Text
 	if stored.crlf {
@@ -76,15 +91,41 @@ func (s *Server) save(_ context.Context, edited content) (content, error) {
 	return edited, durable.WriteFile(path, []byte(text), info.Mode().Perm())
 }
 
-// keepPicture stores a logo or photograph under its hash, so that it replaces no other. It returns the name for the election file.
-func (s *Server) keepPicture(_ context.Context, data []byte) (string, error) {
+func (e *Editor) keepPicture(_ context.Context, data []byte) (string, error) {
 	if _, err := picture.Logo(data); err != nil {
 		return "", err
 	}
-	name := fmt.Sprintf("%s/%.8x.%s", picturesFolder, sha256.Sum256(data), strings.TrimPrefix(http.DetectContentType(data), "image/"))
-	path := filepath.Join(filepath.Dir(s.file), name)
-	if err := durable.MkdirAll(filepath.Dir(path), 0o755); err != nil {
+	return e.keep(picturesFolder, strings.TrimPrefix(http.DetectContentType(data), "image/"), data)
+}
+
+// keepSheet takes any spreadsheet, since its mistakes are those of the draft that names it.
+func (e *Editor) keepSheet(_ context.Context, data []byte) (string, error) {
+	return e.keep(SheetsFolder, "csv", data)
+}
+
+// keep stores a file under its hash, so that it replaces no other. It returns the name for the election file.
+func (e *Editor) keep(folder, extension string, data []byte) (string, error) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	dir := filepath.Join(filepath.Dir(e.file), folder)
+	if err := durable.MkdirAll(dir, 0o755); err != nil {
 		return "", err
 	}
-	return name, durable.WriteFile(path, data, 0o644)
+	files, err := os.ReadDir(dir)
+	if err != nil {
+		return "", err
+	}
+	size := int64(len(data))
+	for _, file := range files {
+		info, err := file.Info()
+		if err != nil {
+			return "", err
+		}
+		size += max(info.Size(), 64<<10) // This bounds their number too.
+	}
+	if size > maxChosenSize {
+		return "", fmt.Errorf("one election's %s may have %d MiB in all, counting those that were replaced", folder, maxChosenSize>>20)
+	}
+	name := fmt.Sprintf("%.8x.%s", sha256.Sum256(data), extension)
+	return folder + "/" + name, durable.WriteFile(filepath.Join(dir, name), data, 0o644)
 }

@@ -1,4 +1,5 @@
 // Package officerpage serves the page on which an officer writes the election file, sees the ballot and watches the poll.
+// The officers' desk has the same [Editor] behind its own sign-in. For the [Server] of one file:
 //
 //  1. It loads no key, so the page can neither learn one nor sign anything.
 //  2. It listens on loopback only, and answers only under that address, so another site's name cannot be pointed at it.
@@ -11,34 +12,23 @@ import (
 	"context"
 	"crypto/rand"
 	"crypto/subtle"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"net"
 	"net/http"
-	"sync"
 	"time"
 
-	"hustings/internal/party/officer/picture"
-	"hustings/internal/protocol/election"
-	"hustings/internal/util/recent"
-	"hustings/web"
+	"hustings/internal/party/officer"
+	"hustings/internal/server/signin"
 )
-
-// maxRequestSize has room for the largest election file or picture, in JSON.
-const maxRequestSize = 2 * picture.MaxFileSize
 
 // Server serves one election file.
 type Server struct {
-	// file is the election file, and dir the folder in which its manifest is made.
-	file, dir string
-	secret    string
-	listener  net.Listener
-
-	// mu guards the file and images.
-	mu sync.Mutex
-	// images holds the logos and photographs of the drafts that the page has shown.
-	images recent.Map[election.Hash, []byte]
+	*Editor
+	// dir is the folder in which the file's manifest is made.
+	dir      string
+	secret   string
+	listener net.Listener
 }
 
 // Listen takes a port on loopback, or any free one for 0.
@@ -50,9 +40,23 @@ func Listen(file, dir string, port uint16) (*Server, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &Server{file: file, dir: dir, secret: rand.Text(), listener: listener}
-	s.images.Size = 2 * election.MaxImages
+	s := &Server{dir: dir, secret: rand.Text(), listener: listener}
+	s.Editor = NewEditor(file, s.read)
 	return s, nil
+}
+
+// read returns what 'hustings preview' shows, and all that it complains of.
+func (s *Server) read(_ context.Context, text string) (*officer.Draft, *officer.Preview, error) {
+	parsed, err := officer.ParseDraft(s.file, []byte(text))
+	if err != nil {
+		return nil, nil, err
+	}
+	cards, unread := parsed.Cards()
+	m, network, incomplete := parsed.WithParties(parsed.WithInvited(cards))
+	if len(parsed.Groups)+len(cards) == 0 {
+		incomplete = nil // A club needs no parties.
+	}
+	return parsed, &officer.Preview{Manifest: m, Network: network, Zone: parsed.Zone, Members: parsed.Members()}, errors.Join(unread, parsed.CheckExamples(), incomplete)
 }
 
 // URL is the address to open. Whoever has it can change the election file.
@@ -61,13 +65,9 @@ func (s *Server) URL() string { return fmt.Sprintf("http://%s/#%s", s.listener.A
 // Serve answers the page until ctx ends.
 func (s *Server) Serve(ctx context.Context) error {
 	routes := http.NewServeMux()
-	routes.HandleFunc("GET /{$}", servePage)
-	routes.Handle("POST /open", call(s, s.open))
-	routes.Handle("POST /edit", call(s, s.edit))
-	routes.Handle("POST /save", call(s, s.save))
-	routes.Handle("POST /picture", call(s, s.keepPicture))
-	routes.Handle("POST /image", call(s, s.image))
-	routes.Handle("POST /progress", call(s, s.progress))
+	routes.Handle("GET /{$}", Page("officer.html"))
+	routes.Handle("POST /", s.withSecret(s.Editor))
+	routes.Handle("POST /progress", s.withSecret(Answer(s.progress)))
 	server := &http.Server{Handler: s.guard(routes), ReadHeaderTimeout: 10 * time.Second}
 	defer context.AfterFunc(ctx, func() { _ = server.Close() })() // The page says that it has no answer.
 	if err := server.Serve(s.listener); !errors.Is(err, http.ErrServerClosed) {
@@ -77,51 +77,21 @@ func (s *Server) Serve(ctx context.Context) error {
 }
 
 func (s *Server) guard(next http.Handler) http.Handler {
-	return http.NewCrossOriginProtection().Handler(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+	return signin.Guard(Policy, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if r.Host != s.listener.Addr().String() {
 			http.Error(w, "open the address that the command printed", http.StatusForbidden)
 			return
 		}
-		w.Header().Set("Content-Security-Policy", "connect-src 'self'; frame-ancestors 'none'")
-		w.Header().Set("Cross-Origin-Opener-Policy", "same-origin")
-		w.Header().Set("X-Content-Type-Options", "nosniff")
-		w.Header().Set("Cache-Control", "no-store")
 		next.ServeHTTP(w, r)
 	}))
 }
 
-func servePage(w http.ResponseWriter, _ *http.Request) {
-	page, err := web.File("officer.html")
-	if err != nil {
-		http.Error(w, err.Error(), http.StatusNotFound)
-		return
-	}
-	w.Header().Set("Content-Type", "text/html; charset=utf-8")
-	_, _ = w.Write(page) // Only a browser that has left can fail this.
-}
-
-// call makes a handler of a function from JSON to JSON, for requests that bear the secret.
-func call[In, Out any](s *Server, handle func(context.Context, In) (Out, error)) http.HandlerFunc {
+func (s *Server) withSecret(next http.Handler) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		if subtle.ConstantTimeCompare([]byte(r.Header.Get("Authorization")), []byte("Bearer "+s.secret)) != 1 {
 			http.Error(w, "open the whole address that the command printed when it last started", http.StatusForbidden)
 			return
 		}
-		var in In
-		if err := json.NewDecoder(http.MaxBytesReader(w, r.Body, maxRequestSize)).Decode(&in); err != nil {
-			http.Error(w, err.Error(), http.StatusBadRequest)
-			return
-		}
-		out, err := handle(r.Context(), in)
-		var body []byte
-		if err == nil {
-			body, err = json.Marshal(out)
-		}
-		if err != nil {
-			http.Error(w, err.Error(), http.StatusUnprocessableEntity)
-			return
-		}
-		w.Header().Set("Content-Type", "application/json")
-		_, _ = w.Write(body) // Only a browser that has left can fail this.
+		next.ServeHTTP(w, r)
 	}
 }

@@ -34,6 +34,8 @@ type Officer struct {
 	Key         *partykey.Key
 	// Waiting, if not nil, is told whenever there is something else to wait for.
 	Waiting func(what string)
+	// Taken, if not nil, knows the names of calls that the groups may not have: those that are on their way, and those that were refused.
+	Taken func(name string) bool
 }
 
 // Refused is the error of a call that a group has refused, and that can never open.
@@ -46,10 +48,6 @@ var ErrHeld = errors.New("this election has been held, and has its result")
 
 // Sign makes a call with the office's next number. The manifest needs no parties. Sign refuses what the charter plainly forbids, and sends nothing.
 func (o *Officer) Sign(ctx context.Context, m election.Manifest, now time.Time) (*charter.Called, error) {
-	office, found := o.Charter.Office(o.Office)
-	if !found {
-		return nil, fmt.Errorf("the charter has no office %.40q", o.Office)
-	}
 	listings, errs := parallel.Map(o.Charter.Groups, func(g charter.Group) (groupapi.Listing, error) { return groupapi.List(ctx, g.URL) })
 	if !slices.Contains(errs, nil) {
 		return nil, fmt.Errorf("no group's server answers: %w", errs[0])
@@ -58,12 +56,25 @@ func (o *Officer) Sign(ctx context.Context, m election.Manifest, now time.Time) 
 	taken := map[int]bool{}
 	for _, listing := range listings {
 		for _, s := range listing.Calls {
-			taken[s.Serial] = taken[s.Serial] || s.Charter == o.Charter.ID && s.Office == office.ID
+			taken[s.Serial] = taken[s.Serial] || s.Charter == o.Charter.ID && s.Office == o.Office
 		}
 	}
 	serial := 1
-	for taken[serial] {
+	for taken[serial] || o.Taken != nil && o.Taken(o.Charter.Name(o.Office, serial)) {
 		serial++
+	}
+	return o.sign(m, serial, now)
+}
+
+// Try is Sign with the office's first number, and asks no group. It shows whether the charter plainly forbids a call.
+func (o *Officer) Try(m election.Manifest, now time.Time) (*charter.Called, error) {
+	return o.sign(m, 1, now)
+}
+
+func (o *Officer) sign(m election.Manifest, serial int, now time.Time) (*charter.Called, error) {
+	office, found := o.Charter.Office(o.Office)
+	if !found {
+		return nil, fmt.Errorf("the charter has no office %.40q", o.Office)
 	}
 	e, err := election.New(o.Charter.Complete(m, office, serial, o.Key.Card()))
 	if err != nil {

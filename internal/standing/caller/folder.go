@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 	"time"
 
 	"hustings/internal/party/officer"
@@ -34,7 +35,7 @@ type officeFile struct {
 
 // Appoint writes, in the secretary's folder, the file with which an officer holds an office.
 func Appoint(dir, office string, card election.Card) (path string, err error) {
-	secretary, err := loadSecretary(dir, office)
+	secretary, err := secretaryIn(dir, office)
 	if err != nil {
 		return "", err
 	}
@@ -42,8 +43,24 @@ func Appoint(dir, office string, card election.Card) (path string, err error) {
 	return path, setup.WriteStored(path, officeFile{secretary.Charter.Bytes, secretary.Charter.Appoint(office, card, secretary.Key.Signing())}, 0o644)
 }
 
-// loadSecretary returns the secretary as the holder of an office, to which they could appoint themselves anyway.
-func loadSecretary(dir, office string) (*Officer, error) {
+// secretaryIn returns the secretary as the holder of an office, to which they could appoint themselves anyway.
+func secretaryIn(dir, office string) (*Officer, error) {
+	secretary, err := loadSecretary(dir)
+	if err != nil {
+		return nil, err
+	} else if _, found := secretary.Charter.Office(office); !found {
+		return nil, fmt.Errorf("the charter has no office %.40q", office)
+	}
+	return secretary.holding(office), nil
+}
+
+func (o Officer) holding(office string) *Officer {
+	o.Office, o.Appointment = office, o.Charter.Appoint(office, o.Key.Card(), o.Key.Signing())
+	return &o
+}
+
+// loadSecretary returns the secretary with no office.
+func loadSecretary(dir string) (*Officer, error) {
 	key, err := partykey.Load(setup.FilesIn(dir).KeyDir)
 	if err != nil {
 		return nil, err
@@ -53,16 +70,14 @@ func loadSecretary(dir, office string) (*Officer, error) {
 		return nil, err
 	} else if c.Secretary != key.Card() {
 		return nil, errors.New("the key in this folder is not that of the charter's secretary")
-	} else if _, found := c.Office(office); !found {
-		return nil, fmt.Errorf("the charter has no office %.40q", office)
 	}
-	return &Officer{Dir: dir, Charter: c, Office: office, Appointment: c.Appoint(office, key.Card(), key.Signing()), Key: key}, nil
+	return &Officer{Dir: dir, Charter: c, Key: key}, nil
 }
 
 // Load returns the holder of an office, from an officer's folder or the secretary's.
 func Load(dir, office string) (*Officer, error) {
 	if groupapi.IsArchive(dir) {
-		if secretary, err := loadSecretary(dir, office); err == nil {
+		if secretary, err := secretaryIn(dir, office); err == nil {
 			return secretary, nil
 		}
 	}
@@ -81,6 +96,39 @@ func Load(dir, office string) (*Officer, error) {
 		err = fmt.Errorf("%s appoints another key than the one in this folder", path)
 	}
 	return o, err
+}
+
+// LoadAll returns the holder of each office that a folder has, which in the secretary's is all of them.
+func LoadAll(dir string) (officers []*Officer, err error) {
+	files, err := os.ReadDir(dir)
+	if err != nil {
+		return nil, err
+	}
+	if groupapi.IsArchive(dir) {
+		secretary, err := loadSecretary(dir)
+		if err != nil {
+			return nil, err
+		}
+		for _, office := range secretary.Charter.Offices {
+			officers = append(officers, secretary.holding(office.ID))
+		}
+		return officers, nil
+	}
+	for _, file := range files {
+		if office, found := strings.CutSuffix(file.Name(), OfficeSuffix); found {
+			o, err := Load(dir, office)
+			if err != nil {
+				return nil, err
+			} else if officers != nil && officers[0].Charter.ID != o.Charter.ID {
+				return nil, fmt.Errorf("%s is of another charter than %s: keep each charter's offices in a folder of their own", file.Name(), officers[0].Office+OfficeSuffix)
+			}
+			officers = append(officers, o)
+		}
+	}
+	if officers == nil {
+		return nil, fmt.Errorf("this folder has neither a secretary's %s nor any file from 'hustings charter appoint'", charter.File)
+	}
+	return officers, nil
 }
 
 // Folder returns that of a call. Once the call is gathered, it is laid out as a single election's officer's.
@@ -142,11 +190,19 @@ func (o *Officer) Prepare(ctx context.Context, draft *officer.Draft, page electi
 	return called, setup.WriteStored(o.callFile(m), &called.Call, 0o600)
 }
 
+// Forget lets Prepare make a new call for the election of one that has been refused.
+func (o *Officer) Forget(c *charter.Called) error {
+	if err := os.Remove(o.callFile(c.Election.Manifest)); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
+}
+
 // Hold takes a prepared call through Gather and Approve. If it is refused, the next Prepare makes a new one.
 func (o *Officer) Hold(ctx context.Context, c *charter.Called) (members int, err error) {
 	defer func() {
 		if errors.As(err, new(*Refused)) {
-			err = errors.Join(err, os.Remove(o.callFile(c.Election.Manifest)))
+			err = errors.Join(err, o.Forget(c))
 		}
 	}()
 	id, err := o.Gather(ctx, c)

@@ -59,6 +59,7 @@ type daemon struct {
 	// troubles has the error that keeps the journal, a call or one of its processes from its work, by name.
 	troubles sync.Map
 	metrics  metrics
+	calendar calendar
 }
 
 // Run serves until ctx ends, and then stops its processes.

@@ -124,6 +124,7 @@ func (d *daemon) serveGroup(n *node.Node) {
 			return errNoCall
 		})
 	}
+	handle("GET /{$}", d.serveCalendar)
 	handle("GET /charter", func(w http.ResponseWriter, r *http.Request) error {
 		id, _ := election.ParseHash(r.URL.Query().Get("id")) // Anything else asks for the present one.
 		return node.Reply(w, node.JSONType, d.ledger.State().Under(id).Bytes)

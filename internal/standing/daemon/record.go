@@ -11,6 +11,7 @@ import (
 	"hustings/internal/party/officer/results"
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
+	"hustings/internal/setup"
 	"hustings/internal/standing/groupapi"
 	"hustings/internal/standing/ledger"
 )
@@ -47,6 +48,9 @@ func Publish(ctx context.Context, l *ledger.Ledger, name string, log *slog.Logge
 	}
 	if report.Closing, err = results.AskClosing(ctx, groupapi.Replicas(c.Called)); err != nil {
 		log.Warn("the page of results lacks the time of the close", "error", err)
+	}
+	if err := setup.WriteStored(briefOf(l, name), results.Abridge(report), 0o644); err != nil {
+		return err
 	}
 	return results.WriteIndex(dir, report)
 }

@@ -153,6 +153,9 @@ func (d *daemon) look(ctx context.Context, c ledger.Case, own *replica) (due tim
 	silent := false
 	for _, i := range rand.Perm(len(replicas)) {
 		if status, err = boardapi.AskStatus(ctx, replicas[i], askPatience); err == nil {
+			if status.Joined {
+				d.calendar.seen.Store(c.Name, status.Summary)
+			}
 			break
 		}
 		silent = true
@@ -165,7 +168,7 @@ func (d *daemon) look(ctx context.Context, c ledger.Case, own *replica) (due tim
 	switch {
 	case err != nil || status.Phase == election.Final:
 		return due, d.finish(ctx, c)
-	case status.Phase == election.Mixing:
+	case status.Phase == election.Mixing || c.Election.ClosesByHand: // That can end at any moment.
 		due = time.Now().Add(soonest)
 	case status.Deadline != 0:
 		due = time.Unix(status.Deadline, 0)

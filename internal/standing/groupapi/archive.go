@@ -43,11 +43,7 @@ func Export(ctx context.Context, url string, c *charter.Charter, dir string) (na
 		if s.Charter != c.ID || s.Phase != election.Final {
 			continue
 		}
-		var accepted Accepted
-		if err := remote.CallJSON(ctx, At(url, url), "/calls/"+c.Name(s.Office, s.Serial), charter.MaxCallSize, patience, &accepted); err != nil {
-			return names, err
-		}
-		called, err := accepted.open(c)
+		called, accepted, err := Fetch(ctx, url, c, c.Name(s.Office, s.Serial))
 		if err != nil {
 			return names, err
 		}
@@ -61,6 +57,17 @@ func Export(ctx context.Context, url string, c *charter.Charter, dir string) (na
 		names = append(names, called.Name)
 	}
 	return names, nil
+}
+
+// Fetch returns the call with a name from the server at a URL, if every group has accepted it.
+func Fetch(ctx context.Context, url string, c *charter.Charter, name string) (called *charter.Called, a Accepted, err error) {
+	if err := remote.CallJSON(ctx, At(url, url), "/calls/"+name, charter.MaxCallSize, patience, &a); err != nil {
+		return nil, a, err
+	}
+	if called, err = a.open(c); err == nil && called.Name != name {
+		err = fmt.Errorf("%s gives the call %s for %s", url, called.Name, name)
+	}
+	return called, a, err
 }
 
 // Result returns a standing checkpoint of a log that ends with the result, from any of a call's replicas or their groups.

@@ -2,6 +2,7 @@
 //
 // A path such as contest/0/seats names a setting. Lists of tables count from 0, and lines end in a line feed alone.
 // A table that is in no list, as in paper/return_address, comes with its first setting and goes with its last.
+// Below two such names, as in translations/es/Yes, the rest of a path is one setting's name, whatever it holds.
 package tomledit
 
 import (
@@ -28,6 +29,8 @@ type Edit struct {
 
 var (
 	plainPath  = regexp.MustCompile(`^[a-z_]+((/[0-9]+/[a-z_]+)*(/[0-9]+)?|/[a-z_]+)$`)
+	freePath   = regexp.MustCompile(`(?s)^([a-z_]+/[A-Za-z][A-Za-z0-9-]*)/(.+)$`)
+	bareName   = regexp.MustCompile(`^[a-z_]+$`)
 	itemNumber = regexp.MustCompile(`/[0-9]+/`)
 
 	errForm = errors.New("that part is not written under [[headings]] that follow one another, so change it in the file's text")
@@ -36,7 +39,7 @@ var (
 // Apply returns the changed text.
 func (e Edit) Apply(text string) (string, error) {
 	do := map[string]func(string, []table) (string, error){"set": e.set, "add": e.add, "remove": e.remove, "raise": e.raise}[e.Do]
-	if do == nil || !plainPath.MatchString(e.Path) {
+	if do == nil || !plainPath.MatchString(e.Path) && (e.Do != "set" || !freePath.MatchString(e.Path)) {
 		return "", fmt.Errorf("cannot %.20q %.80q", e.Do, e.Path)
 	}
 	text = closed(text)
@@ -55,6 +58,9 @@ func (e Edit) Apply(text string) (string, error) {
 }
 
 func (e Edit) split() (outer, name string) {
+	if parts := freePath.FindStringSubmatch(e.Path); parts != nil {
+		return parts[1], parts[2]
+	}
 	outer, name = path.Split(e.Path)
 	return strings.TrimSuffix(outer, "/"), name
 }
@@ -67,7 +73,7 @@ func (e Edit) set(text string, tables []table) (string, error) {
 	}
 	at := slices.IndexFunc(tables, func(t table) bool { return t.path == outer })
 	if at < 0 {
-		return e.setInNewTable(text, value)
+		return setInNewTable(text, outer, name, value)
 	}
 	t := tables[at]
 	for _, s := range t.settings {
@@ -83,26 +89,38 @@ func (e Edit) set(text string, tables []table) (string, error) {
 	if value == "" {
 		return text, nil
 	}
-	return text[:t.lines.to] + name + " = " + value + "\n" + text[t.lines.to:], nil
+	return text[:t.lines.to] + spellName(name) + " = " + value + "\n" + text[t.lines.to:], nil
 }
 
 // isSingle reports whether a path names a table that is in no list.
-func isSingle(table string) bool { return table != "" && !strings.Contains(table, "/") }
+func isSingle(table string) bool { return table != "" && !itemNumber.MatchString(table+"/") }
 
 // setInNewTable sets a value in a table that has no heading.
-func (e Edit) setInNewTable(text, value string) (string, error) {
-	outer, name := e.split()
+func setInNewTable(text, outer, name, value string) (string, error) {
 	var values map[string]any
 	if err := toml.Unmarshal([]byte(text), &values); err != nil {
 		return "", err
 	}
+	first, second, nested := strings.Cut(outer, "/")
+	held := values[first]
+	if inner, isTable := held.(map[string]any); nested && isTable {
+		held = inner[second]
+	}
 	switch {
-	case !isSingle(outer) || values[outer] != nil:
+	case !isSingle(outer) || held != nil:
 		return "", errForm
 	case value == "":
 		return text, nil
 	}
-	return text + "\n[" + outer + "]\n" + name + " = " + value + "\n", nil
+	return text + "\n[" + strings.ReplaceAll(outer, "/", ".") + "]\n" + spellName(name) + " = " + value + "\n", nil
+}
+
+func spellName(name string) string {
+	if bareName.MatchString(name) {
+		return name
+	}
+	quoted, _ := json.Marshal(name) // Every text can be marshalled.
+	return string(quoted)
 }
 
 // replace gives the setting another value, or removes it if that is empty. The comments inside the old value move above it.

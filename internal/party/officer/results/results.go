@@ -98,6 +98,31 @@ func Write(dir string, r *audit.Report) (paths []string, err error) {
 	})
 }
 
+// A Headline says who or what won a contest.
+type Headline struct {
+	Contest string `json:"contest"`
+	Outcome string `json:"outcome"`
+}
+
+// A Brief is a result in a few lines. More counts the contests that it leaves out.
+type Brief struct {
+	Members   int        `json:"members"`
+	Ballots   int        `json:"ballots"`
+	Headlines []Headline `json:"headlines"`
+	More      int        `json:"more"`
+}
+
+// Abridge returns the brief of a verified report.
+func Abridge(r *audit.Report) Brief {
+	const most = 8
+	all := summarise(r).All
+	b := Brief{Members: r.Members, Ballots: r.Ballots, More: max(len(all)-most, 0)}
+	for _, c := range all[:len(all)-b.More] {
+		b.Headlines = append(b.Headlines, Headline{c.Title, c.Outcome()})
+	}
+	return b
+}
+
 // summary is a report with the names and sums that every format shows.
 type summary struct {
 	*audit.Report

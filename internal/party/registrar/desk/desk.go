@@ -22,6 +22,7 @@ import (
 	"hustings/internal/party/registrar"
 	"hustings/internal/party/registrar/letter"
 	"hustings/internal/party/registrar/mailer"
+	"hustings/internal/server/signin"
 )
 
 const (
@@ -43,7 +44,7 @@ var (
 	pages      = template.Must(template.New("").Parse(paperSource + source + "<script>" + reload + "</script>\n"))
 	reloadHash = sha256.Sum256([]byte(reload))
 	policy     = "default-src 'none'; script-src 'sha256-" + base64.StdEncoding.EncodeToString(reloadHash[:]) +
-		"'; style-src 'unsafe-inline'; img-src data:; form-action 'self'; frame-ancestors 'none'; base-uri 'none'"
+		"'; style-src 'unsafe-inline'; img-src data:; form-action 'self'"
 )
 
 // Config is what a desk works with.
@@ -63,8 +64,7 @@ type Clerks interface {
 
 type desk struct {
 	Config
-	// sessions maps each cookie to its session.
-	sessions sync.Map
+	sessions signin.Sessions[*session]
 	// answers maps a name to each recent answer to a form for paper ballots.
 	answers sync.Map
 	// acting joins a clerk's clicks that send the same form at once, and replacing all those that replace one member's code.
@@ -97,6 +97,7 @@ type page struct {
 // New returns the desk's handler.
 func New(c Config) http.Handler {
 	d, routes := &desk{Config: c}, http.NewServeMux()
+	d.sessions.Cookie = "hustings-desk"
 	routes.HandleFunc("POST /sign-in", d.signIn)
 	routes.HandleFunc("POST /sign-out", d.signOut)
 	routes.Handle("GET /{$}", d.signedIn(d.search))
@@ -108,19 +109,10 @@ func New(c Config) http.Handler {
 	limited.Handle("/", http.MaxBytesHandler(routes, maxForm))
 	limited.Handle("/papers", http.MaxBytesHandler(routes, maxKeyingForm))
 	limited.Handle("/sign-in", http.MaxBytesHandler(routes, 2*maxKeyingForm)) // It may carry that form, encoded once more.
-	guarded := http.NewCrossOriginProtection().Handler(limited)
-	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		for name, value := range map[string]string{
-			"Content-Security-Policy": policy,
-			"Content-Type":            "text/html; charset=utf-8",
-			"Cache-Control":           "no-store",
-			"Referrer-Policy":         "same-origin",
-			"X-Content-Type-Options":  "nosniff",
-		} {
-			w.Header().Set(name, value)
-		}
-		guarded.ServeHTTP(w, r)
-	})
+	return signin.Guard(policy, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("Content-Type", "text/html; charset=utf-8")
+		limited.ServeHTTP(w, r)
+	}))
 }
 
 func (d *desk) show(w http.ResponseWriter, status int, p page) {

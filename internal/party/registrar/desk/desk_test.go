@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"hustings/internal/party/registrar"
+	"hustings/internal/server/signin"
 	"hustings/internal/testkit/jargontest"
 )
 
@@ -17,9 +18,10 @@ func (anyClerk) Clerk(credential string) (string, error) { return credential, ni
 
 func TestASessionEnds(t *testing.T) {
 	d, r := &desk{Config: Config{Clerks: anyClerk{}}}, httptest.NewRequest(http.MethodGet, "/", nil)
-	r.AddCookie(&http.Cookie{Name: cookieName, Value: "key"})
+	r.AddCookie(&http.Cookie{Name: "desk", Value: "key"})
+	d.sessions.Cookie = "desk"
 	for left, want := range map[time.Duration]string{time.Hour: "Ann", -time.Second: ""} {
-		d.sessions.Store("key", &session{credential: "Ann", ends: time.Now().Add(left)})
+		d.sessions.Live = map[string]signin.Session[*session]{signin.Hash("key"): {Holder: &session{credential: "Ann"}, Ends: time.Now().Add(left)}}
 		if name, err := d.clerk(r); name != want || err != nil {
 			t.Errorf("with %v left, the clerk is %q (%v)", left, name, err)
 		}

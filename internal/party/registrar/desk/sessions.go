@@ -1,24 +1,16 @@
 package desk
 
 import (
-	"crypto/rand"
 	"net/http"
 	"net/url"
 	"strings"
 	"sync/atomic"
-	"time"
 
 	"hustings/internal/party/registrar"
 )
 
-const (
-	sessionTime = 12 * time.Hour
-	cookieName  = "hustings-desk"
-)
-
 type session struct {
 	credential string
-	ends       time.Time
 	// unsaved is what the clerk had typed when they were asked to sign in, until its page has shown it.
 	unsaved atomic.Pointer[place]
 }
@@ -69,43 +61,29 @@ func (d *desk) signIn(w http.ResponseWriter, r *http.Request) {
 		d.show(w, http.StatusForbidden, page{From: from, Problem: "That is no clerk's password. Check it, or ask the registrar for a new one."})
 		return
 	}
-	for key, s := range d.sessions.Range {
-		if time.Now().After(s.(*session).ends) {
-			d.sessions.Delete(key)
-		}
-	}
-	s := &session{credential: credential, ends: time.Now().Add(sessionTime)}
+	s := &session{credential: credential}
 	if from.Edit.Typed != from.Edit.Shown || from.Form != "" {
 		s.unsaved.Store(&from)
 	}
-	key := rand.Text()
-	d.sessions.Store(key, s)
-	http.SetCookie(w, &http.Cookie{Name: cookieName, Value: key, Path: "/", HttpOnly: true, Secure: r.TLS != nil, SameSite: http.SameSiteStrictMode})
+	if err := d.sessions.Begin(w, r.TLS != nil, s); err != nil {
+		d.show(w, http.StatusInternalServerError, page{From: from, Problem: err.Error()})
+		return
+	}
 	http.Redirect(w, r, from.url(), http.StatusSeeOther)
 }
 
 func (d *desk) signOut(w http.ResponseWriter, r *http.Request) {
-	if cookie, err := r.Cookie(cookieName); err == nil {
-		d.sessions.Delete(cookie.Value)
+	if err := d.sessions.End(r); err != nil {
+		d.show(w, http.StatusInternalServerError, page{Problem: err.Error()})
+		return
 	}
 	http.Redirect(w, r, "/", http.StatusSeeOther)
 }
 
-// session returns a request's session, or nil.
-func (d *desk) session(r *http.Request) *session {
-	for _, cookie := range r.CookiesNamed(cookieName) {
-		s, ok := d.sessions.Load(cookie.Value)
-		if ok && time.Now().Before(s.(*session).ends) {
-			return s.(*session)
-		}
-	}
-	return nil
-}
-
 // clerk checks the credential each time, so that to remove a clerk ends their sessions.
 func (d *desk) clerk(r *http.Request) (name string, err error) {
-	s := d.session(r)
-	if s == nil {
+	s, found := d.sessions.Holder(r)
+	if !found {
 		return "", nil
 	}
 	return d.Clerks.Clerk(s.credential)
@@ -113,8 +91,8 @@ func (d *desk) clerk(r *http.Request) (name string, err error) {
 
 // takeUnsaved returns, once, what a request's clerk had typed for its member before they signed in.
 func (d *desk) takeUnsaved(r *http.Request) (edit registrar.Edit, found bool) {
-	s := d.session(r)
-	if s == nil {
+	s, found := d.sessions.Holder(r)
+	if !found {
 		return edit, false
 	}
 	unsaved := s.unsaved.Load()
@@ -127,8 +105,8 @@ func (d *desk) takeUnsaved(r *http.Request) (edit registrar.Edit, found bool) {
 
 // takeUnsavedForm is takeUnsaved for a page for paper ballots.
 func (d *desk) takeUnsavedForm(r *http.Request) (typed url.Values, found bool) {
-	s := d.session(r)
-	if s == nil {
+	s, found := d.sessions.Holder(r)
+	if !found {
 		return nil, false
 	}
 	unsaved := s.unsaved.Load()
