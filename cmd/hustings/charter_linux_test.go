@@ -22,12 +22,14 @@ type chartered struct {
 	mail        *smtptest.Server
 	servers     map[string]*process
 	fingerprint string
+	// codes is the number of registrars.
+	codes int
 }
 
 // TestCharter follows docs/charter.md, over TLS and real SMTP. Two elections overlap, and outlast a lost machine and a new charter.
 func TestCharter(t *testing.T) {
 	t.Parallel()
-	c := &chartered{world: newWorld(t, "secretary.society", "cast.outsider", "vote.society", "vote.scrutineer", "vote.outsider"), servers: map[string]*process{}}
+	c := &chartered{world: newWorld(t, "secretary.society", "cast.outsider", "vote.society", "vote.scrutineer", "vote.outsider"), servers: map[string]*process{}, codes: 2}
 	c.mail = smtptest.Start(t, smtptest.Options{})
 	t.Cleanup(func() {
 		for _, group := range threeParties {
@@ -261,7 +263,7 @@ func (c *chartered) vote(title string, member int, choice string) string {
 			}
 		}
 		manifest = c.get(link + "/manifest")
-		return len(codes) == 2 && manifest != ""
+		return len(codes) == c.codes && manifest != ""
 	})
 	c.write("voter/manifest.json", manifest)
 	said := c.run("voter", "hustings vote --yes --gap 0s --dir wallets --timeout 4m --manifest manifest.json --board "+link+strings.Join(slices.Collect(maps.Keys(codes)), "")+" --mark motion="+choice)

@@ -28,7 +28,7 @@ func newClubCommand() *cobra.Command {
 		Example: `  hustings club election.toml members.csv --public https://vote.club.example --acme \
     --backup /media/stick --smtp smtps://me@mail.club.example --from vote@club.example`,
 	})
-	cmd.AddCommand(newClubResumeCommand(), holdingClub(club.Rerun, &cobra.Command{
+	cmd.AddCommand(newClubDeskCommand(), newClubResumeCommand(), holdingClub(club.Rerun, &cobra.Command{
 		Use:   "rerun ELECTION.toml MEMBERS.csv --public URL --backup FOLDER",
 		Short: "Call off an election that has lost ballots, and hold it again",
 		Long: "Set aside an election that cannot go on, or is over, and hold a new one from the same files.\n" +
@@ -51,10 +51,8 @@ func holdingClub(hold func(context.Context, club.Config) error, cmd *cobra.Comma
 		if err := officer.CheckPublic(config.Public); err != nil {
 			return cli.WrongCall(err)
 		}
-		if len(mail.URLs) > 0 {
-			if config.Mail, err = mail.open(cmd); err != nil {
-				return err
-			}
+		if config.Mail, err = mail.openIfGiven(cmd); err != nil {
+			return err
 		}
 		config.Reading.Ask = columnAsker(cmd)
 		config.Page = pageHash(cmd)

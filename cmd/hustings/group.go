@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -28,35 +29,46 @@ func newGroupCommand() *cobra.Command {
 		Long: "Runs in the folder where the group has joined. It answers calls, runs a process for each election and role, serves finished\n" +
 			"records, and erases secrets and rolls on time. A registrar's server also needs --smtp and --from.",
 	}
-	config := daemon.Config{Page: web.Hash(), Log: slog.New(slog.NewJSONHandler(os.Stderr, nil))}
-	cli.FrontFlags(cmd, &config.Front)
-	cli.PeerListenFlag(cmd, &config.PeerListen)
-	cmd.Flags().StringVar(&config.BallotListen, "ballot-listen", "", "the `address` for ballots (default: the port of the group's ballot_url)")
-	var mail mailFlags
-	mail.add(cmd)
-	letterFlags(cmd, new(letter.Options))
-	process := newProcessCommand()
-	cmd.AddCommand(process, newGroupJoinCommand(), newGroupRestoreCommand(), newGroupImportCommand(), newGroupWatchCommand())
+	var server groupServer
+	server.addFlags(cmd)
+	cmd.Flags().StringVar(&server.BallotListen, "ballot-listen", "", "the `address` for ballots (default: the port of the group's ballot_url)")
+	cmd.AddCommand(newProcessCommand(), newGroupJoinCommand(), newGroupRestoreCommand(), newGroupImportCommand(), newGroupWatchCommand())
 	cmd.AddCommand(newCallsCommand(), newConfirmCallCommand(), newRefuseCommand(), newAbandonCommand(), newRevokeCommand())
 	return inGroup(cmd, cobra.NoArgs, func(l *ledger.Ledger, _ []string) error {
-		if _, group := l.Group(l.State().Charter()); group.Has(election.Registrar) {
-			if len(mail.URLs) == 0 {
-				return cli.Usagef("a registrar's server mails the codes, and needs --smtp and --from")
-			} else if _, err := mail.open(cmd); err != nil {
-				return err
-			}
-		}
-		program, err := os.Executable()
-		if err != nil {
+		if _, group := l.Group(l.State().Charter()); group.Has(election.Registrar) && len(server.mail.URLs) == 0 {
+			return cli.Usagef("a registrar's server mails the codes, and needs --smtp and --from")
+		} else if _, err := server.mail.openIfGiven(cmd); err != nil {
 			return err
 		}
-		shared := sharedFlags(cmd, process)
-		config.Command = func(name string, role election.Role) *exec.Cmd {
-			return exec.Command(program, slices.Concat([]string{"group", "process", name, string(role)}, shared)...) //nolint:noctx // It ends with its standard input.
-		}
-		go node.TuneCollector(cmd.Context())
-		return daemon.Run(cmd.Context(), l, config)
+		return server.run(cmd.Context(), cmd, l)
 	})
+}
+
+// groupServer holds the flags of a group's server, or a club's.
+type groupServer struct {
+	daemon.Config
+	mail mailFlags
+}
+
+func (s *groupServer) addFlags(cmd *cobra.Command) {
+	s.Page, s.Log = web.Hash(), slog.New(slog.NewJSONHandler(os.Stderr, nil))
+	cli.FrontFlags(cmd, &s.Front)
+	cli.PeerListenFlag(cmd, &s.PeerListen)
+	s.mail.add(cmd)
+	letterFlags(cmd, new(letter.Options))
+}
+
+func (s *groupServer) run(ctx context.Context, cmd *cobra.Command, l *ledger.Ledger) error {
+	program, err := os.Executable()
+	if err != nil {
+		return err
+	}
+	shared := sharedFlags(cmd, newProcessCommand())
+	s.Command = func(name string, role election.Role) *exec.Cmd {
+		return exec.Command(program, slices.Concat([]string{"group", "process", name, string(role)}, shared)...) //nolint:noctx // It ends with its standard input.
+	}
+	go node.TuneCollector(ctx)
+	return daemon.Run(ctx, l, s.Config)
 }
 
 // sharedFlags returns, as arguments, the flags that one command was given and another takes too.
@@ -83,14 +95,18 @@ func inGroup(cmd *cobra.Command, args cobra.PositionalArgs, run func(*ledger.Led
 		if err == nil {
 			err = run(l, args)
 		}
-		if errors.Is(err, ledger.ErrNoGroup) {
-			return cli.WithHint(err, "give this command in the folder of 'hustings group join'")
-		} else if errors.Is(err, ledger.ErrMoved) {
-			return cli.Final(err)
-		}
-		return err
+		return explainGroup(err)
 	}
 	return cmd
+}
+
+func explainGroup(err error) error {
+	if errors.Is(err, ledger.ErrNoGroup) {
+		return cli.WithHint(err, "give this command in the folder of 'hustings group join' or 'hustings club desk'")
+	} else if errors.Is(err, ledger.ErrMoved) || errors.Is(err, daemon.ErrTwin) {
+		return cli.Final(err)
+	}
+	return err
 }
 
 // newProcessCommand returns the command that a group's server runs for each election and role.
@@ -102,8 +118,7 @@ func newProcessCommand() *cobra.Command {
 	)
 	mail.add(cmd)
 	letterFlags(cmd, &options)
-	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		ctx, name, role := daemon.Lifeline(cmd.Context()), args[0], election.Role(args[1])
+	run := func(ctx context.Context, name string, role election.Role) error {
 		log := slog.New(slog.NewJSONHandler(os.Stderr, nil)).With("call", name, "role", role)
 		go node.TuneCollector(ctx)
 		if role == daemon.Publisher {
@@ -119,14 +134,17 @@ func newProcessCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		server, err := mail.open(cmd)
+		server, err := mail.openIfGiven(cmd)
 		if err != nil {
 			return err
 		}
-		err = enrol.Run(ctx, daemon.Folder(".", name, role), id, server, options, log)
-		if blocked, ok := errors.AsType[*enrol.Blocked](err); ok {
-			fmt.Fprintln(cmd.OutOrStdout(), blocked.Public)
-			return cli.Final(fmt.Errorf("%s: %w", name, err))
+		return enrol.Run(ctx, daemon.Folder(".", name, role), id, server, options, log)
+	}
+	cmd.RunE = func(_ *cobra.Command, args []string) error {
+		err := run(daemon.Lifeline(cmd.Context()), args[0], election.Role(args[1]))
+		if why := daemon.Blocked(err); why != "" {
+			fmt.Fprintln(cmd.OutOrStdout(), why)
+			return cli.Final(fmt.Errorf("%s: %w", args[0], err))
 		}
 		return err
 	}

@@ -11,6 +11,7 @@ import (
 	"hustings/cmd/hustings/prompt"
 	"hustings/internal/party/officer"
 	"hustings/internal/party/registrar"
+	"hustings/internal/party/registrar/members"
 	"hustings/internal/protocol/charter"
 	"hustings/internal/protocol/election"
 	"hustings/internal/server/partykey"
@@ -122,22 +123,28 @@ func newGroupImportCommand() *cobra.Command {
 	listFlags(cmd, &im.reading)
 	skipFlag(cmd, &im.reading)
 	return inGroup(cmd, cobra.ExactArgs(1), func(l *ledger.Ledger, args []string) error {
-		answers, err := enrol.Answers(cmd.Context(), l, args[0], im.reading)
-		if err != nil {
-			return err
-		}
-		im.path = args[0]
-		if err := im.read(cmd, answers); err != nil {
-			return err
-		}
-		defer im.list.Drop()
-		if err := enrol.Store(cmd.Context(), l, im.path, im.list, im.reading); err != nil {
-			return err
-		}
-		for _, problem := range im.list.Problems.Grouped() {
-			fmt.Fprintln(cmd.ErrOrStderr(), "skipped:", problem)
-		}
-		fmt.Fprintf(cmd.ErrOrStderr(), "The standing list has %d members.\n", im.list.Len())
-		return nil
+		return im.replaceStanding(cmd, l, args[0], columnAsker(cmd))
 	})
+}
+
+// replaceStanding makes a file the group's standing list.
+func (im *importer) replaceStanding(cmd *cobra.Command, l *ledger.Ledger, path string, ask func(members.Question) (members.Answer, error)) (err error) {
+	if im.reading.Answers, err = enrol.Answers(cmd.Context(), l, path, im.reading); err != nil {
+		return err
+	}
+	im.reading.Ask = ask
+	list, err := members.ReadFile(path, im.reading)
+	if err != nil {
+		return err
+	}
+	defer list.Drop()
+	fmt.Fprint(cmd.ErrOrStderr(), list.Describe(someWarnings))
+	if err := enrol.Store(cmd.Context(), l, path, list, im.reading); err != nil {
+		return err
+	}
+	for _, problem := range list.Problems.Grouped() {
+		fmt.Fprintln(cmd.ErrOrStderr(), "skipped:", problem)
+	}
+	fmt.Fprintf(cmd.ErrOrStderr(), "The standing list has %d members.\n", list.Len())
+	return nil
 }

@@ -63,6 +63,14 @@ func (m *mailFlags) readPasswords() error {
 	return nil
 }
 
+// openIfGiven returns nil without --smtp.
+func (m *mailFlags) openIfGiven(cmd *cobra.Command) (*mailer.Server, error) {
+	if len(m.URLs) == 0 {
+		return nil, nil
+	}
+	return m.open(cmd)
+}
+
 func (m *mailFlags) open(cmd *cobra.Command) (server *mailer.Server, err error) {
 	m.Warn = warner(cmd)
 	if err := m.readPasswords(); err != nil {

@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"time"
 
+	"hustings/internal/party/board/logjournal"
 	"hustings/internal/party/mixer"
 	"hustings/internal/party/officer"
 	"hustings/internal/protocol/election"
@@ -180,7 +181,7 @@ func (c *club) loadKey(role election.Role) (*partykey.Key, error) {
 	if !errors.Is(err, fs.ErrNotExist) || !c.hasBackup() || exists(filepath.Join(c.backupFolder(), calledOffFile)) {
 		return key, err
 	}
-	if head, unread := readHead(c.path(headFile)); head.Final || unread != nil { // After the result, a key is deleted on purpose.
+	if head, unread := logjournal.ReadNote(c.path(headFile)); head.Final || unread != nil { // After the result, a key is deleted on purpose.
 		return nil, errors.Join(err, unread)
 	}
 	key, err = partykey.Load(filepath.Join(c.backupFolder(), "keys", string(role)))

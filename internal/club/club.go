@@ -36,9 +36,8 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"hustings/audit"
-	"hustings/internal/club/logjournal"
 	"hustings/internal/party/board"
-	"hustings/internal/party/board/ledger"
+	"hustings/internal/party/board/logjournal"
 	"hustings/internal/party/intake"
 	"hustings/internal/party/issuer"
 	"hustings/internal/party/mixer"
@@ -211,7 +210,7 @@ func (c *club) keepServing(ctx context.Context, log *slog.Logger) error {
 		err := c.serve(ctx, log)
 		if loss, ok := errors.AsType[shownLoss](err); ok {
 			err = c.admitLoss(ctx, loss)
-		} else if mayRebuild && (errors.Is(err, board.ErrLost) || errors.Is(err, ledger.ErrFork) || errors.Is(err, logjournal.ErrOtherLog)) {
+		} else if mayRebuild && logjournal.IsStale(err) {
 			mayRebuild = false
 			err = cmp.Or(c.rebuild(ctx), node.ErrRestart)
 		}

@@ -12,7 +12,7 @@ import (
 	"testing"
 	"testing/synctest"
 
-	"hustings/internal/club/logjournal"
+	"hustings/internal/party/board/logjournal"
 	"hustings/internal/party/board/logstore"
 	"hustings/internal/protocol/election"
 	"hustings/internal/server/node"

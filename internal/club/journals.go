@@ -7,7 +7,7 @@ import (
 	"io/fs"
 	"path/filepath"
 
-	"hustings/internal/club/logjournal"
+	"hustings/internal/party/board/logjournal"
 	"hustings/internal/party/board/logstore"
 	"hustings/internal/party/officer"
 	"hustings/internal/party/registrar"
@@ -152,27 +152,15 @@ func (c *club) writeBase(ctx context.Context, j *journal.Journal, state logjourn
 	return err
 }
 
-// files returns the images, and the voting page with its languages, which a later release does not have.
-func (c *club) files() (files []logjournal.File, err error) {
-	add := func(kind logjournal.Kind, path string) {
-		data, unread := durable.ReadFile(path, site.MaxPageSize)
-		if unread == nil {
-			files = append(files, logjournal.File{Kind: kind, Data: data})
-		} else if !errors.Is(unread, fs.ErrNotExist) { // The log has the images once set-up is over, and the replica reports a missing page.
-			err = errors.Join(err, unread)
-		}
-	}
+// files returns the voting page and the images.
+func (c *club) files() ([]logjournal.File, error) {
+	files, err := logjournal.PageFiles(c.e, c.boardData())
 	for _, hash := range c.e.Images() {
-		add(logjournal.Image, c.path(officer.ImagesFolder, hash.String()))
-	}
-	saved := filepath.Join(c.boardData(), site.PageFile)
-	if page, missing := site.FindPage(c.e.Page, saved); missing == nil {
-		if err := page.Save(saved); err != nil {
-			return nil, err
-		}
-		add(logjournal.Page, saved)
-		for _, hash := range site.Languages(page.HTML) {
-			add(logjournal.Language, filepath.Join(c.boardData(), site.FilePath(hash)))
+		data, unread := durable.ReadFile(c.path(officer.ImagesFolder, hash.String()), site.MaxPageSize)
+		if unread == nil {
+			files = append(files, logjournal.File{Kind: logjournal.Image, Data: data})
+		} else if !errors.Is(unread, fs.ErrNotExist) { // The log has the images once set-up is over.
+			err = errors.Join(err, unread)
 		}
 	}
 	return files, err

@@ -1,27 +1,17 @@
 package club
 
 import (
-	"bytes"
 	"cmp"
 	"context"
-	"errors"
-	"io"
 	"net/http"
 	"os"
 	"slices"
-	"time"
 
-	"hustings/internal/club/logjournal"
+	"hustings/internal/party/board/logjournal"
 	"hustings/internal/protocol/election"
-	"hustings/internal/protocol/record"
 	"hustings/internal/server/node"
-	"hustings/internal/transport/boardapi"
-	"hustings/internal/transport/remote"
 	"hustings/internal/util/wait"
 )
-
-// If the journal goes back with its machine, only members' devices and the backup may know. A device whose ballot is
-// missing hands in its receipt, which the club has itself signed. That proves a loss, and so ends the election.
 
 // A shownLoss stops the nodes of a club whose log has gone back to at most so many entries.
 type shownLoss struct {
@@ -31,18 +21,8 @@ type shownLoss struct {
 
 func (l shownLoss) Error() string { return l.why }
 
-var errCalledOff = remote.Problemf(remote.Busy, "this receipt shows that the club has lost ballots, so the election has ended and must be held again")
-
 func (c *club) serveLostReceipt(w http.ResponseWriter, r *http.Request) error {
-	text, err := io.ReadAll(io.LimitReader(r.Body, record.MaxReceiptSize))
-	if err != nil {
-		return err
-	}
-	receipt, err := record.NewVerifier(c.e).Receipt(text)
-	if err != nil {
-		return remote.Problemf(election.Forged, "this is no receipt of the election")
-	}
-	loss, err := c.unknownLoss(r.Context(), receipt)
+	loss, err := c.unknownLoss(r)
 	if err != nil {
 		return err
 	}
@@ -53,7 +33,7 @@ func (c *club) serveLostReceipt(w http.ResponseWriter, r *http.Request) error {
 			}
 		}
 		c.lostReceipt.Set(loss)
-		return errCalledOff
+		return logjournal.ErrCalledOff
 	}
 	if loss != nil {
 		c.Say("warning: a member's receipt shows that the result lacks ballots. The keys are deleted, so the declaration cannot say so.")
@@ -68,33 +48,24 @@ func (c *club) hasKeys() bool {
 }
 
 // unknownLoss returns nil unless a receipt is for a ballot that the log lacks, and whose loss the club has not declared.
-func (c *club) unknownLoss(ctx context.Context, receipt *record.Receipt) (*shownLoss, error) {
-	board := c.front.Board
-	entry, err := c.e.Parse(receipt.Entry)
-	ballot, isBallot := entry.(*election.Ballot)
-	if !isBallot {
+func (c *club) unknownLoss(r *http.Request) (*shownLoss, error) {
+	receipt, ballot, err := logjournal.LostBallot(r, c.front.Identity)
+	if ballot == nil {
 		return nil, err
 	}
-	found, err := board.Ballot(ctx, ballot.Credential)
-	if err != nil && !errors.Is(err, boardapi.ErrNone) || err == nil && bytes.Equal(found.Entry, receipt.Entry) {
-		return nil, err
-	}
-	isDeclared, err := c.hasDeclaredLossOf(ctx, ballot)
+	isDeclared, err := c.hasDeclaredLossOf(r.Context(), ballot)
 	if err != nil || isDeclared {
 		return nil, err
 	}
-	return &shownLoss{why: "a member's receipt shows that the club has lost a ballot, as by going back to a snapshot of its machine", entries: receipt.Index}, nil
+	return &shownLoss{why: logjournal.LostByReceipt, entries: receipt.Index}, nil
 }
-
-// farewell is how long the log can still be read, so that the member's page can tell them of the loss.
-const farewell = 10 * time.Second
 
 // awaitLostReceipt stops the nodes once a loss is shown.
 func (c *club) awaitLostReceipt(ctx context.Context) error {
 	if loss, shown := c.lostReceipt.Until(ctx, func(l *shownLoss) bool { return l != nil }); shown {
 		if !c.state().Final {
 			c.Say("warning: %v. Nobody can vote any more.", loss)
-			wait.Sleep(ctx, farewell)
+			wait.Sleep(ctx, logjournal.Farewell)
 		}
 		return *loss
 	}

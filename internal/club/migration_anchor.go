@@ -11,7 +11,7 @@ import (
 	"slices"
 	"time"
 
-	"hustings/internal/club/logjournal"
+	"hustings/internal/party/board/logjournal"
 	"hustings/internal/party/board/logstore"
 	"hustings/internal/party/registrar"
 	"hustings/internal/protocol/election"

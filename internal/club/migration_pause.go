@@ -10,7 +10,7 @@ import (
 	"slices"
 	"time"
 
-	"hustings/internal/club/logjournal"
+	"hustings/internal/party/board/logjournal"
 	"hustings/internal/party/officer"
 	"hustings/internal/party/registrar"
 	"hustings/internal/protocol/election"
@@ -116,7 +116,7 @@ func describeCopy(e *election.Election, poll election.Summary) string {
 
 // Resume ends the pause of the club in a folder, once its operator confirms that the log is up to date. It can be repeated.
 func Resume(ctx context.Context, dir string, asOfficer *node.Identity, confirm func(question string) error) error {
-	head, err := readHead(filepath.Join(dir, headFile))
+	head, err := logjournal.ReadNote(filepath.Join(dir, headFile))
 	if err != nil {
 		return err
 	}

@@ -7,7 +7,7 @@ import (
 	"os"
 	"path/filepath"
 
-	"hustings/internal/club/logjournal"
+	"hustings/internal/party/board/logjournal"
 	"hustings/internal/party/board/logstore"
 	"hustings/internal/party/registrar"
 	"hustings/internal/protocol/election"
@@ -43,7 +43,7 @@ func MoveJournals(ctx context.Context, m Move) (err error) {
 	}
 	defer lock.Close()
 	to, errPlace := c.place()
-	c.noted, err = readHead(c.path(headFile))
+	c.noted, err = logjournal.ReadNote(c.path(headFile))
 	if err := errors.Join(err, errPlace, c.loadKeys()); err != nil {
 		return err
 	}

@@ -12,6 +12,7 @@ import (
 	"hustings/internal/server/identity"
 	"hustings/internal/server/node"
 	"hustings/internal/server/partykey"
+	"hustings/internal/standing/ledger"
 )
 
 // A club holds every key, so one command can take the steps of several parties.
@@ -24,7 +25,10 @@ func Party(role election.Role, other *node.Identity, keys string) (*node.Identit
 	}
 	key, err := partykey.Load(filepath.Join(keys, "..", string(role)))
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil, nil
+		key = ledger.RoleKey(other.Key, role) // The key of a club with a desk gives all the others.
+		if _, found := other.Election.Find(key.Card().SigningKey); !found {
+			return nil, nil
+		}
 	} else if err != nil {
 		return nil, err
 	}

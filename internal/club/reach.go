@@ -7,7 +7,7 @@ import (
 	"net/http/httptest"
 	"time"
 
-	"hustings/internal/club/logjournal"
+	"hustings/internal/party/board/logjournal"
 	"hustings/internal/protocol/election"
 	"hustings/internal/server/identity"
 	"hustings/internal/transport/remote"

@@ -2,7 +2,6 @@ package club
 
 import (
 	"context"
-	"crypto/sha256"
 	"errors"
 	"io/fs"
 	"os"
@@ -10,19 +9,17 @@ import (
 
 	"golang.org/x/mod/sumdb/tlog"
 
-	"hustings/internal/club/logjournal"
+	"hustings/internal/party/board/logjournal"
 	"hustings/internal/party/board/logstore"
 	"hustings/internal/party/issuer"
 	"hustings/internal/party/officer"
-	"hustings/internal/protocol/chunk"
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
-	"hustings/internal/server/site"
 	"hustings/internal/util/durable"
 )
 
-// The folder 'data' is a cache. It is kept if its log begins with the journal's, since nobody has seen any further entry.
-// Otherwise the whole of it is made again. The key folders stay as they are, with the mixer's and the issuer's pins.
+// The folder 'data' is a cache. Unless its log begins with the journal's, the whole of it is made again.
+// The key folders stay as they are, with the mixer's and the issuer's pins.
 
 const freshData, staleData = "data.new", "data.old"
 
@@ -39,20 +36,8 @@ func treeOf(log *logstore.Store) tlog.Tree {
 	return log.Committed().Tree
 }
 
-// folderHolds reports whether the folder's log begins with a tree.
 func (c *club) folderHolds(tree tlog.Tree) (bool, error) {
-	if tree.N == 0 {
-		return true, nil
-	}
-	log, err := c.readLog(logstore.FileName)
-	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, logstore.ErrDamaged) {
-		return false, nil
-	}
-	if err != nil {
-		return false, err
-	}
-	defer log.Close()
-	return logjournal.Holds(log, tree)
+	return logjournal.FolderHolds(c.boardData(), c.e, tree)
 }
 
 func (c *club) catchUp(ctx context.Context) error {
@@ -88,26 +73,12 @@ func (c *club) rebuild(ctx context.Context) error {
 }
 
 func (c *club) replayInto(ctx context.Context, dir string) error {
-	if err := durable.MkdirAll(filepath.Join(dir, "chunk"), 0o700); err != nil {
-		return err
-	}
-	log, err := logstore.Open(filepath.Join(dir, logstore.FileName), c.e.ID)
-	if err != nil {
-		return err
-	}
-	defer log.Close()
-	err = logjournal.Replay(ctx, c.log, c.journal.Head(), logjournal.Sink{
-		Log: log,
-		Chunk: func(data []byte) error {
-			return durable.WriteFile(chunk.Folder(dir).Path(sha256.Sum256(data)), data, 0o600)
-		},
-		File: func(file logjournal.File) error { return c.saveFile(dir, file) },
-	})
-	if err != nil {
+	saveImage := func(data []byte) error { return officer.SaveImage(c.path(manifestFile), data) }
+	if err := logjournal.Rebuild(ctx, c.log, c.journal.Head(), c.e, dir, saveImage); err != nil {
 		return err
 	}
 	for _, tree := range c.seen() {
-		holds, err := logjournal.Holds(log, tree)
+		holds, err := logjournal.FolderHolds(dir, c.e, tree)
 		if err != nil {
 			return err
 		}
@@ -124,20 +95,6 @@ func (c *club) refuseOtherHistory(ctx context.Context) error {
 		return c.end(ctx, "the folder "+c.Dir+" has confirmed entries that the journal lacks")
 	}
 	return Halt{errors.New(c.Dir + " has entries whose loss the club declared under an earlier release: move it away, and give the same command again")}
-}
-
-func (c *club) saveFile(dir string, file logjournal.File) error {
-	path := filepath.Join(dir, site.PageFile)
-	switch file.Kind {
-	case logjournal.Image:
-		return officer.SaveImage(c.path(manifestFile), file.Data)
-	case logjournal.Language:
-		path = filepath.Join(dir, site.FilePath(sha256.Sum256(file.Data)))
-	}
-	if err := durable.MkdirAll(filepath.Dir(path), 0o700); err != nil {
-		return err
-	}
-	return durable.WriteFile(path, file.Data, 0o600)
 }
 
 // issuerHead returns the last checkpoint that the issuer has read, which is among the keys.

@@ -11,7 +11,7 @@ import (
 
 	"golang.org/x/mod/sumdb/tlog"
 
-	"hustings/internal/club/logjournal"
+	"hustings/internal/party/board/logjournal"
 	"hustings/internal/protocol/election"
 	"hustings/internal/server/node"
 	"hustings/internal/util/durable"
@@ -119,7 +119,7 @@ func (c *club) obstacle(ctx context.Context) (why string, err error) {
 	if err := c.loadKeys(); err != nil {
 		return "its keys cannot be read (" + err.Error() + ")", nil //nolint:nilerr // That is the obstacle.
 	}
-	c.noted, err = readHead(c.path(headFile))
+	c.noted, err = logjournal.ReadNote(c.path(headFile))
 	if err != nil {
 		return "", err
 	}

@@ -8,7 +8,7 @@ import (
 	"io/fs"
 	"time"
 
-	"hustings/internal/club/logjournal"
+	"hustings/internal/party/board/logjournal"
 	"hustings/internal/protocol/election"
 	"hustings/internal/util/durable"
 	"hustings/internal/util/journal"
@@ -16,9 +16,8 @@ import (
 )
 
 const (
-	// headFile holds a recent head of the log's journal. It may lag, so it saves reading, and shows a journal that has gone back.
-	headFile    = "journal.json"
-	maxHeadSize = 1 << 20
+	// headFile holds a recent head of the log's journal.
+	headFile = "journal.json"
 	// lookEvery is how often a club looks at its journal, and at its backup.
 	lookEvery = 5 * time.Second
 )
@@ -27,23 +26,6 @@ const (
 type Halt struct{ error }
 
 func (h Halt) Unwrap() error { return h.error }
-
-func readHead(path string) (head logjournal.Head, err error) {
-	data, err := durable.ReadFile(path, maxHeadSize)
-	if errors.Is(err, fs.ErrNotExist) {
-		return head, nil
-	}
-	if err != nil {
-		return head, err
-	}
-	if err := election.RefuseLater(data, logjournal.Version); err != nil {
-		return head, fmt.Errorf("%s: %w", path, err)
-	}
-	if json.Unmarshal(data, &head) != nil || head.Version != logjournal.Version {
-		return logjournal.Head{}, nil // The journal has it all.
-	}
-	return head, nil
-}
 
 func writeJSON(path string, value any) error {
 	data, err := json.Marshal(value)
@@ -55,7 +37,7 @@ func writeJSON(path string, value any) error {
 
 // takeOver makes this the one copy of the club that can confirm anything, and brings its folder up to date.
 func (c *club) takeOver(ctx context.Context) (err error) {
-	c.noted, err = readHead(c.path(headFile))
+	c.noted, err = logjournal.ReadNote(c.path(headFile))
 	if err != nil {
 		return err
 	}

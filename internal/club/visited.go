@@ -7,7 +7,7 @@ import (
 	"path/filepath"
 	"strings"
 
-	"hustings/internal/club/logjournal"
+	"hustings/internal/party/board/logjournal"
 	"hustings/internal/util/durable"
 )
 

@@ -10,8 +10,8 @@ import (
 
 	"golang.org/x/mod/sumdb/tlog"
 
-	"hustings/internal/club/logjournal"
 	"hustings/internal/party/board"
+	"hustings/internal/party/board/logjournal"
 	"hustings/internal/party/board/logstore"
 	"hustings/internal/party/issuer"
 	"hustings/internal/party/officer"

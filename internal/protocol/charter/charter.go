@@ -270,6 +270,9 @@ func within(name string, value, least, most int64) error {
 // Has reports whether the group has a role.
 func (g Group) Has(role election.Role) bool { return slices.Contains(g.Roles, role) }
 
+// IsClub reports whether one group has every role.
+func (c *Charter) IsClub() bool { return len(c.Groups) == 1 }
+
 // Office finds an office by its id.
 func (c *Charter) Office(id string) (Office, bool) {
 	i := slices.IndexFunc(c.Offices, func(o Office) bool { return o.ID == id })

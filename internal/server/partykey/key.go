@@ -87,6 +87,18 @@ func (k *Key) Save(dir string) error {
 	return durable.CreateFile(filepath.Join(dir, KeyFile), k.Bytes(), 0o600)
 }
 
+// SaveOnce is Save, and succeeds if the folder has this key already.
+func (k *Key) SaveOnce(dir string) error {
+	if err := k.Save(dir); !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	held, err := Load(dir)
+	if err == nil && held.Card() != k.Card() {
+		err = fmt.Errorf("%s holds another key: use an empty folder", dir)
+	}
+	return err
+}
+
 // Load reads the key in the folder dir. It refuses a file that others can read.
 func Load(dir string) (*Key, error) { return LoadFile(filepath.Join(dir, KeyFile)) }
 

@@ -100,3 +100,18 @@ func OnceInJournal(ctx context.Context, locator journal.Locator, name string, va
 		}
 	}
 }
+
+// AllInJournal returns every value that OnceInJournal has stored, by name.
+func AllInJournal(ctx context.Context, locator journal.Locator) (map[string][]byte, error) {
+	j, err := journal.Open(ctx, locator)
+	if err != nil {
+		return nil, err
+	}
+	held := map[string][]byte{}
+	_, err = j.Read(ctx, journal.Position{}, func(s journal.Segment) error {
+		heading, value, _ := bytes.Cut(s.Data, []byte("\n"))
+		held[string(bytes.TrimPrefix(heading, fmt.Appendf(nil, "hustings-once %d ", OnceVersion)))] = bytes.Clone(value)
+		return nil
+	})
+	return held, err
+}

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"slices"
 	"strings"
 	"time"
@@ -126,7 +125,7 @@ func (j *joining) rebuild(ctx context.Context, r *recovered) error {
 	if j.holdsAnother(r.election) {
 		return fmt.Errorf("the %s in this folder is not that of %s: restore into an empty folder", j.files().Manifest, r.url)
 	}
-	if err := j.saveKey(); err != nil {
+	if err := j.restored.SaveOnce(j.files().KeyDir); err != nil {
 		return err
 	}
 	switch j.Role {
@@ -138,17 +137,6 @@ func (j *joining) rebuild(ctx context.Context, r *recovered) error {
 		}
 	}
 	return j.store(r.election, r.network)
-}
-
-func (j *joining) saveKey() error {
-	dir := j.files().KeyDir
-	held, err := partykey.Load(dir)
-	if errors.Is(err, fs.ErrNotExist) {
-		return j.restored.Save(dir)
-	} else if err == nil && held.Card() != j.restored.Card() {
-		return fmt.Errorf("%s holds another key than the backup's: restore into an empty folder", dir)
-	}
-	return err
 }
 
 // takeOver is a restored seat's part.

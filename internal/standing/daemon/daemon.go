@@ -11,10 +11,12 @@ package daemon
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"log/slog"
 	"net"
+	"net/http"
 	"os/exec"
 	"path/filepath"
 	"slices"
@@ -27,6 +29,7 @@ import (
 	"hustings/internal/protocol/election"
 	"hustings/internal/server/node"
 	"hustings/internal/setup"
+	"hustings/internal/standing/groupapi"
 	"hustings/internal/standing/ledger"
 	"hustings/internal/util/durable"
 	"hustings/internal/util/wait"
@@ -46,20 +49,26 @@ type Config struct {
 	// Page is the hash of this release's voting page.
 	Page election.Hash
 	// Command returns the command that calls RunNode, Publish or a registrar's enrol.Run, in the group's folder.
-	// A registrar's exits with BlockedStatus after it has written an enrol.Blocked's public reason to its standard output.
+	// It ends as Blocked says.
 	Command func(name string, role election.Role) *exec.Cmd
+	// Started, if not nil, is called once this is the group's one server, and may add routes to its URL.
+	Started func(routes *http.ServeMux)
 	Log     *slog.Logger
 }
 
 type daemon struct {
 	Config
 	ledger *ledger.Ledger
+	// run names this start in the journal.
+	run string
 	// routes has a *route for each server name whose process is meant to run.
 	routes sync.Map
 	// troubles has the error that keeps the journal, a call or one of its processes from its work, by name.
 	troubles sync.Map
 	metrics  metrics
 	calendar calendar
+	// beginning keeps the roles of one call from each beginning its journal of secrets.
+	beginning sync.Mutex
 }
 
 // Run serves until ctx ends, and then stops its processes.
@@ -72,8 +81,11 @@ func Run(ctx context.Context, l *ledger.Ledger, c Config) error {
 	if err := durable.MkdirAll(filepath.Join(l.Dir, socketsFolder), 0o700); err != nil {
 		return err
 	}
-	d := &daemon{Config: c, ledger: l}
+	d := &daemon{Config: c, ledger: l, run: rand.Text()}
 	_, group := l.Group(l.State().Charter())
+	if err := CheckNoTwin(ctx, group.URL); err != nil {
+		return err
+	}
 	tasks, ctx := errgroup.WithContext(ctx)
 	public, err := d.listen(c.Front, group.URL)
 	if err != nil {
@@ -92,11 +104,21 @@ func Run(ctx context.Context, l *ledger.Ledger, c Config) error {
 		defer ballots.Close()
 	}
 	d.serveRole(ballots, election.Intake)
+	var peers net.Listener
 	if group.Peer != "" {
-		peers, err := net.Listen("tcp", cmp.Or(c.PeerListen, node.ListenAddress(group.Peer)))
-		if err != nil {
+		if peers, err = net.Listen("tcp", cmp.Or(c.PeerListen, node.ListenAddress(group.Peer))); err != nil {
 			return err
 		}
+		defer peers.Close()
+	}
+	// Only a server that has its ports takes another's place.
+	if err := l.Change(ctx, func(*ledger.State) (*ledger.Fact, error) { return &ledger.Fact{Run: d.run}, nil }); err != nil {
+		return err
+	}
+	if c.Started != nil {
+		c.Started(public.Public)
+	}
+	if peers != nil {
 		tasks.Go(func() error { return d.servePeers(ctx, peers) })
 	}
 	if ballots != public {
@@ -105,6 +127,19 @@ func Run(ctx context.Context, l *ledger.Ledger, c Config) error {
 	tasks.Go(func() error { return public.Serve(ctx) })
 	tasks.Go(func() error { return d.follow(ctx) })
 	return tasks.Wait()
+}
+
+// ErrTwin stops a server of which another copy runs.
+var ErrTwin = errors.New("another copy of this server is running: go on with only one of the two")
+
+// CheckNoTwin fails if a server answers at a group's URL already. So an old machine that reboots does not stop the one that members reach.
+func CheckNoTwin(ctx context.Context, url string) error {
+	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
+	defer cancel()
+	if _, silence := groupapi.Charter(ctx, url, election.Hash{}, true); silence == nil {
+		return fmt.Errorf("%s answers, so %w", url, ErrTwin)
+	}
+	return nil
 }
 
 // listen opens a public listener with a node's gate, limits and certificates.
@@ -126,6 +161,9 @@ func (d *daemon) follow(ctx context.Context) error {
 	tended, tick := map[string]bool{}, time.Tick(time.Second)
 	for {
 		state, changed := d.ledger.Watch()
+		if state.Run != d.run {
+			return ErrTwin
+		}
 		for name := range state.Cases {
 			if !tended[name] {
 				tended[name] = true

@@ -19,6 +19,7 @@ import (
 	"hustings/internal/standing/groupapi"
 	"hustings/internal/standing/ledger"
 	"hustings/internal/util/durable"
+	"hustings/internal/util/journal"
 )
 
 // Folder returns the folder of a group's role in an election. It is laid out as a party's own, so that party's commands work there.
@@ -49,36 +50,46 @@ func (d *daemon) prepare(ctx context.Context, name string, role election.Role) (
 	if _, missing := partykey.Load(files.KeyDir); err != nil || missing == nil {
 		return err
 	}
-	if role == election.Mixer {
-		if key, err = d.withFreshSecret(ctx, c, files.KeyDir, key); err != nil {
+	if role == election.Mixer || c.Election.IsClub() && role != election.Registrar {
+		secrets, err := d.secretsOf(ctx, name)
+		if err == nil && role == election.Mixer {
+			key, err = withFreshSecret(ctx, secrets, key)
+		}
+		if err != nil {
+			return err
+		}
+		if err := secrets.Write(filepath.Join(files.KeyDir, partykey.PinJournal)); err != nil {
 			return err
 		}
 	}
 	return durable.WriteFile(filepath.Join(files.KeyDir, partykey.KeyFile), key.Bytes(), 0o600)
 }
 
-// withFreshSecret returns a mixer's key as the journal gives it, which is what the mixer then shows as its backup.
-func (d *daemon) withFreshSecret(ctx context.Context, c ledger.Case, keyDir string, key *partykey.Key) (*partykey.Key, error) {
-	if c.Secrets == nil {
-		_, sealed, err := d.ledger.NewJournal(ctx, c.Name)
+// secretsOf returns the journal of a call's secrets and pins, and begins it if need be.
+func (d *daemon) secretsOf(ctx context.Context, name string) (journal.Locator, error) {
+	d.beginning.Lock()
+	defer d.beginning.Unlock()
+	if d.caseOf(name).Secrets == nil {
+		_, sealed, err := d.ledger.NewJournal(ctx, name)
+		if err == nil {
+			err = d.ledger.Update(ctx, name, func(c *ledger.Case) error { c.Secrets = orElse(c.Secrets, sealed); return nil })
+		}
 		if err != nil {
-			return nil, err
-		}
-		if err := d.ledger.Update(ctx, c.Name, func(c *ledger.Case) error { c.Secrets = orElse(c.Secrets, sealed); return nil }); err != nil {
-			return nil, err
+			return journal.Locator{}, err
 		}
 	}
-	locator, err := d.ledger.Locate(d.caseOf(c.Name).Secrets)
-	if err != nil {
-		return nil, err
-	}
+	return d.ledger.Locate(d.caseOf(name).Secrets)
+}
+
+// withFreshSecret returns a mixer's key as the journal gives it, which is what the mixer then shows as its backup.
+func withFreshSecret(ctx context.Context, secrets journal.Locator, key *partykey.Key) (*partykey.Key, error) {
 	var fresh election.Hash
 	rand.Read(fresh[:])
-	held, err := partykey.OnceInJournal(ctx, locator, "fresh secret", fresh[:])
+	held, err := partykey.OnceInJournal(ctx, secrets, "fresh secret", fresh[:])
 	if err != nil {
 		return nil, err
 	}
-	return key.With(election.Hash(held)), locator.Write(filepath.Join(keyDir, partykey.PinJournal))
+	return key.With(election.Hash(held)), nil
 }
 
 // orElse keeps a locator that an earlier append has stored after all.
@@ -109,7 +120,7 @@ func (d *daemon) prepareRoll(ctx context.Context, c ledger.Case, dir string, id 
 	if err := errors.Join(errRoll, errList); err != nil {
 		return err
 	}
-	job := enrol.Job{Name: c.Name, Office: c.Office, First: c.Charter.Groups[c.Charter.Holders(election.Registrar)[0]].URL}
+	job := enrol.Job{Name: c.Name, Office: c.Office, First: c.Charter.Groups[c.Charter.Holders(election.Registrar)[0]].URL, Letters: c.Charter.IsClub()}
 	return errors.Join(roll.Write(registrar.LocatorPath(keyDir, c.Election)), list.Write(filepath.Join(keyDir, enrol.ListFile)),
 		setup.WriteStored(filepath.Join(dir, enrol.JobFile), job, 0o600))
 }
@@ -125,6 +136,15 @@ func (d *daemon) clear(ctx context.Context, name string) error {
 	}
 	if c.Cleared {
 		return err
+	}
+	if c.Election.IsClub() && c.Secrets != nil {
+		secrets, err := d.ledger.Locate(c.Secrets)
+		if err == nil {
+			err = eraseLogs(ctx, secrets, ledger.RoleKey(d.ledger.Key, election.Board))
+		}
+		if err != nil {
+			return err
+		}
 	}
 	if err = errors.Join(err, d.ledger.Erase(ctx, c.Secrets)); err != nil {
 		return err

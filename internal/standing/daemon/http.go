@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"net/http/httputil"
 	"os"
+	"strings"
 	"sync"
 	"time"
 
@@ -21,6 +22,7 @@ import (
 	"hustings/internal/standing/enrol"
 	"hustings/internal/standing/groupapi"
 	"hustings/internal/standing/ledger"
+	"hustings/internal/transport/boardapi"
 	"hustings/internal/transport/remote"
 )
 
@@ -74,7 +76,11 @@ func (d *daemon) serveRole(n *node.Node, role election.Role) {
 	path := "/" + charter.Paths[role] + "/"
 	n.Public.HandleFunc(path+"{name}/", n.Answer(func(w http.ResponseWriter, r *http.Request) error {
 		name := r.PathValue("name")
-		if found, ok := d.routes.Load(groupapi.ServerName(name, role)); ok {
+		to := role
+		if strings.HasSuffix(r.URL.Path, boardapi.LostReceiptPath) { // A device gives it to the intake node, and only a club's replica takes it.
+			to = election.Board
+		}
+		if found, ok := d.routes.Load(groupapi.ServerName(name, to)); ok {
 			http.StripPrefix(path+name, found.(*route).proxy).ServeHTTP(w, r)
 			return nil
 		}

@@ -69,7 +69,7 @@ func (d *daemon) lookBeforePoll(ctx context.Context, c ledger.Case, own *replica
 		return n >= election.Majority(len(statuses))
 	}
 	if most(func(*boardapi.Status) bool { return false }, true) {
-		return due, d.ledger.Update(ctx, c.Name, func(c *ledger.Case) error { c.CallOff(reason, time.Now()); return nil })
+		return due, d.callOff(ctx, c.Name, reason)
 	}
 	for _, phase := range []election.Phase{election.Voting, election.Approved} {
 		if phase > c.Phase && most(func(s *boardapi.Status) bool { return s.Phase >= phase }, false) {
@@ -109,6 +109,10 @@ func (d *daemon) reach(ctx context.Context, name string, phase election.Phase) e
 
 func (d *daemon) refuse(ctx context.Context, name, reason string) error {
 	return d.ledger.Update(ctx, name, func(c *ledger.Case) error { c.Refuse(reason, time.Now()); return nil })
+}
+
+func (d *daemon) callOff(ctx context.Context, name, reason string) error {
+	return d.ledger.Update(ctx, name, func(c *ledger.Case) error { c.CallOff(reason, time.Now()); return nil })
 }
 
 // askReplicas returns each replica's status, or nil if it gives none.

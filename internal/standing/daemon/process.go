@@ -15,19 +15,38 @@ import (
 	"time"
 
 	"hustings/internal/party/board"
+	"hustings/internal/party/board/logjournal"
 	"hustings/internal/party/intake"
 	"hustings/internal/party/issuer"
 	"hustings/internal/party/mixer"
 	"hustings/internal/protocol/election"
 	"hustings/internal/server/node"
 	"hustings/internal/setup"
+	"hustings/internal/standing/enrol"
 	"hustings/internal/standing/groupapi"
 	"hustings/internal/transport/boardapi"
 	"hustings/internal/util/wait"
 )
 
-// BlockedStatus is the exit status of a registrar's process that cannot make its roll.
+// BlockedStatus is the exit status of a process that cannot go on as it is, and has written why to its standard output.
 const BlockedStatus = 3
+
+// stale is what a club's replica writes if the data of the call's nodes must be made again.
+const stale = "stale"
+
+// Blocked returns what a process must write before it exits with BlockedStatus, or nothing if its error is of another kind.
+func Blocked(err error) string {
+	if roll, ok := errors.AsType[*enrol.Blocked](err); ok {
+		return roll.Public
+	} else if lost, ok := errors.AsType[Lost](err); ok {
+		return lost.Error()
+	} else if errors.Is(err, errStale) {
+		return stale
+	}
+	return ""
+}
+
+var errStale = errors.New("the election's data is not its journal's, and is made again")
 
 // A process that has run for steady is taken to be well again.
 const steady = 10 * time.Second
@@ -39,7 +58,8 @@ func sockets(dir, name string, role election.Role) (public, peer string) {
 }
 
 // supervise keeps a role's process running until ctx ends, or a registrar's until it has finished.
-func (d *daemon) supervise(ctx context.Context, name string, role election.Role) {
+// It calls rebuild if a club's replica finds the data stale.
+func (d *daemon) supervise(ctx context.Context, name string, role election.Role, rebuild func()) {
 	subject := name + " " + string(role)
 	r := newRoute(sockets(d.ledger.Dir, name, role))
 	d.routes.Store(groupapi.ServerName(name, role), r)
@@ -58,11 +78,17 @@ func (d *daemon) supervise(ctx context.Context, name string, role election.Role)
 		defer time.AfterFunc(steady, func() { d.note(ctx, subject, nil) }).Stop()
 		said, err := d.runProcess(ctx, name, role)
 		exit, _ := errors.AsType[*exec.ExitError](err)
+		blocked := exit != nil && exit.ExitCode() == BlockedStatus && said != ""
 		switch {
 		case ctx.Err() != nil, role == election.Registrar && err == nil:
 			return nil
-		case role == election.Registrar && exit != nil && exit.ExitCode() == BlockedStatus:
+		case blocked && role == election.Registrar:
 			return d.giveUpRoll(ctx, name, said)
+		case blocked && said == stale:
+			rebuild()
+			return nil
+		case blocked:
+			return d.callOff(ctx, name, said)
 		}
 		d.metrics.restarts.WithLabelValues(string(role)).Inc()
 		return errors.Join(errors.New("its process has ended, and is started again"), err)
@@ -123,7 +149,7 @@ func RunNode(ctx context.Context, name string, role election.Role, log *slog.Log
 		n.Log = log
 		switch role {
 		case election.Board:
-			return board.Run(ctx, n, board.Options{ReadRate: board.DefaultReadRate})
+			return runReplica(ctx, n)
 		case election.Issuer:
 			return issuer.Run(ctx, n)
 		case election.Intake:
@@ -138,6 +164,19 @@ func RunNode(ctx context.Context, name string, role election.Role, log *slog.Log
 		}
 		return fmt.Errorf("a group runs no node for the role %q", role)
 	})
+}
+
+// runReplica runs a replica, with a journal if it is a club's.
+func runReplica(ctx context.Context, n *node.Node) error {
+	options := board.Options{ReadRate: board.DefaultReadRate}
+	if !n.Election.IsClub() {
+		return board.Run(ctx, n, options)
+	}
+	err := runClubReplica(ctx, n, options)
+	if logjournal.IsStale(err) {
+		return errors.Join(errStale, err)
+	}
+	return err
 }
 
 // showBackup proves on the board that the key, which came from the journal, gives the mixer's part of the ballot key.

@@ -27,13 +27,24 @@ func isPublished(l *ledger.Ledger, name string) bool {
 	return err == nil
 }
 
-// publish makes sure that a replica's group has a finished election's record.
-func (d *daemon) publish(ctx context.Context, c ledger.Case) error {
-	if _, group := d.ledger.Group(c.Charter); !group.Has(election.Board) || isPublished(d.ledger, c.Name) {
-		return nil
+// publish makes sure that a replica's group has a finished election's record, and that a club's journal has it too.
+func (d *daemon) publish(ctx context.Context, c ledger.Case) (err error) {
+	dir := recordOf(d.ledger, c.Name)
+	switch _, group := d.ledger.Group(c.Charter); {
+	case !group.Has(election.Board) || isPublished(d.ledger, c.Name):
+	case c.Record != nil:
+		err = d.ledger.RestoreFolder(ctx, c.Record, dir)
+	default:
+		_, err = d.runProcess(ctx, c.Name, Publisher)
 	}
-	_, err := d.runProcess(ctx, c.Name, Publisher)
-	return err
+	if err != nil || !c.Charter.IsClub() || c.Record != nil {
+		return err
+	}
+	sealed, err := d.ledger.StoreFolder(ctx, c.Name+"-record", dir)
+	if err != nil {
+		return err
+	}
+	return d.ledger.Update(ctx, c.Name, func(c *ledger.Case) error { c.Record = orElse(c.Record, sealed); return nil })
 }
 
 // Publish copies a finished election's record from any replica or group that has it, checks it, and adds its page of results.

@@ -3,8 +3,10 @@ package daemon
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
+	"os"
 	"slices"
 	"sync"
 	"time"
@@ -30,8 +32,22 @@ func (d *daemon) caseOf(name string) ledger.Case { return d.ledger.State().Cases
 
 // tend takes a call through its whole life, from wherever the journal says that it is.
 func (d *daemon) tend(ctx context.Context, name string) {
-	if d.caseOf(name).Ended == 0 {
-		d.hold(ctx, name)
+	d.persist(ctx, name+" data", func() error {
+		if d.caseOf(name).Ended != 0 {
+			return nil
+		}
+		d.note(ctx, name+" data", nil)
+		holding, stop := context.WithCancelCause(ctx)
+		defer stop(nil)
+		d.hold(holding, name, func() { stop(errStale) })
+		if !errors.Is(context.Cause(holding), errStale) {
+			return nil
+		}
+		// The mixer may have voted for entries that the journal never took.
+		return errors.Join(errStale, os.RemoveAll(dataOf(d.ledger.Dir, name, election.Mixer)), os.RemoveAll(dataOf(d.ledger.Dir, name, election.Board)))
+	})
+	if ctx.Err() != nil {
+		return
 	}
 	var publishing sync.WaitGroup
 	defer publishing.Wait()
@@ -53,18 +69,18 @@ func (d *daemon) tend(ctx context.Context, name string) {
 }
 
 // hold returns once the case has ended or ctx has, and its processes have stopped.
-func (d *daemon) hold(ctx context.Context, name string) {
+func (d *daemon) hold(ctx context.Context, name string, rebuild func()) {
 	var processes sync.WaitGroup
 	defer processes.Wait()
 	running, stop := context.WithCancel(ctx)
 	defer stop()
 	d.gather(ctx, name)
 	_, group := d.ledger.Group(d.caseOf(name).Charter)
-	replica := replica{run: func(ctx context.Context) { d.supervise(ctx, name, election.Board) }}
+	replica := replica{run: func(ctx context.Context) { d.supervise(ctx, name, election.Board, rebuild) }}
 	defer replica.stop()
 	for _, role := range group.Roles {
 		if role != election.Board && d.caseOf(name).Ended == 0 {
-			processes.Go(func() { d.supervise(running, name, role) })
+			processes.Go(func() { d.supervise(running, name, role, rebuild) })
 		}
 	}
 	for before, since, pause := d.caseOf(name), time.Now(), soonest; before.Ended == 0 && ctx.Err() == nil; {

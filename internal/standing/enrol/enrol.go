@@ -46,6 +46,8 @@ type Job struct {
 	Office charter.Office `json:"office"`
 	// First is the URL of the first registrar's group.
 	First string `json:"first"`
+	// Letters has the process write letters for the members whom no mail reaches. Otherwise an operator does that.
+	Letters bool `json:"letters,omitempty"`
 }
 
 // SlotsFile is where the first registrar leaves its slot file, sealed for the one with an index.
@@ -94,14 +96,29 @@ func Run(ctx context.Context, dir string, id *node.Identity, mail *mailer.Server
 		if phase, err = officer.AwaitPhase(ctx, id, election.Approved); err != nil || phase > election.Voting {
 			break
 		}
-		tally, failure := book.Send(ctx, mail, registrar.Selection{}, o)
-		log.Info("mailed the codes", "sent", tally.Sent, "refused", tally.Failed, "put_off", tally.Deferred)
+		tally, failure := job.sendCodes(ctx, dir, book, mail, o, log)
 		if failure != nil || tally.Deferred == 0 {
 			return failure // The group's server reports it as a trouble, and tries again.
 		}
 		wait.Sleep(ctx, pause)
 	}
 	return err
+}
+
+// sendCodes gives a code to each member who has none yet. Without a mail server, every member gets a letter.
+func (job Job) sendCodes(ctx context.Context, dir string, book *registrar.Book, mail *mailer.Server, o letter.Options, log *slog.Logger) (tally registrar.Tally, err error) {
+	if mail != nil {
+		tally, err = book.Send(ctx, mail, registrar.Selection{}, o)
+		log.Info("mailed the codes", "sent", tally.Sent, "refused", tally.Failed, "put_off", tally.Deferred)
+	}
+	if !job.Letters {
+		return tally, err
+	}
+	files, n, unwritten := book.Letters(ctx, filepath.Join(dir, "letters"), registrar.Selection{All: mail == nil}, o)
+	if n > 0 {
+		log.Warn("print these letters, and hand them out", "letters", n, "files", files)
+	}
+	return tally, errors.Join(err, unwritten)
 }
 
 func (job Job) makeRoll(ctx context.Context, dir string, book *registrar.Book) error {

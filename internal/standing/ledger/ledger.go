@@ -6,6 +6,7 @@
 package ledger
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"encoding/json"
@@ -44,7 +45,9 @@ type Fact struct {
 	Version int    `json:"version"`
 	Charter []byte `json:"charter,omitempty"`
 	// Machine names the one folder that may run the group's server from now on.
-	Machine string               `json:"machine,omitempty"`
+	Machine string `json:"machine,omitempty"`
+	// Run names a start of that server. Any earlier one then stops, though it runs in a copy of the same folder.
+	Run     string               `json:"run,omitempty"`
 	List    *Sealed              `json:"list,omitempty"`
 	Revoked *groupapi.Revocation `json:"revoked,omitempty"`
 	// Call begins the Case with a Name, and Progress replaces that case's.
@@ -65,6 +68,8 @@ type Progress struct {
 	// Secrets holds the mixer's fresh secret and its pins, and Roll the registrar's book.
 	Secrets Sealed `json:"secrets,omitempty"`
 	Roll    Sealed `json:"roll,omitempty"`
+	// Record holds a club's finished record, of which no other group has a copy.
+	Record Sealed `json:"record,omitempty"`
 	// Phase is the latest of Approved, Voting and Final that the election is known to have reached.
 	Phase election.Phase `json:"phase,omitzero"`
 	// Ended is when the group saw the result, or gave the election up.
@@ -83,8 +88,8 @@ type Case struct {
 // State is the sum of the facts. It must not be changed.
 type State struct {
 	// Charters has the present one last.
-	Charters []*charter.Charter
-	Machine  string
+	Charters     []*charter.Charter
+	Machine, Run string
 	// Lists holds a registrar's member lists. All but the last are to be erased.
 	Lists   []Sealed
 	Revoked []groupapi.Revocation
@@ -114,9 +119,7 @@ func (s *State) apply(data []byte) error {
 		}
 		s.Charters = append(slices.Clip(s.Charters), c)
 	}
-	if f.Machine != "" {
-		s.Machine = f.Machine
-	}
+	s.Machine, s.Run = cmp.Or(f.Machine, s.Machine), cmp.Or(f.Run, s.Run)
 	if f.List != nil {
 		s.Lists = append(slices.Clip(s.Lists), *f.List)
 	}
@@ -161,6 +164,9 @@ type Ledger struct {
 
 // ErrNoGroup says that a folder is not a group's.
 var ErrNoGroup = errors.New("no group has joined a charter in this folder")
+
+// ErrNeverJoined says that a journal has no charter.
+var ErrNeverJoined = errors.New("the group never finished joining: give its invitation to 'hustings group join' here")
 
 // ErrMoved stops a folder whose group has been restored elsewhere.
 var ErrMoved = errors.New("the group has been restored in another folder, so this one must not run: delete it")
@@ -249,11 +255,7 @@ func Restore(ctx context.Context, dir string, key *partykey.Key, backup string, 
 		locator.Place = *place
 	}
 	keys := setup.FilesIn(dir).KeyDir
-	if err := key.Save(keys); errors.Is(err, fs.ErrExist) {
-		if held, err := partykey.Load(keys); err != nil || held.Card() != key.Card() {
-			return nil, errors.Join(errors.New("this folder holds another key: use an empty one"), err)
-		}
-	} else if err != nil {
+	if err := key.SaveOnce(keys); err != nil {
 		return nil, err
 	}
 	if _, err := os.Stat(filepath.Join(dir, folderFile)); err == nil {
@@ -266,7 +268,7 @@ func Restore(ctx context.Context, dir string, key *partykey.Key, backup string, 
 	if err != nil {
 		return nil, err
 	} else if len(l.State().Charters) == 0 {
-		return nil, errors.New("the group never finished joining: give its invitation to 'hustings group join' here")
+		return nil, ErrNeverJoined
 	}
 	return l, l.Change(ctx, func(*State) (*Fact, error) { return &Fact{Machine: l.machine}, nil })
 }

@@ -1,0 +1,136 @@
+package main
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"hustings/internal/party/registrar/smtptest"
+	"hustings/internal/protocol/record"
+	"hustings/internal/setup"
+	"hustings/internal/transport/boardapi"
+)
+
+// standingClub is a club with a desk. Each machine is a folder, and its journal and backup lie beside those.
+type standingClub struct {
+	*chartered
+	server *process
+}
+
+func newStandingClub(t *testing.T) *standingClub {
+	c := &standingClub{chartered: &chartered{world: newWorld(t, "vote.club"), mail: smtptest.Start(t, smtptest.Options{}), codes: 1}}
+	t.Cleanup(func() {
+		if log, err := os.ReadFile(c.path("club.log")); t.Failed() && err == nil {
+			t.Logf("the end of the club's log:\n%s", log[max(0, len(log)-8000):])
+		}
+	})
+	c.run("", "mkdir share stick")
+	return c
+}
+
+func (c *standingClub) command(folder string) string {
+	list := "id,name,email\n6,Member 6,\n"
+	for i := 1; i <= 5; i++ {
+		list += fmt.Sprintf("%d,Member %[1]d,member%[1]d@members.example\n", i)
+	}
+	c.write(folder+"/members.csv", list)
+	return strings.NewReplacer("--acme", "--tls-cert ../cert.pem --tls-key ../key.pem", "/media/stick", "../stick", "/mnt/share/journals", c.path("share"),
+		"smtps://me@mail.club.example", c.mail.URL, "https://vote.club.example", c.url("club"),
+	).Replace(strings.TrimSpace(c.sections("club")["Hold many elections from a desk"])) + " --rate 100 --peer-listen " + c.hosts["vote.club"] + peerPort
+}
+
+func (c *standingClub) startIn(folder string) {
+	c.server = c.start(folder, c.command(folder)+" >said 2>>../club.log & echo $! >../pid")
+	c.await("the club", func() bool { return c.get(c.url("club")+"/calls") != "" })
+}
+
+// crash kills the server, and waits for its processes, which end with it.
+func (c *standingClub) crash() {
+	c.run("", `children=$(cat /proc/$(cat pid)/task/*/children); kill -9 $(cat pid)
+		for child in $children; do while grep -qs '^State:.[^Z]' /proc/$child/status; do sleep 0.05; done; done`)
+	_ = c.server.wait()
+}
+
+// call returns the name of a new election, and keeps the officer's folder of it apart from the machine's.
+func (c *standingClub) call(folder, title string) string {
+	c.writeElection(folder, title)
+	name := filepath.Base(lastLine(c.run(folder, "hustings call club --yes")))
+	c.run(folder, "cp -a calls/"+name+" ..")
+	return name
+}
+
+func (c *standingClub) awaitText(path, text string) {
+	c.await(text, func() bool { return strings.Contains(c.get(c.url("club")+path), text) })
+}
+
+// An election goes on from an old copy of the folder and from none, and its record outlasts the machine.
+func TestAStandingClubOutlastsItsMachine(t *testing.T) {
+	t.Parallel()
+	c := newStandingClub(t)
+	c.startIn("first")
+	name := c.call("first", "Spring Motion")
+	c.vote("Spring Motion", 1, "for")
+	c.await("a letter for the member without email", func() bool { return c.run("first", "ls elections/*/registrar/letters 2>/dev/null || true") != "" })
+	c.run("", "until cp -a first copy; do rm -rf copy; done")
+	c.vote("Spring Motion", 2, "for")
+	c.refused("copy", c.command("copy"), "another copy of this server is running")
+
+	c.crash()
+	c.startIn("copy")
+	c.vote("Spring Motion", 3, "against")
+	c.crash()
+	c.startIn("second")
+	receipt := c.vote("Spring Motion", 4, "for")
+	c.run(name, "hustings officer stop --yes")
+	c.awaitText("/board/"+name+"/", "The motion is carried")
+	c.await("the erasure of the log's journal", func() bool { return c.run("share", "ls *-log-*/*segment* 2>/dev/null || true") == "" })
+	c.crash()
+	c.refused("first", c.command("first"), "restored in another folder")
+
+	c.startIn("third")
+	c.awaitText("/board/"+name+"/", "The motion is carried")
+	c.contains(c.run("voter", "hustings verify --seen "+receipt+" "+c.url("club")+"/board/"+name), "Ballots      4", "Verified")
+	if sent := len(c.mail.Messages()); sent != 5 {
+		t.Errorf("%d mails went to 5 members", sent)
+	}
+}
+
+// The journal goes back with the machine. The backup proves that of one election, and a member's receipt of another.
+func TestAStandingClubCallsOffWhatASnapshotHasLost(t *testing.T) {
+	t.Parallel()
+	c := newStandingClub(t)
+	c.startIn("club")
+	noted, shown := c.call("club", "Noted Motion"), c.call("club", "Shown Motion")
+	c.await("the codes", func() bool { return len(c.mail.Messages()) == 2*5 })
+	c.crash()
+	c.run("", "mkdir snapshot; cp -a club share snapshot")
+
+	c.startIn("club")
+	c.vote("Noted Motion", 1, "for")
+	receipt := c.vote("Shown Motion", 1, "for")
+	c.crash()
+	c.startIn("club")
+	c.vote("Noted Motion", 2, "for") // A replica writes its note before it serves.
+	c.crash()
+	e, err := setup.FilesIn(c.path(shown)).Election()
+	c.check(err)
+	c.run("", "rm -r club share stick/*/"+e.Fingerprint()+".json; mv snapshot/* .")
+
+	c.startIn("club")
+	c.awaitText("/calls", "the backup shows that the election had gone further")
+	c.vote("Shown Motion", 2, "for")
+	answer, err := c.client.Post(c.url("club")+"/cast/"+shown+boardapi.LostReceiptPath, "text/plain", bytes.NewReader(record.FindReceipt([]byte(c.read("voter/"+receipt)))))
+	c.check(err)
+	said, err := io.ReadAll(answer.Body)
+	c.check(errors.Join(err, answer.Body.Close()))
+	c.contains(string(said), "the election has ended")
+	c.awaitText("/calls", "receipt shows that the club has lost a ballot")
+	if page := c.get(c.url("club") + "/vote/" + noted + "/"); page != "" {
+		t.Error("an election that has lost a ballot still serves its page")
+	}
+}
