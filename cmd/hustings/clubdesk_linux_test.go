@@ -44,9 +44,13 @@ func (c *standingClub) command(folder string) string {
 	).Replace(strings.TrimSpace(c.sections("club")["Hold many elections from a desk"])) + " --rate 100 --peer-listen " + c.hosts["vote.club"] + peerPort
 }
 
-func (c *standingClub) startIn(folder string) {
+// startIn returns once members can vote in some elections.
+func (c *standingClub) startIn(folder string, open ...string) {
 	c.server = c.start(folder, c.command(folder)+" >said 2>>../club.log & echo $! >../pid")
 	c.await("the club", func() bool { return c.get(c.url("club")+"/calls") != "" })
+	for _, name := range open {
+		c.awaitText("/board/"+name+"/can-vote", "ok")
+	}
 }
 
 // crash kills the server, and waits for its processes, which end with it.
@@ -81,10 +85,10 @@ func TestAStandingClubOutlastsItsMachine(t *testing.T) {
 	c.refused("copy", c.command("copy"), "another copy of this server is running")
 
 	c.crash()
-	c.startIn("copy")
+	c.startIn("copy", name)
 	c.vote("Spring Motion", 3, "against")
 	c.crash()
-	c.startIn("second")
+	c.startIn("second", name)
 	receipt := c.vote("Spring Motion", 4, "for")
 	c.run(name, "hustings officer stop --yes")
 	c.awaitText("/board/"+name+"/", "The motion is carried")
@@ -110,18 +114,17 @@ func TestAStandingClubCallsOffWhatASnapshotHasLost(t *testing.T) {
 	c.crash()
 	c.run("", "mkdir snapshot; cp -a club share snapshot")
 
-	c.startIn("club")
+	c.startIn("club", noted, shown)
 	c.vote("Noted Motion", 1, "for")
 	receipt := c.vote("Shown Motion", 1, "for")
 	c.crash()
-	c.startIn("club")
-	c.vote("Noted Motion", 2, "for") // A replica writes its note before it serves.
+	c.startIn("club", noted) // A replica writes its note before it serves.
 	c.crash()
 	e, err := setup.FilesIn(c.path(shown)).Election()
 	c.check(err)
 	c.run("", "rm -r club share stick/*/"+e.Fingerprint()+".json; mv snapshot/* .")
 
-	c.startIn("club")
+	c.startIn("club", shown)
 	c.awaitText("/calls", "the backup shows that the election had gone further")
 	c.vote("Shown Motion", 2, "for")
 	answer, err := c.client.Post(c.url("club")+"/cast/"+shown+boardapi.LostReceiptPath, "text/plain", bytes.NewReader(record.FindReceipt([]byte(c.read("voter/"+receipt)))))
