@@ -30,7 +30,7 @@ import (
 // every entry before anyone sees it. The locators of those journals are in the journal of the call's secrets.
 
 const (
-	// BackupFile, in a club's folder, names the folder of its backup. The replica notes there how far its journal has come.
+	// BackupFile is in a club's folder, and names the folder of its backup. The replica notes there how far its journal has come.
 	BackupFile = "backup.json"
 	logSuffix  = " log"
 	noteFile   = "journal.json"
