@@ -76,7 +76,7 @@ func TestCharter(t *testing.T) {
 	c.refused("north", "hustings call north --yes", "The Outsider refuses the call: this group has revoked the officer")
 	c.contains(c.get(c.url("outsider")+"/calls"), "The key was stolen.", "lists differ")
 	c.await("the northern record", func() bool {
-		return strings.Contains(c.get(c.url("society")+"/vote/"+north+"/"), "The motion is carried")
+		return strings.Contains(c.get(c.url("society")+"/board/"+north+"/"), "The motion is carried")
 	})
 	c.env = append(c.env, "FINGERPRINT="+first)
 	c.contains(c.run("auditor", c.step("auditor", "Anyone checks the results")), "Northern Motion", "Ballots in all: 2")
@@ -87,7 +87,7 @@ func TestCharter(t *testing.T) {
 	c.run("secretary/calls/"+national, "hustings officer stop --yes")
 	c.contains(c.run("auditor", "hustings verify --follow "+c.url("society")+"/board/"+national), "Ballots      2", "Verified")
 	c.checkErased(north)
-	c.contains(c.get(c.url("society")+"/board/"+north+"/board"), "The motion is carried")
+	c.checkReceipt(c.url("society"), north, receipt)
 	c.contains(c.run("voter", "hustings verify --seen "+receipt+" "+c.url("scrutineer")+"/board/"+north), "Ballots      2", "Verified")
 	c.await("the end of the refused call", func() bool {
 		return strings.Contains(c.run("society", "hustings group calls"), "The Outsider refuses the call: Not this year")
@@ -268,6 +268,16 @@ func (c *chartered) vote(title string, member int, choice string) string {
 	c.write("voter/manifest.json", manifest)
 	said := c.run("voter", "hustings vote --yes --gap 0s --dir wallets --timeout 4m --manifest manifest.json --board "+link+strings.Join(slices.Collect(maps.Keys(codes)), "")+" --mark motion="+choice)
 	return regexp.MustCompile(`Receipt: +(\S+)`).FindStringSubmatch(said)[1]
+}
+
+// checkReceipt asks what the board page does, to which a member's link leads once the nodes have stopped.
+func (c *chartered) checkReceipt(url, name, receipt string) {
+	page, err := web.BoardPage()
+	c.check(err)
+	c.await("the board page at the member's link", func() bool { return c.get(url+"/vote/"+name+"/") == string(page) })
+	c.await("the finished election's status", func() bool { return strings.Contains(c.get(url+"/board/"+name+"/status"), "The election is over.") })
+	c.contains(c.run("voter", "hustings receipt --board "+url+"/board/"+name+" "+receipt), "is saved")
+	c.contains(c.get(url+"/board/"+name+"/result/1"), `"path"`)
 }
 
 // checkErased waits until no group has anything of an election but its record, in its folder or in its journals' place.

@@ -98,6 +98,7 @@ func TestAStandingClubOutlastsItsMachine(t *testing.T) {
 
 	c.startIn("third")
 	c.awaitText("/board/"+name+"/", "The motion is carried")
+	c.checkReceipt(c.url("club"), name, receipt)
 	c.contains(c.run("voter", "hustings verify --seen "+receipt+" "+c.url("club")+"/board/"+name), "Ballots      4", "Verified")
 	if sent := len(c.mail.Messages()); sent != 5 {
 		t.Errorf("%d mails went to 5 members", sent)

@@ -121,10 +121,12 @@ func newProcessCommand() *cobra.Command {
 	run := func(ctx context.Context, name string, role election.Role) error {
 		log := slog.New(slog.NewJSONHandler(os.Stderr, nil)).With("call", name, "role", role)
 		go node.TuneCollector(ctx)
-		if role == daemon.Publisher {
+		if role == daemon.Publisher || role == daemon.Reader {
 			l, err := ledger.Open(ctx, ".")
 			if err != nil {
 				return err
+			} else if role == daemon.Reader {
+				return daemon.Read(ctx, l, name, log)
 			}
 			return daemon.Publish(ctx, l, name, log)
 		} else if role != election.Registrar {

@@ -49,6 +49,8 @@ type world struct {
 	sought atomic.Bool
 	// enrolments counts the starts of the registrar's process, and looks the statuses that the stand-in has given.
 	enrolments, looks atomic.Int32
+	// free is the room on the disk, as the server sees it.
+	free atomic.Uint64
 	// second is the second group's server, which answers only with a decision that has been stored here.
 	second atomic.Pointer[charter.Decision]
 }
@@ -86,7 +88,7 @@ func newWorld(t *testing.T) *world {
 	t.Cleanup(second.Close)
 	terms := charter.Terms{
 		Version: charter.Version, Suite: election.TestSmall, Title: "Society", ReceiptQuorum: 2, IssuerThreshold: 1, MaxElections: 5,
-		Offices: []charter.Office{{ID: "all", Title: "All", MaxMembers: 10, CallsAYear: 5}, {ID: "huge", Title: "Huge", MaxMembers: election.MaxMembers, CallsAYear: 5}},
+		Offices: []charter.Office{{ID: "all", Title: "All", MaxMembers: 10, CallsAYear: 5}, {ID: "large", Title: "Large", MaxMembers: 1000, CallsAYear: 5}, {ID: "huge", Title: "Huge", MaxMembers: election.MaxMembers, CallsAYear: 5}},
 		Groups: []charter.Group{
 			{Name: "First", URL: standIn.URL, Peer: "127.0.0.1:1", Roles: []election.Role{election.Registrar, election.Board, election.Issuer, election.Mixer}},
 			{Name: "Second", URL: second.URL, Peer: "127.0.0.1:5", Roles: []election.Role{election.Registrar, election.Board}},
@@ -144,8 +146,12 @@ func (w *world) serve() (url string) {
 	w.check(err)
 	address := fmt.Sprint("127.0.0.1:", port)
 	config := daemon.Config{Front: node.Front{Listen: address}, PeerListen: "127.0.0.1:0", Log: slog.New(slog.NewTextHandler(w.Output(), nil))}
-	config.Command = func(_ string, role election.Role) *exec.Cmd {
-		if role != election.Registrar {
+	w.free.Store(1 << 40)
+	config.Space = func(string) (float64, float64, error) { return float64(w.free.Load()), 1 << 40, nil }
+	config.Command = func(name string, role election.Role) *exec.Cmd {
+		if role == election.Issuer { // It leaves a file for as long as it runs.
+			return exec.Command("sh", "-c", "touch $0; cat; rm $0", name+".runs")
+		} else if role != election.Registrar {
 			return &exec.Cmd{}
 		}
 		w.enrolments.Add(1)
@@ -324,4 +330,23 @@ func TestAMixerKeepsItsSecretUntilMostReplicasHaveRefused(t *testing.T) {
 	w.check(w.groups[1].Refuse(t.Context(), name, "Nor do we agree", early))
 	w.second.Store(new(w.groups[1].Decision(w.groups[1].State().Cases[name])))
 	w.await("the secret's destruction", func() bool { return l.State().Cases[name].Cleared && !hasSecret() })
+}
+
+func TestAnElectionThatOutgrowsItsAllowanceIsStoppedWhileAnotherNeedsTheRoom(t *testing.T) {
+	w := newWorld(t)
+	l, greedy := w.groups[0], w.accepted(time.Now()).Name
+	w.officer.Office, w.officer.Appointment = "large", w.officer.Charter.Appoint("large", w.officer.Key.Card(), w.officer.Key.Signing())
+	large := w.accepted(time.Now()).Name
+	runs := func(name string) bool { _, err := os.Stat(filepath.Join(l.Dir, name+".runs")); return err == nil }
+	w.serve()
+	w.await("both elections' processes", func() bool { return runs(greedy) && runs(large) })
+	sparse := filepath.Join(l.Dir, ledger.ElectionsFolder, greedy, "hoard")
+	w.check(errors.Join(os.WriteFile(sparse, nil, 0o600), os.Truncate(sparse, 1<<30)))
+	w.free.Store(300 << 20)
+	w.await("the stop", func() bool { return !runs(greedy) })
+	if !runs(large) {
+		t.Error("an election is stopped for another's greed")
+	}
+	w.free.Store(1 << 40)
+	w.await("its next start", func() bool { return runs(greedy) })
 }

@@ -49,12 +49,18 @@ func CheckDisk(m *election.Manifest, dir string, roles ...election.Role) error {
 	return poll.checkRoom(dir, int64(free), roles)
 }
 
+// Disk returns the bytes that some roles need together for a manifest's largest poll.
+func Disk(m *election.Manifest, roles ...election.Role) (int64, error) {
+	poll, err := Largest(m)
+	return poll.disk(roles), err
+}
+
 func (p Poll) checkRoom(dir string, free int64, roles []election.Role) error {
 	need := p.disk(roles)
 	if free >= need {
 		return nil
 	}
-	used, err := sizeOf(dir)
+	used, err := SizeOf(dir)
 	if err != nil || free+used >= need {
 		return err
 	}
@@ -69,8 +75,8 @@ func (p Poll) checkRoom(dir string, free int64, roles []election.Role) error {
 		p.Members, float64(need)/gib, float64(free+used)/gib, enough)
 }
 
-// sizeOf adds up the files under a folder.
-func sizeOf(dir string) (bytes int64, err error) {
+// SizeOf adds up the files under a folder.
+func SizeOf(dir string) (bytes int64, err error) {
 	// The separator makes the walk follow a folder that is a link to another disk.
 	err = filepath.Walk(dir+string(filepath.Separator), func(_ string, info fs.FileInfo, err error) error {
 		switch {

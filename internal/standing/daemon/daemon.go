@@ -53,7 +53,9 @@ type Config struct {
 	Command func(name string, role election.Role) *exec.Cmd
 	// Started, if not nil, is called once this is the group's one server, and may add routes to its URL.
 	Started func(routes *http.ServeMux)
-	Log     *slog.Logger
+	// Space is durable.Space, unless a test has put another in its place.
+	Space func(dir string) (free, size float64, err error)
+	Log   *slog.Logger
 }
 
 type daemon struct {
@@ -67,6 +69,9 @@ type daemon struct {
 	troubles sync.Map
 	metrics  metrics
 	calendar calendar
+	readers  readers
+	// overdrawn names the elections whose processes must not run now.
+	overdrawn wait.Value[map[string]bool]
 	// beginning keeps the roles of one call from each beginning its journal of secrets.
 	beginning sync.Mutex
 }
@@ -81,7 +86,10 @@ func Run(ctx context.Context, l *ledger.Ledger, c Config) error {
 	if err := durable.MkdirAll(filepath.Join(l.Dir, socketsFolder), 0o700); err != nil {
 		return err
 	}
-	d := &daemon{Config: c, ledger: l, run: rand.Text()}
+	if c.Space == nil {
+		c.Space = durable.Space
+	}
+	d := &daemon{Config: c, ledger: l, run: rand.Text(), readers: readers{byName: map[string]*reader{}}}
 	_, group := l.Group(l.State().Charter())
 	if err := CheckNoTwin(ctx, group.URL); err != nil {
 		return err
@@ -92,7 +100,7 @@ func Run(ctx context.Context, l *ledger.Ledger, c Config) error {
 		return err
 	}
 	defer public.Close()
-	d.serveGroup(public)
+	d.serveGroup(ctx, public)
 	d.watch(public)
 	ballots := public
 	if group.BallotURL != "" && group.BallotURL != group.URL {
@@ -103,7 +111,7 @@ func Run(ctx context.Context, l *ledger.Ledger, c Config) error {
 		}
 		defer ballots.Close()
 	}
-	d.serveRole(ballots, election.Intake)
+	d.serveRole(ctx, ballots, election.Intake)
 	var peers net.Listener
 	if group.Peer != "" {
 		if peers, err = net.Listen("tcp", cmp.Or(c.PeerListen, node.ListenAddress(group.Peer))); err != nil {
@@ -126,6 +134,8 @@ func Run(ctx context.Context, l *ledger.Ledger, c Config) error {
 	}
 	tasks.Go(func() error { return public.Serve(ctx) })
 	tasks.Go(func() error { return d.follow(ctx) })
+	tasks.Go(func() error { return d.guardDisk(ctx) })
+	defer d.readers.running.Wait()
 	return tasks.Wait()
 }
 

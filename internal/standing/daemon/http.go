@@ -9,7 +9,6 @@ import (
 	"net"
 	"net/http"
 	"net/http/httputil"
-	"os"
 	"strings"
 	"sync"
 	"time"
@@ -72,7 +71,7 @@ func (buffers) Get() []byte  { return bufferPool.Get().(*[bufferSize]byte)[:] }
 func (buffers) Put(b []byte) { bufferPool.Put((*[bufferSize]byte)(b)) }
 
 // serveRole passes on the requests for a role's nodes. Once an election's have stopped, it serves what is left of it.
-func (d *daemon) serveRole(n *node.Node, role election.Role) {
+func (d *daemon) serveRole(life context.Context, n *node.Node, role election.Role) {
 	path := "/" + charter.Paths[role] + "/"
 	n.Public.HandleFunc(path+"{name}/", n.Answer(func(w http.ResponseWriter, r *http.Request) error {
 		name := r.PathValue("name")
@@ -85,23 +84,22 @@ func (d *daemon) serveRole(n *node.Node, role election.Role) {
 			return nil
 		}
 		c, found := d.ledger.State().Cases[name]
-		isPage, isBoardPage := r.URL.Path == path+name+"/", r.URL.Path == path+name+"/board"
 		switch {
 		case !found:
 			return errNoCall
-		case role == election.Board && c.Phase == election.Final && !isBoardPage && isPublished(d.ledger, name):
-			if !isPage {
-				w.Header().Set("Content-Type", node.BinaryType)
-			}
-			http.StripPrefix(path+name, http.FileServerFS(os.DirFS(recordOf(d.ledger, name)))).ServeHTTP(w, r)
+		case role == election.Board && c.Phase == election.Final && isPublished(d.ledger, name):
+			finished := n.Answer(func(w http.ResponseWriter, r *http.Request) error { return d.serveFinished(life, w, r, name) })
+			http.StripPrefix(path+name, finished).ServeHTTP(w, r)
 			return nil
-		case c.Phase == election.Final && (isPage && role != election.Board || isBoardPage):
+		case c.Phase == election.Final && role != election.Board && r.URL.Path == path+name+"/":
 			// The empty fragment keeps a browser from taking a member's code along.
-			http.Redirect(w, r, d.recordURL(c)+"#", http.StatusSeeOther)
+			http.Redirect(w, r, d.recordURL(c)+"board#", http.StatusSeeOther)
 			return nil
+		case c.Phase == election.Final && role == election.Intake && isLookUp(strings.TrimPrefix(r.URL.Path, path+name)):
+			return relayLookUp(w, r, c, strings.TrimPrefix(r.URL.Path, path+name))
 		case c.Ended != 0 && c.Phase != election.Final:
 			return remote.Problemf(remote.NotFound, "this group has called the election off")
-		case c.Phase == election.Final:
+		case c.Phase == election.Final && role != election.Board:
 			return remote.Problemf(remote.NotFound, "this election is over, and its record is at %s", d.recordURL(c))
 		}
 		giveNoAnswer(w, r, nil)
@@ -118,9 +116,9 @@ func (d *daemon) recordURL(c ledger.Case) string {
 }
 
 // serveGroup adds the routes of the group's own URL.
-func (d *daemon) serveGroup(n *node.Node) {
-	d.serveRole(n, election.Board)
-	d.serveRole(n, election.Issuer)
+func (d *daemon) serveGroup(life context.Context, n *node.Node) {
+	d.serveRole(life, n, election.Board)
+	d.serveRole(life, n, election.Issuer)
 	handle := func(pattern string, h node.Handler) { n.Public.HandleFunc(pattern, n.Answer(h)) }
 	ofCase := func(pattern string, h func(http.ResponseWriter, *http.Request, ledger.Case) error) {
 		handle("GET /calls/{name}"+pattern, func(w http.ResponseWriter, r *http.Request) error {

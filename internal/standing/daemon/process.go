@@ -76,12 +76,14 @@ func (d *daemon) supervise(ctx context.Context, name string, role election.Role,
 			return err
 		}
 		defer time.AfterFunc(steady, func() { d.note(ctx, subject, nil) }).Stop()
-		said, err := d.runProcess(ctx, name, role)
+		said, err := d.runWithinAllowance(ctx, name, role)
 		exit, _ := errors.AsType[*exec.ExitError](err)
 		blocked := exit != nil && exit.ExitCode() == BlockedStatus && said != ""
 		switch {
 		case ctx.Err() != nil, role == election.Registrar && err == nil:
 			return nil
+		case errors.Is(err, errOverdrawn):
+			return err
 		case blocked && role == election.Registrar:
 			return d.giveUpRoll(ctx, name, said)
 		case blocked && said == stale:

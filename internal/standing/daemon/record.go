@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 
 	"hustings/audit"
+	"hustings/internal/party/board/finished"
 	"hustings/internal/party/officer/results"
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
@@ -53,15 +54,29 @@ func Publish(ctx context.Context, l *ledger.Ledger, name string, log *slog.Logge
 	if err := groupapi.CopyRecord(ctx, c.Called, dir); err != nil {
 		return err
 	}
-	report, err := audit.Verify(ctx, dir, audit.Options{Election: c.Election.ID.String(), AllowInsecure: true, EveryLink: true})
+	closing, err := results.AskClosing(ctx, groupapi.Replicas(c.Called))
+	if err != nil {
+		log.Warn("the page of results lacks the time of the close", "error", err)
+	}
+	report, _, err := check(ctx, l, c, closing)
 	if err != nil {
 		return errors.Join(err, os.RemoveAll(dir))
 	}
-	if report.Closing, err = results.AskClosing(ctx, groupapi.Replicas(c.Called)); err != nil {
-		log.Warn("the page of results lacks the time of the close", "error", err)
-	}
-	if err := setup.WriteStored(briefOf(l, name), results.Abridge(report), 0o644); err != nil {
-		return err
-	}
 	return results.WriteIndex(dir, report)
+}
+
+func countOf(l *ledger.Ledger, name string) string { return recordOf(l, name) + ".count" }
+
+// check verifies a group's copy of a record, and keeps its count for the readers.
+func check(ctx context.Context, l *ledger.Ledger, c ledger.Case, closing record.Closing) (*audit.Report, finished.Count, error) {
+	report, err := audit.Verify(ctx, recordOf(l, c.Name), audit.Options{Election: c.Election.ID.String(), AllowInsecure: true, EveryLink: true})
+	if err != nil {
+		return nil, finished.Count{}, err
+	}
+	report.Closing = closing
+	if err := setup.WriteStored(briefOf(l, c.Name), results.Abridge(report), 0o644); err != nil {
+		return nil, finished.Count{}, err
+	}
+	counted := finished.Count{Result: report.Result, Rejected: report.Rejected, Closing: closing}
+	return report, counted, counted.Write(countOf(l, c.Name))
 }
