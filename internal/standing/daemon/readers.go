@@ -161,10 +161,11 @@ func Read(ctx context.Context, l *ledger.Ledger, name string, log *slog.Logger) 
 	if kept.Network, err = groupapi.Network(c.Called, c.Acceptances); err != nil {
 		return err
 	}
-	var found bool
-	if kept.Count, found = finished.ReadCount(countOf(l, name)); !found {
-		_, kept.Count, err = check(ctx, l, c, kept.Closing)
+	counted, found := finished.ReadCount(countOf(l, name))
+	if !found {
+		_, counted, err = check(ctx, l, c, record.Closing{})
 	}
+	kept.Count = counted
 	if err = errors.Join(err, os.RemoveAll(scratch), durable.MkdirAll(scratch, 0o700)); err != nil {
 		return err
 	}

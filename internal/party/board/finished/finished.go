@@ -29,7 +29,7 @@ import (
 
 // A Count is what a check of the record has found, and the log does not say.
 type Count struct {
-	Version int `json:"version"`
+	Version  int              `json:"version"`
 	Result   *count.Result    `json:"result"`
 	Rejected []*audit.Finding `json:"rejected,omitempty"`
 	record.Closing
