@@ -276,7 +276,8 @@ func (c *chartered) checkReceipt(url, name, receipt string) {
 	c.check(err)
 	c.await("the board page at the member's link", func() bool { return c.get(url+"/vote/"+name+"/") == string(page) })
 	c.await("the finished election's status", func() bool { return strings.Contains(c.get(url+"/board/"+name+"/status"), "The election is over.") })
-	c.contains(c.run("voter", "hustings receipt --board "+url+"/board/"+name+" "+receipt), "is saved")
+	c.write("voter/manifest.json", c.get(url+"/board/"+name+"/manifest"))
+	c.contains(c.run("voter", "hustings receipt --manifest manifest.json --board "+url+"/board/"+name+" "+receipt), "is saved")
 	c.contains(c.get(url+"/board/"+name+"/result/1"), `"path"`)
 }
 
