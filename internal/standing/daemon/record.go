@@ -30,27 +30,29 @@ func isPublished(l *ledger.Ledger, name string) bool {
 
 // publish makes sure that a replica's group has a finished election's record, and that a club's journal has it too.
 func (d *daemon) publish(ctx context.Context, c ledger.Case) (err error) {
-	dir := recordOf(d.ledger, c.Name)
-	switch _, group := d.ledger.Group(c.Charter); {
-	case !group.Has(election.Board) || isPublished(d.ledger, c.Name):
-	case c.Record != nil:
-		err = d.ledger.RestoreFolder(ctx, c.Record, dir)
-	default:
+	if _, group := d.ledger.Group(c.Charter); group.Has(election.Board) && !isPublished(d.ledger, c.Name) {
 		_, err = d.runProcess(ctx, c.Name, Publisher)
 	}
 	if err != nil || !c.Charter.IsClub() || c.Record != nil {
 		return err
 	}
-	sealed, err := d.ledger.StoreFolder(ctx, c.Name+"-record", dir)
+	sealed, err := d.ledger.StoreFolder(ctx, c.Name+"-record", recordOf(d.ledger, c.Name))
 	if err != nil {
 		return err
 	}
 	return d.ledger.Update(ctx, c.Name, func(c *ledger.Case) error { c.Record = orElse(c.Record, sealed); return nil })
 }
 
-// Publish copies a finished election's record from any replica or group that has it, checks it, and adds its page of results.
+// Publish copies a finished election's record from a club's journal or any replica or group that has it, checks it, and adds its page of results.
 func Publish(ctx context.Context, l *ledger.Ledger, name string, log *slog.Logger) error {
 	c, dir := l.State().Cases[name], recordOf(l, name)
+	if c.Record != nil {
+		if err := l.RestoreFolder(ctx, c.Record, dir); err != nil {
+			return err
+		}
+		_, _, err := check(ctx, l, c, record.Closing{})
+		return err
+	}
 	if err := groupapi.CopyRecord(ctx, c.Called, dir); err != nil {
 		return err
 	}
