@@ -1,4 +1,4 @@
-// Package web holds the voting page, the meeting page, the public board page and the officer's page.
+// Package web holds the voting page, the meeting page, the public board page and the officers' pages.
 //
 // `make build` bundles each from the TypeScript in this folder into one HTML file. The
 // first two keep their languages other than English in files of their own, which they name
