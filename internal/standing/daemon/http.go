@@ -90,7 +90,7 @@ func (d *daemon) serveRole(life context.Context, n *node.Node, role election.Rol
 		case !found:
 			return errNoCall
 		case role == election.Board && c.Phase == election.Final && isPublished(d.ledger, name):
-			finished := n.Answer(func(w http.ResponseWriter, r *http.Request) error { return d.serveFinished(life, w, r, name) })
+			finished := n.Answer(func(w http.ResponseWriter, r *http.Request) error { return d.serveFinished(life, n, w, r, name) })
 			http.StripPrefix(path+name, finished).ServeHTTP(w, r)
 			return nil
 		case c.Adjournment != nil && r.URL.Path == path+name+meetingapi.Path:

@@ -23,6 +23,7 @@ import (
 	"hustings/internal/server/site"
 	"hustings/internal/standing/groupapi"
 	"hustings/internal/standing/ledger"
+	"hustings/internal/standing/meeting"
 	"hustings/internal/transport/boardapi"
 	"hustings/internal/transport/remote"
 	"hustings/internal/util/durable"
@@ -56,12 +57,17 @@ type readers struct {
 }
 
 // serveFinished serves the paths of a replica for an election whose record the group has.
-func (d *daemon) serveFinished(life context.Context, w http.ResponseWriter, r *http.Request, name string) error {
+func (d *daemon) serveFinished(life context.Context, n *node.Node, w http.ResponseWriter, r *http.Request, name string) error {
 	first, _, _ := strings.Cut(strings.TrimPrefix(r.URL.Path, "/"), "/")
-	switch {
+	switch c := d.caseOf(name); {
+	case c.Election.IsMeeting() && first == "board":
+		http.Redirect(w, r, d.recordURL(c), http.StatusSeeOther)
+		return nil
+	case c.Election.IsMeeting() && first == "r":
+		return meeting.ServeRecord(n, recordOf(d.ledger, name), w, r)
 	case first == "board":
 		return site.ServeBoardPage(w, r)
-	case slices.Contains(readerPaths, first):
+	case slices.Contains(readerPaths, first) && !c.Election.IsMeeting():
 		to := d.readerOf(life, name)
 		if to == nil || !to.awaitSocket(r.Context()) {
 			return remote.Problemf(remote.Busy, "this finished election is not loaded yet: try again shortly")
@@ -75,7 +81,7 @@ func (d *daemon) serveFinished(life context.Context, w http.ResponseWriter, r *h
 	return nil
 }
 
-var isLookUp = regexp.MustCompile(`^/(ballot/[0-9a-f]{64}|entry/[0-9]{1,10})$`).MatchString
+var isLookUp = regexp.MustCompile(`^(/r/[0-9]{1,4})?/(ballot/[0-9a-f]{64}|entry/[0-9]{1,10})$`).MatchString
 
 // relayLookUp stands in for an intake node, which members ask for their ballots so that no replica's group sees their address.
 // The device checks the receipt, and would take a "not found" for a lost ballot, so that needs most replicas' word.
@@ -83,7 +89,7 @@ func relayLookUp(w http.ResponseWriter, r *http.Request, c ledger.Case, path str
 	replicas, denials := groupapi.Replicas(c.Called), 0
 	for _, i := range rand.Perm(len(replicas)) {
 		text, err := remote.Call(r.Context(), replicas[i].Client, replicas[i].URL+path, nil, record.MaxReceiptSize, askPatience)
-		if err == nil && isReceipt(c.Election, text) {
+		if err == nil && (c.Election.IsMeeting() || isReceipt(c.Election, text)) { // Only the device has a round's manifest.
 			return node.Reply(w, node.TextType, text)
 		} else if boardapi.ProblemOf(err).Code == remote.NotFound {
 			denials++

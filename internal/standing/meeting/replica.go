@@ -102,7 +102,7 @@ func (h *host) hasReissues(r *round) func(*election.State) bool {
 // file waits for a round to end, stores its record, and says so in the meeting's log. It returns the routes that serve that record.
 func (h *host) file(ctx context.Context, r *round, liveDir string) node.Routes {
 	dir := filepath.Join(h.DataDir, election.RoundPath(r.number()))
-	stored := storedRound{h.Node, r.Election, dir}
+	stored := storedRound{h.Node, dir}
 	h.persist(ctx, r, "storing its record", func() error {
 		if _, err := os.Stat(filepath.Join(dir, record.CheckpointFile)); err == nil {
 			return nil

@@ -23,12 +23,23 @@ import (
 // A storedRound is a round's record in a replica's folder. Nothing of it stays in memory, so a look-up reads the log's files.
 type storedRound struct {
 	node *node.Node
-	e    *election.Election
 	dir  string
 }
 
 // searching keeps look-ups in stored rounds from taking more than two cores away from the live ones.
 var searching = semaphore.NewWeighted(2)
+
+// ServeRecord answers a request for a path below a round's, from the folder of a meeting that has adjourned.
+func ServeRecord(n *node.Node, dir string, w http.ResponseWriter, r *http.Request) error {
+	text, _, _ := strings.Cut(strings.TrimPrefix(r.URL.Path, "/r/"), "/")
+	number, err := node.Number("the round", text)
+	if err != nil {
+		return err
+	}
+	path := election.RoundPath(number)
+	http.StripPrefix(path, storedRound{n, filepath.Join(dir, path)}.routes()).ServeHTTP(w, r)
+	return nil
+}
 
 func (s storedRound) routes() http.Handler {
 	mux := http.NewServeMux()
@@ -50,8 +61,9 @@ func (s storedRound) routes() http.Handler {
 		if err != nil {
 			return remote.Problemf(election.Malformed, "the credential: %v", err)
 		}
+		const credentialAt = 3 // It follows the kind and the class.
 		return s.serveFirst(w, r, func(_ int64, raw []byte) bool {
-			return election.Kind(raw[0]) == election.KindBallot && bytes.HasPrefix(raw[1+s.e.Rules().IndexSize:], credential[:])
+			return election.Kind(raw[0]) == election.KindBallot && bytes.HasPrefix(raw[credentialAt:], credential[:])
 		})
 	}))
 	mux.HandleFunc("POST /submit", s.node.Answer(func(w http.ResponseWriter, r *http.Request) error {
@@ -90,14 +102,23 @@ func (s storedRound) serveEntries(w http.ResponseWriter, r *http.Request) error 
 	return node.ReplyJSON(w, r, texts)
 }
 
+func (s storedRound) open(ctx context.Context) (*record.Log, record.Checkpoint, error) {
+	e, err := node.Files{Manifest: filepath.Join(s.dir, record.ManifestFile), AllowInsecure: true}.Election()
+	if err != nil {
+		return nil, record.Checkpoint{}, err
+	}
+	log := record.OpenFolder(e, s.dir)
+	c, err := log.Latest(ctx)
+	return log, c, err
+}
+
 // find returns receipts for the first entries that are wanted. It fails if the files do not prove them.
 func (s storedRound) find(ctx context.Context, wanted func(index int64, raw []byte) bool) (receipts []*record.Receipt, err error) {
 	if err := searching.Acquire(ctx, 1); err != nil {
 		return nil, err
 	}
 	defer searching.Release(1)
-	log := record.OpenFolder(s.e, s.dir)
-	c, err := log.Latest(ctx)
+	log, c, err := s.open(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -122,8 +143,7 @@ func (s storedRound) find(ctx context.Context, wanted func(index int64, raw []by
 
 // ending names the stored log.
 func (s storedRound) ending(ctx context.Context) (election.Ending, error) {
-	log := record.OpenFolder(s.e, s.dir)
-	c, err := log.Latest(ctx)
+	log, c, err := s.open(ctx)
 	if err != nil {
 		return election.Ending{}, err
 	}

@@ -120,7 +120,12 @@ type Brief struct {
 // Abridge returns the brief of a verified report.
 func Abridge(r *audit.Report) Brief {
 	const most = 8
-	all := summarise(r).All
+	var all []contest
+	for _, counted := range append([]*audit.Report{r}, r.Rounds...) {
+		if counted.Result != nil {
+			all = append(all, summarise(counted).All...)
+		}
+	}
 	b := Brief{Members: r.Members, Ballots: r.Ballots, More: max(len(all)-most, 0)}
 	for _, c := range all[:len(all)-b.More] {
 		b.Headlines = append(b.Headlines, Headline{c.Title, c.Outcome()})
