@@ -53,6 +53,8 @@ type Voter struct {
 	Think Millis `json:"think_ms,omitempty"`
 	// Loaded runs from At until a new device had the page's data. It is 0 for other voters.
 	Loaded Millis `json:"loaded_ms,omitempty"`
+	// Shown runs from the chair's Put until the device showed the round. It is 0 for a member who came later.
+	Shown Millis `json:"shown_ms,omitempty"`
 	// Stamped says that a front gave the voter a stamp.
 	Stamped bool `json:"stamped,omitempty"`
 	// Received counts the bytes that a new device got over TCP, Connections those that it made, and Pictures those that it loaded.

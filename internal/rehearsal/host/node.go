@@ -239,6 +239,16 @@ func (n *Node) CPUSeconds() float64 {
 	return n.usage.CPUSeconds + n.process.CPUSeconds()
 }
 
+// MemoryMiB is what the node and its own processes hold now.
+func (n *Node) MemoryMiB() float64 {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.process == nil {
+		return 0
+	}
+	return mebibytes(familyMemory(n.process.cmd.Process.Pid))
+}
+
 // Stop ends the node for good, and returns what all its runs cost.
 func (n *Node) Stop() Usage {
 	n.mu.Lock()

@@ -12,8 +12,9 @@ import (
 
 func childAttributes() *syscall.SysProcAttr { return nil }
 
-// peakMemory is measured on Linux only.
-func peakMemory(int) int64 { return 0 }
+// Memory is measured on Linux only.
+func peakMemory(int) int64   { return 0 }
+func familyMemory(int) int64 { return 0 }
 
 // liveCPU is measured on Linux only.
 func liveCPU(int) time.Duration { return 0 }

@@ -45,7 +45,7 @@ type visit struct {
 	record history.Voter
 }
 
-func (c *Generator) visit(ctx context.Context, a workload.Arrival, moment time.Time) history.Voter {
+func (c *Generator) newVisit(ctx context.Context, a workload.Arrival, moment time.Time) *visit {
 	e := c.Election
 	v := &visit{Generator: c, Arrival: a, ctx: ctx, moment: moment, record: history.Voter{
 		Number: a.Number, Intent: a.Intent, Slot: a.Slot,
@@ -53,6 +53,11 @@ func (c *Generator) visit(ctx context.Context, a workload.Arrival, moment time.T
 	}}
 	v.Choices = c.Workload.Choose(a, len(e.Issuers), len(e.Intakes))
 	v.record.Paper = v.PaperMarks
+	return v
+}
+
+func (c *Generator) visit(ctx context.Context, a workload.Arrival, moment time.Time) history.Voter {
+	v := c.newVisit(ctx, a, moment)
 	if a.Intent == workload.Paper {
 		return v.record
 	}
@@ -144,6 +149,7 @@ func (v *visit) run() {
 		claim, credential, ok = v.claim()
 	}
 	if ok && v.Intent != workload.Abandon {
+		wait.Sleep(v.ctx, time.Until(v.moment)) // At a meeting, the claim may come first.
 		ballot = v.vote(credential)
 	}
 	if claim != nil && v.SecondCredential && v.Later {

@@ -114,7 +114,10 @@ func (r *run) join(ctx context.Context, who election.Party) error {
 	if err != nil {
 		return err
 	}
-	reading := members.Options{Scratch: dir, Answers: []members.Answer{{Heading: "branch"}}}
+	reading := members.Options{Scratch: dir}
+	if len(r.workload.Classes) == 0 {
+		reading.Answers = []members.Answer{{Heading: "branch"}}
+	}
 	list, err := members.ReadFile(r.path(listFile), reading)
 	if err != nil {
 		return err

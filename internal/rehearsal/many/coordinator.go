@@ -1,12 +1,14 @@
 package many
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"maps"
 	"math"
+	"os"
 	"os/exec"
 	"slices"
 	"time"
@@ -38,8 +40,6 @@ type coordinator struct {
 	*run
 	// start is when the workload's times count from, and is a whole second.
 	began, start time.Time
-	// lead, if not 0, is the least time that each poll has left when it opens. Its officer extends it for that, and so departs from the workload.
-	lead time.Duration
 	// lines and waits take every voter whom judgeVoters reads.
 	lines *history.Writer[history.Voter]
 	waits report.Waits
@@ -55,11 +55,18 @@ type agenda interface {
 	judge(ctx context.Context, out *report.Report) error
 }
 
+func agendaOf(c *coordinator) agenda {
+	if len(c.workload.Rounds) > 0 {
+		return newMeeting(c)
+	}
+	return newPolls(c, 0)
+}
+
 // errMachineFailed is left out of the report, because the machine that failed reports the cause.
 var errMachineFailed = errors.New("a machine failed")
 
 // coordinate runs the machine's own parts, as every machine does, and meanwhile leads the rehearsal.
-func (c *coordinator) coordinate(ctx context.Context) (*report.Report, error) {
+func (c *coordinator) coordinate(ctx context.Context, a agenda) (*report.Report, error) {
 	server, err := event.Serve(node.ListenAddress(c.Coordinator), c.Token, c.path(pollsFolder))
 	if err != nil {
 		return nil, err
@@ -71,7 +78,7 @@ func (c *coordinator) coordinate(ctx context.Context) (*report.Report, error) {
 		Name: c.workload.Name, Suite: c.Suite, Election: c.charter.ID.String(), Mix: []report.Event{}, Faults: []report.Fault{}, Violations: []string{},
 		Nodes: map[string]host.Usage{}, Generators: map[string]host.Usage{},
 	}
-	failure := c.holdAndJudge(ctx, newPolls(c), out)
+	failure := c.holdAndJudge(ctx, a, out)
 	if failure != nil && !errors.Is(failure, errMachineFailed) {
 		c.problem(failure)
 	}
@@ -145,9 +152,7 @@ func (c *coordinator) startClock(ctx context.Context) error {
 
 func (c *coordinator) officer(office string) *caller.Officer {
 	key := c.keys[secretary]
-	return &caller.Officer{
-		Dir: c.path(pollsFolder, office), Charter: c.charter, Office: office, Key: key, Appointment: c.charter.Appoint(office, key.Card(), key.Signing()),
-	}
+	return &caller.Officer{Charter: c.charter, Office: office, Key: key, Appointment: c.charter.Appoint(office, key.Card(), key.Signing())}
 }
 
 // nameReplica tells the machines, once one asks, which replica is the leader or a follower.
@@ -182,6 +187,12 @@ func (c *coordinator) gather(ctx context.Context, out *report.Report) {
 		}
 		maps.Copy(out.Nodes, p.Nodes)
 		out.Generators[name] = p.Generator
+		for i, held := range p.Memory[:min(len(p.Memory), len(out.Rounds))] {
+			for role, size := range out.Rounds[i].MemoryMiB {
+				held[role] += size
+			}
+			out.Rounds[i].MemoryMiB = held
+		}
 		out.Violations, firings = append(out.Violations, p.Problems...), append(firings, p.Firings...)
 	}
 	firings = fault.JoinGroups(c.workload, c.Machines.Counts(), firings)
@@ -218,8 +229,8 @@ func (c *coordinator) verifyArguments(id election.Hash, more ...string) []string
 	return append([]string{"verify", "--json", "--election", id.String(), fmt.Sprint("--allow-insecure=", c.Suite == election.TestSmall)}, more...)
 }
 
-// A count is an election or a round that has a result.
-type count struct {
+// A tally is an election or a round that has a result.
+type tally struct {
 	name     string
 	election *election.Election
 	// folder has its record, and checked is the checker's report on that.
@@ -232,15 +243,15 @@ type count struct {
 	since  time.Time
 }
 
-// judgeVoters checks a count's history against its record, and adds both to the report's sums. It returns the ballots saved, and the waits.
-func (c *coordinator) judgeVoters(ctx context.Context, n count, out *report.Report) (saved int, waited report.Percentiles, err error) {
+// judgeVoters checks a tally's history against its record, and adds both to the report's sums. It returns its own Saved and waits.
+func (c *coordinator) judgeVoters(ctx context.Context, n tally, out *report.Report) (own report.Report, err error) {
 	if n.checked == nil {
-		return 0, waited, errors.New("the archive lacks it")
+		return own, errors.New("the archive lacks it")
 	}
 	log := record.OpenFolder(n.election, n.folder)
 	checkpoint, err := log.Latest(ctx)
 	if err != nil {
-		return 0, waited, err
+		return own, err
 	}
 	check := history.NewCheck(n.election, n.roll, checkpoint.N)
 	check.LimitStalls(history.MillisOf(c.workload.LongestStall()))
@@ -252,17 +263,10 @@ func (c *coordinator) judgeVoters(ctx context.Context, n count, out *report.Repo
 		return nil
 	})
 	var waits report.Waits
-	for _, host := range c.Machines.Generators() {
-		err = errors.Join(err, history.Read(c.path(pollsFolder, n.name+"."+host), func(v *history.Voter) {
-			check.AddVoter(v)
-			waits.Add(v)
-			shifted := *v
-			shifted.Poll = n.name
-			shifted.At += history.MillisOf(n.since.Sub(c.start))
-			c.waits.Add(&shifted)
-			c.lines.Add(shifted)
-		}))
-	}
+	err = errors.Join(err, c.readVoters(n.name, n.since, func(v *history.Voter) {
+		check.AddVoter(v)
+		waits.Add(v)
+	}))
 	result := n.checked.Result
 	verdict := check.Verdict(&history.Outcome{Accepted: true, Ballots: result.Ballots, Count: result.Digest(), Seed: n.checked.Seed})
 	if verdict.Voters != n.voters {
@@ -278,15 +282,36 @@ func (c *coordinator) judgeVoters(ctx context.Context, n count, out *report.Repo
 	out.Saved += verdict.Saved
 	out.WithoutReceipt += verdict.WithoutReceipt
 	out.TooLate += verdict.TooLate
-	var own report.Report
+	own.Saved = verdict.Saved
 	waits.Fill(&own, nil)
-	return verdict.Saved, own.Wait, err
+	return own, err
+}
+
+// readVoters gives use each voter of an election or a round, whose times count from since, and adds them to the whole history.
+func (c *coordinator) readVoters(name string, since time.Time, use func(*history.Voter)) (err error) {
+	for _, host := range c.Machines.Generators() {
+		path := c.path(pollsFolder, name+"."+host)
+		err = errors.Join(err, history.Read(path, func(v *history.Voter) {
+			use(v)
+			v.Poll = name
+			v.At += history.MillisOf(since.Sub(c.start))
+			c.waits.Add(v)
+			c.lines.Add(*v)
+		}), os.Remove(path))
+	}
+	return err
+}
+
+// mixerDeadline is that of an election with so many voters, in seconds.
+func (c *coordinator) mixerDeadline(voters int) int64 {
+	return int64(cmp.Or(c.MixerDeadline, time.Minute+time.Duration(voters)*10*time.Millisecond) / time.Second)
 }
 
 // An announcement gives the machines with voters what a member's link would lead to.
 type announcement struct {
 	Call    charter.Call
 	Network []byte
+	Classes slotClasses
 }
 
 // rounded gives seconds, to the millisecond.

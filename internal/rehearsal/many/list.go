@@ -1,7 +1,7 @@
 package many
 
 import (
-	"bufio"
+	"encoding/csv"
 	"fmt"
 	"io"
 	"slices"
@@ -29,8 +29,11 @@ func newList(w *workload.Workload) list {
 
 func officeOf(election int) string { return fmt.Sprint("e", election+1) }
 
-// offices has one for each election.
+// offices has one for each election, or the meeting's.
 func (l list) offices() (offices []charter.Office) {
+	if len(l.Rounds) > 0 {
+		return []charter.Office{{ID: meetingOffice, Title: "Meeting", MaxMembers: l.Members, CallsAYear: 1, Classes: true, Meetings: true, Omission: true}}
+	}
 	for i, e := range l.elections {
 		office := charter.Office{ID: officeOf(i), Title: officeOf(i), Column: "branch", MaxMembers: e.Members, CallsAYear: 1}
 		for branch, start := range l.starts {
@@ -45,12 +48,20 @@ func (l list) offices() (offices []charter.Office) {
 
 func (l list) write(path string) error {
 	return durable.WriteStream(path, 0o600, func(w io.Writer) error {
-		out := bufio.NewWriter(w)
-		fmt.Fprintln(out, "id,name,email,branch")
-		for member := range l.Members {
+		out, roll := csv.NewWriter(w), l.Roll()
+		column, cell := "branch", func(member int) string {
 			after, _ := slices.BinarySearch(l.starts, member+1)
-			fmt.Fprintf(out, "%d,Member %[1]d,member%[1]d@members.example,b%d\n", member+1, after-1)
+			return fmt.Sprint("b", after-1)
 		}
-		return out.Flush()
+		if len(l.Classes) > 0 {
+			column, cell = "class", func(member int) string { return l.Classes[roll.Class(member)].ID }
+		}
+		_ = out.Write([]string{"id", "name", "email", column}) // The writer keeps a failure for Error.
+		for member := range l.Members {
+			id := fmt.Sprint(member + 1)
+			_ = out.Write([]string{id, "Member " + id, "member" + id + "@members.example", cell(member)})
+		}
+		out.Flush()
+		return out.Error()
 	})
 }

@@ -16,6 +16,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -42,6 +43,10 @@ const (
 	eventCall, eventReady, eventOpen, eventVoted           = "call/", "ready/", "open/", "voted/"
 	// eventClose is the first closing time of an election, or the close of a meeting's last round.
 	eventClose = "close"
+	// At a meeting, eventPut counts the rounds that open, and eventEnded says of one whether it is void.
+	eventPut, eventEnded = "put/", "ended/"
+	// These are of the workload's rounds: the first opening and close, from 1, and the result, from 0.
+	eventOpened, eventClosed, eventDecided = "opened/", "closed/", "decided/"
 	// eventFailed says that a machine cannot go on.
 	eventFailed = "failed"
 	// With a fault's number, eventWhich asks which replica it hits, and eventReplica answers.
@@ -72,14 +77,16 @@ type part struct {
 	Generator host.Usage
 	Firings   []fault.Firing
 	Problems  []string
+	// Memory has what the servers of each role held after each round.
+	Memory []map[election.Role]float64
 }
 
 // Rehearse holds the elections or the meeting on this machine, and leaves their archive in the folder's rehearsal.RecordFolder.
 func Rehearse(ctx context.Context, w *workload.Workload, counts workload.Counts, s rehearsal.Settings, o rehearsal.Options) (*report.Report, error) {
-	return rehearse(ctx, w, counts, s, o, 0)
+	return rehearse(ctx, w, counts, s, o, agendaOf)
 }
 
-func rehearse(ctx context.Context, w *workload.Workload, counts workload.Counts, s rehearsal.Settings, o rehearsal.Options, lead time.Duration) (*report.Report, error) {
+func rehearse(ctx context.Context, w *workload.Workload, counts workload.Counts, s rehearsal.Settings, o rehearsal.Options, newAgenda func(*coordinator) agenda) (*report.Report, error) {
 	began := time.Now()
 	r, err := newRun(o)
 	if err != nil {
@@ -90,7 +97,7 @@ func rehearse(ctx context.Context, w *workload.Workload, counts workload.Counts,
 		return nil, err
 	}
 	r.Machine = r.Machines[0]
-	return r.play(ctx, began, lead)
+	return r.play(ctx, began, newAgenda)
 }
 
 // Play plays the parts that a plan gives to one host, and returns when the rehearsal is over. Only the coordinator has a report to return.
@@ -105,7 +112,7 @@ func Play(ctx context.Context, plan *Plan, hostName string, o rehearsal.Options)
 	}
 	defer r.release()
 	r.Plan, r.Machine = plan, machine
-	return r.play(ctx, time.Now(), 0)
+	return r.play(ctx, time.Now(), agendaOf)
 }
 
 func newRun(o rehearsal.Options) (r *run, err error) {
@@ -119,13 +126,14 @@ func newRun(o rehearsal.Options) (r *run, err error) {
 	return r, r.clearEarlierRun()
 }
 
-func (r *run) play(ctx context.Context, began time.Time, lead time.Duration) (*report.Report, error) {
+func (r *run) play(ctx context.Context, began time.Time, newAgenda func(*coordinator) agenda) (*report.Report, error) {
 	if err := r.trustCertificate(); err != nil {
 		return nil, err
 	}
 	r.events = event.NewClient(r.Coordinator, r.Token, r.Host, max(r.Patience, leastPatience))
 	if r.Checker {
-		return (&coordinator{run: r, began: began, lead: lead}).coordinate(ctx)
+		c := &coordinator{run: r, began: began}
+		return c.coordinate(ctx, newAgenda(c))
 	}
 	return nil, r.runParts(ctx)
 }
@@ -135,7 +143,7 @@ func (r *run) runParts(ctx context.Context) error {
 	working, stop := context.WithCancel(ctx)
 	defer stop()
 	injector := fault.NewInjector(r.workload, fault.Environment{
-		Cluster: r.Machines.Counts(), Logf: r.Logf, Failed: r.problem, Replica: r.askForReplica,
+		Cluster: r.Machines.Counts(), Logf: r.Logf, Failed: r.problem, Replica: r.askForReplica, Round: r.awaitRound,
 		Start: r.events.Once(working, eventStart), Close: r.events.Once(working, eventClose),
 	})
 	var parts sync.WaitGroup
@@ -148,7 +156,9 @@ func (r *run) runParts(ctx context.Context) error {
 		})
 	}
 	begin(func(ctx context.Context) error { return r.runServers(ctx, injector) })
-	if r.Voters {
+	if r.Voters && len(r.workload.Rounds) > 0 {
+		begin(r.attend)
+	} else if r.Voters {
 		for i, drawn := range r.workload.DrawElections() {
 			begin(func(ctx context.Context) error { return r.voteIn(ctx, officeOf(i), drawn) })
 		}
@@ -174,8 +184,35 @@ func (r *run) runServers(ctx context.Context, injector *fault.Injector) error {
 	if err := r.announce(ctx, eventUp+r.Host, nil); err != nil {
 		return err
 	}
-	_ = injector.Run(ctx) // It has told Failed.
-	return r.announce(ctx, eventSettled+r.Host, nil)
+	var firing sync.WaitGroup
+	firing.Go(func() { _ = injector.Run(ctx) }) // It tells Failed.
+	err := r.meterRounds(ctx)
+	firing.Wait()
+	return errors.Join(err, r.announce(ctx, eventSettled+r.Host, nil))
+}
+
+func (r *run) meterRounds(ctx context.Context) error {
+	for i := range r.workload.Rounds {
+		if _, err := r.events.Await(ctx, fmt.Sprint(eventDecided, i)); err != nil {
+			return err
+		}
+		held := map[election.Role]float64{}
+		for who, server := range r.servers {
+			held[who.Role] += math.Round(server.MemoryMiB())
+		}
+		r.mu.Lock()
+		r.part.Memory = append(r.part.Memory, held)
+		r.mu.Unlock()
+	}
+	return nil
+}
+
+func (r *run) awaitRound(ctx context.Context, number int, closed bool) (time.Time, error) {
+	name := eventOpened
+	if closed {
+		name = eventClosed
+	}
+	return r.await(ctx, fmt.Sprint(name, number), nil)
 }
 
 // problem notes something that fails the run, though the run can go on.

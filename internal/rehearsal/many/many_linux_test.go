@@ -15,12 +15,17 @@ import (
 	"hustings/internal/standing/groupapi"
 )
 
-// Each call must give one true result, though servers are killed, wiped and cut off while the elections overlap.
-func TestOverlappingElectionsOutlastFaults(t *testing.T) {
+// buildPrograms returns the path of hustings, which has hustings-lab beside it.
+func buildPrograms(t *testing.T) string {
 	programs := t.TempDir()
 	if output, err := exec.Command("go", "build", "-o", programs, "hustings/cmd/hustings", "hustings/cmd/hustings-lab").CombinedOutput(); err != nil {
 		t.Fatalf("%v: %s", err, output)
 	}
+	return filepath.Join(programs, "hustings")
+}
+
+// Each call must give one true result, though servers are killed, wiped and cut off while the elections overlap.
+func TestOverlappingElectionsOutlastFaults(t *testing.T) {
 	w, err := workload.Parse([]byte(`{"seed": 1, "members": 60, "behaviour": {"second_ballot": 0.2, "blank": 0.1},
 		"elections": [{"count": 2, "members": [20, 50], "turnout": 0.5, "opens_seconds": [0, 1], "closes_seconds": [28, 28], "contests": [{"id": "m", "rule": "motion"}]}],
 		"faults": [{"at": "voting+1.5s", "do": "kill", "node": "board:1"}, {"at": "voting+10s", "do": "wipe", "node": "mixer:2"},
@@ -28,10 +33,12 @@ func TestOverlappingElectionsOutlastFaults(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	o := rehearsal.Options{Program: filepath.Join(programs, "hustings"), Dir: t.TempDir(), Logf: t.Logf}
+	o := rehearsal.Options{Program: buildPrograms(t), Dir: t.TempDir(), Logf: t.Logf}
 	counts := workload.Counts{election.Board: 1, election.Issuer: 1, election.Intake: 2, election.Mixer: 2}
 	// On a busy machine, the officer extends a poll that is slow to open. It still closes by the clock.
-	r, err := rehearse(t.Context(), w, counts, rehearsal.Settings{Suite: election.TestSmall, Registrars: 2, NewDevices: 0.2}, o, 15*time.Second)
+	r, err := rehearse(t.Context(), w, counts, rehearsal.Settings{Suite: election.TestSmall, Registrars: 2, NewDevices: 0.2}, o, func(c *coordinator) agenda {
+		return newPolls(c, 15*time.Second)
+	})
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -38,10 +38,10 @@ type polls struct {
 	all []*poll
 }
 
-func newPolls(c *coordinator) *polls {
+func newPolls(c *coordinator, lead time.Duration) *polls {
 	a := &polls{coordinator: c}
 	for i, drawn := range c.workload.DrawElections() {
-		a.all = append(a.all, &poll{run: c, Election: drawn, office: officeOf(i)})
+		a.all = append(a.all, &poll{run: c, Election: drawn, office: officeOf(i), lead: lead})
 	}
 	return a
 }
@@ -92,7 +92,7 @@ func (a *polls) judge(ctx context.Context, out *report.Report) error {
 			Name: called.Name, Members: p.Members, CallToOpen: rounded(p.opened.Sub(p.calledAt)),
 			CloseToVerified: rounded(p.verified.Sub(p.closed)), ClosingTimeToVerified: rounded(p.verified.Sub(p.closes)),
 		}
-		line.Saved, line.Wait, err = a.judgeVoters(ctx, count{
+		own, err := a.judgeVoters(ctx, tally{
 			name: p.office, election: called.Election, folder: a.path(rehearsal.RecordFolder, called.Name, rehearsal.RecordFolder),
 			checked: verified.Elections[called.Name], roll: w.Roll(), voters: p.Voters, since: p.arrivals,
 			clock: history.Clock{InTime: history.MillisOf(w.InTime()), Closes: history.MillisOf(w.Duration()), Grace: history.MillisOf(w.Grace())},
@@ -100,7 +100,7 @@ func (a *polls) judge(ctx context.Context, out *report.Report) error {
 		if err != nil {
 			return fmt.Errorf("%s: %w", p.office, err)
 		}
-		line.Counted = verified.Elections[called.Name].Ballots
+		line.Saved, line.Wait, line.Counted = own.Saved, own.Wait, verified.Elections[called.Name].Ballots
 		out.Elections = append(out.Elections, line)
 		out.CloseToVerified = max(out.CloseToVerified, line.CloseToVerified)
 		out.ClosingTimeToVerified = max(out.ClosingTimeToVerified, line.ClosingTimeToVerified)
@@ -115,6 +115,8 @@ type poll struct {
 	run *coordinator
 	workload.Election
 	office string
+	// lead, if not 0, is the least time that the poll has left when it opens. Its officer extends it for that, and so departs from the workload.
+	lead   time.Duration
 	called atomic.Pointer[charter.Called]
 	// checked says that it has a verified result, and over that its rehearsal has ended in any way.
 	checked, over atomic.Bool
@@ -138,12 +140,12 @@ func (p *poll) hold(ctx context.Context) error {
 	}
 	m.Version, m.Title, m.Language, m.TimeZone, m.Page = election.Version, "Rehearsal "+p.office, "en", "UTC", web.Hash()
 	m.Opens, m.Closes, m.GraceSeconds = r.start.Add(-time.Hour).Unix(), p.closes.Unix(), int64(p.own.Grace()/time.Second)
-	m.MixerDeadlineSeconds = int64(cmp.Or(r.MixerDeadline, time.Minute+time.Duration(p.Voters)*10*time.Millisecond) / time.Second)
+	m.MixerDeadlineSeconds = r.mixerDeadline(p.Voters)
 	if !wait.Sleep(ctx, time.Until(r.start.Add(p.Opens))) {
 		return context.Cause(ctx)
 	}
 	limit := p.closes
-	if r.lead > 0 {
+	if p.lead > 0 {
 		limit = limit.Add(r.patience())
 	}
 	calling, cancel := context.WithDeadlineCause(ctx, limit, errors.New("its closing time has come"))
@@ -222,12 +224,12 @@ func (p *poll) call(ctx context.Context, m election.Manifest) (err error) {
 	if p.opened, err = p.awaitPhase(ctx, election.Voting); err != nil {
 		return err
 	}
-	return r.announce(ctx, eventCall+p.office, announcement{called.Call, id.Network.Bytes()})
+	return r.announce(ctx, eventCall+p.office, announcement{Call: called.Call, Network: id.Network.Bytes()})
 }
 
-// keepLead extends the poll until more than the run's lead is left.
+// keepLead extends the poll until more than its lead is left.
 func (p *poll) keepLead(ctx context.Context, id *node.Identity) (err error) {
-	for lead := p.run.lead; err == nil && lead > 0 && time.Until(p.closes) < lead; {
+	for lead := p.lead; err == nil && lead > 0 && time.Until(p.closes) < lead; {
 		p.closes = time.Now().Add(2 * lead).Truncate(time.Second)
 		_, err = id.Board.Submit(ctx, id.Sign(&election.Extend{Deadline: p.closes.Unix()}))
 	}

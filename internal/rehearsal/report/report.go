@@ -8,6 +8,7 @@ import (
 	"io"
 	"os"
 
+	"hustings/internal/protocol/election"
 	"hustings/internal/rehearsal/host"
 	"hustings/internal/rehearsal/workload"
 )
@@ -39,6 +40,9 @@ type Report struct {
 	Violations            []string `json:"violations"`
 	// Elections has a line for each of a workload's, and the counts above are then their sums.
 	Elections []Election `json:"elections,omitempty"`
+	// Rounds is the same for a meeting, and Shown is the time from Put until a device showed the round.
+	Rounds []Round     `json:"rounds,omitempty"`
+	Shown  Percentiles `json:"shown_ms,omitzero"`
 
 	// Exchange is X, the time of one X25519 exchange during the poll, on the median machine.
 	Exchange float64 `json:"x_us"`
@@ -69,6 +73,27 @@ type Election struct {
 	CallToOpen            float64     `json:"call_to_open_s"`
 	CloseToVerified       float64     `json:"close_to_verified_s"`
 	ClosingTimeToVerified float64     `json:"closing_time_to_verified_s"`
+}
+
+// Round is the outcome of one of a meeting's. If it was put again, the figures are of the last time.
+type Round struct {
+	// Number is the meeting's own, which also counts void rounds.
+	Number  int         `json:"number"`
+	Omitted []string    `json:"omitted,omitempty"`
+	Present int         `json:"present"`
+	Saved   int         `json:"saved"`
+	Counted int         `json:"counted"`
+	Repeats int         `json:"repeats"`
+	Wait    Percentiles `json:"wait_ms"`
+	// Prepare is the time that its keys took before it was put, which a motion from the floor would add.
+	Prepare         float64 `json:"prepare_s"`
+	PutAt           float64 `json:"put_at_s"`
+	PutToOpen       float64 `json:"put_to_open_s"`
+	PutToShown      float64 `json:"put_to_shown_s"`
+	Open            float64 `json:"open_s"`
+	CloseToVerified float64 `json:"close_to_verified_s"`
+	// MemoryMiB is what the servers of each role held just after its result.
+	MemoryMiB map[election.Role]float64 `json:"memory_mib"`
 }
 
 // Segment has the waits of the voters of one segment of arrivals.
@@ -129,6 +154,9 @@ func (r *Report) Summarise(w io.Writer) {
 	if all, ok := r.PerVoter[AllNodes]; ok {
 		fmt.Fprintf(w, "processor time a voter: %.2f ms over all nodes, or %.0f X25519 exchanges of %.1f µs; %.2f ms to generate\n",
 			all.Micros/1000, all.X, r.Exchange, r.PerVoter[Voters].Micros/1000)
+	}
+	for i, round := range r.Rounds {
+		fmt.Fprintf(w, "round %d: %d counted, shown in %.2f s, verified in %.2f s, %d repeats\n", i+1, round.Counted, round.PutToShown, round.CloseToVerified, round.Repeats)
 	}
 	if r.CloseToVerified > 0 {
 		fmt.Fprintf(w, "close to verified: %.2f s, and %.2f s from the closing time\n", r.CloseToVerified, r.ClosingTimeToVerified)

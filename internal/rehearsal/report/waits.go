@@ -23,6 +23,7 @@ type Percentiles struct {
 // Waits gathers the timing of every voter, in 24 bytes each.
 type Waits struct {
 	voters     timings
+	shown      []float32
 	newDevices int64
 	// These are the new devices' sums.
 	received, connections, pictures int64
@@ -45,6 +46,9 @@ type timings []timing
 // Add takes one voter.
 func (w *Waits) Add(v *history.Voter) {
 	w.voters = append(w.voters, timing{v.At, float32(v.Late), float32(v.Wait), float32(v.Loaded), float32(v.Think)})
+	if v.Shown > 0 {
+		w.shown = append(w.shown, float32(v.Shown))
+	}
 	if v.Loaded > 0 {
 		w.newDevices++
 		w.received += v.Received
@@ -59,6 +63,7 @@ func (w *Waits) Fill(r *Report, segments []workload.Segment) {
 	slices.SortFunc(all, func(a, b timing) int { return cmp.Compare(a.at, b.at) })
 	r.Wait = all.waits()
 	r.Late = all.lateness()
+	r.Shown = percentiles(w.shown)
 	r.NewDeviceWait = all.waitsOf(func(v timing) bool { return v.loaded > 0 })
 	if n := w.newDevices; n > 0 {
 		r.BytesPerNewDevice = w.received / n

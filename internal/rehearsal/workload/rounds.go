@@ -12,7 +12,8 @@ import (
 )
 
 const (
-	maxRounds, maxRoundContests, maxMeetingClasses = 500, 20, 16
+	// maxRounds leaves the meeting room for void rounds.
+	maxRounds, maxRoundContests = election.MaxRounds / 2, 20
 	// A burst lasts for burstTime, and nobody casts in a round's last lastMoments.
 	burstTime, lastMoments = 3 * time.Second, 2 * time.Second
 )
@@ -98,7 +99,7 @@ func (w *Workload) validateRounds() error {
 	if len(w.Contests)+len(w.Constituencies)+len(w.Elections) > 0 || w.TakesPaper() {
 		return errors.New("rounds: a workload with them has no contests, constituencies, elections or paper of its own")
 	}
-	err := errors.Join(inRange("rounds: their number", len(w.Rounds), 1, maxRounds), inRange("classes: their number in a meeting", len(w.Classes), 0, maxMeetingClasses), w.validateArrivals())
+	err := errors.Join(inRange("rounds: their number", len(w.Rounds), 1, maxRounds), inRange("classes: their number in a meeting", len(w.Classes), 0, election.MaxMeetingClasses), w.validateArrivals())
 	if err != nil {
 		return err
 	}
@@ -109,7 +110,7 @@ func (w *Workload) validateRounds() error {
 			inRange(at+"at_seconds", round.AtSeconds, 0, maxSeconds), inRange(at+"open_seconds", round.OpenSeconds, 0, maxSeconds),
 			inRange(at+"turnout", round.Turnout, 0, 1), inRange(at+"burst", round.Burst, 0, 1),
 			inRange(at+"contests: their number", len(round.Contests), 1, maxRoundContests), validateBallot(at+"contests", nil, round.Contests),
-			inRange(at+"contests: the candidates with photos", w.Round(i).Photos(), 0, election.MaxImages), w.validateClassesOf(at+"contests", round.Contests))
+			inRange(at+"contests: the candidates with photos, which a round cannot have,", w.Round(i).Photos(), 0, 0), w.validateClassesOf(at+"contests", round.Contests))
 		if err != nil {
 			return err
 		}

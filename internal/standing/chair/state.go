@@ -74,6 +74,9 @@ type Round struct {
 
 func (r Round) has(contests []election.Contest) bool { return reflect.DeepEqual(r.Contests, contests) }
 
+// Election returns the round as an election.
+func (r Round) Election() *election.Election { return r.id.Election }
+
 // isFiled reports whether the round is over, even if its record has yet to be checked.
 func (r Round) isFiled() bool { return r.filings >= election.Majority(len(r.id.Election.Replicas)) }
 

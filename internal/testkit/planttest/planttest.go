@@ -48,7 +48,9 @@ func (b Bug) Try(t *testing.T, args ...string) (output []byte, caught bool) {
 			t.Fatal(err)
 		}
 	}
-	output, err = exec.CommandContext(t.Context(), "go", append([]string{"test", "-overlay", overlay, "-vet", "off"}, args...)...).CombinedOutput()
+	test := exec.CommandContext(t.Context(), "go", append([]string{"test", "-vet", "off"}, args...)...)
+	test.Env = append(os.Environ(), "GOFLAGS="+os.Getenv("GOFLAGS")+" -overlay="+overlay) // The programs that the test builds have the bug too.
+	output, err = test.CombinedOutput()
 	caught = bytes.Contains(output, []byte("--- FAIL"))
 	if err != nil && !caught {
 		t.Fatalf("the tests did not run (%v):\n%s", err, output)
