@@ -113,6 +113,7 @@ function Closing({ round, ahead }: Props) {
         </Confirmed>
       </div>
       {outcome}
+      {thin && <p class="muted">{thin.join(" ")}</p>}
     </>
   );
 }

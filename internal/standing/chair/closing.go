@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -50,8 +51,7 @@ func (c *Chair) CountDown(ctx context.Context, number int, left time.Duration) e
 
 // KeepOpen calls a countdown off.
 func (c *Chair) KeepOpen(ctx context.Context, number int) error {
-	// Any time before the meeting will do, but the log takes each only once.
-	return c.postCountdown(ctx, number, int64(c.State.Load().countdowns+1))
+	return c.postCountdown(ctx, number, 1) // Any time before the meeting means that.
 }
 
 func (c *Chair) postCountdown(ctx context.Context, number int, until int64) error {
@@ -60,6 +60,9 @@ func (c *Chair) postCountdown(ctx context.Context, number int, until int64) erro
 		return err
 	} else if r.Stage != Open {
 		return fmt.Errorf("vote %d is not open", number)
+	}
+	for slices.Contains(r.countdowns, until) { // The log takes each time only once.
+		until++
 	}
 	receipt, err := c.id.Board.Submit(ctx, c.id.Sign(&election.Countdown{Number: number, Until: until}))
 	if err == nil {

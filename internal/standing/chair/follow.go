@@ -102,9 +102,8 @@ func (c *Chair) apply(s *State, raw []byte) error {
 		s.Rounds = append(s.Rounds, r)
 		return err
 	case *election.Countdown:
-		s.countdowns++
 		return s.change(x.Number, func(r *Round) {
-			r.ClosesAt = time.Time{}
+			r.ClosesAt, r.countdowns = time.Time{}, append(slices.Clip(r.countdowns), x.Until)
 			if x.Until >= meeting.Opens {
 				r.ClosesAt = time.Unix(x.Until, 0)
 			}

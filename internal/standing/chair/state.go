@@ -64,6 +64,8 @@ type Round struct {
 	// size is how much of its log has been read, and since is when it came to its stage.
 	size  int64
 	since time.Time
+	// countdowns holds the time of each.
+	countdowns []int64
 	// filings counts the replicas that say, in the meeting's log, that they have its whole record.
 	filings int
 	// approval is the entry that puts a Prepared round, and approved says that its log has that.
@@ -112,8 +114,6 @@ type State struct {
 	begun bool
 	// rolls names the registrars' blobs, as each notice must.
 	rolls []election.Hash
-	// countdowns is the number of those entries.
-	countdowns int
 }
 
 // Round returns the round with a number, or else one that has no stage.
