@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"net/http"
 	"strings"
@@ -12,6 +13,7 @@ import (
 	"hustings/internal/club"
 	"hustings/internal/party/officer"
 	"hustings/internal/party/registrar"
+	"hustings/internal/standing/desk"
 	"hustings/internal/standing/founding"
 	"hustings/internal/standing/ledger"
 	"hustings/internal/util/journal"
@@ -75,8 +77,19 @@ func serveClub(cmd *cobra.Command, server *groupServer, l *ledger.Ledger, list *
 	} else if err := list.replaceStanding(cmd, l, members, nil); err != nil {
 		warner(cmd)(fmt.Errorf("the standing list stays as it was, until you give 'hustings group import': %w", err))
 	}
-	server.Started = func(*http.ServeMux) {
-		fmt.Fprintf(cmd.ErrOrStderr(), "\n%s\n\nThe club runs at %s.\n", club.Trust, l.State().Charter().Groups[0].URL)
+	server.Beside = func(routes *http.ServeMux) (func(context.Context) error, error) {
+		d, err := club.OpenDesk(l, desk.Config{Page: server.Page, Log: server.Log}, routes)
+		if err != nil {
+			return nil, err
+		}
+		fmt.Fprintf(cmd.ErrOrStderr(), "\n%s\n\nMembers find the club's elections at %s/\n", club.Trust, l.State().Charter().Groups[0].URL)
+		if d.FirstLink == "" {
+			fmt.Fprintf(cmd.ErrOrStderr(), "If you have lost your link to the desk, give 'hustings desk link Secretary --url %s' here.\n", d.URL)
+		} else {
+			fmt.Fprintln(cmd.ErrOrStderr(), "This is the secretary's personal link to the desk. It is not shown again.")
+			fmt.Fprintln(cmd.OutOrStdout(), d.FirstLink)
+		}
+		return d.Run, nil
 	}
 	return server.run(cmd.Context(), cmd, l)
 }

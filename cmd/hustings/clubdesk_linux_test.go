@@ -2,9 +2,12 @@ package main
 
 import (
 	"bytes"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
+	"net/http"
+	"net/http/cookiejar"
 	"os"
 	"path/filepath"
 	"strings"
@@ -30,6 +33,9 @@ func newStandingClub(t *testing.T) *standingClub {
 		}
 	})
 	c.run("", "mkdir share stick")
+	jar, err := cookiejar.New(nil)
+	c.check(err)
+	c.client.Jar = jar
 	return c
 }
 
@@ -60,12 +66,34 @@ func (c *standingClub) crash() {
 	_ = c.server.wait()
 }
 
-// call returns the name of a new election, and keeps the officer's folder of it apart from the machine's.
+// call returns the name of a new election.
 func (c *standingClub) call(folder, title string) string {
 	c.writeElection(folder, title)
-	name := filepath.Base(lastLine(c.run(folder, "hustings call club --yes")))
-	c.run(folder, "cp -a calls/"+name+" ..")
-	return name
+	c.write(folder+"/election.toml", c.read(folder+"/election.toml")+
+		"[[contest]]\nid = 'chair'\nrule = 'approval'\ntitle = 'Chair'\nseats = 1\ncandidate = [{ name = 'Ada' }, { name = 'Ben' }, { name = 'Cleo' }]\n")
+	return filepath.Base(lastLine(c.run(folder, "hustings call club --yes")))
+}
+
+// atDesk makes a request of the desk's page. It returns nothing if that is refused.
+func (c *standingClub) atDesk(path string, request any) string {
+	body, err := json.Marshal(request)
+	c.check(err)
+	answer, err := c.client.Post(c.url("club")+"/desk"+path, "application/json", bytes.NewReader(body))
+	c.check(err)
+	said, err := io.ReadAll(answer.Body)
+	c.check(errors.Join(err, answer.Body.Close()))
+	if answer.StatusCode != http.StatusOK {
+		return ""
+	}
+	return string(said)
+}
+
+// order has the desk make a change, once it knows the election.
+func (c *standingClub) order(name string, order map[string]any) {
+	var reply struct{ Effect string }
+	c.await("the desk's question", func() bool { return json.Unmarshal([]byte(c.atDesk("/calls/"+name+"/change", order)), &reply) == nil })
+	order["agreed"] = reply.Effect
+	c.contains(c.atDesk("/calls/"+name+"/change", order), reply.Effect[:20])
 }
 
 func (c *standingClub) awaitText(path, text string) {
@@ -90,7 +118,10 @@ func TestAStandingClubOutlastsItsMachine(t *testing.T) {
 	c.crash()
 	c.startIn("second", name)
 	receipt := c.vote("Spring Motion", 4, "for")
-	c.run(name, "hustings officer stop --yes")
+	_, key, _ := strings.Cut(strings.TrimSpace(c.read("first/said")), "#key=")
+	c.contains(c.atDesk("/sign-in", key), "{}")
+	c.order(name, map[string]any{"do": "withdraw", "contest": "chair", "candidate": 3})
+	c.order(name, map[string]any{"do": "stop"})
 	c.awaitText("/board/"+name+"/", "The motion is carried")
 	c.await("the erasure of the log's journal", func() bool { return c.run("share", "ls *-log-*/*segment* 2>/dev/null || true") == "" })
 	c.crash()
@@ -98,8 +129,9 @@ func TestAStandingClubOutlastsItsMachine(t *testing.T) {
 
 	c.startIn("third")
 	c.awaitText("/board/"+name+"/", "The motion is carried")
+	c.awaitText("/", "The motion is carried")
 	c.checkReceipt(c.url("club"), name, receipt)
-	c.contains(c.run("voter", "hustings verify --seen "+receipt+" "+c.url("club")+"/board/"+name), "Ballots      4", "Verified")
+	c.contains(c.run("voter", "hustings verify --seen "+receipt+" "+c.url("club")+"/board/"+name), "Ballots      4", "withdrew", "Verified")
 	if sent := len(c.mail.Messages()); sent != 5 {
 		t.Errorf("%d mails went to 5 members", sent)
 	}
@@ -121,7 +153,7 @@ func TestAStandingClubCallsOffWhatASnapshotHasLost(t *testing.T) {
 	c.crash()
 	c.startIn("club", noted) // A replica writes its note before it serves.
 	c.crash()
-	e, err := setup.FilesIn(c.path(shown)).Election()
+	e, err := setup.FilesIn(c.path("club/calls/" + shown)).Election()
 	c.check(err)
 	c.run("", "rm -r club share stick/*/"+e.Fingerprint()+".json; mv snapshot/* .")
 

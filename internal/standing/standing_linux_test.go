@@ -350,3 +350,17 @@ func TestAnElectionThatOutgrowsItsAllowanceIsStoppedWhileAnotherNeedsTheRoom(t *
 	w.free.Store(1 << 40)
 	w.await("its next start", func() bool { return runs(greedy) })
 }
+
+func TestAnOldCopyOfAClubBringsNoRevokedLinkBack(t *testing.T) {
+	w := newWorld(t)
+	l, path := w.groups[0], filepath.Join(t.TempDir(), "people")
+	for _, version := range []string{"Ann and Bo", "Ann"} {
+		w.check(errors.Join(os.WriteFile(path, []byte(version), 0o600), l.StorePeople(t.Context(), path)))
+	}
+	for found, want := range map[string]string{"Ann and Bo": "Ann", "Ann and Cy": "Ann and Cy"} {
+		w.check(errors.Join(os.WriteFile(path, []byte(found), 0o600), l.RecallPeople(path)))
+		if got, err := os.ReadFile(path); err != nil || string(got) != want {
+			t.Errorf("a folder with %q starts with %q: %v", found, got, err)
+		}
+	}
+}

@@ -51,8 +51,8 @@ type Config struct {
 	// Command returns the command that calls RunNode, Publish or a registrar's enrol.Run, in the group's folder.
 	// It ends as Blocked says.
 	Command func(name string, role election.Role) *exec.Cmd
-	// Started, if not nil, is called once this is the group's one server, and may add routes to its URL.
-	Started func(routes *http.ServeMux)
+	// Beside, if not nil, is called once this is the group's one server. It may add routes to the group's URL, and returns a task to run.
+	Beside func(routes *http.ServeMux) (func(context.Context) error, error)
 	// Space is durable.Space, unless a test has put another in its place.
 	Space func(dir string) (free, size float64, err error)
 	Log   *slog.Logger
@@ -123,8 +123,12 @@ func Run(ctx context.Context, l *ledger.Ledger, c Config) error {
 	if err := l.Change(ctx, func(*ledger.State) (*ledger.Fact, error) { return &ledger.Fact{Run: d.run}, nil }); err != nil {
 		return err
 	}
-	if c.Started != nil {
-		c.Started(public.Public)
+	if c.Beside != nil {
+		task, err := c.Beside(public.Public)
+		if err != nil {
+			return err
+		}
+		tasks.Go(func() error { return task(ctx) })
 	}
 	if peers != nil {
 		tasks.Go(func() error { return d.servePeers(ctx, peers) })

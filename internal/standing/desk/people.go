@@ -31,8 +31,11 @@ type person struct {
 
 func (p person) holds(office string) bool { return p.Secretary || slices.Contains(p.Offices, office) }
 
+// PeopleFile returns the file that says who may use the desk in a folder.
+func PeopleFile(dir string) string { return filepath.Join(dir, deskFolder, peopleFile) }
+
 func readPeople(dir string) ([]person, error) {
-	return setup.ReadStored[[]person](filepath.Join(dir, deskFolder, peopleFile), "delete it, and give everyone a new link")
+	return setup.ReadStored[[]person](PeopleFile(dir), "delete it, and give everyone a new link")
 }
 
 // personWith reads the file each time, so that a command's change holds at once.

@@ -50,6 +50,7 @@ type Fact struct {
 	Run     string               `json:"run,omitempty"`
 	List    *Sealed              `json:"list,omitempty"`
 	Revoked *groupapi.Revocation `json:"revoked,omitempty"`
+	People  []byte               `json:"people,omitempty"`
 	// Call begins the Case with a Name, and Progress replaces that case's.
 	Name     string        `json:"name,omitempty"`
 	Call     *charter.Call `json:"call,omitempty"`
@@ -93,6 +94,7 @@ type State struct {
 	// Lists holds a registrar's member lists. All but the last are to be erased.
 	Lists   []Sealed
 	Revoked []groupapi.Revocation
+	People  [][]byte
 	Cases   map[string]Case
 }
 
@@ -122,6 +124,9 @@ func (s *State) apply(data []byte) error {
 	s.Machine, s.Run = cmp.Or(f.Machine, s.Machine), cmp.Or(f.Run, s.Run)
 	if f.List != nil {
 		s.Lists = append(slices.Clip(s.Lists), *f.List)
+	}
+	if f.People != nil {
+		s.People = append(slices.Clip(s.People), f.People)
 	}
 	if f.Revoked != nil {
 		s.Revoked = append(slices.Clip(s.Revoked), *f.Revoked)

@@ -1,0 +1,40 @@
+package ledger
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"hustings/internal/util/durable"
+)
+
+// A club's journal also has each version of the file that says who may use its desk. An old copy of the folder would otherwise bring revoked links back.
+
+// RecallPeople replaces such a file if it is missing, or is an earlier version.
+func (l *Ledger) RecallPeople(path string) error {
+	versions := l.State().People
+	held, err := os.ReadFile(path)
+	isOld := errors.Is(err, fs.ErrNotExist) || slices.ContainsFunc(versions, func(v []byte) bool { return bytes.Equal(v, held) })
+	if !isOld {
+		return err
+	} else if versions == nil {
+		return nil
+	}
+	if err := durable.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+		return err
+	}
+	return durable.WriteFile(path, versions[len(versions)-1], 0o600)
+}
+
+// StorePeople adds the file to the journal, if it has changed.
+func (l *Ledger) StorePeople(ctx context.Context, path string) error {
+	held, err := os.ReadFile(path)
+	if versions := l.State().People; err != nil || versions != nil && bytes.Equal(versions[len(versions)-1], held) {
+		return err
+	}
+	return l.Change(ctx, func(*State) (*Fact, error) { return &Fact{People: held}, nil })
+}
