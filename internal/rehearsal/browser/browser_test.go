@@ -25,9 +25,15 @@ type pair struct {
 	dials  atomic.Int64
 }
 
-func newPair(t *testing.T, checked bool, serve http.HandlerFunc) *pair {
+// underBoth runs a test against a server of each version of HTTP.
+func underBoth(t *testing.T, test func(t *testing.T, shared bool)) {
+	t.Run("HTTP/1.1", func(t *testing.T) { test(t, false) })
+	t.Run("HTTP/2", func(t *testing.T) { test(t, true) })
+}
+
+func newPair(t *testing.T, shared, checked bool, serve http.HandlerFunc) *pair {
 	p := &pair{server: httptest.NewUnstartedServer(serve)}
-	p.server.EnableHTTP2 = true
+	p.server.EnableHTTP2 = shared
 	p.server.Config.HTTP2 = &http.HTTP2Config{MaxReceiveBufferPerConnection: 64 << 10}
 	p.server.StartTLS()
 	t.Cleanup(p.server.Close)
@@ -46,15 +52,17 @@ func (p *pair) call(ctx context.Context, body []byte) ([]byte, error) {
 	return remote.Call(ctx, p.client, p.server.URL, body, maxAnswerSize, time.Minute)
 }
 
-// Requests at once share one post-quantum handshake, and overflow every window in both directions.
+// Under HTTP/2, requests at once share one post-quantum handshake, and overflow every window in both directions.
 func TestEcho(t *testing.T) {
-	t.Run("checked", func(t *testing.T) { echo(t, true) })
-	t.Run("quick", func(t *testing.T) { echo(t, false) })
+	underBoth(t, func(t *testing.T, shared bool) {
+		t.Run("checked", func(t *testing.T) { echo(t, shared, true) })
+		t.Run("quick", func(t *testing.T) { echo(t, shared, false) })
+	})
 }
 
-func echo(t *testing.T, checked bool) {
+func echo(t *testing.T, shared, checked bool) {
 	const copies = 200
-	p := newPair(t, checked, func(w http.ResponseWriter, r *http.Request) {
+	p := newPair(t, shared, checked, func(w http.ResponseWriter, r *http.Request) {
 		body, err := io.ReadAll(r.Body)
 		if err != nil || r.TLS.CurveID != tls.X25519MLKEM768 || r.TLS.DidResume {
 			t.Errorf("the handshake used %v, and the body gave %v", r.TLS.CurveID, err)
@@ -72,16 +80,18 @@ func echo(t *testing.T, checked bool) {
 		})
 	}
 	requests.Wait()
-	if p.dials.Load() != 1 {
+	if shared && p.dials.Load() != 1 {
 		t.Errorf("it made %d connections", p.dials.Load())
 	}
 }
 
 // The server hears that a request was given up, as a waiting room must.
-func TestCancel(t *testing.T) {
+func TestCancel(t *testing.T) { underBoth(t, cancel) }
+
+func cancel(t *testing.T, shared bool) {
 	ctx, giveUp := context.WithCancel(t.Context())
 	heard := make(chan struct{})
-	p := newPair(t, false, func(_ http.ResponseWriter, r *http.Request) {
+	p := newPair(t, shared, false, func(_ http.ResponseWriter, r *http.Request) {
 		giveUp()
 		<-r.Context().Done()
 		close(heard)
@@ -93,11 +103,15 @@ func TestCancel(t *testing.T) {
 }
 
 // A server drops the connection of a member who thinks for long. The next request makes a new one.
-func TestDropped(t *testing.T) {
-	p := newPair(t, false, func(http.ResponseWriter, *http.Request) {})
+func TestDropped(t *testing.T) { underBoth(t, dropped) }
+
+func dropped(t *testing.T, shared bool) {
+	p := newPair(t, shared, false, func(http.ResponseWriter, *http.Request) {})
 	for want := range int64(3) {
-		if _, err := p.call(t.Context(), nil); err != nil || p.dials.Load() != want+1 {
-			t.Fatalf("%d connections for %d requests (%v)", p.dials.Load(), want+1, err)
+		for range 2 {
+			if _, err := p.call(t.Context(), nil); err != nil || p.dials.Load() != want+1 {
+				t.Fatalf("%d connections for %d pairs of requests (%v)", p.dials.Load(), want+1, err)
+			}
 		}
 		p.server.CloseClientConnections()
 	}
@@ -118,7 +132,7 @@ func FuzzHandshake(f *testing.F) {
 	hello := message(messageServerHello, make([]byte, 2+32+1), numbers(tls.TLS_AES_128_GCM_SHA256), []byte{0}, sized(share))
 	f.Add(slices.Concat(recordHeader(recordHandshake, len(hello)), hello, recordHeader(recordData, len(zeros)), zeros))
 	f.Fuzz(func(t *testing.T, script []byte) {
-		if _, err := quickHandshake(scripted{script: bytes.NewReader(script)}, "vote.example"); err == nil {
+		if _, _, err := quickHandshake(scripted{script: bytes.NewReader(script)}, "vote.example"); err == nil {
 			t.Error("the handshake finished")
 		}
 	})

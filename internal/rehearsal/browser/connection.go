@@ -41,13 +41,13 @@ var usualHeaders = []hpack.HeaderField{
 
 var errClosed = errors.New("the connection has closed")
 
-// A connection is read by one goroutine. Requests write to it themselves.
+// A connection speaks HTTP/2. It is read by one goroutine. Requests write to it themselves.
 type connection struct {
 	// settled closes once the connection has opened or failed.
 	settled chan struct{}
 	settle  func()
-	// A retired connection takes no more requests.
-	retired atomic.Bool
+	// A greeted connection has opened, and a retired one takes no more requests.
+	greeted, retired atomic.Bool
 
 	mu      sync.Mutex
 	secure  io.ReadWriter
@@ -88,6 +88,7 @@ func (c *connection) greet(secure io.ReadWriter) error {
 	c.frames.SetMaxReadFrameSize(maxFrameSize)
 	c.frames.ReadMetaHeaders = hpack.NewDecoder(headerTableSize, nil)
 	c.unsent.WriteString(http2.ClientPreface)
+	c.greeted.Store(true)
 	c.settle()
 	return errors.Join(
 		c.frames.WriteSettings(

@@ -22,7 +22,7 @@ import (
 
 // The numbers of messages and extensions.
 const (
-	messageClientHello, messageServerHello, messageFinished = 1, 2, 20
+	messageClientHello, messageServerHello, messageExtensions, messageFinished = 1, 2, 8, 20
 
 	extensionName, extensionGroups, extensionSignatures, extensionProtocols = 0, 10, 13, 16
 	extensionVersions, extensionResumption, extensionKeyShare               = 43, 45, 51
@@ -34,6 +34,8 @@ var (
 	// latticeKey is the ML-KEM key of the secret 0.
 	latticeKey     = make([]byte, mlkem.EncapsulationKeySize768)
 	latticeKeyHash = sha3.Sum256(latticeKey)
+
+	choiceOfHTTP2 = field(extensionProtocols, sized([]byte("\x02h2")))
 
 	offer = slices.Concat(
 		field(extensionGroups, sized(numbers(tls.X25519MLKEM768, tls.X25519, tls.CurveP256, tls.CurveP384))),
@@ -147,43 +149,44 @@ var (
 	earlySecret = mac(zeros, zeros)
 )
 
-// quickHandshake returns once the server has finished. The client's last message leaves with its first data.
-func quickHandshake(socket net.Conn, serverName string) (*records, error) {
-	r := &records{socket: socket}
+// quickHandshake returns once the server has finished, and reports whether it chose HTTP/2. The client's last message leaves with its first data.
+func quickHandshake(socket net.Conn, serverName string) (r *records, shared bool, err error) {
+	r = &records{socket: socket}
 	transcript := sha256.New()
 	sent := clientHello(serverName)
 	transcript.Write(sent)
 	if _, err := socket.Write(append(recordHeader(recordHandshake, len(sent)), sent...)); err != nil {
-		return nil, err
+		return nil, false, err
 	}
 	received, err := r.nextMessage()
 	if err != nil {
-		return nil, err
+		return nil, false, err
 	}
 	transcript.Write(received)
 	hello, err := parseServerHello(received)
 	if err != nil {
-		return nil, err
+		return nil, false, err
 	}
 
 	secret := nextSecret(earlySecret, hello.secret())
 	traffic := func(label string) []byte { return expand(secret, label, transcript.Sum(nil), sha256.Size) }
 	ours, theirs := traffic("c hs traffic"), traffic("s hs traffic")
 	if err := errors.Join(r.out.rekey(hello.cipher, ours), r.in.rekey(hello.cipher, theirs)); err != nil {
-		return nil, err
+		return nil, false, err
 	}
 	for received[0] != messageFinished {
 		received, err = r.nextMessage()
 		if err != nil {
-			return nil, err
+			return nil, false, err
 		}
 		if received[0] == messageFinished && !bytes.Equal(received, finished(theirs, transcript.Sum(nil))) {
-			return nil, errors.New("the server saw another handshake")
+			return nil, false, errors.New("the server saw another handshake")
 		}
+		shared = shared || received[0] == messageExtensions && bytes.Contains(received, choiceOfHTTP2)
 		transcript.Write(received)
 	}
 	changeCipher := append(recordHeader(recordChangeCipher, 1), 1)
 	r.unsent = r.out.seal(changeCipher, recordHandshake, finished(ours, transcript.Sum(nil)))
 	secret = nextSecret(secret, zeros)
-	return r, errors.Join(r.out.rekey(hello.cipher, traffic("c ap traffic")), r.in.rekey(hello.cipher, traffic("s ap traffic")))
+	return r, shared, errors.Join(r.out.rekey(hello.cipher, traffic("c ap traffic")), r.in.rekey(hello.cipher, traffic("s ap traffic")))
 }
