@@ -67,7 +67,7 @@ func (s *groupServer) run(ctx context.Context, cmd *cobra.Command, l *ledger.Led
 	s.Command = func(name string, role election.Role) *exec.Cmd {
 		return exec.Command(program, slices.Concat([]string{"group", "process", name, string(role)}, shared)...) //nolint:noctx // It ends with its standard input.
 	}
-	go node.TuneCollector(ctx)
+	node.TuneServer(ctx)
 	return daemon.Run(ctx, l, s.Config)
 }
 
@@ -120,7 +120,7 @@ func newProcessCommand() *cobra.Command {
 	letterFlags(cmd, &options)
 	run := func(ctx context.Context, name string, role election.Role) error {
 		log := slog.New(slog.NewJSONHandler(os.Stderr, nil)).With("call", name, "role", role)
-		go node.TuneCollector(ctx)
+		node.TuneServer(ctx)
 		if role == daemon.Publisher || role == daemon.Reader {
 			l, err := ledger.Open(ctx, ".")
 			if err != nil {

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"runtime"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
@@ -17,6 +16,7 @@ import (
 	"hustings/internal/server/node"
 	"hustings/internal/server/partykey"
 	"hustings/internal/transport/boardapi"
+	"hustings/internal/util/parallel"
 	"hustings/internal/util/wait"
 )
 
@@ -57,7 +57,7 @@ func (is *issuer) generateEach(ctx context.Context) ([]dkg.Scalar, []election.En
 		return nil, nil, err
 	}
 	shares, confirms := make([]dkg.Scalar, len(e.Classes)), make([]election.Entry, len(e.Classes))
-	return shares, confirms, forEach(ctx, len(e.Classes), runtime.GOMAXPROCS(0), func(ctx context.Context, class int) (err error) {
+	return shares, confirms, forEach(ctx, len(e.Classes), parallel.Cores(), func(ctx context.Context, class int) (err error) {
 		if err := is.await(ctx, func() bool { return state.Deals(class) != nil }); err != nil {
 			return err
 		}
@@ -74,14 +74,14 @@ func (is *issuer) generateTogether(ctx context.Context) ([]dkg.Scalar, []electio
 		return nil, nil, err
 	}
 	shares := make([][]dkg.Scalar, e.KeyBatches())
-	err = forEach(ctx, len(shares), runtime.GOMAXPROCS(0), func(ctx context.Context, batch int) (err error) {
+	err = forEach(ctx, len(shares), parallel.Cores(), func(ctx context.Context, batch int) (err error) {
 		shares[batch], err = is.publish(ctx, batch)
 		return err
 	})
 	if err != nil {
 		return nil, nil, err
 	}
-	err = forEach(ctx, len(shares), runtime.GOMAXPROCS(0), func(ctx context.Context, batch int) error { return is.checkBatch(ctx, batch, shares[batch]) })
+	err = forEach(ctx, len(shares), parallel.Cores(), func(ctx context.Context, batch int) error { return is.checkBatch(ctx, batch, shares[batch]) })
 	if err != nil {
 		return nil, nil, err
 	}

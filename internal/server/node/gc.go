@@ -9,6 +9,7 @@ import (
 	"runtime/metrics"
 	"time"
 
+	"hustings/internal/util/parallel"
 	"hustings/internal/util/wait"
 )
 
@@ -31,6 +32,11 @@ func TuneServer(ctx context.Context) {
 		slog.Debug("cannot lengthen the timers' slack, and will wake more often", "error", err)
 	}
 	go TuneCollector(ctx)
+	go func() {
+		if err := parallel.FollowLoad(ctx); err != nil {
+			slog.Warn("cannot measure its load, and keeps its threads as they are", "error", err)
+		}
+	}()
 }
 
 // TuneCollector keeps the garbage collector's pace in step with the heap until

@@ -11,10 +11,10 @@ package batch
 import (
 	"context"
 	"errors"
-	"runtime"
 	"sync"
 	"time"
 
+	"hustings/internal/util/parallel"
 	"hustings/internal/util/wait"
 )
 
@@ -63,7 +63,7 @@ type group[In, Out any] struct {
 // New returns a queue that calls run, which must return one result for each request.
 func New[In, Out any](options Options, run func([]In) []Out) *Queue[In, Out] {
 	if options.Workers == 0 {
-		options.Workers = runtime.GOMAXPROCS(0)
+		options.Workers = parallel.Cores()
 	}
 	if options.Delay == nil {
 		options.Delay = func() time.Duration { return options.Linger }

@@ -11,7 +11,7 @@ import (
 // a new loop gets helpers at once, even if long steps hold every core.
 const crowding = 2
 
-// cores is what GOMAXPROCS was before StayResponsive raised it, or zero.
+// cores is what GOMAXPROCS was before this package changed it, or zero.
 var cores atomic.Int64
 
 // Cores returns the number of cores that the program may use. Use it in place of GOMAXPROCS.
@@ -34,10 +34,22 @@ func Busy() int {
 // When all of Go's threads are busy, it looks at the network only every 10 ms, and puts what it finds at the
 // back of the queue. So this allows more threads than loops can fill. One of them then always waits on the
 // network, and the kernel gives it a core when it wakes.
-func StayResponsive() { raiseThreads() }
-
-var raiseThreads = sync.OnceFunc(func() {
-	n := runtime.GOMAXPROCS(0)
-	cores.Store(int64(n))
+func StayResponsive() {
+	n := pinCores()
+	setting.Lock()
+	defer setting.Unlock()
+	setting.raised = true
 	runtime.GOMAXPROCS((crowding+1)*n + 2)
+}
+
+// setting guards each change of GOMAXPROCS.
+var setting struct {
+	sync.Mutex
+	raised bool
+}
+
+// pinCores must come before the first such change.
+var pinCores = sync.OnceValue(func() int {
+	cores.Store(int64(runtime.GOMAXPROCS(0)))
+	return Cores()
 })

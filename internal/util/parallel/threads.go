@@ -1,0 +1,90 @@
+package parallel
+
+import (
+	"context"
+	"math"
+	"runtime"
+	"slices"
+	"time"
+
+	"hustings/internal/util/cputime"
+	"hustings/internal/util/wait"
+)
+
+const (
+	// The load is measured every loadTick, or every idleTick while it is under idleLoad cores.
+	loadTick, idleTick = 100 * time.Millisecond, time.Second
+	idleLoad           = 0.1
+	// A steady load is one that has been seen for steadyTicks. It gets spareThreads times the cores that it took at most.
+	steadyTicks, spareThreads = 10, 1.5
+	// One thread alone would look at the network only every 10 ms during a long step.
+	leastThreads = 2
+	// A load that fills this share of the threads may be any size.
+	fullShare = 0.85
+	// With longQueue goroutines for each thread at two ticks in a row, the threads count as full. The host may be taking much of their time.
+	longQueue = 8
+)
+
+// FollowLoad keeps a server's threads to those that its load needs, until ctx ends or StayResponsive is called.
+//
+// Go wakes a sleeping thread for every goroutine that becomes ready, and that thread searches all the others for
+// work. With many cores and short requests, that is a sixth of a node's time. See journal/voting/threads-follow-the-load.md.
+func FollowLoad(ctx context.Context) error {
+	f := follower{cores: pinCores()}
+	threads, tick := f.cores, loadTick
+	var before time.Duration
+	for began := time.Now(); wait.ForBeat(ctx, tick); began = time.Now() {
+		used, err := cputime.Used()
+		if err != nil {
+			return err
+		}
+		load := (used - before).Seconds() / max(time.Since(began), loadTick/2).Seconds()
+		before = used
+		threads, tick = f.next(threads, load, Busy() > longQueue*threads)
+		if !setThreads(threads) {
+			break
+		}
+	}
+	return nil
+}
+
+type follower struct {
+	cores int
+	// loads holds the latest ones, in cores, since the program was last idle or short of threads.
+	loads []float64
+	// queued says that the last tick found a long queue.
+	queued bool
+}
+
+// next returns the threads to have after a tick with some load, and the time until the next tick.
+// A program that is idle, or short of threads, gets all its cores, so that no burst has to wait for them.
+func (f *follower) next(threads int, load float64, queued bool) (int, time.Duration) {
+	if queued && f.queued {
+		load = max(load, fullShare*float64(threads))
+	}
+	f.queued = queued
+	f.loads = append(f.loads[max(len(f.loads)+1-steadyTicks, 0):], load)
+	peak := slices.Max(f.loads)
+	needed := min(max(int(math.Ceil(spareThreads*peak)), leastThreads), f.cores)
+	switch {
+	case peak < idleLoad:
+		f.loads = nil
+		return f.cores, idleTick
+	case load > fullShare*float64(threads):
+		f.loads = nil
+		return f.cores, loadTick
+	case len(f.loads) < steadyTicks:
+		return threads, loadTick
+	}
+	return needed, loadTick
+}
+
+// setThreads reports false, and does nothing, once StayResponsive has been called.
+func setThreads(n int) bool {
+	setting.Lock()
+	defer setting.Unlock()
+	if !setting.raised {
+		runtime.GOMAXPROCS(n) // It stops the world only for a change.
+	}
+	return !setting.raised
+}
