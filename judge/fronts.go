@@ -69,7 +69,9 @@ var falsehoods = []struct {
 func (c *cluster) front(name string, current *atomic.Pointer[falsehood], toPage *atomic.Pointer[pageLie], told *atomic.Int64) {
 	n, own := c.nodes[name], fmt.Sprint(subnet, firstGenerator)
 	proxy := httputil.NewSingleHostReverseProxy(must(url.Parse(n.url)))
-	proxy.Transport = &http.Transport{ForceAttemptHTTP2: true, DialContext: (&net.Dialer{LocalAddr: &net.TCPAddr{IP: net.ParseIP(own)}}).DialContext}
+	transport := onlyHTTP2()
+	transport.DialContext = (&net.Dialer{LocalAddr: &net.TCPAddr{IP: net.ParseIP(own)}}).DialContext
+	proxy.Transport = transport
 	proxy.ErrorLog = log.New(io.Discard, "", 0)
 	proxy.ModifyResponse = func(answer *http.Response) error {
 		lie := toPage.Load()

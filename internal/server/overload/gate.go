@@ -66,6 +66,8 @@ type gate struct {
 	full func() bool
 	// wanted, if set, returns how many newcomers a second keep the role at work.
 	wanted func() float64
+	// serial, if set, reports whether devices make one request at a time.
+	serial func() bool
 	// nodes is the allowance for the handshakes of other nodes.
 	nodes *rate.Limiter
 
@@ -308,12 +310,16 @@ type watchedSocket interface{ hasLeft() bool }
 
 // hasLeft reports whether a client is known to have given up, so that its handshake would be wasted.
 func hasLeft(conn net.Conn) bool {
-	gated, ok := conn.(*gatedConn)
-	if !ok {
-		return false
-	}
-	watched, ok := gated.socket.(watchedSocket)
+	watched, ok := socketOf(conn).(watchedSocket)
 	return ok && watched.hasLeft()
+}
+
+// socketOf returns the socket beneath a connection that has come through a gate, or nil.
+func socketOf(conn net.Conn) socket {
+	if gated, ok := conn.(*gatedConn); ok {
+		return gated.socket
+	}
+	return nil
 }
 
 // guard returns TLS settings under which each handshake passes the gate.
@@ -321,7 +327,8 @@ func (g *gate) guard(config *tls.Config) *tls.Config {
 	if config == nil {
 		return nil
 	}
-	config = config.Clone()
+	config, serial := config.Clone(), config.Clone()
+	serial.NextProtos = []string{"http/1.1"}
 	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 		if hasLeft(hello.Conn) {
 			return nil, net.ErrClosed
@@ -332,6 +339,9 @@ func (g *gate) guard(config *tls.Config) *tls.Config {
 		}
 		if hasLeft(hello.Conn) {
 			return nil, net.ErrClosed
+		}
+		if g.chooseVersion(hello) {
+			return serial, nil
 		}
 		return nil, nil //nolint:nilnil // That keeps the settings as they are.
 	}

@@ -203,9 +203,6 @@ func (l *Limiter) accept(ctx context.Context, conn net.Conn) context.Context {
 		gated.crowding = &c.crowding
 		gated.plain = conn == gated
 	}
-	if conn == BeneathTLS(conn) {
-		sendAtOnce(conn)
-	}
 	c.self = queueItem{limiter: l, conn: c, memory: connectionMemory}
 	l.change(func() {
 		l.connections[conn] = c
@@ -395,7 +392,6 @@ func Exempt(ctx context.Context, work func()) {
 // the gate, until that party is favoured on another. So no crowd of voters comes between nodes that need one another.
 func Favour(ctx context.Context, party election.Party) {
 	if request, ok := ctx.Value(requestKey{}).(*queueItem); ok {
-		sendAtOnce(request.conn.Conn)
 		l := request.limiter
 		l.change(func() {
 			if former := l.favoured[party]; former != nil {

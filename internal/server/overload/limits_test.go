@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"math"
 	"net"
 	"net/http"
 	"net/http/httptest"
@@ -268,10 +269,13 @@ func TestRequestsThatHaveBeenReadDoNotWaitAtTheGate(t *testing.T) {
 
 func TestMembersRoomFollowsTheMachine(t *testing.T) {
 	for _, c := range []struct{ gib, files, thinkers int }{{0, 15_000, 8192}, {2, 750_000, 8192}, {32, 750_000, 32768}, {512, 15_000, 20625}} {
-		got := memberMemory(uint64(c.gib)<<30, c.files) / connectionMemory
+		got := memberMemory(uint64(c.gib)<<30, math.MaxInt64, c.files) / connectionMemory
 		if got != c.thinkers {
 			t.Errorf("%d GiB and %d files give memory for %d connections, want %d", c.gib, c.files, got, c.thinkers)
 		}
+	}
+	if got := memberMemory(8<<30, 7<<30, 750_000) / (connectionMemory + requestMemory); got < 100_000 {
+		t.Errorf("7 GiB of its own give a node memory for %d waiting requests", got)
 	}
 }
 

@@ -19,7 +19,7 @@ const pushDelay = 4 * time.Millisecond
 //
 // Linux would send each first acknowledgement in a packet of its own, and here it goes with the answer.
 // Package http writes every HTTP/2 frame apart, and a large one in two pieces, so one voter's
-// answers would take dozens of packets. Here the sockets are corked, and are pushed after pushDelay.
+// answers would take dozens of packets. Here such a socket can be corked, and is then pushed after pushDelay.
 //
 // A connection is also accepted only once its first bytes have come, or after a second, so that it reaches the gate at once.
 func savePackets(listener *net.TCPListener) (net.Listener, error) {
@@ -59,7 +59,6 @@ func (l *corkingListener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	_ = setOption(conn, syscall.TCP_CORK, 1) // Without it, the connection only takes more packets.
 	return &corkedConn{socket: conn, raw: conn, listener: l}, nil
 }
 
@@ -90,16 +89,11 @@ type corkedConn struct {
 	raw      syscall.Conn
 	listener *corkingListener
 	waiting  atomic.Bool
-	uncorked atomic.Bool
+	corked   atomic.Bool
 }
 
-func (c *corkedConn) uncork() {
-	if c.uncorked.Load() {
-		return
-	}
-	err := setOption(c.raw, syscall.TCP_CORK, 0)
-	c.uncorked.Store(err == nil) // If the cork stays, so do the pushes.
-}
+// cork may fail, and the connection then only takes more packets.
+func (c *corkedConn) cork() { c.corked.Store(setOption(c.raw, syscall.TCP_CORK, 1) == nil) }
 
 func (c *corkedConn) hasLeft() bool {
 	info, err := tcpInfo(c.raw) // If this fails, the handshake will show how things stand.
@@ -108,10 +102,7 @@ func (c *corkedConn) hasLeft() bool {
 
 func (c *corkedConn) Write(data []byte) (int, error) {
 	n, err := c.socket.Write(data)
-	if c.uncorked.Load() {
-		return n, err
-	}
-	if l := c.listener; !c.waiting.Swap(true) {
+	if l := c.listener; c.corked.Load() && !c.waiting.Swap(true) {
 		l.mu.Lock()
 		defer l.mu.Unlock()
 		l.written = append(l.written, c)

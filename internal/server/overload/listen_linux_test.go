@@ -1,16 +1,20 @@
 package overload
 
 import (
-	"context"
 	"crypto/tls"
 	"errors"
+	"fmt"
+	"log/slog"
 	"net"
+	"net/http"
 	"os"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
 
-	"hustings/internal/protocol/election"
+	"hustings/internal/server/node/selfsigned"
+	"hustings/internal/transport/remote"
 )
 
 // The listener accepts nothing, so the kernel holds a few connections and ignores all further tries.
@@ -66,34 +70,41 @@ func TestNoHandshakeForOneWhoHasLeft(t *testing.T) {
 	}
 }
 
-// A member's own connection keeps its cork. A proxy's, which has no TLS, and another party's do not.
-func TestWhoIsCorked(t *testing.T) {
-	l := &gatedListener{Listener: must(savePackets(must(net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})))), gate: new(gate)}
-	defer l.Close()
+// Only a device that makes one request at a time gets HTTP/1.1, and only another device's socket is corked.
+func TestWhoGetsWhichVersion(t *testing.T) {
+	l := New()
 	l.gate.room = func(int) int { return 1 }
-	for who, want := range map[string]int{"member": 1, "proxy": 0, "party": 0} {
-		client := must(net.Dial("tcp", l.Addr().String()))
-		defer client.Close()
-		must(client.Write([]byte{0}))
-		conn := must(l.Accept())
-		defer conn.Close()
-		raw := conn.(*gatedConn).socket.(*corkedConn).raw
-		if who != "proxy" {
-			conn = tls.Server(conn, new(tls.Config))
-		}
-		limiter := newLimiter(publicMemory, 1)
-		ctx := limiter.accept(t.Context(), conn)
-		if who == "party" {
-			request := &queueItem{limiter: limiter, conn: limiter.connections[conn]}
-			Favour(context.WithValue(ctx, requestKey{}, request), election.Party{Role: election.Issuer})
-		}
-		var got int
-		err := control(raw, func(fd int) (err error) {
-			got, err = syscall.GetsockoptInt(fd, syscall.IPPROTO_TCP, syscall.TCP_CORK)
+	var serial atomic.Bool
+	l.PreferSerial(serial.Load)
+	server := &http.Server{Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		raw := socketOf(BeneathTLS(r.Context().Value(connectionKey{}).(*connection).Conn)).(*corkedConn).raw
+		must(0, control(raw, func(fd int) error {
+			_, err := fmt.Fprint(w, r.Proto, " cork ", must(syscall.GetsockoptInt(fd, syscall.IPPROTO_TCP, syscall.TCP_CORK)))
 			return err
-		})
-		if got != want || err != nil {
-			t.Errorf("a %s's cork is %d, not %d: %v", who, got, want, err)
+		}))
+	})}
+	pem := must(selfsigned.New("127.0.0.1"))
+	server.TLSConfig = &tls.Config{Certificates: []tls.Certificate{must(tls.X509KeyPair(pem, pem))}}
+	l.Limit(server)
+	listener := must(Listen("127.0.0.1:0", slog.Default()))
+	go server.ServeTLS(l.Gated(listener), "", "") //nolint:errcheck // It ends with the test.
+	defer server.Close()
+
+	browser := []string{"h2", "http/1.1"}
+	for _, c := range []struct {
+		serial bool
+		offer  []string
+		want   string
+	}{
+		{true, browser, "HTTP/1.1 cork 0"},
+		{false, browser, "HTTP/2.0 cork 1"},
+		{true, append(browser, NodeProtocol), "HTTP/2.0 cork 0"},
+		{true, remote.NewTransport().TLSClientConfig.NextProtos, "HTTP/2.0 cork 0"},
+	} {
+		serial.Store(c.serial)
+		client := &http.Client{Transport: &http.Transport{ForceAttemptHTTP2: true, TLSClientConfig: &tls.Config{InsecureSkipVerify: true, NextProtos: c.offer}}}
+		if got := must(remote.Call(t.Context(), client, "https://"+listener.Addr().String(), nil, 100, time.Minute)); string(got) != c.want {
+			t.Errorf("%v, where serial is %v: %s, not %s", c.offer, c.serial, got, c.want)
 		}
 	}
 }

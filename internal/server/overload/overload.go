@@ -15,8 +15,6 @@ import (
 	"net"
 	"net/http"
 
-	"github.com/KimMachineGun/automemlimit/memlimit"
-
 	"hustings/internal/protocol/election"
 )
 
@@ -26,18 +24,17 @@ func New() *Limiter { return newLimiter(publicMemory, publicFiles) }
 // NewSmall returns a limiter for a server that only a few people use.
 func NewSmall() *Limiter { return newLimiter(handshakeMemory, publicFiles) }
 
-// ForMembers returns a limiter for a role that serves members. It is sized by the memory of the node's container, or else of its machine.
+// ForMembers returns a limiter for a role that serves members.
 func ForMembers(role election.Role, log *slog.Logger) *Limiter {
-	machine, err := memlimit.ApplyFallback(memlimit.FromCgroup, memlimit.FromSystem)()
-	if err != nil {
-		log.Warn("cannot tell how much memory it has, and keeps few connections", "error", err)
-	}
-	l := newLimiter(memberMemory(machine, share(memberFiles)), memberFiles)
+	l := newMemberLimiter(memberFiles, log)
 	if role == election.Issuer {
 		l.window = issuerWindow
 	}
 	return l
 }
+
+// ForRouter returns a limiter for a server that passes members' requests on, and needs a second file for each.
+func ForRouter(log *slog.Logger) *Limiter { return newMemberLimiter(publicFiles, log) }
 
 // LimitPeers bounds the connections to a peer listener, before and after they prove a key. holder gives the key under which one is counted.
 func LimitPeers(server *http.Server, holder func(*tls.ConnectionState) election.PublicKey) {

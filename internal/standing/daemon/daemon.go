@@ -22,12 +22,14 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"hustings/internal/protocol/election"
 	"hustings/internal/server/node"
+	"hustings/internal/server/overload"
 	"hustings/internal/setup"
 	"hustings/internal/standing/groupapi"
 	"hustings/internal/standing/ledger"
@@ -74,6 +76,8 @@ type daemon struct {
 	overdrawn wait.Value[map[string]bool]
 	// beginning keeps the roles of one call from each beginning its journal of secrets.
 	beginning sync.Mutex
+	// sideBySide counts the running issuers whose devices make several requests at once.
+	sideBySide atomic.Int64
 }
 
 // Run serves until ctx ends, and then stops its processes.
@@ -161,7 +165,8 @@ func (d *daemon) listen(front node.Front, url string) (*node.Node, error) {
 	standIn := &election.Election{ID: d.ledger.State().Charter().ID}
 	n, err := front.OpenKeyless(standIn, election.Party{Role: "group"}, url, setup.FilesIn(d.ledger.Dir).KeyDir)
 	if err == nil {
-		n.Log, n.Health = d.Log, d.health
+		n.Log, n.Health, n.Limiter = d.Log, d.health, overload.ForRouter(d.Log)
+		n.Limiter.PreferSerial(func() bool { return d.sideBySide.Load() == 0 })
 	}
 	return n, err
 }

@@ -9,7 +9,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"runtime"
 	"strings"
 	"sync"
 	"time"
@@ -25,6 +24,7 @@ import (
 	"hustings/internal/standing/enrol"
 	"hustings/internal/standing/groupapi"
 	"hustings/internal/transport/boardapi"
+	"hustings/internal/util/parallel"
 	"hustings/internal/util/wait"
 )
 
@@ -65,6 +65,10 @@ func (d *daemon) supervise(ctx context.Context, name string, role election.Role,
 	d.routes.Store(groupapi.ServerName(name, role), r)
 	defer d.routes.Delete(groupapi.ServerName(name, role))
 	defer r.transport.CloseIdleConnections()
+	if role == election.Issuer && node.AsksSideBySide(d.caseOf(name).Election) {
+		d.sideBySide.Add(1)
+		defer d.sideBySide.Add(-1)
+	}
 	longest := func() time.Duration {
 		if role == election.Registrar && d.caseOf(name).Phase >= election.Approved {
 			return lastMailingPause
@@ -121,7 +125,7 @@ func budget(members int) []string {
 	if members > small {
 		return nil
 	}
-	return []string{"GOGC=200", fmt.Sprint("GOMAXPROCS=", min(runtime.GOMAXPROCS(0), 2+members/membersPerCore))}
+	return []string{"GOGC=200", fmt.Sprint("GOMAXPROCS=", min(parallel.Cores(), 2+members/membersPerCore))}
 }
 
 // Lifeline returns a context for a supervised process, which ends with its standard input. The process is ended soon after, whatever it is doing.

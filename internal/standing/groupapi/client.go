@@ -70,7 +70,9 @@ func At(origin, url string) remote.Peer {
 	client, found := clients.Load(origin)
 	if !found {
 		transport := remote.NewTransport()
-		transport.TLSClientConfig = remote.AnyAuthority(origin)
+		config := remote.AnyAuthority(origin)
+		config.NextProtos = transport.TLSClientConfig.NextProtos
+		transport.TLSClientConfig = config
 		client, _ = clients.LoadOrStore(origin, &http.Client{Transport: transport, CheckRedirect: remote.NoRedirect})
 	}
 	return remote.Peer{URL: url, Client: client.(*http.Client)}
