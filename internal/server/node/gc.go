@@ -9,7 +9,6 @@ import (
 	"runtime/metrics"
 	"time"
 
-	"hustings/internal/util/parallel"
 	"hustings/internal/util/wait"
 )
 
@@ -33,7 +32,7 @@ func TuneServer(ctx context.Context) {
 	}
 	go TuneCollector(ctx)
 	go func() {
-		if err := parallel.FollowLoad(ctx); err != nil {
+		if err := followLoad(ctx); err != nil {
 			slog.Warn("cannot measure its load, and keeps its threads as they are", "error", err)
 		}
 	}()

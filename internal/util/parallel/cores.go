@@ -42,6 +42,17 @@ func StayResponsive() {
 	runtime.GOMAXPROCS((crowding+1)*n + 2)
 }
 
+// SetThreads sets GOMAXPROCS, and leaves Cores as it is. Once StayResponsive has been called, it does nothing and reports false.
+func SetThreads(n int) bool {
+	pinCores()
+	setting.Lock()
+	defer setting.Unlock()
+	if !setting.raised {
+		runtime.GOMAXPROCS(n) // It stops the world only for a change.
+	}
+	return !setting.raised
+}
+
 // setting guards each change of GOMAXPROCS.
 var setting struct {
 	sync.Mutex

@@ -1,13 +1,13 @@
-package parallel
+package node
 
 import (
 	"context"
 	"math"
-	"runtime"
 	"slices"
 	"time"
 
 	"hustings/internal/util/cputime"
+	"hustings/internal/util/parallel"
 	"hustings/internal/util/wait"
 )
 
@@ -25,12 +25,12 @@ const (
 	longQueue = 8
 )
 
-// FollowLoad keeps a server's threads to those that its load needs, until ctx ends or StayResponsive is called.
+// followLoad keeps a server's threads to those that its load needs, until ctx ends or parallel.StayResponsive is called.
 //
 // Go wakes a sleeping thread for every goroutine that becomes ready, and that thread searches all the others for
 // work. With many cores and short requests, that is a sixth of a node's time. See journal/voting/threads-follow-the-load.md.
-func FollowLoad(ctx context.Context) error {
-	f := follower{cores: pinCores()}
+func followLoad(ctx context.Context) error {
+	f := threadCount{cores: parallel.Cores()}
 	threads, tick := f.cores, loadTick
 	var before time.Duration
 	for began := time.Now(); wait.ForBeat(ctx, tick); began = time.Now() {
@@ -40,15 +40,15 @@ func FollowLoad(ctx context.Context) error {
 		}
 		load := (used - before).Seconds() / max(time.Since(began), loadTick/2).Seconds()
 		before = used
-		threads, tick = f.next(threads, load, Busy() > longQueue*threads)
-		if !setThreads(threads) {
+		threads, tick = f.next(threads, load, parallel.Busy() > longQueue*threads)
+		if !parallel.SetThreads(threads) {
 			break
 		}
 	}
 	return nil
 }
 
-type follower struct {
+type threadCount struct {
 	cores int
 	// loads holds the latest ones, in cores, since the program was last idle or short of threads.
 	loads []float64
@@ -58,7 +58,7 @@ type follower struct {
 
 // next returns the threads to have after a tick with some load, and the time until the next tick.
 // A program that is idle, or short of threads, gets all its cores, so that no burst has to wait for them.
-func (f *follower) next(threads int, load float64, queued bool) (int, time.Duration) {
+func (f *threadCount) next(threads int, load float64, queued bool) (int, time.Duration) {
 	if queued && f.queued {
 		load = max(load, fullShare*float64(threads))
 	}
@@ -77,14 +77,4 @@ func (f *follower) next(threads int, load float64, queued bool) (int, time.Durat
 		return threads, loadTick
 	}
 	return needed, loadTick
-}
-
-// setThreads reports false, and does nothing, once StayResponsive has been called.
-func setThreads(n int) bool {
-	setting.Lock()
-	defer setting.Unlock()
-	if !setting.raised {
-		runtime.GOMAXPROCS(n) // It stops the world only for a change.
-	}
-	return !setting.raised
 }

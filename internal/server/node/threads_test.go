@@ -1,4 +1,4 @@
-package parallel
+package node
 
 import (
 	"math/rand/v2"
@@ -9,7 +9,7 @@ import (
 func TestThreadsFollowTheLoad(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
 	for range 200 {
-		f := follower{cores: 1 + random.IntN(64)}
+		f := threadCount{cores: 1 + random.IntN(64)}
 		threads, speed := f.cores, []float64{1, 0.5}[random.IntN(2)]
 		for range 20 {
 			demand := random.Float64() * random.Float64() * float64(f.cores)
@@ -20,7 +20,8 @@ func TestThreadsFollowTheLoad(t *testing.T) {
 			for tick := range 4 * steadyTicks {
 				supply := speed * float64(threads)
 				short := demand > supply
-				if shortFor++; !short || threads == f.cores {
+				shortFor++
+				if !short || threads == f.cores {
 					shortFor = 0
 				}
 				if shortFor > map[float64]int{1: 1, 0.5: 15}[speed] {
