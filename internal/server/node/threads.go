@@ -31,6 +31,7 @@ const (
 // work. With many cores and short requests, that is a sixth of a node's time. See journal/voting/threads-follow-the-load.md.
 func followLoad(ctx context.Context) error {
 	f := threadCount{cores: parallel.Cores()}
+	defer parallel.SetThreads(f.cores)
 	threads, tick := f.cores, loadTick
 	var before time.Duration
 	for began := time.Now(); wait.ForBeat(ctx, tick); began = time.Now() {
