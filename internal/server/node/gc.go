@@ -31,6 +31,11 @@ func TuneServer(ctx context.Context) {
 		slog.Debug("cannot lengthen the timers' slack, and will wake more often", "error", err)
 	}
 	go TuneCollector(ctx)
+	go func() {
+		if err := followLoad(ctx); err != nil {
+			slog.Warn("cannot measure its load, and keeps its threads as they are", "error", err)
+		}
+	}()
 }
 
 // TuneCollector keeps the garbage collector's pace in step with the heap until

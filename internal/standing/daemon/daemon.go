@@ -22,12 +22,14 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"hustings/internal/protocol/election"
 	"hustings/internal/server/node"
+	"hustings/internal/server/overload"
 	"hustings/internal/setup"
 	"hustings/internal/standing/groupapi"
 	"hustings/internal/standing/ledger"
@@ -51,8 +53,8 @@ type Config struct {
 	// Command returns the command that calls RunNode, Publish or a registrar's enrol.Run, in the group's folder.
 	// It ends as Blocked says.
 	Command func(name string, role election.Role) *exec.Cmd
-	// Started, if not nil, is called once this is the group's one server, and may add routes to its URL.
-	Started func(routes *http.ServeMux)
+	// Beside, if not nil, is called once this is the group's one server. It may add routes to the group's URL, and returns a task to run.
+	Beside func(routes *http.ServeMux) (func(context.Context) error, error)
 	// Space is durable.Space, unless a test has put another in its place.
 	Space func(dir string) (free, size float64, err error)
 	Log   *slog.Logger
@@ -74,6 +76,8 @@ type daemon struct {
 	overdrawn wait.Value[map[string]bool]
 	// beginning keeps the roles of one call from each beginning its journal of secrets.
 	beginning sync.Mutex
+	// sideBySide counts the running issuers whose devices make several requests at once.
+	sideBySide atomic.Int64
 }
 
 // Run serves until ctx ends, and then stops its processes.
@@ -123,8 +127,12 @@ func Run(ctx context.Context, l *ledger.Ledger, c Config) error {
 	if err := l.Change(ctx, func(*ledger.State) (*ledger.Fact, error) { return &ledger.Fact{Run: d.run}, nil }); err != nil {
 		return err
 	}
-	if c.Started != nil {
-		c.Started(public.Public)
+	if c.Beside != nil {
+		task, err := c.Beside(public.Public)
+		if err != nil {
+			return err
+		}
+		tasks.Go(func() error { return task(ctx) })
 	}
 	if peers != nil {
 		tasks.Go(func() error { return d.servePeers(ctx, peers) })
@@ -157,7 +165,8 @@ func (d *daemon) listen(front node.Front, url string) (*node.Node, error) {
 	standIn := &election.Election{ID: d.ledger.State().Charter().ID}
 	n, err := front.OpenKeyless(standIn, election.Party{Role: "group"}, url, setup.FilesIn(d.ledger.Dir).KeyDir)
 	if err == nil {
-		n.Log, n.Health = d.Log, d.health
+		n.Log, n.Health, n.Limiter = d.Log, d.health, overload.ForRouter(d.Log)
+		n.Limiter.PreferSerial(func() bool { return d.sideBySide.Load() == 0 })
 	}
 	return n, err
 }
