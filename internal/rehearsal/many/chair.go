@@ -166,6 +166,11 @@ func (m *meeting) takeVote(ctx context.Context, motion *motion, first bool) (*pu
 		return nil
 	})
 	m.keepOpen(ctx, p.number, opened.Add(motion.Open()))
+	if m.patient {
+		if err := m.awaitEach(ctx, eventVoted+p.name()+"/", m.Machines.Generators()); err != nil {
+			return nil, err
+		}
+	}
 	p.closed = time.Now()
 	if err := m.insist(ctx, func(ctx context.Context) error { return m.chair.Close(ctx, p.number, 0) }); err != nil {
 		return nil, err

@@ -67,6 +67,34 @@ func TestOverlappingElectionsOutlastFaults(t *testing.T) {
 	}
 }
 
+func TestAMeetingWithClassesIsRehearsed(t *testing.T) {
+	w, err := workload.Parse([]byte(`{"seed": 1, "members": 60, "arrivals": [{"seconds": 0.5, "per_second": 100}],
+		"classes": [{"id": "full", "share": 0.6, "weight": 3}, {"id": "youth", "share": 0.4}],
+		"behaviour": {"retry_same": 0.2, "second_ballot": 0.2, "second_credential": 0.2, "ineligible": 0.1, "forged_credential": 0.1, "blank": 0.1},
+		"faults": [{"at": "round:1+0s", "do": "kill", "node": "board:leader"}, {"at": "round:1:close+0s", "do": "kill", "node": "mixer:2"}],
+		"rounds": [{"at_seconds": 1, "open_seconds": 1, "turnout": 0.8, "contests": [{"id": "m", "rule": "motion"}]},
+			{"open_seconds": 1, "turnout": 1, "contests": [{"id": "n", "rule": "scottish-stv", "seats": 1, "candidates": 3, "classes": ["youth"]}]}]}`))
+	if err != nil {
+		t.Fatal(err)
+	}
+	o := rehearsal.Options{Program: buildPrograms(t), Dir: t.TempDir(), Logf: t.Logf}
+	counts := workload.Counts{election.Board: 1, election.Issuer: 1, election.Intake: 1, election.Mixer: 2}
+	r, err := rehearse(t.Context(), w, counts, rehearsal.Settings{Suite: election.TestSmall, Registrars: 2, NewDevices: 0.2}, o, func(c *coordinator) agenda {
+		m := newMeeting(c)
+		m.patient = true
+		return m
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if !r.OK || len(r.Rounds) != 2 || r.Counted != r.Rounds[0].Saved+r.Rounds[1].Saved {
+		t.Fatalf("%d counted, in %+v, with these violations:\n%s", r.Counted, r.Rounds, strings.Join(r.Violations, "\n"))
+	}
+	if all, youth := r.Rounds[0], r.Rounds[1]; all.Present != 50 || youth.Present >= 25 || youth.Saved == 0 || youth.PutToShown == 0 || youth.MemoryMiB[election.Mixer] == 0 {
+		t.Errorf("the rounds are %+v", r.Rounds)
+	}
+}
+
 func TestBadWorkloadsOfElectionsAreRefused(t *testing.T) {
 	const good = `{"members": 60, "faults": [{"at": "voting+2s", "do": "destroy", "node": "board:1"}],
 		"elections": [{"count": 2, "members": [20, 50], "turnout": 0.5, "opens_seconds": [0, 1], "closes_seconds": [28, 28], "contests": [{"id": "m", "rule": "motion"}]}]}`

@@ -41,6 +41,8 @@ type meeting struct {
 	floor chan struct{}
 	puts  []*put
 	lost  losses
+	// patient keeps each round open until every member is done, and so departs from the workload.
+	patient bool
 }
 
 // slotClasses has the class of each slot, as the registrars drew them. It is nil with one class.
