@@ -47,8 +47,8 @@ func (c *Chair) MembersURL() string {
 	return c.id.Network.URLs(c.id.Election, election.Issuer)[0] + "/"
 }
 
-// RecordURL is an address of the meeting's public record.
-func (c *Chair) RecordURL() string { return c.id.Network.URLs(c.id.Election, election.Board)[0] }
+// RecordURLs are the addresses of the meeting's public record, one for each replica.
+func (c *Chair) RecordURLs() []string { return c.id.Network.URLs(c.id.Election, election.Board) }
 
 // maxPrepared leaves room, among a meeting's live rounds, for one that is being counted and one from the floor.
 const maxPrepared = election.MaxLiveRounds - 2

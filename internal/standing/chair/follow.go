@@ -35,7 +35,7 @@ func (c *Chair) Run(ctx context.Context) error {
 
 // follow reads the meeting's log to its end, and starts the check of each round that it finds.
 func (c *Chair) follow(ctx context.Context, tasks *errgroup.Group) error {
-	log := remote.NewLog(c.id.Election, remote.Servers(client, c.id.Network.URLs(c.id.Election, election.Board)...))
+	log := remote.NewLog(c.id.Election, remote.Servers(client, c.RecordURLs()...))
 	log.Patient = true
 	// After a restart, the rounds that are over are checked one at a time, beside those that are under way.
 	backlog := semaphore.NewWeighted(1)

@@ -21,10 +21,12 @@ var minutes = template.Must(template.New("minutes").Funcs(template.FuncMap{
 
 // WriteMinutes writes, as a page that needs no other file, each vote so far with its result or the reason why it has none.
 func WriteMinutes(w io.Writer, c *chair.Chair) error {
+	e := c.Meeting()
 	return minutes.Execute(w, struct {
 		view
-		Officer, Record string
-	}{viewOf(c.Meeting(), c.State.Load()), c.Meeting().Officer.Name, c.RecordURL()})
+		Officer, Began string
+		Records        []string
+	}{viewOf(e, c.State.Load()), e.Officer.Name, (&audit.Report{Manifest: &e.Manifest}).FormatTime(e.Opens), c.RecordURLs()})
 }
 
 func (s *server) serveMinutes(w http.ResponseWriter, _ *http.Request) {
