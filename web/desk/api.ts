@@ -10,6 +10,7 @@ export interface Office extends Powers {
   readonly calls_a_year: number;
   readonly least_notice_seconds: number;
   readonly confirm?: boolean;
+  readonly meetings?: boolean;
 }
 
 export type Stage =
@@ -27,6 +28,7 @@ export interface Line {
   readonly closes: number;
   readonly members: number;
   readonly ballots: number;
+  readonly meeting?: boolean;
   readonly stuck?: boolean;
 }
 
@@ -45,6 +47,7 @@ export interface State extends Line {
   readonly fingerprint: string;
   readonly record: string;
   readonly board: string;
+  readonly members_page?: string;
   readonly own: boolean;
   readonly closes_by_hand: boolean;
   readonly held_open: boolean;
@@ -92,7 +95,7 @@ export const askDesk = asker<{
   "sign-in": [string, unknown];
   "sign-out": [null, unknown];
   overview: [null, Overview];
-  drafts: [{ office: string; zone: string; from?: string }, string];
+  drafts: [{ office: string; zone: string; from?: string; meeting?: boolean }, string];
   people: [null, readonly Person[]];
   "people/add": [Person, string];
   "people/remove": [string, unknown];

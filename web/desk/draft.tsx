@@ -14,12 +14,13 @@ function CallView({ id, editor, office }: { id: string; editor: Editor; office: 
   // The question holds the version that the officer has read, so that nothing else can be called.
   const [version, setVersion] = useState<string>();
   const { manifest, preview } = editor.draft ?? {};
+  const noun = manifest?.meeting ? "meeting" : "election";
   async function call(version: string) {
     location.replace(`#election/${await askDraft(id)("call", version)}`);
   }
   return (
     <div class="stack narrow">
-      <Heading>Call the election</Heading>
+      <Heading>Call the {noun}</Heading>
       {editor.problems && <Problems editor={editor} inForm={false} />}
       {manifest && (
         <div class="card">
@@ -46,7 +47,7 @@ function CallView({ id, editor, office }: { id: string; editor: Editor; office: 
               disabled={editor.unsaved || !!editor.problems}
               onClick={() => setVersion(editor.version)}
             >
-              Call this election
+              Call this {noun}
             </button>
           </div>
         </div>
@@ -59,14 +60,14 @@ function CallView({ id, editor, office }: { id: string; editor: Editor; office: 
       )}
       {version && (
         <Question
-          title="Call this election?"
+          title={`Call this ${noun}?`}
           yes="Call it"
           step={() => call(version)}
           onClose={() => setVersion(undefined)}
         >
           <p>
-            The registrars will mail codes to {electorate(office)}. From then on the ballot cannot be edited, and the
-            call cannot be taken back.
+            The registrars will mail codes to {electorate(office)}. From then on the{" "}
+            {manifest?.meeting ? "roll" : "ballot"} cannot be edited, and the call cannot be taken back.
           </p>
         </Question>
       )}
@@ -79,6 +80,7 @@ export function DraftScreen({ id, overview }: { id: string; overview: Overview }
   const [view, setView] = useState<(typeof VIEWS)[number]>("Write");
   const [isDeleting, setDeleting] = useState(false);
   const office = overview.offices.find((each) => id.startsWith(`${each.id}.`));
+  const isMeeting = editor?.draft?.values?.meeting === true;
   const latest = overview.calls.find(({ draft }) => draft === id);
   async function remove() {
     await askDraft(id)("delete", null);
@@ -94,7 +96,7 @@ export function DraftScreen({ id, overview }: { id: string; overview: Overview }
       {editor && (
         <SaveBar editor={editor}>
           <nav class="tabs" aria-label="Draft">
-            {VIEWS.map((name) => (
+            {VIEWS.filter((name) => !isMeeting || name !== "Ballot").map((name) => (
               <button key={name} aria-current={name === view} onClick={() => setView(name)}>
                 {name}
               </button>
@@ -117,7 +119,7 @@ export function DraftScreen({ id, overview }: { id: string; overview: Overview }
         {editor && office && view === "Call" && <CallView {...{ id, editor, office }} />}
         {editor && view === "Write" && (
           <div class="spread narrow">
-            {button("Ballot", "Next: see the ballot")}
+            {isMeeting ? button("Call", "Next: the call") : button("Ballot", "Next: see the ballot")}
             <button class="link" onClick={() => setDeleting(true)}>
               Delete this draft
             </button>

@@ -7,6 +7,7 @@ import { Bar, Code, Heading, Notice } from "../ui/parts.tsx";
 import { useWatch } from "../ui/watch.ts";
 import { askCall, type Overview, type Stage, type State } from "./api.ts";
 import { Changes } from "./changes.tsx";
+import { MeetingLinks } from "./meeting.tsx";
 import { beginDraft } from "./overview.tsx";
 import { Badge, Failure, useStep } from "./parts.tsx";
 import { figure, when } from "./words.ts";
@@ -43,15 +44,21 @@ function Fact({ label, children }: { label: string; children: ComponentChildren 
   );
 }
 
-function Turnout({ ballots, members, mailings = [], stage }: State) {
+function Turnout({ ballots, members, mailings = [], stage, meeting }: State) {
   return (
     <section class="card">
-      <h2>Turnout</h2>
-      <p>
-        <strong class="figure">{turnoutShare("en-GB", ballots, members)}</strong> {figure(ballots)} of {figure(members)}{" "}
-        members {stage === "declared" ? "voted" : "have voted"}.
-      </p>
-      <Bar share={ballots / members} />
+      <h2>{meeting ? "The roll" : "Turnout"}</h2>
+      {meeting ? (
+        <p>It has {figure(members)} members.</p>
+      ) : (
+        <>
+          <p>
+            <strong class="figure">{turnoutShare("en-GB", ballots, members)}</strong> {figure(ballots)} of{" "}
+            {figure(members)} members {stage === "declared" ? "voted" : "have voted"}.
+          </p>
+          <Bar share={ballots / members} />
+        </>
+      )}
       {mailings.map(({ registrar, sent, unsent }) => (
         <p key={registrar} class="muted">
           <bdi>{registrar}</bdi>{" "}
@@ -64,7 +71,7 @@ function Turnout({ ballots, members, mailings = [], stage }: State) {
   );
 }
 
-function Result({ name, result }: State) {
+function Result({ name, result, meeting }: State) {
   return (
     <section class="card">
       <h2>Result</h2>
@@ -76,16 +83,22 @@ function Result({ name, result }: State) {
           </div>
         ))}
       </dl>
-      {!!result?.more && <p>Further contests in the declaration: {figure(result.more)}.</p>}
+      {!!result?.more && (
+        <p>
+          Further contests in the {meeting ? "minutes" : "declaration"}: {figure(result.more)}.
+        </p>
+      )}
       <p class="muted">The desk has checked every proof in the record, and counted the ballots again.</p>
-      <div class="actions">
-        <a class="button primary" href={`calls/${name}/declaration`} download>
-          Download the declaration
-        </a>
-        <a class="button" href={`calls/${name}/results`} download>
-          Download all result files
-        </a>
-      </div>
+      {!meeting && (
+        <div class="actions">
+          <a class="button primary" href={`calls/${name}/declaration`} download>
+            Download the declaration
+          </a>
+          <a class="button" href={`calls/${name}/results`} download>
+            Download all result files
+          </a>
+        </div>
+      )}
     </section>
   );
 }
@@ -141,15 +154,16 @@ export function ElectionScreen({ name, overview }: { name: string; overview: Ove
           <p class={isResting ? "muted" : "busy prose"}>{capital(waiting) || "Giving the call to every group…"}</p>
         ))}
       {!isOver && <Consent {...state} />}
+      {state.meeting && <MeetingLinks {...state} />}
       {state.result && <Result {...state} />}
       {state.members > 0 && stage !== "setup" && <Turnout {...state} />}
-      {turnout.length > 1 && <Table title="Turnout by class" rows={turnoutRows(turnout)} />}
+      {turnout.length > 1 && !state.meeting && <Table title="Turnout by class" rows={turnoutRows(turnout)} />}
       {state.warnings?.map((warning) => (
         <Notice key={warning} tone="warn">
           {capital(warning)}
         </Notice>
       ))}
-      {state.own && <Changes state={state} />}
+      {state.own && !state.meeting && <Changes state={state} />}
       <section class="card">
         <h2>Details</h2>
         <dl class="facts">
@@ -167,7 +181,7 @@ export function ElectionScreen({ name, overview }: { name: string; overview: Ove
         )}
         <div class="links">
           {stage !== "refused" && stage !== "called" && (
-            <a class="link" href={isOver ? state.record : state.board}>
+            <a class="link" href={isOver || state.meeting ? state.record : state.board}>
               The public record
             </a>
           )}

@@ -9,12 +9,13 @@ import { Badge, useStep } from "./parts.tsx";
 import { figure, rules, when } from "./words.ts";
 
 /** Makes a draft, as a copy of another if that is given, and opens it. */
-export async function beginDraft(office: string, from?: string): Promise<void> {
-  location.hash = `draft/${await askDesk("drafts", { office, from, zone: ownZone() })}`;
+export async function beginDraft(office: string, from?: string, meeting?: boolean): Promise<void> {
+  location.hash = `draft/${await askDesk("drafts", { office, from, meeting, zone: ownZone() })}`;
 }
 
-function timeOf({ stage, opens, closes, zone }: Line): string {
+function timeOf({ stage, opens, closes, zone, meeting }: Line): string {
   if (stage === "refused") return "";
+  if (meeting) return `A meeting on ${when(opens, zone)}`;
   if (stage === "voting" && closes) return `Closes ${when(closes, zone)}`;
   return `${["called", "setup", "approved"].includes(stage) ? "Opens" : "Opened"} ${when(opens, zone)}`;
 }
@@ -74,7 +75,7 @@ export function OverviewScreen({ overview }: { overview: Overview }) {
           title={line.title}
           notes={[titles.get(line.office) ?? "", timeOf(line)]}
         >
-          {line.members > 0 && line.stage !== "setup" && line.stage !== "approved" && (
+          {line.members > 0 && !line.meeting && line.stage !== "setup" && line.stage !== "approved" && (
             <div class="share">
               <Bar share={line.ballots / line.members} />
               <p class="muted">
@@ -88,7 +89,7 @@ export function OverviewScreen({ overview }: { overview: Overview }) {
   const isOver = ({ stage }: Line) => stage === "declared" || stage === "refused";
   function begin(event: SubmitEvent) {
     event.preventDefault();
-    if (office) run(() => beginDraft(office.id));
+    if (office) run(() => beginDraft(office.id, undefined, event.submitter?.id === "meeting"));
     else run(() => Promise.reject(new Error("first choose the office that calls it")));
   }
   return (
@@ -111,7 +112,14 @@ export function OverviewScreen({ overview }: { overview: Overview }) {
               </select>
             </div>
           )}
-          <button class="button primary">Write a new election</button>
+          <div class="actions">
+            <button class="button primary">Write a new election</button>
+            {(office ? [office] : offices).some(({ meetings }) => meetings) && (
+              <button id="meeting" class="button">
+                Plan a meeting
+              </button>
+            )}
+          </div>
         </div>
         {office && <p class="muted">{rules(office)}</p>}
         {shown}

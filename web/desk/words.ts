@@ -59,7 +59,8 @@ const STAGES: Readonly<Record<Stage, readonly [string, Tone]>> = {
   declared: ["Declared", "good"],
 };
 
-export function stageOf({ stage, stuck, closes }: Line): readonly [string, Tone] {
+export function stageOf({ stage, stuck, closes, meeting }: Line): readonly [string, Tone] {
   if (stuck) return ["Members cannot vote", "bad"];
+  if (meeting && stage === "declared") return ["Adjourned", "good"];
   return STAGES[stage === "voting" && closes === 0 ? "closing" : stage];
 }

@@ -251,16 +251,17 @@ const CLOSING = {
 
 export function electionForm(file: Values, powers?: Powers): Form {
   const when = fitting(file);
+  const meeting = file.meeting === true;
   const divides = powers?.classes ?? !powers;
   const intakes = tablesOf(file.group).filter(({ roles }) => textsOf(roles).includes("intake"));
   return {
     settings: [
-      { name: "title", label: "Title of the election", kind: "line" },
+      { name: "title", label: meeting ? "Title of the meeting" : "Title of the election", kind: "line" },
       { name: "introduction", label: "Introduction", kind: "text", hint: "Members also see it in their mail." },
       { name: "logo", label: "Logo", kind: "picture" },
-      { name: "opens", label: "Opens", kind: "time" },
-      { name: "closes", label: "Closes", kind: "time" },
-      ...when<Setting>(!powers?.shortest_poll_seconds, [
+      { name: "opens", label: meeting ? "Begins" : "Opens", kind: "time" },
+      { name: "closes", label: meeting ? "Is expected to end" : "Closes", kind: "time" },
+      ...when<Setting>(!powers?.shortest_poll_seconds && !meeting, [
         { name: "closes_by_hand", label: "The officer may stop the poll early", kind: "yes" },
       ]),
     ],
@@ -292,13 +293,15 @@ export function electionForm(file: Values, powers?: Powers): Form {
       ]),
     ],
     lists: [
-      {
-        name: "contest",
-        title: "Contests",
-        noun: "contest",
-        fresh: { id: freshId(file.contest, "contest"), rule: "motion", title: "" },
-        form: (contest) => contestForm(file, contest, powers),
-      },
+      ...when<List>(!meeting, [
+        {
+          name: "contest",
+          title: "Contests",
+          noun: "contest",
+          fresh: { id: freshId(file.contest, "contest"), rule: "motion", title: "" },
+          form: (contest) => contestForm(file, contest, powers),
+        },
+      ]),
       ...when<List>(divides && !file.constituencies, [
         {
           name: "class",
@@ -320,6 +323,6 @@ export function electionForm(file: Values, powers?: Powers): Form {
         },
       ]),
     ],
-    parts: divides || file.constituencies ? [CONSTITUENCIES, CLOSING] : [CLOSING],
+    parts: meeting ? [] : divides || file.constituencies ? [CONSTITUENCIES, CLOSING] : [CLOSING],
   };
 }

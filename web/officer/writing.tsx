@@ -176,7 +176,7 @@ export function FormView({ editor, powers }: { editor: Editor; powers?: Powers }
   const table = { editor, prefix: "", values };
   return (
     <div class="stack narrow">
-      <Heading>Write the election</Heading>
+      <Heading>{values.meeting === true ? "Plan the meeting" : "Write the election"}</Heading>
       <div class="card">
         <Settings {...table} form={form} />
       </div>

@@ -13,6 +13,9 @@ import (
 // Blank is an election file with one empty motion, and no times or parties.
 var Blank = fmt.Sprintf("version = %d\ntitle = \"\"\n\n[[contest]]\nid = \"contest-1\"\nrule = \"motion\"\ntitle = \"\"\n", draftVersion)
 
+// BlankMeeting is Blank for a meeting.
+var BlankMeeting = fmt.Sprintf("version = %d\nmeeting = true\ntitle = \"\"\n", draftVersion)
+
 // ParseDraft is ReadDraft for a text that is to be saved at path.
 func ParseDraft(path string, text []byte) (*Draft, error) { return withClasses(parseDraft(path, text)) }
 

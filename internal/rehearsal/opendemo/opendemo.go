@@ -38,7 +38,7 @@ var firstElection string
 const memberCount = 60
 
 var offices = []charter.Office{
-	{ID: "federation", Title: "The federation's returning officer", MaxMembers: 1000, CallsAYear: 100, Classes: true},
+	{ID: "federation", Title: "The federation's returning officer", MaxMembers: 1000, CallsAYear: 100, Classes: true, Meetings: true},
 	{ID: "north", Title: "The northern harbour's secretary", Column: "harbour", Values: []string{"North"}, MaxMembers: 1000, CallsAYear: 100},
 	{
 		ID: "south", Title: "The southern harbour's secretary", Column: "harbour", Values: []string{"South"}, MaxMembers: 1000, CallsAYear: 100,

@@ -42,11 +42,6 @@ func New(id *node.Identity) (*Chair, error) {
 // Meeting returns the meeting's own manifest.
 func (c *Chair) Meeting() *election.Election { return c.id.Election }
 
-// MembersURL is an address of the members' page, at which they can type their codes.
-func (c *Chair) MembersURL() string {
-	return c.id.Network.URLs(c.id.Election, election.Issuer)[0] + "/"
-}
-
 // RecordURLs are the addresses of the meeting's public record, one for each replica.
 func (c *Chair) RecordURLs() []string { return c.id.Network.URLs(c.id.Election, election.Board) }
 

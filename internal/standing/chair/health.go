@@ -22,8 +22,9 @@ const (
 	overdue = 3 * time.Second
 )
 
-// watchHealth keeps Lost, CanVote and Waiting up to date until ctx ends.
+// watchHealth keeps Lost, CanVote and Waiting up to date, from an hour before the meeting until ctx ends.
 func (c *Chair) watchHealth(ctx context.Context) {
+	wait.Sleep(ctx, time.Until(time.Unix(c.id.Election.Opens, 0).Add(-time.Hour)))
 	for wait.Sleep(ctx, askEvery) {
 		var asking sync.WaitGroup
 		for _, r := range c.State.Load().Rounds {

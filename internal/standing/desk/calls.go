@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"net/http"
 	"os"
 	"slices"
 	"sync"
@@ -59,6 +60,8 @@ type call struct {
 	// asked is when tend last began a step, in seconds since 1970.
 	asked atomic.Int64
 	party atomic.Pointer[node.Identity]
+	// chairPages is set once the desk follows a meeting.
+	chairPages atomic.Pointer[http.Handler]
 
 	mu    sync.Mutex // held while notes are written
 	notes wait.Value[notes]

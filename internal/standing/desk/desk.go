@@ -126,6 +126,7 @@ func (d *Desk) Run(ctx context.Context) error {
 			if !tended[c] {
 				tended[c] = true
 				tending.Go(func() { c.tend(ctx) })
+				tending.Go(func() { c.conduct(ctx) })
 			}
 		}
 		if !wait.For(ctx, d.wanted) {

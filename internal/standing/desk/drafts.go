@@ -74,9 +74,10 @@ func (d *Desk) standingCalls() map[string]*call {
 
 // A wish is for a new draft. From, if not empty, is a draft to copy with new times.
 type wish struct {
-	Office string `json:"office"`
-	Zone   string `json:"zone"`
-	From   string `json:"from"`
+	Office  string `json:"office"`
+	Zone    string `json:"zone"`
+	From    string `json:"from"`
+	Meeting bool   `json:"meeting"`
 }
 
 func (d *Desk) newDraft(_ context.Context, p person, w wish) (string, error) {
@@ -93,7 +94,9 @@ func (d *Desk) newDraft(_ context.Context, p person, w wish) (string, error) {
 	}
 	dr := draft{d, w.Office + "." + strings.ToLower(rand.Text()[:8]), d.officers[w.Office]}
 	text := officer.Blank
-	if w.From != "" {
+	if w.Meeting {
+		text = officer.BlankMeeting
+	} else if w.From != "" {
 		from, err := d.draft(w.From, p)
 		if err != nil {
 			return "", err
@@ -125,6 +128,9 @@ func withTimes(text string, office charter.Office, zone string, now time.Time) (
 	}
 	year, month, date := opens.Date()
 	closes := time.Date(year, month, date+max(7, int(office.ShortestPollSeconds/day)+2), 12, 0, 0, 0, place)
+	if settings, _ := officer.Settings(text); settings["meeting"] == true { // A text that cannot be read fails below.
+		closes = opens.Add(4 * time.Hour)
+	}
 	spell := func(t time.Time) string { return t.Format("2006-01-02 15:04 ") + place.String() }
 	if text, err = (tomledit.Edit{Do: "set", Path: "opens", Value: spell(opens)}).Apply(text); err != nil {
 		return "", err

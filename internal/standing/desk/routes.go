@@ -37,6 +37,9 @@ func (d *Desk) routes() http.Handler {
 	handle("POST /calls/{name}/change", d.ofCall(func(c *call) handler { return answer(c.change) }))
 	handle("GET /calls/{name}/declaration", d.ofCall(func(c *call) handler { return c.serveDeclaration }))
 	handle("GET /calls/{name}/results", d.ofCall(func(c *call) handler { return c.serveResults }))
+	routes.HandleFunc("/meetings/{name}/", func(w http.ResponseWriter, r *http.Request) {
+		http.StripPrefix("/meetings/"+r.PathValue("name"), http.HandlerFunc(d.serveMeeting)).ServeHTTP(w, r)
+	})
 	return routes
 }
 

@@ -134,7 +134,7 @@ func (c *call) declare(ctx context.Context, closing record.Closing) (err error) 
 	}
 	c.waiting.Set("The desk is checking every proof in the record, and counting again.")
 	report, err := audit.Verify(ctx, copied, audit.Options{Election: c.Election.ID.String(), EveryLink: true})
-	if err == nil {
+	if err == nil && !c.Election.IsMeeting() { // A meeting has its minutes.
 		report.Closing = closing
 		_, err = results.Write(c.desk.path(resultsFolder, c.Name), report)
 	}

@@ -15,6 +15,7 @@ import (
 	"hustings/internal/protocol/charter"
 	"hustings/internal/protocol/count"
 	"hustings/internal/protocol/election"
+	"hustings/internal/server/site"
 	"hustings/internal/standing/groupapi"
 )
 
@@ -50,6 +51,7 @@ type callLine struct {
 	Closes  int64 `json:"closes"`
 	Members int   `json:"members"`
 	Ballots int   `json:"ballots"`
+	Meeting bool  `json:"meeting,omitempty"`
 	// Stuck says that the poll is open, and that members cannot vote.
 	Stuck bool `json:"stuck,omitempty"`
 }
@@ -84,7 +86,7 @@ func (d *Desk) overview(_ context.Context, p person, _ struct{}) (overview, erro
 
 func (c *call) line() callLine {
 	e, n, status := c.Election, c.read(), c.status.Load()
-	l := callLine{Name: c.Name, Office: c.Office.ID, Title: e.Title, Draft: n.Draft, Stage: "called", Zone: e.TimeZone, Opens: e.Opens, Closes: e.Closes}
+	l := callLine{Name: c.Name, Office: c.Office.ID, Title: e.Title, Draft: n.Draft, Stage: "called", Zone: e.TimeZone, Opens: e.Opens, Closes: e.Closes, Meeting: e.IsMeeting()}
 	if n.Approved {
 		l.Stage = election.Approved.String()
 	}
@@ -107,6 +109,8 @@ type state struct {
 	// Record is the public record's URL, and Board that of the live page.
 	Record string `json:"record"`
 	Board  string `json:"board"`
+	// MembersPage is a meeting's.
+	MembersPage string `json:"members_page,omitempty"`
 	// Own says that the desk can change the election.
 	Own          bool `json:"own"`
 	ClosesByHand bool `json:"closes_by_hand"`
@@ -140,6 +144,9 @@ func (c *call) state(ctx context.Context, _ person, _ struct{}) (state, error) {
 		Fingerprint: e.Fingerprint(), Record: record + "/", Board: record + "/board", Own: c.isOwn(), ClosesByHand: e.ClosesByHand,
 		Candidates: slices.ContainsFunc(e.Contests, func(c election.Contest) bool { return len(c.Candidates) > 0 }),
 	}
+	if id := c.party.Load(); id != nil && e.IsMeeting() {
+		s.MembersPage = site.NewHosts(e, id.Network).Links(0, "").Own.URL
+	}
 	if n := c.read(); n.Refusal == "" && n.Result == nil {
 		if status, err := c.ask(ctx); err == nil && status.Joined {
 			s.Waiting, s.HeldOpen, s.Warnings = status.Waiting, status.HeldOpen, election.ThinWarnings(status.ThinBoxes)
@@ -159,7 +166,7 @@ func (c *call) state(ctx context.Context, _ person, _ struct{}) (state, error) {
 
 // attach begins the download of a file of the result. It reports false if there is none yet.
 func (c *call) attach(w http.ResponseWriter, name string) bool {
-	if c.read().Result == nil {
+	if c.read().Result == nil || c.Election.IsMeeting() {
 		http.Error(w, "this election has no checked result yet", http.StatusNotFound)
 		return false
 	}
