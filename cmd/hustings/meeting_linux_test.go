@@ -13,10 +13,10 @@ import (
 func TestMeeting(t *testing.T) {
 	t.Parallel()
 	c := newChartered(t)
-	c.found("secretary", "id = \"north\"\n", "id = \"north\"\nmeetings = true\nomission = true\n")
+	c.found("secretary", "# meetings = true", "meetings = true\nomission = true")
 	c.write("secretary/meeting.toml", fmt.Sprintf("version = 6\nmeeting = true\ntitle = 'Annual meeting'\nopens = 2020-01-01T09:00:00Z\ncloses = %s\n",
 		time.Now().Add(time.Hour).UTC().Format(time.RFC3339)))
-	c.refused("secretary", "hustings call slow meeting.toml --yes", "")
+	c.refused("secretary", "hustings call national meeting.toml --yes", "may not hold meetings")
 	name := filepath.Base(lastLine(c.run("secretary", "hustings call --yes"+strings.TrimPrefix(c.guide("meetings", "Call the meeting", ""), "hustings call"))))
 	desk := "secretary/calls/" + name
 	for _, file := range []string{"motion", "amendment"} {

@@ -26,8 +26,8 @@ func (d *Draft) makeMeeting() {
 }
 
 func (p Preview) writeMeeting(out io.Writer) {
-	fmt.Fprintf(out, "Begins  %s\nEnds    %s, or whenever the chair adjourns it\n", FormatTime(p.Manifest.Opens, p.Zone), FormatTime(p.Manifest.Closes, p.Zone))
-	fmt.Fprintln(out, "This is a MEETING. The chair words each vote, and opens and closes it at any moment, with no grace period.")
+	fmt.Fprintf(out, "Begins  %s\nEnds    %s\n", FormatTime(p.Manifest.Opens, p.Zone), FormatTime(p.Manifest.Closes, p.Zone))
+	fmt.Fprintln(out, "This is a MEETING. The chair words each vote, and opens and closes it at any moment, with no grace period.\nIt lasts until the chair adjourns it.")
 	if p.Manifest.Meeting.Omission {
 		fmt.Fprintln(out, "The chair may leave out one mixer, so SECRECY NEEDS TWO HONEST MIXERS.")
 	}

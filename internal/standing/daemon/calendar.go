@@ -117,7 +117,9 @@ func (d *daemon) openEntry(c ledger.Case) entry {
 	if group.Has(election.Board) {
 		e.Board = group.Public(election.Board, c.Name) + "/board"
 	}
-	if seen.Phase == election.Voting && seen.Deadline != 0 {
+	if c.Election.IsMeeting() {
+		e.When, e.Vote, e.Board = "The meeting is under way.", votingPage(c, group), ""
+	} else if seen.Phase == election.Voting && seen.Deadline != 0 {
 		e.When, e.Vote = "Voting closes on "+when(c, seen.Deadline)+".", votingPage(c, group)
 	}
 	return e

@@ -173,8 +173,12 @@ func (dr draft) read(ctx context.Context, text string) (*officer.Draft, *officer
 	if err != nil {
 		return nil, nil, err
 	}
-	_, refusal := dr.officer.Try(parsed.Manifest, time.Now())
-	return parsed, &officer.Preview{Manifest: parsed.Manifest, Zone: parsed.Zone, Members: parsed.Members()}, errors.Join(parsed.CheckForCall(), refusal)
+	preview := &officer.Preview{Manifest: parsed.Manifest, Zone: parsed.Zone, Members: parsed.Members()}
+	tried, refusal := dr.officer.Try(parsed.Manifest, time.Now())
+	if tried != nil {
+		preview.Manifest.MemberLimit, preview.Manifest.Meeting = tried.Election.MemberLimit, tried.Election.Meeting
+	}
+	return parsed, preview, errors.Join(parsed.CheckForCall(), refusal)
 }
 
 // call signs and stores the call of the saved text that has a version, and returns its name. To repeat it calls nothing more.

@@ -124,6 +124,6 @@ func (c Club) charterOf(key *partykey.Key) (*charter.Charter, error) {
 	return Seal(charter.Terms{
 		Version: charter.Version, Suite: election.Production, Title: name, ReceiptQuorum: 1, IssuerThreshold: 1, MaxElections: 20, KeepRollsSeconds: month,
 		Groups:  []charter.Group{{Name: name, URL: c.URL, BallotURL: c.URL, Peer: c.Peer, Roles: charter.Roles}},
-		Offices: []charter.Office{{ID: ClubOffice, Title: name, MaxMembers: c.MaxMembers, CallsAYear: 1000, Classes: true}},
+		Offices: []charter.Office{{ID: ClubOffice, Title: name, MaxMembers: c.MaxMembers, CallsAYear: 1000, Classes: true, Meetings: true}},
 	}, key.Card(), func(_ string, role election.Role) election.Card { return ledger.RoleKey(key, role).Card() })
 }
