@@ -5,7 +5,7 @@ The mixers shuffle and decrypt the ballots. This is the time from the close to t
 - [The shuffle proof](shuffle-proof.md) is [cut into bands](banded-shuffle.md), with [masks and a check before release](proof-masks.md). [The decryption](decryption-proof.md) publishes plaintexts and one joint proof.
 - [A mixer's restarts](mixer.md) never give two versions of one shuffle. [Custodians](choosing-custodians.md) can stand in for a lost mixer, at [a price in secrecy](custodians-and-secrecy.md).
 - [The critical path](critical-path.md) and [the processor time](processor-time-of-the-mix.md) led to [window sums](window-sums.md), [encoding without roots](encoding-without-roots.md), [hops by column](columns.md) and [lists by column](lists-by-column.md).
-- A small poll waits for only [three entries in a row](three-entries-in-a-row.md). A mixer's [own checks are light](lighter-own-checks.md), and [what is left of its time](what-is-left-in-a-mixer.md) is mostly field products.
+- A small poll waits for only [three entries in a row](three-entries-in-a-row.md), and its hops use [warm links](warm-links.md). A mixer's [own checks are light](lighter-own-checks.md), and [what is left of its time](what-is-left-in-a-mixer.md) is mostly field products.
 - The arithmetic is [ristretto255 on SIMD](arithmetic.md), with [its formulas written once](avx2.md). Lists move through [a relay](relay.md) whose [transfers follow the link](transfers.md).
 - Thousands of ballot boxes are mixed [in stacks](boxes-in-stacks.md), where each once had [a chain of its own](many-boxes.md).
 - [Paired proofs](pairs.md) and [hops by halves](hops-by-halves.md) were built, and are no longer used.

@@ -37,7 +37,7 @@ A mixer now submits its completion at once, so that entry can overtake its own a
 A mixer now goes on as soon as its own view shows the outcome. Three further runs had no such gap.
 
 **Short lists are decrypted in full.** That saves two entries, and adds 32 bytes a ballot for each mixer to the record. The limit was first one chunk, or 32,768 ballots.
-But with 20,000 the replicas then spent 0.45 to 0.55 s on the seven decryptions, which is more than the entries cost. It is now 4,096.
+But with 20,000 the replicas then spent 0.45 to 0.55 s on the seven decryptions, which is more than the entries cost. It became 4,096, and [went back](warm-links.md) once distant machines had been timed.
 
 **No proof waits behind another.** While an earlier proof is missing, replicas and checkers check the later ones from their previews. Each list is then weighed twice, on cores that would be idle.
 

@@ -111,3 +111,7 @@ That poll was filled at 12,000 voters a second, which was more than those machin
 - **Twelve seconds pass between the last proof and the verified chain.** A list's weights depend on the proofs on both its sides, so most lists are weighed after the last proofs come. The replicas' cores are full then, and the mixers wait for their sums.
 - **One slow mixer's work cannot be moved,** since it needs that mixer's secrets. About a quarter of a mixer's busy time is in the kernel, for relaying 3 GB and writing 3 GB, and a slow mixer could be spared much of that.
 - **At 40 ms, a hop of 20,000 ballots takes 0.3 to 0.7 s, for 30 ms of arithmetic.** That is 8 to 17 round trips to move 1.3 MB over a cold connection. The seven hops take 3.2 s, and the three rounds of slices 1.1 s. Live meetings need both cut.
+
+## The hops and the tail, with healthy machines
+
+The question: on machines that lose little to other tenants, what do a hop's cores do beside its arithmetic, and what do the last mixers wait for? The smallest set that answers it has 14 machines of 8 cores, with the issuers and voters on the mixers' machines.
