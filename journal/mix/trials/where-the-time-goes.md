@@ -110,8 +110,47 @@ That poll was filled at 12,000 voters a second, which was more than those machin
 - **The hops take 30 s, where their arithmetic needs 17.** A mixer downloads its input, and only then re-encrypts it, since its seed must name the whole input.
 - **Twelve seconds pass between the last proof and the verified chain.** A list's weights depend on the proofs on both its sides, so most lists are weighed after the last proofs come. The replicas' cores are full then, and the mixers wait for their sums.
 - **One slow mixer's work cannot be moved,** since it needs that mixer's secrets. About a quarter of a mixer's busy time is in the kernel, for relaying 3 GB and writing 3 GB, and a slow mixer could be spared much of that.
-- **At 40 ms, a hop of 20,000 ballots takes 0.3 to 0.7 s, for 30 ms of arithmetic.** That is 8 to 17 round trips to move 1.3 MB over a cold connection. The seven hops take 3.2 s, and the three rounds of slices 1.1 s. Live meetings need both cut.
+- **At 40 ms, a hop of 20,000 ballots takes 0.3 to 0.7 s, for 30 ms of arithmetic.** That is 8 to 17 round trips to move 1.3 MB over a cold connection. The seven hops take 3.2 s, and the three rounds of slices 1.1 s. [Warm links](../warm-links.md) have since cut both.
 
 ## The hops and the tail, with healthy machines
 
 The question: on machines that lose little to other tenants, what do a hop's cores do beside its arithmetic, and what do the last mixers wait for? The smallest set that answers it has 14 machines of 8 cores, with the issuers and voters on the mixers' machines.
+
+The machines that came were Zen 4, and no run was free of other tenants. Release 6 filled one poll of 2,973,059 ballots, and each build mixed a copy of it, once. Links were held to 1 Gbit/s.
+
+| | 12ec4b48 | release 6 |
+| --- | --- | --- |
+| seconds to the verified result | 41.5 | 45.9 |
+| processor seconds stolen from each mixer | 12, 3, 12, 2, 53, 3, 10 | 84, 12, 11, 46, 59, 5, 8 |
+| a mixer's mean processor seconds | 206 | 229 |
+| a replica's | 184 | 192 |
+
+Release 6 lost more to other tenants, so **the ratio of 0.91 shows nothing about the time.** A mixer's processor time was 0.90 of release 6's.
+
+These are the last mixer's processor seconds in the first run, by `perf`. It had its turn at 14.9 s and its shares at 36.5 s, and its cores were 92% busy in between.
+
+| its work | seconds | field products | buckets | scalars and weights | the kernel and tunnels |
+| --- | --: | --: | --: | --: | --: |
+| before its turn: roots, and the first list's check | 47 | 22 | 1 | 1 | 15 |
+| its hop | 22 | 9 | 0 | 1 | 5 |
+| its proof, and that proof's check | 60 | 27 | 10 | 5 | 6 |
+| checking seven lists | 44 | 21 | 5 | 5 | 3 |
+| its shares | 34 | 24 | 1 | 0 | 2 |
+
+**The result waits for one machine's arithmetic, and that machine is never idle once it can begin.** The first hop took 1.8 s. Three later mixers lost almost nothing to other tenants, and their hops took 2.3 to 2.4 s, where the first hop and one column's roots need 2.1. So my earlier guess, that the hops waste 13 s of 30, was wrong: that time had been stolen.
+Without theft or the kernel's share after the hops, these figures add up to 31 s. A mixer's whole work would fill its cores for 26 s, so no order of the work can gain much.
+
+At 200 Mbit/s and 40 ms the same poll took 96.5 s, which stands for about 190 s at six million. Nodes received 17 to 18 MiB a second, and the checker, which sends nothing, 21. Twelve uplinks must carry 17.5 GB, which takes 65 s at the best rate seen. The first hops leave most of them idle for 6 s, and the shares and slices take 8 s. So **79 s is the limit there, and the target of 75 s lies beyond it.**
+
+### What was weighed, and not built
+
+| idea | why not |
+| --- | --- |
+| Cut the box into lanes that pass through the mixers one behind another. Every mixer would be busy from the start. | A ballot would hide only among its lane. The brief has each mixer shuffle the whole list. |
+| Derive the permutation from the first column alone, so that it runs ahead through all seven mixers. | A fork could then give two second columns under one permutation, and their difference shows it. |
+| Products by IFMA | Neither Go 1.27.5 nor the first candidate for 1.28 has the intrinsic. |
+| A Montgomery ladder for the shares | By count it saves a twentieth of their products, which is 1% of the time. |
+| Affine buckets with shared inversions | They need 5.75 products for 7, and twice the moves. The gain is in wider digits, which miss the cache. |
+| The last mixer folds each list's rows under secret factors while it is idle. | That moves about 2 s before its turn, but costs more processor time than it saves. |
+| Replicas take the last lists in different orders, or each makes the sums of a fifth of the rows. | Sums would come sooner. But the last mixer had other work for all that time, and the outside checker must weigh every list anyway. |
+| Mixers exchange their shares early, encrypted, and release only a key. | The last mixer's shares leave as it makes them, and narrow links have no idle time. |
