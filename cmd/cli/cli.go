@@ -62,8 +62,18 @@ func Hint(err error) string {
 	return h.hint
 }
 
+// A Group is the commands of one kind of user, which the help lists together under a title.
+type Group struct {
+	Title    string
+	Commands []func() *cobra.Command
+}
+
+// For returns a group.
+func For(title string, commands ...func() *cobra.Command) Group { return Group{title, commands} }
+
 // Run runs the command that args name, and returns the exit status.
-func Run(commands []func() *cobra.Command, args []string) int {
+func Run(groups []Group, args []string) int {
+	cobra.EnableCommandSorting = false // The help lists commands in the order in which they are used.
 	root := &cobra.Command{
 		Use:           "hustings",
 		Short:         "Run and check secret, verifiable online elections",
@@ -74,8 +84,13 @@ func Run(commands []func() *cobra.Command, args []string) int {
 	// --yes lets a script give --yes to every command, and does nothing on one that asks no question. It is off so that people are asked.
 	root.PersistentFlags().Bool("yes", false, "")
 	cobra.CheckErr(root.PersistentFlags().MarkHidden("yes"))
-	for _, newCommand := range commands {
-		root.AddCommand(newCommand())
+	for _, group := range groups {
+		root.AddGroup(&cobra.Group{ID: group.Title, Title: group.Title + ":"})
+		for _, newCommand := range group.Commands {
+			cmd := newCommand()
+			cmd.GroupID = group.Title
+			root.AddCommand(cmd)
+		}
 	}
 	started := false
 	noteStart(root, &started)

@@ -23,6 +23,12 @@ func InsecureFlag(cmd *cobra.Command, allow *bool) {
 	cmd.Flags().BoolVar(allow, "allow-insecure", false, "accept the INSECURE suite test-small")
 }
 
+// JSONFlag adds the flag with which a command prints something by PrintJSON.
+func JSONFlag(cmd *cobra.Command, what string) *bool {
+	// --json gives stable fields, and is off since people read plain text. Turn it on for a script.
+	return cmd.Flags().Bool("json", false, "print "+what+" as one JSON object")
+}
+
 // PartyFlags adds the flags that name a party's files.
 func PartyFlags(cmd *cobra.Command, f *node.Files) {
 	cmd.Flags().StringVar(&f.Manifest, "manifest", "manifest.json", "the election's manifest `file`")

@@ -5,11 +5,9 @@ package main
 import (
 	"os"
 
-	"github.com/spf13/cobra"
-
 	"hustings/cmd/cli"
 )
 
 func main() {
-	os.Exit(cli.Run([]func() *cobra.Command{newRehearseCommand, newDemoCommand, newBenchCommand}, os.Args[1:]))
+	os.Exit(cli.Run([]cli.Group{cli.For("To try it out and measure it", newDemoCommand, newRehearseCommand, newBenchCommand)}, os.Args[1:]))
 }

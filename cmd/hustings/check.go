@@ -19,7 +19,7 @@ const reportHint = "make sure that the letter is your own, and then report this 
 type checkOptions struct {
 	source          voterSource
 	code, checkCode string
-	asJSON          bool
+	asJSON          *bool
 }
 
 func newCheckCommand() *cobra.Command {
@@ -45,8 +45,7 @@ If it fails, or shows choices that you did not make, tell the election officer.`
 	flags.StringVar(&o.code, "code", "", "one of your voting `code`s, in place of the link")
 	flags.StringVar(&o.checkCode, "check-code", "", "the `code` that came with your receipt; it shows your vote and others on this machine can see flags, so prefer the prompt")
 	flags.DurationVar(&o.source.patience, "timeout", 30*time.Second, "how long to go on trying")
-	// --json gives stable fields, and is off since people read plain text. Turn it on for a script.
-	flags.BoolVar(&o.asJSON, "json", false, "print the marks as JSON")
+	o.asJSON = cli.JSONFlag(cmd, "the marks")
 	return cmd
 }
 
@@ -107,7 +106,7 @@ func (o *checkOptions) followLink(text string) (site.CheckLink, error) {
 }
 
 func (o *checkOptions) print(cmd *cobra.Command, client *voter.Client, code voter.CheckCode, marks voter.Marks) error {
-	if o.asJSON {
+	if *o.asJSON {
 		return cli.PrintJSON(cmd, map[string]any{"index": code.Index, "marks": marksByContest(client.Election(), client.Class(), marks)})
 	}
 	wording, err := persist(cmd, o.source.patience, func(ctx context.Context) (*voter.Wording, error) { return client.Wording(ctx, "") })

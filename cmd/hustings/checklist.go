@@ -30,24 +30,19 @@ func newChecklistCommand() *cobra.Command {
 	// --watch shows each party as it joins, and is off since it never exits. Turn it on during the set-up. See
 	// journal/operating/joining.md.
 	watch := cmd.Flags().Bool("watch", false, "keep the list up to date until an interrupt")
-	// --json gives stable fields, and is off since people read plain text. Turn it on for a script.
-	asJSON := cmd.Flags().Bool("json", false, "print the list as one JSON object")
+	asJSON := cli.JSONFlag(cmd, "the list")
 	cmd.MarkFlagsMutuallyExclusive("watch", "json")
 	cmd.RunE = func(cmd *cobra.Command, urls []string) error {
-		servers, err := replicas(urls)
-		if err != nil {
-			return err
-		}
 		for view := (liveView{out: cmd.OutOrStdout()}); ; {
-			list, err := checklist.Fetch(cmd.Context(), servers.replicas, servers.election)
+			list, servers, err := askBoard(cmd, replicas, urls, checklist.Source.List)
 			switch {
-			case err != nil && servers.findsMoves(cmd.Context(), warner(cmd)):
-				return cmd.RunE(cmd, urls)
+			case err != nil && servers.Replicas == nil:
+				return err
 			case err != nil && *watch:
 				view.show("No replica of this election answers.\n" + servers.strays(cmd.Context()))
 			case err != nil:
 				fmt.Fprint(cmd.ErrOrStderr(), servers.strays(cmd.Context()))
-				return cli.WithHint(err, noBoardHint)
+				return err
 			case *asJSON:
 				return cli.PrintJSON(cmd, list)
 			case !*watch:

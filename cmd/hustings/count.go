@@ -21,7 +21,7 @@ func newCountCommand() *cobra.Command {
 	var (
 		rule   string
 		seed   count.Seed
-		asJSON bool
+		asJSON *bool
 		saved  = encoding.Nop
 	)
 	cmd := &cobra.Command{
@@ -38,7 +38,7 @@ func newCountCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			if !asJSON && strings.ContainsRune(file.Title+strings.Join(file.Names, ""), utf8.RuneError) {
+			if !*asJSON && strings.ContainsRune(file.Title+strings.Join(file.Names, ""), utf8.RuneError) {
 				return cli.WithHint(fmt.Errorf("%s: its names are not in UTF-8", args[0]), "give its encoding, such as --encoding windows-1252")
 			}
 			result := file.Count(count.Rule(rule), seed)
@@ -46,10 +46,10 @@ func newCountCommand() *cobra.Command {
 			if drawn && !cmd.Flags().Changed("seed") {
 				cmd.PrintErrln("note: a tie was settled by lot from the all-zero seed; give --seed for a draw that nobody could foresee")
 			}
-			if last := file.Names[len(file.Names)-1]; file.Title == "" && !asJSON {
+			if last := file.Names[len(file.Names)-1]; file.Title == "" && !*asJSON {
 				cmd.PrintErrf("note: the file has no title; if %.80q is meant as one, a name is missing and the names below may be wrong\n", last)
 			}
-			if asJSON {
+			if *asJSON {
 				return cli.PrintJSON(cmd, withQuota(result))
 			}
 			fmt.Fprintln(cmd.OutOrStdout(), file.Title)
@@ -61,8 +61,7 @@ func newCountCommand() *cobra.Command {
 		return seed.UnmarshalText([]byte(text))
 	})
 	encodingFlag(cmd, &saved, "the file's")
-	// --json gives stable fields, and is off since people read plain text. Turn it on for a script.
-	cmd.Flags().BoolVar(&asJSON, "json", false, "print the result as one JSON object")
+	asJSON = cli.JSONFlag(cmd, "the result")
 	return cmd
 }
 

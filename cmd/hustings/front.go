@@ -62,9 +62,7 @@ func newFrontServiceCommand(frontFlags *pflag.FlagSet) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			given := map[string]string{}
-			cmd.Flags().Visit(func(flag *pflag.Flag) { given[flag.Name] = flag.Value.String() })
-			unit, err := systemd.InstallFront(cmd.Context(), given)
+			unit, err := systemd.InstallFront(cmd.Context(), givenFlags(cmd.Flags()))
 			if err == nil {
 				sayInstalled(cmd, unit)
 			}

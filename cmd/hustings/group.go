@@ -10,7 +10,6 @@ import (
 	"slices"
 
 	"github.com/spf13/cobra"
-	"github.com/spf13/pflag"
 
 	"hustings/cmd/cli"
 	"hustings/internal/party/registrar/letter"
@@ -63,28 +62,12 @@ func (s *groupServer) run(ctx context.Context, cmd *cobra.Command, l *ledger.Led
 	if err != nil {
 		return err
 	}
-	shared := sharedFlags(cmd, newProcessCommand())
+	shared := asArguments(cmd.Flags(), newProcessCommand().Flags())
 	s.Command = func(name string, role election.Role) *exec.Cmd {
 		return exec.Command(program, slices.Concat([]string{"group", "process", name, string(role)}, shared)...) //nolint:noctx // It ends with its standard input.
 	}
 	node.TuneServer(ctx)
 	return daemon.Run(ctx, l, s.Config)
-}
-
-// sharedFlags returns, as arguments, the flags that one command was given and another takes too.
-func sharedFlags(given, taker *cobra.Command) (args []string) {
-	given.Flags().Visit(func(f *pflag.Flag) {
-		values := []string{f.Value.String()}
-		if list, ok := f.Value.(pflag.SliceValue); ok {
-			values = list.GetSlice()
-		}
-		for _, value := range values {
-			if taker.Flags().Lookup(f.Name) != nil {
-				args = append(args, "--"+f.Name+"="+value)
-			}
-		}
-	})
-	return args
 }
 
 // inGroup makes a command run on the ledger of the working folder.

@@ -17,8 +17,7 @@ import (
 
 func newCallsCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "calls [NAME]", Short: "List the calls that this group has taken, or show one's election"}
-	// --json gives stable fields, and is off since people read plain text. Turn it on for a script.
-	asJSON := cmd.Flags().Bool("json", false, "print the list as one JSON object")
+	asJSON := cli.JSONFlag(cmd, "the list")
 	return inGroup(cmd, cobra.MaximumNArgs(1), func(l *ledger.Ledger, args []string) error {
 		out, listing := cmd.OutOrStdout(), l.State().Listing()
 		if len(args) > 0 {

@@ -3,13 +3,13 @@ package main
 import (
 	"context"
 	"fmt"
+	"net/http"
 	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"hustings/internal/protocol/charter"
-	"hustings/internal/protocol/record"
 	"hustings/internal/server/checklist"
 	"hustings/internal/server/identity"
 	"hustings/internal/standing/groupapi"
@@ -34,23 +34,17 @@ func newGroupWatchCommand() *cobra.Command {
 		}
 		var watching sync.WaitGroup
 		defer watching.Wait()
-		stops, servers, client := map[string]context.CancelFunc{}, serverWatch{}, identity.OperatorClient(remote.Guard{})
+		stops, client := map[string]context.CancelFunc{}, identity.OperatorClient(remote.Guard{})
+		servers := watch // Each election gets a copy of watch, which must have told nothing.
 		for ctx, again := cmd.Context(), true; again; again = wait.Sleep(ctx, lookEvery) {
-			servers.note("journal", l.CatchUp(ctx), &watch, cmd)
-			groups := l.State().Charter().Groups
-			_, errs := parallel.Map(groups, func(g charter.Group) ([]byte, error) {
-				return remote.Call(ctx, client, g.URL+"/healthz", nil, 64<<10, 5*time.Second)
-			})
-			for i, err := range errs {
-				servers.note("server "+groups[i].Name, err, &watch, cmd)
-			}
+			troubles := serverTroubles(ctx, client, l)
 			for name, c := range l.State().Cases {
 				if stop := stops[name]; stop != nil && c.Ended != 0 {
 					stop()
 				} else if stop == nil && c.Ended == 0 && c.Acceptances != nil {
 					var own context.Context
 					own, stops[name] = context.WithCancel(ctx)
-					one, view := watch, boardView{replicas: groupapi.Replicas(c.Called), election: c.Election.ID}
+					one, view := watch, boardView{Source: checklist.Source{Replicas: groupapi.Replicas(c.Called), Election: c.Election.ID}}
 					one.call = name
 					watching.Go(func() {
 						if err := one.follow(own, cmd, func() (boardView, error) { return view, nil }); err != nil {
@@ -59,32 +53,26 @@ func newGroupWatchCommand() *cobra.Command {
 					})
 				}
 			}
+			servers.deliver(ctx, cmd, servers.Due(time.Now(), troubles, func(string) bool { return false }))
 		}
 		return nil
 	})
 }
 
-// serverWatch has, for each subject, whether it is known to be in trouble, and when it was last seen to be as it is known.
-type serverWatch map[string]struct {
-	troubled bool
-	agreed   time.Time
-}
-
-func (s serverWatch) note(subject string, trouble error, w *nightWatch, cmd *cobra.Command) {
-	known, seen := s[subject]
-	if !seen || known.troubled == (trouble != nil) {
-		known.agreed = time.Now()
-	} else if time.Since(known.agreed) >= w.After && cmd.Context().Err() == nil {
-		alert := checklist.Alert{Name: subject, Began: trouble != nil, Message: "It is well again."}
-		if trouble != nil {
-			alert.Message = record.Printable(trouble.Error())
-		}
-		if err := w.tell(cmd, alert); err != nil {
-			warner(cmd)(fmt.Errorf("that alert will be tried again: %w", err))
-		} else {
-			known.troubled = alert.Began
-		}
-		known.agreed = time.Now()
+// serverTroubles brings a ledger up to date, and returns by name what is wrong with its journal and the charter's servers.
+func serverTroubles(ctx context.Context, client *http.Client, l *ledger.Ledger) map[string]string {
+	troubles := map[string]string{}
+	if err := l.CatchUp(ctx); err != nil {
+		troubles["journal"] = err.Error()
 	}
-	s[subject] = known
+	groups := l.State().Charter().Groups
+	_, errs := parallel.Map(groups, func(g charter.Group) ([]byte, error) {
+		return remote.Call(ctx, client, g.URL+"/healthz", nil, 64<<10, 5*time.Second)
+	})
+	for i, err := range errs {
+		if err != nil {
+			troubles["server "+groups[i].Name] = err.Error()
+		}
+	}
+	return troubles
 }

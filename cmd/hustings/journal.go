@@ -45,7 +45,7 @@ func newJournalMoveCommand() *cobra.Command {
 			*dir = "."
 		}
 		if flags.Changed("dir") || club.IsFolder(*dir) {
-			say := func(format string, args ...any) { fmt.Fprintf(cmd.ErrOrStderr(), format+"\n", args...) }
+			say := sayer(cmd)
 			return club.MoveJournals(cmd.Context(), club.Move{Dir: *dir, Backup: *backup, Place: args[0], StoreIsGone: *gone, Confirm: confirm, Say: say})
 		}
 		files = filesOfRole(files, election.Registrar)

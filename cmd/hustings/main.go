@@ -15,23 +15,23 @@ import (
 	"hustings/web"
 )
 
-// commands holds a constructor for each top-level command.
-var commands = []func() *cobra.Command{
-	// Setting up.
-	newInitCommand, newPreviewCommand, newOfficerCommand, newJoinCommand, newKeysCommand, newFingerprintCommand, newRollCommand, newClubCommand, newJournalCommand,
-	// Many elections on standing servers.
-	newCharterCommand, newGroupCommand, newCallCommand, newMeetingCommand, newDeskCommand,
-	// Running the nodes.
-	newBoardCommand, newIssuerCommand, newIntakeCommand, newFrontCommand, newCodePageCommand, newMixerCommand, newCustodianCommand, newServiceCommand, newRestoreCommand,
-	newPageCommand, newSiteCommand, newStatusCommand, newChecklistCommand, newVersionCommand,
-	// Voting.
-	newVoteCommand, newReceiptCommand, newCheckCommand,
-	// Checking and counting.
-	newPaperCommand, newChairCommand, newVerifyCommand, newExportCommand, newResultsCommand, newCountCommand, newRecountCommand,
-	// Testing and measuring.
-	labCommand("rehearse", "Hold a whole election with generated voters and real faults"),
-	labCommand("demo", "Run and verify a small whole election on this machine"),
-	labCommand("bench", "Measure this machine"),
+// commands holds a constructor for each top-level command, by who uses it.
+var commands = []cli.Group{
+	cli.For("For a member", newVoteCommand, newReceiptCommand, newCheckCommand),
+	cli.For("For anyone who checks a result", newVerifyCommand, newExportCommand, newRecountCommand, newCountCommand),
+	cli.For("For a club, on one machine", newClubCommand, newJournalCommand),
+	cli.For("For the officer of an election", newInitCommand, newPreviewCommand, newOfficerCommand, newCallCommand, newMeetingCommand, newChairCommand, newResultsCommand),
+	cli.For("For a charter's secretary, and its groups", newCharterCommand, newDeskCommand, newGroupCommand),
+	cli.For("For a registrar", newRollCommand, newPaperCommand, newCodePageCommand),
+	cli.For("For a group that takes part in one election", newJoinCommand, newServiceCommand, newRestoreCommand, newCustodianCommand),
+	cli.For("To see how an election stands", newStatusCommand, newChecklistCommand),
+	cli.For("To set up and run each node by hand",
+		newKeysCommand, newFingerprintCommand, newBoardCommand, newIssuerCommand, newIntakeCommand, newMixerCommand, newFrontCommand, newPageCommand, newSiteCommand),
+	cli.For("To try it out and measure it",
+		labCommand("demo", "Run and verify a small whole election on this machine"),
+		labCommand("rehearse", "Hold a whole election with generated voters and real faults"),
+		labCommand("bench", "Measure this machine"),
+		newVersionCommand),
 }
 
 func main() {

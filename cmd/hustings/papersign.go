@@ -281,18 +281,11 @@ func addPapers(batch *paper.Batch, e *election.Election, arg string) error {
 	return batch.AddBLT(contest, class, data)
 }
 
-// try gives one try the time of --wait.
-func (s *signing) try(ctx context.Context) (context.Context, context.CancelFunc) {
-	patience, err := s.cmd.Flags().GetDuration("wait")
-	cobra.CheckErr(err)
-	return context.WithTimeout(ctx, patience)
-}
-
 func (s *signing) reconcile(ctx context.Context) (*paper.Return, error) {
 	if err := s.connect(); err != nil {
 		return nil, err
 	}
-	ctx, cancel := s.try(ctx)
+	ctx, cancel := waitWithin(ctx, s.cmd)
 	defer cancel()
 	if s.book != nil {
 		return s.book.Reconcile(ctx, s.batch)
@@ -305,7 +298,7 @@ func (s *signing) sign(ctx context.Context) (err error) {
 	if err := s.connect(); err != nil {
 		return err
 	}
-	ctx, cancel := s.try(ctx)
+	ctx, cancel := waitWithin(ctx, s.cmd)
 	defer cancel()
 	if s.officer == nil {
 		s.published, err = s.book.Sign(ctx, s.batch)

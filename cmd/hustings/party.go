@@ -70,7 +70,11 @@ func waitFlag(cmd *cobra.Command, usual time.Duration) {
 
 // startWait starts the clock of --wait. A command starts it again after a question at the terminal.
 func startWait(cmd *cobra.Command) (context.Context, context.CancelFunc) {
+	return waitWithin(cmd.Context(), cmd)
+}
+
+func waitWithin(ctx context.Context, cmd *cobra.Command) (context.Context, context.CancelFunc) {
 	wait, err := cmd.Flags().GetDuration("wait")
 	cobra.CheckErr(err)
-	return context.WithTimeout(cmd.Context(), wait)
+	return context.WithTimeout(ctx, wait)
 }

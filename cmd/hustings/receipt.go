@@ -18,7 +18,7 @@ func newReceiptCommand() *cobra.Command {
 	var (
 		source   voterSource
 		recovery string
-		asJSON   bool
+		asJSON   *bool
 	)
 	cmd := &cobra.Command{
 		Use:   "receipt FILE",
@@ -48,16 +48,15 @@ If you have lost the receipt, --recovery-code fetches it into FILE.`,
 			if err != nil {
 				return err
 			}
-			if !asJSON {
+			if !*asJSON {
 				defer fmt.Fprintln(cmd.ErrOrStderr(), "The signatures prove only these details, and not the file's date or any of its other words. No receipt shows a vote.")
 			}
-			return savedBallot{receipt: receipt, path: args[0]}.print(cmd, e, asJSON)
+			return savedBallot{receipt: receipt, path: args[0]}.print(cmd, e, *asJSON)
 		},
 	}
 	source.addFlags(cmd)
 	cmd.Flags().StringVar(&recovery, "recovery-code", "", "fetch the receipt of the ballot that was cast with this `code`")
-	// --json gives stable fields, and is off since people read plain text. Turn it on for a script.
-	cmd.Flags().BoolVar(&asJSON, "json", false, "print the outcome as JSON")
+	asJSON = cli.JSONFlag(cmd, "the outcome")
 	return cmd
 }
 

@@ -20,7 +20,7 @@ func newRecountCommand() *cobra.Command {
 	var (
 		options audit.Options
 		history []typedEvent
-		asJSON  bool
+		asJSON  *bool
 	)
 	cmd := &cobra.Command{
 		Use:   "recount DIR|URL CONTEST --without NUMBER",
@@ -45,7 +45,7 @@ func newRecountCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			if asJSON {
+			if *asJSON {
 				return cli.PrintJSON(cmd, map[string]any{"election": report.Election, "contest": args[1], "vacancies": vacancies, "winners": sitting})
 			}
 			out, names := cmd.OutOrStdout(), report.Contests[index].OptionNames()
@@ -63,8 +63,7 @@ func newRecountCommand() *cobra.Command {
 	flags.Var(eventFlag{audit.Left, &history}, "without", "the `numbers` of the candidates who have left, from 1, in the order of their leaving")
 	flags.Var(eventFlag{audit.WonTie, &history}, "tie-won-by", "the `numbers` of those who took the seats that were undecided after the departures before this flag")
 	electionFlag(cmd, &options)
-	// --json gives stable fields, and is off since people read plain text. Turn it on for a script.
-	flags.BoolVar(&asJSON, "json", false, "print the recounts as one JSON object")
+	asJSON = cli.JSONFlag(cmd, "the recounts")
 	cli.InsecureFlag(cmd, &options.AllowInsecure)
 	cli.Require(cmd, "without")
 	return cmd

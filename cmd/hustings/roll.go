@@ -242,8 +242,7 @@ func withChange(cmd *cobra.Command, change func(*registrar.Book, context.Context
 
 func newRollStatusCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "status", Short: "Count the members by what has become of their codes"}
-	// --json gives stable fields, and is off since people read plain text. Turn it on for a script.
-	asJSON := cmd.Flags().Bool("json", false, "print the counts as JSON")
+	asJSON := cli.JSONFlag(cmd, "the counts")
 	return withBook(cmd, func(book *registrar.Book, _ []string) error {
 		status, err := book.Status(cmd.Context())
 		if err != nil {

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"encoding/json"
 	"fmt"
 
 	"github.com/spf13/cobra"
@@ -22,7 +21,7 @@ func newRollBouncesCommand() *cobra.Command {
 		Example: "  hustings roll bounces /var/mail/vote",
 		Args:    cobra.MinimumNArgs(1),
 	}
-	asJSON := cmd.Flags().Bool("json", false, "print the counts as JSON")
+	asJSON := cli.JSONFlag(cmd, "the counts")
 	return withBook(cmd, func(book *registrar.Book, paths []string) error {
 		found, err := book.ReadBounces(cmd.Context(), paths)
 		if found == nil {
@@ -38,7 +37,7 @@ func newRollBouncesCommand() *cobra.Command {
 			fmt.Fprintln(out, "  to read:", record.Printable(line))
 		}
 		if *asJSON {
-			if err := json.NewEncoder(cmd.OutOrStdout()).Encode(found); err != nil {
+			if err := cli.PrintJSON(cmd, found); err != nil {
 				return err
 			}
 		}

@@ -23,8 +23,7 @@ func newRollListCommand() *cobra.Command {
 	undelivered := cmd.Flags().Bool("undelivered", false, "only the members whose code has not gone out")
 	only := cmd.Flags().String("state", "", fmt.Sprintf("only the members in one `state`: %v", registrar.States))
 	member := cmd.Flags().String("member", "", "give the history of the member with this `id`, and what to tell them")
-	// --json gives stable fields, and is off since people read plain text. Turn it on for a script.
-	asJSON := cmd.Flags().Bool("json", false, "with --member, print the history as JSON")
+	asJSON := cli.JSONFlag(cmd, "the history of --member")
 	cmd.MarkFlagsMutuallyExclusive("undelivered", "state", "member")
 	return withBook(cmd, func(book *registrar.Book, _ []string) error {
 		switch {

@@ -80,9 +80,7 @@ func finishInClub(cmd *cobra.Command, book *registrar.Book) error {
 	}
 	ctx, cancel := startWait(cmd)
 	defer cancel()
-	return club.ChangeRoll(ctx, book, asOfficer, func(format string, args ...any) {
-		fmt.Fprintf(cmd.ErrOrStderr(), format+"\n", args...)
-	})
+	return club.ChangeRoll(ctx, book, asOfficer, sayer(cmd))
 }
 
 // settle posts the strikes and replacements that a book owes, and says what is left to do.

@@ -70,8 +70,7 @@ func newRollCheckCommand() *cobra.Command {
 	cli.PartyFlags(cmd, &files)
 	cmd.Flag("manifest").Usage = "check the classes against this manifest `file`, if it exists"
 	data := rollFolderFlag(cmd)
-	// --json gives stable fields, and is off since people read plain text. Turn it on for a script.
-	asJSON := cmd.Flags().Bool("json", false, "print the members, problems and questions as JSON")
+	asJSON := cli.JSONFlag(cmd, "the members, problems and questions")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		var err error
 		if reading.Answers, err = storedAnswers(*data, filesOfRole(files, election.Registrar)); err != nil {

@@ -103,7 +103,7 @@ func newRollServeCommand() *cobra.Command {
 			return err
 		}
 		config.Book = book
-		config.Say = func(format string, args ...any) { fmt.Fprintf(cmd.ErrOrStderr(), format+"\n", args...) }
+		config.Say = sayer(cmd)
 		if page := id.Election.CodePageOf(id.Self.Index); page.Address != "" {
 			config.Page = codepage.NewLink(id)
 			config.Say("Serving the members who come to %s", page.Address)

@@ -34,12 +34,7 @@ func newServiceCommand() *cobra.Command {
 	page.Flags().VisitAll(func(flag *pflag.Flag) { flag.Usage = "for --code-page: " + flag.Usage })
 	cmd.Flags().AddFlagSet(page.Flags())
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		pageFlags := map[string]string{}
-		page.Flags().VisitAll(func(flag *pflag.Flag) {
-			if flag.Changed {
-				pageFlags[flag.Name] = flag.Value.String()
-			}
-		})
+		pageFlags := givenFlags(page.Flags())
 		if len(pageFlags) > 0 && more.page == "" {
 			return cli.Usagef("those flags are for --code-page: a node keeps the ones with which it joined")
 		}

@@ -32,21 +32,7 @@ func (r *registrarServices) add(cmd *cobra.Command) {
 }
 
 // serveArguments returns the flags for 'roll serve' that were given.
-func (r *registrarServices) serveArguments() (words []string) {
-	r.serve.VisitAll(func(flag *pflag.Flag) {
-		if !flag.Changed {
-			return
-		}
-		values := []string{flag.Value.String()}
-		if list, isList := flag.Value.(pflag.SliceValue); isList {
-			values = list.GetSlice()
-		}
-		for _, value := range values {
-			words = append(words, "--"+flag.Name+"="+value)
-		}
-	})
-	return words
-}
+func (r *registrarServices) serveArguments() []string { return asArguments(r.serve, r.serve) }
 
 func (r *registrarServices) areAsked() bool { return r.page != "" || r.serveArguments() != nil }
 

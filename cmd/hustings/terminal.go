@@ -125,3 +125,8 @@ func (p *passphrase) read(cmd *cobra.Command, question string) (string, error) {
 		return "", errors.Join(errors.New("interrupted"), term.Restore(terminal, state))
 	}
 }
+
+// sayer returns a function that prints a line for people.
+func sayer(cmd *cobra.Command) func(format string, args ...any) {
+	return func(format string, args ...any) { fmt.Fprintf(cmd.ErrOrStderr(), format+"\n", args...) }
+}

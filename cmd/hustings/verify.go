@@ -22,8 +22,9 @@ import (
 
 func newVerifyCommand() *cobra.Command {
 	var (
-		options        audit.Options
-		asJSON, stages bool
+		options audit.Options
+		asJSON  *bool
+		stages  bool
 	)
 	cmd := &cobra.Command{
 		Use:   "verify DIR|URL...",
@@ -44,7 +45,7 @@ func newVerifyCommand() *cobra.Command {
 
 			options.Mirrors = args[1:]
 			if groupapi.IsArchive(args[0]) {
-				return verifyArchive(cmd, args[0], options, asJSON, stages)
+				return verifyArchive(cmd, args[0], options, *asJSON, stages)
 			}
 			report, err := runChecker(cmd, args[0], options)
 			if errors.Is(err, audit.ErrUnavailable) {
@@ -52,7 +53,7 @@ func newVerifyCommand() *cobra.Command {
 			} else if report.Phase != election.Final && report.Checkpoint != "" && !options.Follow {
 				err = cli.WithHint(err, "if the election is still running, give a replica's URL with --follow to wait for the result")
 			}
-			if asJSON {
+			if *asJSON {
 				return errors.Join(err, cli.PrintJSON(cmd, report))
 			}
 			return errors.Join(err, report.WriteText(cmd.OutOrStdout(), stages))
@@ -75,8 +76,7 @@ func newVerifyCommand() *cobra.Command {
 	})
 	// --stages lets a reader follow the transfers, and is off since a large contest has many stages. Turn it on to check a count by hand.
 	flags.BoolVar(&stages, "stages", false, "show every stage of each STV count")
-	// --json gives stable fields, and is off since people read plain text. Turn it on for a script.
-	flags.BoolVar(&asJSON, "json", false, "print the report as one JSON object")
+	asJSON = cli.JSONFlag(cmd, "the report")
 	cli.InsecureFlag(cmd, &options.AllowInsecure)
 	return cmd
 }

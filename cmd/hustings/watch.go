@@ -17,7 +17,6 @@ import (
 	"hustings/internal/party/registrar/mailer"
 	"hustings/internal/protocol/election"
 	"hustings/internal/server/checklist"
-	"hustings/internal/transport/remote"
 	"hustings/internal/util/durable"
 	"hustings/internal/util/wait"
 )
@@ -77,29 +76,40 @@ func (w *nightWatch) begin(cmd *cobra.Command) error {
 	return w.tell(cmd, checklist.Alert{Name: "watch", Began: true, Message: "The watch has begun, and its alerts will come like this one."})
 }
 
-func (w *nightWatch) follow(ctx context.Context, cmd *cobra.Command, replicas func() (boardView, error)) (err error) {
+func (w *nightWatch) follow(ctx context.Context, cmd *cobra.Command, replicas func() (boardView, error)) error {
 	for again := true; again; again = wait.Sleep(ctx, lookEvery) {
-		look, undelivered := lookAtElection(ctx, replicas), false
+		view, err := replicas()
+		look := checklist.Look{Report: checklist.Report{At: time.Now(), Err: err}}
+		if err == nil {
+			look.Report = view.Report(ctx)
+		}
 		if look.Free, look.Size, err = durable.Space("."); err != nil {
 			return err
 		}
-		for _, alert := range w.Alerts(look) {
-			if ctx.Err() != nil {
-				return nil
-			} else if err := w.tell(cmd, alert); err != nil {
-				warner(cmd)(fmt.Errorf("that alert will be tried again: %w", err))
-				undelivered = true
-			} else {
-				w.Told(alert)
-			}
-		}
-		if undelivered {
-			wait.Sleep(ctx, w.After)
-		} else if look.Status != nil && look.Status.Phase == election.Final {
+		if w.deliver(ctx, cmd, w.Alerts(look)) && look.Status != nil && look.Status.Phase == election.Final {
 			return w.tell(cmd, checklist.Alert{Name: "watch", Message: "The result is final."})
 		}
 	}
 	return nil
+}
+
+// deliver tells some alerts, and reports whether all have gone. If not, it pauses before they are tried again.
+func (w *nightWatch) deliver(ctx context.Context, cmd *cobra.Command, alerts []checklist.Alert) (delivered bool) {
+	delivered = true
+	for _, alert := range alerts {
+		if ctx.Err() != nil {
+			return false
+		} else if err := w.tell(cmd, alert); err != nil {
+			warner(cmd)(fmt.Errorf("that alert will be tried again: %w", err))
+			delivered = false
+		} else {
+			w.Told(alert)
+		}
+	}
+	if !delivered {
+		wait.Sleep(ctx, w.After)
+	}
+	return delivered
 }
 
 // followMoves keeps the address book of a folder up to date, unless a node does that. It needs the folder's key.
@@ -111,22 +121,6 @@ func (v boardView) followMoves(ctx context.Context, warn func(error)) {
 	if err != nil {
 		warn(fmt.Errorf("the watch will not follow a replica that moves: %w", err))
 	}
-}
-
-func lookAtElection(ctx context.Context, replicas func() (boardView, error)) (look checklist.Look) {
-	view, err := replicas()
-	if err == nil {
-		look.Status, err = view.status(ctx)
-	}
-	if err == nil {
-		look.List, err = checklist.Fetch(ctx, view.replicas, view.election)
-	}
-	if err == nil && look.Status.Phase == election.Voting {
-		look.CodePages = checklist.AskCodePages(ctx, remote.Direct, view.codePages)
-	}
-	look.At = time.Now()
-	look.Err = err
-	return look
 }
 
 func (w *nightWatch) tell(cmd *cobra.Command, alert checklist.Alert) error {

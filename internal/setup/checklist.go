@@ -29,7 +29,7 @@ func (s *Server) Checklist(ctx context.Context) *checklist.List {
 	if fixed == nil {
 		return own
 	}
-	board, err := checklist.Fetch(ctx, fixed.Peers(election.Board), fixed.Election.ID)
+	board, err := checklist.Source{Replicas: fixed.Peers(election.Board), Election: fixed.Election.ID}.List(ctx)
 	if err != nil {
 		for _, stray := range s.survey.Strays(fixed.Election) {
 			if i := slices.IndexFunc(own.Rows, func(row checklist.Row) bool { return row.Party == stray.Party }); i >= 0 && own.Rows[i].State != checklist.Reused {

@@ -1,4 +1,4 @@
-// Package checklist says where each party stands, and what it must do next.
+// Package checklist says how an election stands: where each party is, what it must do next, and what should wake someone.
 //
 // The officer's set-up server keeps the list until the election starts, and each
 // replica from then on. Nothing in it comes with proof.
@@ -6,14 +6,11 @@ package checklist
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
-	"fmt"
 	"slices"
 	"time"
 
 	"hustings/internal/protocol/election"
-	"hustings/internal/server/identity"
 	"hustings/internal/server/node"
 	"hustings/internal/transport/remote"
 	"hustings/internal/util/parallel"
@@ -148,61 +145,6 @@ const (
 	PlainText Answer = "plain"
 	Silent    Answer = "silent"
 )
-
-// Fetch returns the list of the replica that has come furthest, with any trouble that two others see and it does not.
-// Unless want is zero, it must be of that election.
-func Fetch(ctx context.Context, replicas []remote.Peer, want election.Hash) (*List, error) {
-	lists, errs := parallel.Map(replicas, func(replica remote.Peer) (list List, err error) {
-		data, err := remote.Call(ctx, replica.Client, replica.URL+Path, nil, maxListSize, patience)
-		if err == nil {
-			err = json.Unmarshal(data, &list)
-		}
-		if err == nil && want != (election.Hash{}) && list.Election != want {
-			err = fmt.Errorf("%s: %w", replica.URL, identity.ErrOtherElection)
-		}
-		return list, err
-	})
-	var best *List
-	var hosts []Host
-	for i := range lists {
-		if errs[i] == nil {
-			hosts = addHosts(hosts, replicas[i].URL, lists[i].Hosts)
-		}
-		if errs[i] == nil && (best == nil || lists[i].Size > best.Size) {
-			best = &lists[i]
-		}
-	}
-	if best == nil {
-		return nil, fmt.Errorf("no replica answers: %w", errors.Join(errs...))
-	}
-	for _, troubled := range []func(Row) bool{Row.lacksAFront, Row.cannotWork, Row.IsDown, Row.needsCertificate} {
-		seen := map[election.Party]int{}
-		for i, list := range lists {
-			for _, row := range list.Rows {
-				if errs[i] != nil || !troubled(row) {
-					continue
-				}
-				if by, again := seen[row.Party]; again && by != i {
-					best.Rows = withTrouble(best.Rows, row, troubled)
-				}
-				seen[row.Party] = i
-			}
-		}
-	}
-	best.Hosts = hosts
-	return best, nil
-}
-
-// withTrouble puts a row in its party's place, unless the row there shows that trouble too.
-func withTrouble(rows []Row, row Row, troubled func(Row) bool) []Row {
-	at := slices.IndexFunc(rows, func(r Row) bool { return r.Party == row.Party })
-	if at < 0 {
-		return append(rows, row)
-	} else if !troubled(rows[at]) {
-		rows[at] = row
-	}
-	return rows
-}
 
 // ReportErased tells every replica that a party has erased its secrets.
 func ReportErased(ctx context.Context, id *node.Identity) error {

@@ -126,11 +126,11 @@ func TestTheWatchSeesSignInFail(t *testing.T) {
 	want := func(pageStatus int64, text string) {
 		t.Helper()
 		status.Store(pageStatus)
-		alerts := w.Alerts(Look{
+		alerts := w.Alerts(Look{Report: Report{
 			Status:    &boardapi.Status{Joined: true, Summary: election.Summary{Phase: election.Voting}},
 			List:      &List{},
 			CodePages: AskCodePages(t.Context(), remote.Direct, []election.CodePage{{Address: page.URL, Portal: portal.URL + "/realm/"}}),
-		})
+		}})
 		if len(alerts) != 1 || alerts[0].Name != "codes "+page.URL || !strings.Contains(alerts[0].Message, text) {
 			t.Fatalf("got %v, want one alert with %q", alerts, text)
 		}

@@ -133,12 +133,12 @@ func TestOneReplicaCannotSilenceTheWatch(t *testing.T) {
 		defer replica.Close()
 		urls = append(urls, replica.URL)
 	}
-	list, err := Fetch(t.Context(), remote.Servers(http.DefaultClient, urls...), election.Hash{})
+	list, err := (Source{Replicas: remote.Servers(http.DefaultClient, urls...), Election: election.Hash{}}).List(t.Context())
 	if err != nil {
 		t.Fatal(err)
 	}
 	var names []string
-	for _, alert := range new(Watch).Alerts(Look{At: time.Now(), List: list, Status: &boardapi.Status{Joined: true, Summary: election.Summary{Phase: election.Voting}}}) {
+	for _, alert := range new(Watch).Alerts(Look{Report: Report{At: time.Now(), List: list, Status: &boardapi.Status{Joined: true, Summary: election.Summary{Phase: election.Voting}}}}) {
 		names = append(names, alert.Name)
 	}
 	if want := []string{"certificate issuer:1", "down mixer:1", "page https://h/"}; !slices.Equal(names, want) {
@@ -155,7 +155,7 @@ func TestOneReplicaCannotHideAChangedPage(t *testing.T) {
 		defer replica.Close()
 		urls = append(urls, replica.URL)
 	}
-	list, err := Fetch(t.Context(), remote.Servers(http.DefaultClient, urls...), election.Hash{})
+	list, err := (Source{Replicas: remote.Servers(http.DefaultClient, urls...), Election: election.Hash{}}).List(t.Context())
 	if err != nil {
 		t.Fatal(err)
 	}

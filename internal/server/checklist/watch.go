@@ -10,13 +10,14 @@ import (
 
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
-	"hustings/internal/transport/boardapi"
 )
 
 // These limits are those of packaging/prometheus/alerts.yml.
 const (
 	countPatience      = 15 * time.Minute
 	certificateWarning = 7 * 24 * time.Hour
+	// papersWarning is how long before their deadline missing paper ballots become a trouble.
+	papersWarning = 7 * 24 * time.Hour
 	// A disk will fill if it has less than minFree left, or would be full within diskHorizon at its pace over diskWindow.
 	minFree                 = 0.05
 	diskWindow, diskHorizon = time.Hour, 6 * time.Hour
@@ -24,13 +25,7 @@ const (
 
 // A Look is what a Watch is shown at one time.
 type Look struct {
-	At time.Time
-	// Status and List are nil if no replica gave one, and Err then says why.
-	Status *boardapi.Status
-	List   *List
-	Err    error
-	// CodePages is empty unless the poll is open.
-	CodePages []CodePage
+	Report
 	// Free and Size are those of this machine's disk, in bytes.
 	Free, Size float64
 }
@@ -41,78 +36,30 @@ func (look Look) isDelayCapped() bool {
 	return look.Status != nil && slices.ContainsFunc(look.Status.Outage, isCapped)
 }
 
-// ending says why the trouble with a name has ended. The close mends no issuer or intake node.
-func (look Look) ending(name string) string {
-	isOfVoting := strings.Contains(name, " issuer:") || strings.Contains(name, " intake:")
-	if isOfVoting && look.Status != nil && look.Status.Phase >= election.Mixing {
-		return "The poll has closed, so this node is no longer watched. It may not have recovered."
-	}
-	return "This trouble is over."
-}
-
-// papersWarning is how long before their deadline missing paper ballots become a trouble.
-const papersWarning = 7 * 24 * time.Hour
-
-// An Alert is the beginning or the end of a trouble.
-type Alert struct {
-	// Name is cannot-vote, count-stopped, few-voters, extended, papers-due or disk, or else down, fronts or certificate with a party, as in "down mixer:3",
-	// or page or codes with an address.
-	Name    string
-	Began   bool
-	Message string
-}
-
 // A Watch notices the troubles for which someone should be woken.
 type Watch struct {
-	// After is how long a trouble must have lasted, or have been over, before it is told.
-	After time.Duration
+	Alerter
 
 	phase election.Phase
-	// told holds the message of each trouble that has been told to have begun.
-	told map[string]string
-	// differs says since when a trouble has been otherwise than was told.
-	differs map[string]time.Time
 	// count sums up how far the count had come at the time counted.
 	count   string
 	counted time.Time
 	disk    []Look
 }
 
-// Alerts returns what is due to be told. Each is returned again until it is passed to Told.
-func (w *Watch) Alerts(look Look) (due []Alert) {
-	if w.told == nil {
-		w.told = map[string]string{}
-		w.differs = map[string]time.Time{}
-	}
-	now := w.troubles(look)
-	all := maps.Clone(w.told)
-	maps.Copy(all, now)
-	maps.DeleteFunc(w.differs, func(name string, _ time.Time) bool { return (now[name] == "") == (w.told[name] == "") })
-	for _, name := range slices.Sorted(maps.Keys(all)) {
-		if (now[name] == "") == (w.told[name] == "") {
-			continue
-		}
-		if w.differs[name].IsZero() {
-			w.differs[name] = look.At
-		}
-		if look.At.Sub(w.differs[name]) >= w.After || w.phase == election.Final || name == "extended" || name == "cannot-vote" && look.isDelayCapped() {
-			message := fmt.Sprintf("%.1000s", oneLine(all[name]))
-			if now[name] == "" {
-				message = look.ending(name) + " Its alert had said: " + message
-			}
-			due = append(due, Alert{name, now[name] != "", message})
+// Alerts returns what is due to be told.
+func (w *Watch) Alerts(look Look) []Alert {
+	due := w.Due(look.At, w.troubles(look), func(name string) bool {
+		return w.phase == election.Final || name == "extended" || name == "cannot-vote" && look.isDelayCapped()
+	})
+	for i, alert := range due {
+		// The close mends no issuer or intake node.
+		isOfVoting := strings.Contains(alert.Name, " issuer:") || strings.Contains(alert.Name, " intake:")
+		if !alert.Began && isOfVoting && w.phase >= election.Mixing {
+			due[i].Message = "The poll has closed, so this node is no longer watched. It may not have recovered." + strings.TrimPrefix(alert.Message, troubleIsOver)
 		}
 	}
 	return due
-}
-
-// Told notes that an alert has been delivered.
-func (w *Watch) Told(a Alert) {
-	delete(w.differs, a.Name)
-	w.told[a.Name] = a.Message
-	if !a.Began {
-		delete(w.told, a.Name)
-	}
 }
 
 // troubles returns a message for each trouble that there is, by its name.
@@ -206,7 +153,7 @@ func (w *Watch) noteElection(found map[string]string, look Look) {
 }
 
 func (w *Watch) willFill(look Look) bool {
-	w.disk = append(slices.DeleteFunc(w.disk, func(old Look) bool { return look.At.Sub(old.At) > diskWindow }), Look{At: look.At, Free: look.Free})
+	w.disk = append(slices.DeleteFunc(w.disk, func(old Look) bool { return look.At.Sub(old.At) > diskWindow }), Look{Report: Report{At: look.At}, Free: look.Free})
 	span, used := look.At.Sub(w.disk[0].At), w.disk[0].Free-look.Free
 	return look.Free < minFree*look.Size || span >= diskWindow/6 && used*diskHorizon.Seconds() > look.Free*span.Seconds()
 }

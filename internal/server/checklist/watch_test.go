@@ -15,13 +15,13 @@ import (
 
 func TestTheWatchTellsOfEachTroubleOnceAsItBeginsAndEnds(t *testing.T) {
 	const week = 7 * 24 * 60
-	w, start := Watch{After: 2 * time.Minute}, time.Unix(1e9, 0)
+	w, start := Watch{Alerter: Alerter{After: 2 * time.Minute}}, time.Unix(1e9, 0)
 	var told []string
 	for minute := range 200 {
 		within := func(from, to int) bool { return from <= minute && minute < to }
 		s := &boardapi.Status{Joined: true, Summary: election.Summary{Phase: election.Voting, Size: int64(min(minute, 140))}}
 		mixer, issuer := Row{Party: first(election.Mixer), State: Ready}, Row{Party: first(election.Issuer), State: Ready}
-		look := Look{At: start.Add(time.Duration(minute) * time.Minute), Status: s, Free: 500, Size: 1000}
+		look := Look{Report: Report{At: start.Add(time.Duration(minute) * time.Minute), Status: s}, Free: 500, Size: 1000}
 		if within(5, 7) || within(10, 20) { // The first is too short to count.
 			s.Outage = []string{"issuers"}
 		}
@@ -71,7 +71,7 @@ func TestAHeldResultIsNoTrouble(t *testing.T) {
 	var w Watch
 	s := &boardapi.Status{Joined: true, CountRests: true, Summary: election.Summary{Phase: election.Mixing}}
 	for hour := range int64(3) {
-		if alerts := w.Alerts(Look{At: time.Unix(1e9+3600*hour, 0), Status: s, List: &List{}, Free: 500, Size: 1000}); len(alerts) > 0 {
+		if alerts := w.Alerts(Look{Report: Report{At: time.Unix(1e9+3600*hour, 0), Status: s, List: &List{}}, Free: 500, Size: 1000}); len(alerts) > 0 {
 			t.Fatal(alerts)
 		}
 	}
@@ -82,7 +82,7 @@ func TestADiskWillFillByItsPace(t *testing.T) {
 		var w Watch
 		var fills bool
 		for minute := range 90 {
-			fills = w.willFill(Look{At: time.Unix(int64(60*minute), 0), Free: 1000 - perMinute*float64(minute), Size: 1000})
+			fills = w.willFill(Look{Report: Report{At: time.Unix(int64(60*minute), 0)}, Free: 1000 - perMinute*float64(minute), Size: 1000})
 		}
 		if fills != want {
 			t.Errorf("a disk that loses %v thousandths a minute will fill: %v", perMinute, fills)
@@ -102,7 +102,7 @@ func TestTheWatchTellsOfAThinBoxFromHalfway(t *testing.T) {
 			} else if minute < filledAt {
 				s.ThinBoxes = []election.ThinBox{{Members: 20, Claims: 1, Ballots: 1}}
 			}
-			for _, alert := range w.Alerts(Look{At: time.Unix(60*minute, 0), Status: s, List: &List{}, Free: 1, Size: 1}) {
+			for _, alert := range w.Alerts(Look{Report: Report{At: time.Unix(60*minute, 0), Status: s, List: &List{}}, Free: 1, Size: 1}) {
 				w.Told(alert)
 				told = append(told, fmt.Sprint(minute, " ", alert.Name, " ", alert.Began))
 			}
@@ -114,7 +114,7 @@ func TestTheWatchTellsOfAThinBoxFromHalfway(t *testing.T) {
 }
 
 func alertNames(s *boardapi.Status, list *List, at int64) (names []string) {
-	for _, alert := range new(Watch).Alerts(Look{At: time.Unix(at, 0), Status: s, List: list, Free: 1, Size: 1}) {
+	for _, alert := range new(Watch).Alerts(Look{Report: Report{At: time.Unix(at, 0), Status: s, List: list}, Free: 1, Size: 1}) {
 		names = append(names, alert.Name)
 	}
 	return names
@@ -155,7 +155,7 @@ func TestTheWatchTellsOfADeadFront(t *testing.T) {
 func TestTheWatchTellsAtOnceOfAnOutageWhoseDelayIsCapped(t *testing.T) {
 	for lacking, want := range map[string]int{"sign-in": 1, "hosts": 1, "issuers": 0} {
 		s := &boardapi.Status{Joined: true, Outage: []string{lacking}, Summary: election.Summary{Phase: election.Voting}}
-		if got := (&Watch{After: time.Minute}).Alerts(Look{At: time.Unix(1, 0), Status: s, List: &List{}, Free: 1, Size: 1}); len(got) != want {
+		if got := (&Watch{Alerter: Alerter{After: time.Minute}}).Alerts(Look{Report: Report{At: time.Unix(1, 0), Status: s, List: &List{}}, Free: 1, Size: 1}); len(got) != want {
 			t.Errorf("without %s, the first look gives %v", lacking, got)
 		}
 	}
@@ -165,7 +165,7 @@ func TestTheCloseDoesNotMendADeadIntakeNode(t *testing.T) {
 	var w Watch
 	look := func(phase election.Phase, state State) []Alert {
 		status := &boardapi.Status{Joined: true, Summary: election.Summary{Phase: phase}}
-		return w.Alerts(Look{Status: status, List: &List{Rows: []Row{{Party: election.Party{Role: election.Intake}, State: state}}}})
+		return w.Alerts(Look{Report: Report{Status: status, List: &List{Rows: []Row{{Party: election.Party{Role: election.Intake}, State: state}}}}})
 	}
 	w.Told(look(election.Voting, Down)[0])
 	if alerts := look(election.Mixing, Finished); len(alerts) != 1 || strings.Contains(alerts[0].Message, "is over") {

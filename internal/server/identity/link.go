@@ -22,8 +22,9 @@ import (
 // upgrades a connection to the public listener, and the two then speak the peers' TLS inside it.
 
 const (
-	// TunnelPath and TunnelProtocol are those of the upgrade.
-	TunnelPath     = "/link"
+	// TunnelPath is where the upgrade is asked for.
+	TunnelPath = "/link"
+	// TunnelProtocol is what the connection is upgraded to.
 	TunnelProtocol = "hustings-link/1"
 	// directProtocol, beside HTTP in a handshake, asks a balancer for the issuer itself and not for a front.
 	directProtocol = "hustings-issuer"

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"io/fs"
 	"path/filepath"
 
@@ -15,7 +14,6 @@ import (
 	"hustings/internal/server/identity"
 	"hustings/internal/setup"
 	"hustings/internal/transport/addressbook"
-	"hustings/internal/transport/boardapi"
 	"hustings/internal/transport/remote"
 )
 
@@ -79,19 +77,15 @@ func askBoard(ctx context.Context, book string, e *election.Election, p *progres
 	}
 	client := identity.OperatorClient(network.Guard())
 	defer client.CloseIdleConnections()
-	replicas := remote.Servers(client, network.URLs(e, election.Board)...)
-	list, err := checklist.Fetch(ctx, replicas, e.ID)
-	if err != nil {
-		return err
+	report := checklist.Source{Replicas: remote.Servers(client, network.URLs(e, election.Board)...), Election: e.ID}.Report(ctx)
+	if report.List != nil {
+		p.Checklist = report.List.Cells()
+		p.Notes = report.List.Notes()
 	}
-	p.Checklist = list.Cells()
-	p.Notes = list.Notes()
-	status, err := boardapi.BestStatus(ctx, replicas)
-	if err != nil {
-		return err
-	} else if status.Election != e.ID {
-		return fmt.Errorf("%s: %w", status.Replica, identity.ErrOtherElection)
+	if report.Err != nil {
+		return report.Err
 	}
+	status := report.Status
 	p.Waiting = status.Waiting
 	for i, figures := range status.Classes[:min(len(status.Classes), len(e.Classes))] {
 		p.Turnout = append(p.Turnout, turnout{cmp.Or(e.Classes[i].Title, "All members"), figures})
