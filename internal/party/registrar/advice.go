@@ -2,16 +2,15 @@ package registrar
 
 import (
 	"fmt"
-	"slices"
 	"strings"
 
+	"hustings/internal/party/registrar/event"
 	"hustings/internal/party/registrar/letter"
 	"hustings/internal/party/registrar/mailer"
-	"hustings/internal/party/registrar/store"
 )
 
 // advise returns what to tell a member, and what the registrar can do. events are those of their History.
-func (b *Book) advise(m member, events []store.Event) (tell, do string) {
+func (b *Book) advise(m member, events []event.Event) (tell, do string) {
 	e, v := b.id.Election, b.view()
 	switch {
 	case m.state == Claimed:
@@ -53,28 +52,27 @@ func (b *Book) advise(m member, events []store.Event) (tell, do string) {
 }
 
 // adviseOnCode is advise for a member who can vote. It names commands, unless it speaks to a clerk.
-func (b *Book) adviseOnCode(m member, events []store.Event) (tell, do string) {
+func (b *Book) adviseOnCode(m member, events []event.Event) (tell, do string) {
 	step := func(words, command string) string {
 		if b.clerk != "" {
 			return words
 		}
 		return words + " with 'hustings roll " + strings.ReplaceAll(command, "ID", fmt.Sprintf("%q", m.ID())) + "'"
 	}
-	// last is what last became of the present code.
-	last, detail, since := Waiting, "", events
+	// last is what last became of the present code. It is empty if nothing has.
+	last, detail, since := event.Kind(""), "", events
 	for i, e := range events {
-		kind := State(e.Kind)
-		if e.Number == m.version && slices.Contains([]State{offered, Failed, bounced, delayed, Mailed, Printed, Exported}, kind) {
-			last = kind
+		if e.Number == m.version && e.Is(event.Offered, event.Failed, event.Bounced, event.Delayed, event.Mailed, event.Printed, event.Exported) {
+			last = e.Kind
 			detail = e.Detail
 			since = events[i+1:]
 		}
 	}
-	moved := hasKind(since, readdressed) && last != Printed || hasKind(since, corrected) && (last == Printed || last == Exported) ||
-		last == Mailed && detail != "" && detail != m.Member().Email // A slow mail may be noted after the correction.
+	moved := event.Has(since, event.Readdressed) && last != event.Printed || event.Has(since, event.Corrected) && (last == event.Printed || last == event.Exported) ||
+		last == event.Mailed && detail != "" && detail != m.Member().Email // A slow mail may be noted after the correction.
 	resend, replace := step("write a letter", "letters --member ID"), step("replace it", "reissue ID")
 	// The advice after a failure is to correct the address first.
-	if m.hasEmail() && !b.CannotMail && (!m.sent.mailbox.isDead() || last == Failed) {
+	if m.hasEmail() && !b.CannotMail && (!m.sent.mailbox.isDead() || last == event.Failed) {
 		resend = step("email the code", "send --member ID")
 	}
 	mailFailed := m.sent.deferrals > 0 || m.sent.mailbox.hasFailed() && m.state != Waiting
@@ -89,29 +87,29 @@ func (b *Book) adviseOnCode(m member, events []store.Event) (tell, do string) {
 			"Take care: " + whyMissed + ". Confirm them with the member before you " + resend + "."
 	case mailFailed && !moved && !mayHaveCode(m, events):
 		tell = "No code has reached you yet, since our email to you could not be delivered."
-		if last == Printed {
+		if last == event.Printed {
 			tell += " We wrote a letter, but have no postal address to send it to."
 		}
 		return tell + " Please confirm your addresses.", step("Correct the addresses", "correct FILE") + " if they are wrong or missing, and " + resend + "."
-	case last == Waiting && b.hasPortal():
+	case last == "" && b.hasPortal():
 		return "You get this code by signing in, from the voting page.", "If they cannot sign in, you can " + resend + ". If someone else has used their account, have its password changed, and then " + replace + "."
-	case last == Waiting && m.version > 0:
+	case last == "" && m.version > 0:
 		return "Your earlier code no longer works, and the new one has not been sent yet.", "You can " + resend + "."
-	case last == Waiting:
+	case last == "":
 		return "Your code has not been sent yet.", "You can " + resend + "."
 	case moved:
 		return "Your details have been corrected, and no code has been sent to you since then.",
 			"If someone else may have the code, first " + replace + ". Then " + resend + "."
-	case m.sent.deferrals > 0 && last == Mailed:
+	case m.sent.deferrals > 0 && last == event.Mailed:
 		return "Our last mail to you has not gone, since the mail server put it off.", "In a few minutes, " + resend + "."
-	case last == Failed || last == bounced || last == delayed || last == offered:
+	case last == event.Failed || last == event.Bounced || last == event.Delayed || last == event.Offered:
 		return "Our mail to you may not have arrived. Please confirm your address.",
 			step("Correct the address", "correct FILE") + " if it is wrong, and " + resend + "."
-	case last == Printed && m.Member().Address == "":
+	case last == event.Printed && m.Member().Address == "":
 		tell = "A letter with your code was written, and nobody has used it. We have no postal address for you, so it has to be handed to you."
-	case last == Exported && m.hasEmail() && !mailFailed:
+	case last == event.Exported && m.hasEmail() && !mailFailed:
 		tell = "Your code has been given out for printing or sending, and nobody has used it. Look in your email, your spam folder and your post."
-	case last != Mailed:
+	case last != event.Mailed:
 		tell = "Your code has been given out for printing or sending, and nobody has used it. Look in your post."
 	default:
 		tell = "Your code has been sent, and nobody has used it. Look in your spam folder."
@@ -120,16 +118,16 @@ func (b *Book) adviseOnCode(m member, events []store.Event) (tell, do string) {
 }
 
 // mayHaveCode reports whether a member's present code may have reached them: by a mail that has not bounced, or by post.
-func mayHaveCode(m member, events []store.Event) bool {
+func mayHaveCode(m member, events []event.Event) bool {
 	mails := 0
 	for _, e := range events {
-		switch kind := State(e.Kind); {
+		switch kind := e.Kind; {
 		case e.Number != m.version:
-		case kind == Mailed || kind == offered || kind == Failed && strings.HasPrefix(e.Detail, mailer.MayHaveArrived):
+		case kind == event.Mailed || kind == event.Offered || kind == event.Failed && strings.HasPrefix(e.Detail, mailer.MayHaveArrived):
 			mails++
-		case kind == bounced:
+		case kind == event.Bounced:
 			mails--
-		case (kind == Printed || kind == Exported) && m.Member().Address != "":
+		case (kind == event.Printed || kind == event.Exported) && m.Member().Address != "":
 			return true
 		}
 	}

@@ -5,22 +5,19 @@ import (
 	"fmt"
 	"reflect"
 
+	"hustings/internal/party/registrar/event"
 	"hustings/internal/party/registrar/members"
-	"hustings/internal/party/registrar/store"
 )
-
-// answered is the kind of event that holds all the answers about the columns of member lists, as JSON. The last one counts.
-const answered State = "answered"
 
 // Answers returns what was decided about the columns of the lists that the book has imported. Read a later list with them.
 func (b *Book) Answers() (answers []members.Answer, err error) {
-	events, err := b.eventsOf(noSlot)
+	events, err := b.eventsOf(event.NoSlot)
 	if err != nil {
 		return nil, err
 	}
 	last := "null"
 	for _, e := range events {
-		if State(e.Kind) == answered {
+		if e.Kind == event.Answered {
 			last = e.Detail
 		}
 	}
@@ -31,12 +28,12 @@ func (b *Book) Answers() (answers []members.Answer, err error) {
 }
 
 // noteAnswers returns the event that stores a list's answers, unless the book has them.
-func (b *Book) noteAnswers(list *members.List) ([]store.Event, error) {
+func (b *Book) noteAnswers(list *members.List) ([]event.Event, error) {
 	stored, err := b.Answers()
 	answers := list.Answers()
 	if err != nil || len(stored)+len(answers) == 0 || reflect.DeepEqual(stored, answers) {
 		return nil, err
 	}
 	text, err := json.Marshal(answers)
-	return []store.Event{b.event(answered, noSlot, 0, string(text))}, err
+	return []event.Event{b.event(event.Answered, event.NoSlot, 0, string(text))}, err
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"hustings/internal/party/registrar/event"
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
 )
@@ -190,7 +191,12 @@ func (v *boardView) state(slot int, sent sending) State {
 		return Failed // The replacement would bounce too.
 	case waiting:
 		return Waiting
-	default:
-		return States[sent.state]
+	case sent.last() == event.Mailed:
+		return Mailed
+	case sent.last() == event.Printed:
+		return Printed
+	case sent.last() == event.Exported:
+		return Exported
 	}
+	return Failed
 }

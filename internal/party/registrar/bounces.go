@@ -13,9 +13,9 @@ import (
 	"strings"
 
 	"hustings/internal/party/registrar/bounce"
+	"hustings/internal/party/registrar/event"
 	"hustings/internal/party/registrar/mailer"
 	"hustings/internal/party/registrar/members"
-	"hustings/internal/party/registrar/store"
 	"hustings/internal/protocol/election"
 )
 
@@ -116,7 +116,7 @@ func (b *Book) ReadBounces(ctx context.Context, paths []string) (*Bounces, error
 	if err != nil {
 		return nil, err
 	}
-	var events []store.Event
+	var events []event.Event
 	var exposed []string
 	for _, m := range named {
 		_, history, err := b.find(m.ID())
@@ -194,7 +194,7 @@ func unclearFor(m member, wentOnce bool, sightings []sighting) (lines []string) 
 }
 
 // judgeReports returns the events that a member's reports call for, and whether their code is to be replaced at once.
-func (b *Book) judgeReports(m member, history []store.Event, wentOnce bool, sightings []sighting, result *Bounces) (events []store.Event, isExposed bool) {
+func (b *Book) judgeReports(m member, history []event.Event, wentOnce bool, sightings []sighting, result *Bounces) (events []event.Event, isExposed bool) {
 	events = b.bounceEvents(m, history, sightings)
 	if len(events) > 0 && m.state != Failed {
 		result.Bounced++
@@ -213,8 +213,8 @@ func (b *Book) judgeReports(m member, history []store.Event, wentOnce bool, sigh
 	isLost := mailsWith(m, history) <= 1 && slices.ContainsFunc(sightings, func(seen sighting) bool { return seen.isLost(m) })
 	switch {
 	case shown == nil || isLost || m.isQuoted():
-	case !hasKind(history, quoted):
-		events = append(events, b.event(quoted, m.Slot, m.version, ""))
+	case !event.Has(history, event.Quoted):
+		events = append(events, b.event(event.Quoted, m.Slot, m.version, ""))
 		result.Quoted++
 	case !isExposed: // The next code would be delayed and shown too.
 		result.Unclear = append(result.Unclear, fmt.Sprintf("%s shows the second code that was mailed to member %q, which still works: destroy that mail, or replace the code if others have read it", shown.file, m.ID()))
@@ -243,21 +243,21 @@ func (b *Book) replaceQuoted(ctx context.Context, list []member) (int, error) {
 }
 
 // bounceEvents returns an event for each mail whose delay or failure is reported for the first time.
-func (b *Book) bounceEvents(m member, history []store.Event, sightings []sighting) (events []store.Event) {
-	known := map[string]State{}
+func (b *Book) bounceEvents(m member, history []event.Event, sightings []sighting) (events []event.Event) {
+	known := map[string]event.Kind{}
 	for _, e := range history {
-		if kind := State(e.Kind); kind == bounced || kind == delayed {
-			serial, _ := splitBounce(e.Detail)
+		if kind := e.Kind; kind == event.Bounced || kind == event.Delayed {
+			serial, _ := e.Bounce()
 			known[serial] = kind
 		}
 	}
 	for _, seen := range sightings {
-		kind := bounced
+		kind := event.Bounced
 		if seen.isDelay {
-			kind = delayed
+			kind = event.Delayed
 		}
 		// A member who has had a letter since a delay needs no other when that mail fails.
-		if earlier := known[seen.serial]; seen.isReport && (earlier == "" || earlier == delayed && kind == bounced && m.state.Undelivered()) {
+		if earlier := known[seen.serial]; seen.isReport && (earlier == "" || earlier == event.Delayed && kind == event.Bounced && m.state.Undelivered()) {
 			known[seen.serial] = kind
 			events = append(events, b.event(kind, m.Slot, m.version, seen.serial+" "+seen.reason))
 		}
@@ -265,25 +265,19 @@ func (b *Book) bounceEvents(m member, history []store.Event, sightings []sightin
 	return events
 }
 
-// splitBounce takes the detail of a bounced event apart.
-func splitBounce(detail string) (serial, reason string) {
-	serial, reason, _ = strings.Cut(detail, " ")
-	return serial, reason
-}
-
 // wentOutTwice reports whether a member's present code has gone out by more than one mail, or in another way too.
-func wentOutTwice(m member, history []store.Event) bool {
-	wentSo := func(kind State) bool { return hasEvent(history, kind, m.version) }
-	return mailsWith(m, history) > 1 || slices.ContainsFunc([]State{drafted, Printed, Exported, signedIn}, wentSo)
+func wentOutTwice(m member, history []event.Event) bool {
+	wentSo := func(kind event.Kind) bool { return event.HasNumbered(history, kind, m.version) }
+	return mailsWith(m, history) > 1 || slices.ContainsFunc([]event.Kind{event.Drafted, event.Printed, event.Exported, event.SignedIn}, wentSo)
 }
 
 // mailsWith counts the mails and reminders that may have held a member's present code, with any mail that has no outcome.
-func mailsWith(m member, history []store.Event) (mails int) {
-	for _, e := range toShow(history) {
-		switch kind := State(e.Kind); {
-		case kind == reissued:
+func mailsWith(m member, history []event.Event) (mails int) {
+	for _, e := range event.ToShow(history) {
+		switch kind := e.Kind; {
+		case kind == event.Reissued:
 			mails = 0
-		case (kind == Mailed || kind == offered) && e.Number == m.version || kind == reminded:
+		case (kind == event.Mailed || kind == event.Offered) && e.Number == m.version || kind == event.Reminded:
 			mails++
 		}
 	}

@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"hustings/internal/party/registrar/event"
 	"hustings/internal/party/registrar/store"
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
@@ -77,7 +78,7 @@ func (b *Book) publishAfter(ctx context.Context, earlier ...*record.Receipt) err
 	}
 	change := store.Change{Owned: size}
 	if first == 0 {
-		change.Events = []store.Event{b.event(forgot, noSlot, 0, "")} // No other folder can have sent a code.
+		change.Events = []event.Event{b.event(event.Forgot, event.NoSlot, 0, "")} // No other folder can have sent a code.
 	}
 	if err := b.db.Write(change); err != nil {
 		return err
@@ -105,7 +106,7 @@ func (b *Book) Strike(ctx context.Context, ids []string) (int, error) {
 		case m.state != Struck && !b.view().isAsked(m.Slot):
 			return b.strikeEntry(m.Slot), nil
 		case m.state != Struck && m.sent.isResumed:
-			return nil, b.record(struckOut, m.Slot, 0, "") // The board still has the earlier request.
+			return nil, b.record(event.StruckOut, m.Slot, 0, "") // The board still has the earlier request.
 		}
 		return nil, nil
 	})
@@ -226,19 +227,19 @@ func (b *Book) postAll(ctx context.Context, requests []request) (int, error) {
 var ErrUnconfirmed = errors.New("the board has not confirmed the change, and may yet make it")
 
 func (b *Book) post(ctx context.Context, slot int, entry election.Entry) (*record.Receipt, error) {
-	kind, number, detail := struckOut, 0, ""
+	kind, number, detail := event.StruckOut, 0, ""
 	if reissue, ok := entry.(*election.Reissue); ok {
-		kind = reissued
+		kind = event.Reissued
 		number = reissue.Version
-		detail = inJournal
+		detail = event.InJournal
 	}
 	if err := b.record(kind, slot, number, detail); err != nil {
 		return nil, err
 	}
 	receipt, err := b.id.Board.Submit(ctx, b.id.Sign(entry))
 	switch taken, isTaken := errors.AsType[*boardapi.TakenError](err); {
-	case err == nil && kind == reissued:
-		return receipt, b.record(reissueTaken, slot, number, "")
+	case err == nil && kind == event.Reissued:
+		return receipt, b.record(event.ReissueTaken, slot, number, "")
 	case err == nil:
 		return receipt, nil
 	case isTaken && entry.Kind() == election.KindStrike:

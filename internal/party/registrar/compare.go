@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"hustings/internal/party/registrar/event"
 	"hustings/internal/party/registrar/members"
 	"hustings/internal/party/registrar/store"
 )
@@ -32,7 +33,7 @@ type comparison struct {
 	// rows holds the members who need a slot and whose details are not simply the list's, by the same index.
 	rows map[int]members.Row
 	// histories holds the events of the members whose slots are dropped, by the same index.
-	histories map[int][]store.Event
+	histories map[int][]event.Event
 	// superseded holds the published slots that each id had before its present one, in order.
 	superseded map[members.Key][]store.Entry
 	// movers holds, by the same index, the members who give up a published slot for a new one.
@@ -60,14 +61,14 @@ func (b *Book) compare(ctx context.Context, list *members.List, file *slotIndex,
 		return nil, err
 	}
 	for redraws := false; ; redraws = true {
-		e, err := b.beginEdit(ctx, byList, papers)
+		e, err := b.beginEdit(ctx, event.ByList, papers)
 		if err != nil {
 			return nil, err
 		}
 		e.Redraws = redraws
 		c := &comparison{
 			edit: e, list: list, file: file, voters: members.Lookalikes{}, movers: map[int]bool{}, struck: map[members.Key]bool{}, usurped: map[int]string{},
-			rows: map[int]members.Row{}, histories: map[int][]store.Event{}, superseded: map[members.Key][]store.Entry{}, reinstated: map[members.Key]store.Entry{},
+			rows: map[int]members.Row{}, histories: map[int][]event.Event{}, superseded: map[members.Key][]store.Entry{}, reinstated: map[members.Key]store.Entry{},
 		}
 		if err := c.run(); !errors.Is(err, errRedraw) {
 			return c, err
@@ -135,12 +136,12 @@ func (c *comparison) checkSize() error {
 }
 
 // droppedEvents returns the events of each slot that is drawn again.
-func (c *comparison) droppedEvents() (map[int][]store.Event, error) {
-	dropped := map[int][]store.Event{}
+func (c *comparison) droppedEvents() (map[int][]event.Event, error) {
+	dropped := map[int][]event.Event{}
 	if !c.Redraws {
 		return dropped, nil
 	}
-	err := c.book.db.EventsAfter(0, func(e store.Event) {
+	err := c.book.db.EventsAfter(0, func(e event.Event) {
 		c.change.LastSeen = e.N
 		if e.Slot >= c.change.First {
 			dropped[e.Slot] = append(dropped[e.Slot], e)
@@ -149,7 +150,7 @@ func (c *comparison) droppedEvents() (map[int][]store.Event, error) {
 	return dropped, err
 }
 
-func (c *comparison) compareID(id holding, listed members.Listed, dropped map[int][]store.Event) error {
+func (c *comparison) compareID(id holding, listed members.Listed, dropped map[int][]event.Event) error {
 	for _, e := range id.earlier {
 		if err := c.checkSlot(pair{Entry: e, listed: members.Listed{Index: -1}}, id.filings); err != nil {
 			return err
@@ -273,7 +274,7 @@ func (c *comparison) judge(p pair) error {
 	moves := c.book.slotClass(row) != c.book.slotClass(p.Row)
 	switch {
 	case p.Slot >= c.change.First:
-		c.histories[p.listed.Index] = append(c.histories[p.listed.Index], c.book.corrections(noSlot, p.Row, row, byList)...)
+		c.histories[p.listed.Index] = append(c.histories[p.listed.Index], c.book.corrections(event.NoSlot, p.Row, row, event.ByList)...)
 		c.countChange(lineChanged, p.Row, row)
 	case !published:
 		c.reclassed = c.reclassed || moves
@@ -295,7 +296,7 @@ func (c *comparison) judge(p pair) error {
 }
 
 // withCorrections returns a listed member with the corrections that the list has not heard of.
-func (c *comparison) withCorrections(listed members.Listed, present members.Row, history []store.Event) members.Row {
+func (c *comparison) withCorrections(listed members.Listed, present members.Row, history []event.Event) members.Row {
 	given := c.list.Over(listed.Row, present)
 	row, undoes := keepCorrections(given, present, history)
 	if undoes {
@@ -311,11 +312,11 @@ func (c *comparison) withCorrections(listed members.Listed, present members.Row,
 
 // supersede gives a member a new slot, whose code waits until the old one is struck. Their corrections go with them,
 // and so does the notice that their paper will not count.
-func (c *comparison) supersede(p pair, row members.Row, history []store.Event) {
+func (c *comparison) supersede(p pair, row members.Row, history []event.Event) {
 	c.watched[p.Slot] = true
 	notices := c.strikePaper(p.Entry, history)
-	corrections := slices.DeleteFunc(history, func(e store.Event) bool { return !slices.Contains(aboutDetails, e.Kind) })
-	c.histories[p.listed.Index] = slices.Concat(corrections, c.book.corrections(noSlot, p.Row, row, byList), notices)
+	corrections := slices.DeleteFunc(history, func(e event.Event) bool { return !slices.Contains(aboutDetails, e.Kind) })
+	c.histories[p.listed.Index] = slices.Concat(corrections, c.book.corrections(event.NoSlot, p.Row, row, event.ByList), notices)
 	c.needsSlot[p.listed.Index] = true
 	c.keepRow(p.listed, row)
 	c.movers[p.listed.Index] = true
@@ -327,29 +328,29 @@ func (c *comparison) supersede(p pair, row members.Row, history []store.Event) {
 }
 
 // strikePaper returns the event for a member's new slot, if a return code of their old one may have gone out.
-func (c *comparison) strikePaper(old store.Entry, history []store.Event) []store.Event {
+func (c *comparison) strikePaper(old store.Entry, history []event.Event) []event.Event {
 	m := c.view.member(old, sumUp(history))
 	if !c.book.id.Election.TakesPaper() || !c.book.mayHaveSentPaper(old, history, c.gaps) && !m.sent.notice.isDue() {
 		return nil
 	}
 	var envelopes []string
 	for _, e := range history {
-		if State(e.Kind) == returned {
+		if e.Kind == event.Returned {
 			envelopes = append(envelopes, e.Detail)
 		}
 	}
 	if m.hasPosted() {
 		c.note(lineVoided, old.Row, "")
 	}
-	return []store.Event{c.book.event(paperStruck, noSlot, 0, strings.Join(envelopes, ", "))}
+	return []event.Event{c.book.event(event.PaperStruck, event.NoSlot, 0, strings.Join(envelopes, ", "))}
 }
 
 // stay is for a member who keeps a published slot that has not claimed.
-func (c *comparison) stay(p pair, row members.Row, history []store.Event) {
+func (c *comparison) stay(p pair, row members.Row, history []event.Event) {
 	duty, owed := c.duty(p.Slot, 0)
 	byHand := !owed && c.view.isStriking(p.Slot, sumUp(history))
 	if owed || byHand {
-		c.change.Events = append(c.change.Events, c.book.event(resumed, p.Slot, 0, ""))
+		c.change.Events = append(c.change.Events, c.book.event(event.Resumed, p.Slot, 0, ""))
 	}
 	if owed {
 		c.change.Cleared = append(c.change.Cleared, duty)
@@ -410,7 +411,7 @@ func (c *comparison) countStrike(kind lineKind, was, now members.Row) {
 }
 
 // keepVoter is for a listed member who has claimed. They keep their slot and class, and the book takes their other details.
-func (c *comparison) keepVoter(e store.Entry, row members.Row, history []store.Event) {
+func (c *comparison) keepVoter(e store.Entry, row members.Row, history []event.Event) {
 	was, now := e.Member(), row.Member()
 	class := c.book.slotClass(row)
 	moves := class != c.book.slotClass(e.Row)
@@ -431,7 +432,7 @@ func (c *comparison) keepVoter(e store.Entry, row members.Row, history []store.E
 }
 
 // noteUnknownVoter says so if the book cannot tell who had the code that a slot has used.
-func (c *comparison) noteUnknownVoter(e store.Entry, history []store.Event) {
+func (c *comparison) noteUnknownVoter(e store.Entry, history []event.Event) {
 	if c.view.member(e, sumUp(history)).missedReplacement() {
 		c.note(lineVoterUnknown, e.Row, "")
 	}

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"hustings/internal/party/registrar/event"
 	"hustings/internal/party/registrar/letter"
 	"hustings/internal/party/registrar/mailer"
 	"hustings/internal/party/registrar/store"
@@ -73,7 +74,7 @@ func (b *Book) Correct(ctx context.Context, server *mailer.Server, id string, ed
 
 // planCorrection returns no edit if it fails, or if nothing changes.
 func (b *Book) planCorrection(ctx context.Context, id string, typed Edit) (*edit, member, error) {
-	e, err := b.beginEdit(ctx, byCorrection, typed.Paper)
+	e, err := b.beginEdit(ctx, event.ByCorrection, typed.Paper)
 	if err != nil {
 		return nil, member{}, err
 	}
@@ -104,18 +105,18 @@ func (b *Book) planCorrection(ctx context.Context, id string, typed Edit) (*edit
 }
 
 // tellOldAddress mails a member that their addresses are being changed, and returns the events that say how that went.
-func (b *Book) tellOldAddress(ctx context.Context, server *mailer.Server, form *letter.Form, m member) (events []store.Event) {
+func (b *Book) tellOldAddress(ctx context.Context, server *mailer.Server, form *letter.Form, m member) (events []event.Event) {
 	was := m.Member()
 	if was.Mailbox() != "" {
 		// An address that is being corrected is often a dead one.
 		reason := sendNotice(ctx, server, form.Plain(was, m.Slot).Notice())
 		if reason == "" {
-			return []store.Event{b.event(told, m.Slot, 0, "A mail told "+was.Email+" of the change.")}
+			return []event.Event{b.event(event.Told, m.Slot, 0, "A mail told "+was.Email+" of the change.")}
 		}
-		events = append(events, b.event(untold, m.Slot, 0, reason))
+		events = append(events, b.event(event.Untold, m.Slot, 0, reason))
 	}
 	if was.Address != "" {
-		events = append(events, b.event(noticed, m.Slot, 0, string(m.Row)))
+		events = append(events, b.event(event.Noticed, m.Slot, 0, string(m.Row)))
 	}
 	return events
 }

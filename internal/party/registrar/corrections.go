@@ -6,20 +6,12 @@ import (
 	"slices"
 	"strings"
 
+	"hustings/internal/party/registrar/event"
 	"hustings/internal/party/registrar/members"
-	"hustings/internal/party/registrar/store"
-)
-
-// source says where a member's new details came from. It is the number of a readdressed or corrected event.
-type source int
-
-const (
-	byCorrection source = iota
-	byList
 )
 
 // aboutDetails holds the kinds of event that bear on a member's details, whichever slot they have.
-var aboutDetails = []string{string(readdressed), string(corrected), string(unconfirmed), string(confirmed)}
+var aboutDetails = []event.Kind{event.Readdressed, event.Corrected, event.Unconfirmed, event.Confirmed}
 
 // CorrectAll gives some members the names and addresses in a file of corrections, and adds and strikes nobody.
 // A code that may have gone to an earlier name or address is replaced by the next Settle.
@@ -27,7 +19,7 @@ func (b *Book) CorrectAll(ctx context.Context, list *members.List, c Confirmer) 
 	if err := errors.Join(FitClasses(list, &b.id.Election.Manifest, false), list.Err()); err != nil {
 		return nil, err
 	}
-	e, err := b.beginEdit(ctx, byCorrection, c.Papers)
+	e, err := b.beginEdit(ctx, event.ByCorrection, c.Papers)
 	if err != nil {
 		return nil, err
 	}
@@ -64,19 +56,19 @@ func (b *Book) CorrectAll(ctx context.Context, list *members.List, c Confirmer) 
 }
 
 // corrections returns the events for a change to a member's details. Each holds the member as they were before it.
-func (b *Book) corrections(slot int, before, after members.Row, from source) (events []store.Event) {
+func (b *Book) corrections(slot int, before, after members.Row, from event.Source) (events []event.Event) {
 	was, now := before.Member(), after.Member()
-	add := func(kind State, detail string) {
-		event := b.event(kind, slot, int(from), detail)
-		event.Was = was.Row()
-		events = append(events, event)
+	add := func(kind event.Kind, detail string) {
+		ev := b.event(kind, slot, int(from), detail)
+		ev.Was = was.Row()
+		events = append(events, ev)
 	}
 	if was.Email != now.Email {
-		add(readdressed, was.Email)
+		add(event.Readdressed, was.Email)
 		was.Email = now.Email
 	}
 	if was != now {
-		add(corrected, oneLine(was.Name+"\n"+was.Address))
+		add(event.Corrected, oneLine(was.Name+"\n"+was.Address))
 	}
 	return events
 }
@@ -84,16 +76,16 @@ func (b *Book) corrections(slot int, before, after members.Row, from source) (ev
 // keepCorrections returns a listed member with the present detail wherever the list still gives one that a correction replaced.
 // The membership system has then not heard of the correction. Any other detail is the list's to change.
 // Under another name, the id may be another person's, for whom the corrections were not made. The list then undoes them, if a person agrees.
-func keepCorrections(listed, present members.Row, history []store.Event) (row members.Row, undoes bool) {
+func keepCorrections(listed, present members.Row, history []event.Event) (row members.Row, undoes bool) {
 	given, now := listed.Member(), present.Member()
 	kept, after := given, now
 	for _, e := range slices.Backward(history) {
 		was := after
-		switch kind := State(e.Kind); {
-		case kind != readdressed && kind != corrected:
+		switch kind := e.Kind; {
+		case kind != event.Readdressed && kind != event.Corrected:
 		case e.Was != "":
 			was = e.Was.Member()
-		case kind == readdressed:
+		case kind == event.Readdressed:
 			was.Email = e.Detail
 		case members.SameWords(e.Detail, given.Name+"\n"+given.Address):
 			// Earlier releases kept the name and the postal address as one text, and not the wish for no email.
@@ -101,7 +93,7 @@ func keepCorrections(listed, present members.Row, history []store.Event) (row me
 			was.Address = given.Address
 			was.NoEmail = given.NoEmail && now.NoEmail
 		}
-		if source(e.Number) == byCorrection {
+		if event.Source(e.Number) == event.ByCorrection {
 			keep(&kept.Name, members.SameWords(given.Name, was.Name) && was.Name != after.Name, now.Name)
 			keep(&kept.Email, members.SameEmail(given.Email, was.Email) && was.Email != after.Email, now.Email)
 			keep(&kept.Address, members.SameWords(given.Address, was.Address) && was.Address != after.Address, now.Address)

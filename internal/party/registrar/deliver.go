@@ -14,8 +14,8 @@ import (
 	"sync"
 	"time"
 
+	"hustings/internal/party/registrar/event"
 	"hustings/internal/party/registrar/letter"
-	"hustings/internal/party/registrar/store"
 	"hustings/internal/protocol/chunk"
 	"hustings/internal/protocol/election"
 	"hustings/internal/transport/boardapi"
@@ -119,13 +119,13 @@ func isPostal(m member) bool {
 // Letters writes printable letters, into new files in the folder dir, for the
 // members whom mail has not reached. It returns the files and the number of letters.
 func (b *Book) Letters(ctx context.Context, dir string, s Selection, o letter.Options) ([]string, int, error) {
-	pages := output{name: "letters-%04d.html", perFile: lettersPerFile, state: Printed, write: (*letter.Form).WritePages}
+	pages := output{name: "letters-%04d.html", perFile: lettersPerFile, state: Printed, kind: event.Printed, write: (*letter.Form).WritePages}
 	return b.writeFiles(ctx, dir, s, o, pages, func(m member) bool { return s.All || isPostal(m) })
 }
 
 // Export is Letters for a mail merge, and unless the selection is Postal, for members with any address or none.
 func (b *Book) Export(ctx context.Context, dir string, s Selection, o letter.Options) ([]string, int, error) {
-	merge := output{name: "codes-%04d.csv", perFile: rowsPerFile, state: Exported, hasEmail: !s.Postal, write: (*letter.Form).WriteMerge}
+	merge := output{name: "codes-%04d.csv", perFile: rowsPerFile, state: Exported, kind: event.Exported, hasEmail: !s.Postal, write: (*letter.Form).WriteMerge}
 	return b.writeFiles(ctx, dir, s, o, merge, func(m member) bool {
 		return !s.Postal || isPostal(m) || m.state == Exported && (m.sent.mailbox.hasFailed() || m.sent.deferrals > 0)
 	})
@@ -135,7 +135,9 @@ func (b *Book) Export(ctx context.Context, dir string, s Selection, o letter.Opt
 type output struct {
 	name    string
 	perFile int
-	state   State
+	// kind is the event for each member in it, and state is where that leaves them.
+	kind  event.Kind
+	state State
 	// hasEmail says that the file gives email addresses, so that its codes may be mailed.
 	hasEmail bool
 	write    func(*letter.Form, io.Writer, iter.Seq[letter.Letter]) error
@@ -198,7 +200,7 @@ func (b *Book) writeFiles(ctx context.Context, dir string, s Selection, o letter
 		if err := b.renewForm(ctx, r); err != nil {
 			return err
 		}
-		part, err := b.noteFirst(ctx, r, part, func(m member) store.Event { return b.event(drafted, m.Slot, m.version, out.emailOf(m)) })
+		part, err := b.noteFirst(ctx, r, part, func(m member) event.Event { return b.event(event.Drafted, m.Slot, m.version, out.emailOf(m)) })
 		if err != nil || len(part) == 0 {
 			return err
 		}
@@ -264,9 +266,9 @@ func (b *Book) writeFile(ctx context.Context, dir string, out *output, form *let
 	if hasNotices && out.state == Exported {
 		b.warn(fmt.Errorf("print the column \"notice\" of %s, which tells some members that they must vote again", path))
 	}
-	events := make([]store.Event, len(list))
+	events := make([]event.Event, len(list))
 	for i, m := range list {
-		events[i] = b.event(out.state, m.Slot, m.version, "")
+		events[i] = b.event(out.kind, m.Slot, m.version, "")
 	}
 	return path, b.db.Record(events)
 }

@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"time"
 
-	"hustings/internal/party/registrar/store"
+	"hustings/internal/party/registrar/event"
 	"hustings/internal/protocol/election"
 	"hustings/internal/util/wait"
 )
@@ -16,14 +16,14 @@ import (
 
 // noteDraw records the name of the order of the slots as they now are.
 func (c *comparison) noteDraw(draw election.Draw) {
-	c.change.Events = append(c.change.Events, c.book.event(drawn, noSlot, c.change.First+c.change.Added.Count, hex.EncodeToString(draw[:])))
+	c.change.Events = append(c.change.Events, c.book.event(event.Drawn, event.NoSlot, c.change.First+c.change.Added.Count, hex.EncodeToString(draw[:])))
 }
 
 // drawOf returns the name of the order of the book's first slots, or zero if it has none.
 func (b *Book) drawOf(slots int) (draw election.Draw, err error) {
 	name := ""
-	err = b.db.EventsOf(noSlot, func(e store.Event) {
-		if State(e.Kind) == drawn && e.Number == slots {
+	err = b.db.EventsOf(event.NoSlot, func(e event.Event) {
+		if e.Kind == event.Drawn && e.Number == slots {
 			name = e.Detail
 		}
 	})

@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 
+	"hustings/internal/party/registrar/event"
 	"hustings/internal/party/registrar/store"
 )
 
@@ -125,8 +126,8 @@ func (b *Book) isEarly(v *boardView, d store.Duty) bool {
 // recalledFrom returns the member whose code a duty replaces. The change that owed the duty stored them with it.
 func (b *Book) recalledFrom(slot int) (store.Entry, error) {
 	holder := store.Entry{Slot: slot}
-	err := b.db.EventsOf(slot, func(e store.Event) {
-		if kind := State(e.Kind); (kind == recalled || kind == paperCancelled) && e.Was != "" {
+	err := b.db.EventsOf(slot, func(e event.Event) {
+		if e.Is(event.Recalled, event.PaperCancelled) && e.Was != "" {
 			holder.Row = e.Was
 		}
 	})

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"hustings/internal/party/registrar/event"
 	"hustings/internal/party/registrar/members"
 	"hustings/internal/party/registrar/store"
 	"hustings/internal/protocol/election"
@@ -15,7 +16,7 @@ import (
 type edit struct {
 	Difference
 	book   *Book
-	source source
+	source event.Source
 	papers PaperChoice
 	// vouched holds the details that a person has given as right, whether or not they change.
 	vouched changes
@@ -35,7 +36,7 @@ type edit struct {
 	problems members.Problems
 }
 
-func (b *Book) beginEdit(ctx context.Context, from source, papers PaperChoice) (*edit, error) {
+func (b *Book) beginEdit(ctx context.Context, from event.Source, papers PaperChoice) (*edit, error) {
 	e := &edit{book: b, source: from, papers: papers, view: &boardView{}, duties: map[int][]store.Duty{}, watched: map[int]bool{}, rewritten: map[int]members.Row{}}
 	if err := b.CatchUp(); err != nil && !errors.Is(err, errEmpty) {
 		return nil, err
@@ -67,8 +68,8 @@ func (e *edit) watch() (err error) {
 	if e.book.db == nil {
 		return nil
 	}
-	e.change.Overtakes = func(event store.Event) bool {
-		return e.watched[event.Slot] && slices.Contains([]State{offered, drafted, signedIn, returned}, State(event.Kind))
+	e.change.Overtakes = func(ev event.Event) bool {
+		return e.watched[ev.Slot] && ev.Is(event.Offered, event.Drafted, event.SignedIn, event.Returned)
 	}
 	e.change.Since, err = e.book.db.LastEvent()
 	return err
@@ -92,11 +93,11 @@ func (e *edit) readBoard(ctx context.Context) error {
 	return err
 }
 
-func (b *Book) eventsOf(slot int) (events []store.Event, err error) {
+func (b *Book) eventsOf(slot int) (events []event.Event, err error) {
 	if b.db == nil {
 		return nil, nil
 	}
-	err = b.db.EventsOf(slot, func(event store.Event) { events = append(events, event) })
+	err = b.db.EventsOf(slot, func(ev event.Event) { events = append(events, ev) })
 	return events, err
 }
 
@@ -112,7 +113,7 @@ func (e *edit) duty(slot, version int) (store.Duty, bool) {
 func (e *edit) owe(slot, version int) {
 	duty := store.Duty{Slot: slot, Version: version, Holds: e.view.Size}
 	// A correction gives the slot to nobody else, and a slot that is not on the roll has no code that works.
-	if e.source == byCorrection || slot >= e.view.Size {
+	if e.source == event.ByCorrection || slot >= e.view.Size {
 		duty.Holds = store.HoldsNone
 	}
 	e.change.Owed = append(e.change.Owed, duty)
@@ -122,7 +123,7 @@ func (e *edit) owe(slot, version int) {
 func (e *edit) strike(slot int) {
 	e.owe(slot, 0)
 	if e.view.isAsked(slot) {
-		e.change.Events = append(e.change.Events, e.book.event(struckOut, slot, 0, ""))
+		e.change.Events = append(e.change.Events, e.book.event(event.StruckOut, slot, 0, ""))
 	}
 }
 
@@ -133,16 +134,16 @@ func (e *edit) isBlocking(slot int) bool { return slices.ContainsFunc(e.duties[s
 func (e *edit) decide(kind lineKind, was store.Entry, now members.Row, detail string) {
 	e.Claimed++
 	e.note(kind, was.Row, now)
-	e.change.Events = append(e.change.Events, e.book.event(decided, was.Slot, 0, detail))
+	e.change.Events = append(e.change.Events, e.book.event(event.Decided, was.Slot, 0, detail))
 	e.change.Cleared = append(e.change.Cleared, e.duties[was.Slot]...)
 }
 
-func wasDecided(history []store.Event, detail string) bool {
-	return slices.ContainsFunc(history, func(e store.Event) bool { return State(e.Kind) == decided && e.Detail == detail })
+func wasDecided(history []event.Event, detail string) bool {
+	return slices.ContainsFunc(history, func(e event.Event) bool { return e.Kind == event.Decided && e.Detail == detail })
 }
 
 // update gives a slot's member other details. It reports whether that replaces their code.
-func (e *edit) update(was store.Entry, now members.Row, history []store.Event) bool {
+func (e *edit) update(was store.Entry, now members.Row, history []event.Event) bool {
 	e.rewrite(was, now)
 	changed := differences(was.Member(), now.Member())
 	if changed.any() {
@@ -167,35 +168,35 @@ func (e *edit) update(was store.Entry, now members.Row, history []store.Event) b
 	return true
 }
 
-func (e *edit) replace(holder store.Entry, exposed exposure, history []store.Event) {
+func (e *edit) replace(holder store.Entry, exposed exposure, history []event.Event) {
 	e.settlePapers(e.view.member(holder, sumUp(history)), exposed)
 	e.recall(holder, e.view.Versions[holder.Slot]+1)
 	e.Replace++
 }
 
 func (e *edit) recall(holder store.Entry, version int) {
-	event := e.book.event(recalled, holder.Slot, version, "")
-	event.Was = holder.Row
-	e.change.Events = append(e.change.Events, event)
+	ev := e.book.event(event.Recalled, holder.Slot, version, "")
+	ev.Was = holder.Row
+	e.change.Events = append(e.change.Events, ev)
 	e.owe(holder.Slot, version)
 }
 
 // settlePapers records whether a replacement keeps or cancels the papers that are exposed, or leaves that to a person.
 func (e *edit) settlePapers(m member, exposed exposure) {
-	record := func(fate State, before int) {
+	record := func(fate event.Kind, before int) {
 		e.change.Events = append(e.change.Events, e.book.event(fate, m.Slot, before, ""))
 	}
 	switch {
 	case exposed.papers == 0 && !exposed.mayHavePaper:
 		return
 	case e.papers == KeepPapers:
-		record(paperSpared, m.version+1)
+		record(event.PaperSpared, m.version+1)
 		return
 	case e.papers == AskAboutPapers:
 		exposed = exposure{mayHavePaper: true}
 	}
 	if exposed.papers > 0 {
-		record(paperCancelled, exposed.papers)
+		record(event.PaperCancelled, exposed.papers)
 		e.Cancelled++
 	}
 	if m.hasPosted() && int(m.sent.returned) < exposed.papers {
@@ -203,16 +204,16 @@ func (e *edit) settlePapers(m member, exposed exposure) {
 		e.Voided++
 	}
 	if exposed.mayHavePaper {
-		record(paperUndecided, m.version+1)
+		record(event.PaperUndecided, m.version+1)
 		e.note(lineUndecided, m.Row, "")
 	}
 }
 
 // holder returns the member to whom a slot's present code went. That is an earlier one, if its replacement has not been made.
-func (e *edit) holder(present store.Entry, history []store.Event) members.Row {
-	for _, event := range history {
-		if State(event.Kind) == recalled && event.Number > e.view.Versions[present.Slot] {
-			return event.Was
+func (e *edit) holder(present store.Entry, history []event.Event) members.Row {
+	for _, ev := range history {
+		if ev.Kind == event.Recalled && ev.Number > e.view.Versions[present.Slot] {
+			return ev.Was
 		}
 	}
 	return present.Row

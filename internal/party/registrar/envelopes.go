@@ -4,15 +4,13 @@ import (
 	"context"
 	"errors"
 
+	"hustings/internal/party/registrar/event"
 	"hustings/internal/party/registrar/letter"
 	"hustings/internal/party/registrar/members"
 	"hustings/internal/party/registrar/paper"
 	"hustings/internal/party/registrar/store"
 	"hustings/internal/protocol/election"
 )
-
-// returned says that the desk recorded an envelope with a version of the member's return code. Its detail is the envelope's number.
-const returned State = "returned"
 
 // hasPosted reports whether the desk has an envelope from the member, whose return code was not cancelled.
 func (m member) hasPosted() bool {
@@ -95,7 +93,7 @@ func (b *Book) addEnvelope(e store.Envelope, typed []string, admit func() error)
 			return 0, false, err
 		}
 		own := codes[b.id.Self.Index]
-		stored, err = b.db.AddEnvelope(e, b.event(returned, own.Slot, own.Version, ""))
+		stored, err = b.db.AddEnvelope(e, b.event(event.Returned, own.Slot, own.Version, ""))
 		isNew = stored.Form == e.Form
 	}
 	return stored.N, isNew || e.Form != "" && stored.Form == e.Form, err

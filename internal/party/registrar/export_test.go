@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 
+	"hustings/internal/party/registrar/event"
 	"hustings/internal/party/registrar/members"
 	"hustings/internal/party/registrar/paper"
 	"hustings/internal/party/registrar/store"
@@ -31,7 +32,7 @@ func (b *Book) HasRead(index int64) bool { return b.view().Read > index }
 var LongestLog = longestLog
 
 // NoteUpgrade makes all that the book has done so far the work of release 5.0.0.
-func (b *Book) NoteUpgrade() error { return b.record(store.Upgraded, noSlot, b.Owned(), "") }
+func (b *Book) NoteUpgrade() error { return b.record(event.Upgraded, event.NoSlot, b.Owned(), "") }
 
 // ReturnCodeOf returns the one that goes with a voting code.
 func (b *Book) ReturnCodeOf(code election.Code) string { return b.returnCode(code, "") }
@@ -48,7 +49,7 @@ func (b *Book) NoteOldExport(id string) error {
 	if err != nil {
 		return err
 	}
-	return b.record(Exported, m.Slot, m.version, "")
+	return b.record(event.Exported, m.Slot, m.version, "")
 }
 
 // NoteMailBegun records as much as a mailing that is killed before the mail server answers.
@@ -57,7 +58,7 @@ func (b *Book) NoteMailBegun(id string) error {
 	if err != nil {
 		return err
 	}
-	return b.record(offered, m.Slot, m.version, m.Member().Email)
+	return b.record(event.Offered, m.Slot, m.version, m.Member().Email)
 }
 
 // NoteUnconfirmed records what release 6 did if the list that it restored a book from had other details for a member than these.
@@ -66,9 +67,9 @@ func (b *Book) NoteUnconfirmed(lost members.Member) error {
 	if err != nil {
 		return err
 	}
-	event := b.event(unconfirmed, m.Slot, int(byCorrection), b.marksOf(lost.Row()).String()+" "+b.printsOf(lost.Row()))
-	event.Was = m.Row
-	return b.db.Write(store.Change{Events: []store.Event{event}})
+	ev := b.event(event.Unconfirmed, m.Slot, int(event.ByCorrection), b.marksOf(lost.Row()).String()+" "+b.printsOf(lost.Row()))
+	ev.Was = m.Row
+	return b.db.Write(store.Change{Events: []event.Event{ev}})
 }
 
 // NoteReissueBegunWithoutAJournal records what release 6 did before it posted a member's next replacement.
@@ -77,7 +78,7 @@ func (b *Book) NoteReissueBegunWithoutAJournal(id string) error {
 	if err != nil {
 		return err
 	}
-	return b.record(reissued, m.Slot, m.version+1, onlyBegun)
+	return b.record(event.Reissued, m.Slot, m.version+1, event.OnlyBegun)
 }
 
 // ReissueAndDie replaces a member's code, and does not record the board's answer.
@@ -86,7 +87,7 @@ func (b *Book) ReissueAndDie(ctx context.Context, id string) error {
 	if err != nil {
 		return err
 	}
-	if err := b.record(reissued, m.Slot, m.version+1, inJournal); err != nil {
+	if err := b.record(event.Reissued, m.Slot, m.version+1, event.InJournal); err != nil {
 		return err
 	}
 	receipt, err := b.id.Board.Submit(ctx, b.id.Sign(b.reissueEntry(m.Entry, m.version+1)))

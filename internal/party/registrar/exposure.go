@@ -3,6 +3,7 @@ package registrar
 import (
 	"slices"
 
+	"hustings/internal/party/registrar/event"
 	"hustings/internal/party/registrar/members"
 	"hustings/internal/party/registrar/store"
 )
@@ -41,25 +42,25 @@ func (d dispatch) strayed(from members.Member) changes {
 }
 
 // dispatches returns those that a slot's history shows, the latest first.
-func (b *Book) dispatches(present members.Row, history []store.Event, g gaps) (all []dispatch) {
+func (b *Book) dispatches(present members.Row, history []event.Event, g gaps) (all []dispatch) {
 	then := present.Member()
 	for _, e := range slices.Backward(history) {
 		d := dispatch{version: e.Number, to: members.Member{Name: then.Name}, hasReturnCode: true}
-		switch kind := State(e.Kind); {
-		case (kind == readdressed || kind == corrected) && e.Was != "":
+		switch kind := e.Kind; {
+		case (kind == event.Readdressed || kind == event.Corrected) && e.Was != "":
 			then = e.Was.Member()
 			continue
-		case kind == offered || kind == Mailed:
+		case kind == event.Offered || kind == event.Mailed:
 			d.to.Email = then.Email
 			// Release 5.0.0 mailed the first registrar's return code too.
 			d.hasReturnCode = b.id.Self.Index > 0 || e.N < g.upgrade
-		case kind == drafted || kind == Printed:
+		case kind == event.Drafted || kind == event.Printed:
 			d.to.Address = then.Address
 			d.to.Email = e.Detail
-		case kind == Exported && e.N < g.upgrade:
+		case kind == event.Exported && e.N < g.upgrade:
 			d.to.Address = then.Address
 			d.to.Email = then.Mailbox()
-		case kind == signedIn:
+		case kind == event.SignedIn:
 			d.hasReturnCode = false
 		default:
 			continue
@@ -70,7 +71,7 @@ func (b *Book) dispatches(present members.Row, history []store.Event, g gaps) (a
 }
 
 // mayHaveSentPaper reports whether any of a slot's return codes may have gone out.
-func (b *Book) mayHaveSentPaper(e store.Entry, history []store.Event, g gaps) bool {
+func (b *Book) mayHaveSentPaper(e store.Entry, history []event.Event, g gaps) bool {
 	return e.Slot < g.forgotten || slices.ContainsFunc(b.dispatches(e.Row, history, g), func(d dispatch) bool { return d.hasReturnCode })
 }
 
@@ -93,7 +94,7 @@ type exposure struct {
 func (x exposure) any() bool { return x != exposure{} }
 
 // exposure says what has gone to a name or address that a change takes away, and still works.
-func (e *edit) exposure(was store.Entry, now members.Row, history []store.Event) (x exposure) {
+func (e *edit) exposure(was store.Entry, now members.Row, history []event.Event) (x exposure) {
 	if !e.view.hasLiveCode(was.Slot) {
 		return x
 	}

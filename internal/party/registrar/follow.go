@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 
+	"hustings/internal/party/registrar/event"
 	"hustings/internal/party/registrar/members"
 	"hustings/internal/party/registrar/store"
 	"hustings/internal/protocol/election"
@@ -27,35 +28,36 @@ func (c *comparison) differ(format string, args ...any) {
 	c.misfits = append(c.misfits, fmt.Sprintf(format, args...))
 }
 
-// checkSlot compares one of the book's slots with those that the slot file has for its id.
+// checkSlot compares one of the book's slots with those that the slot file has for its id, and acts on the fit.
 func (c *comparison) checkSlot(p pair, filings []filing) error {
 	if c.file == nil || p.Slot >= c.change.First {
 		return nil
 	}
-	published := p.Slot < c.facts.Owned
-	if p.Slot >= c.file.len() {
-		c.mustRedraw = c.mustRedraw || !published
-		return nil
-	}
 	f, found := filingAt(filings, p.Slot)
-	hasLater := found && filings[len(filings)-1].slot >= max(p.Slot+1, c.facts.Owned)
-	switch own := c.book.slotClass(p.Row); {
-	case !found && published:
-		c.usurped[p.Slot] = p.ID()
-	case !found || own != f.class && !published:
+	class := c.book.slotClass(p.Row)
+	hasLaterSlot := found && filings[len(filings)-1].slot >= max(p.Slot+1, c.facts.Owned)
+	facts := slotFacts{
+		isPublished: p.Slot < c.facts.Owned, isPublishedByFirst: p.Slot < c.file.published,
+		isInFile: p.Slot < c.file.len(), hasSameID: found, hasSameClass: class == f.class,
+		isSpent:  hasLaterSlot || c.view.isStruck(p.Slot) || c.view.claimed(p.Slot) || c.hasVoted(p.Entry),
+		isListed: p.isListed(), isSkipped: !p.isListed() && c.list.Skips(p.ID()),
+		hasLeft: f.hasLeft, showsLeavers: c.file.showsLeavers,
+	}
+	switch facts.classify() {
+	case fits:
+	case needsRedraw:
 		c.mustRedraw = true
-	// Once both have published a slot, its class cannot be mended, and must not stop every later list.
-	case own != f.class && p.Slot >= c.file.published:
-		c.differ(otherClass, f.id, f.class, own)
-	// The file has the present name only at the slot where a member is still to vote.
-	case hasLater || c.view.isStruck(p.Slot) || c.view.claimed(p.Slot) || c.hasVoted(p.Entry):
-	case p.isListed() && f.hasLeft:
+	case usurped:
+		c.usurped[p.Slot] = p.ID()
+	case inOtherClass:
+		c.differ(otherClass, f.id, f.class, class)
+	case onlyOurs:
 		c.Differ++
 		c.note(lineOnlyOurs, p.Row, "")
-	case !p.isListed() && c.file.showsLeavers && !f.hasLeft && !c.list.Skips(p.ID()):
+	case onlyTheirs:
 		c.Differ++
 		c.note(lineOnlyTheirs, p.Row, "")
-	case p.isListed():
+	case needsNameCheck:
 		row, err := c.correctedRow(p)
 		if err != nil {
 			return err
@@ -126,7 +128,7 @@ func (c *comparison) follow(ctx context.Context) error {
 	c.change.Owned = f.published
 	if c.book.db == nil && f.published > 0 {
 		// If this registrar has published too, another folder has sent the codes.
-		c.change.Events = append(c.change.Events, c.book.event(forgot, noSlot, f.published, ""), c.book.event(recountDue, noSlot, 0, ""))
+		c.change.Events = append(c.change.Events, c.book.event(event.Forgot, event.NoSlot, f.published, ""), c.book.event(event.RecountDue, event.NoSlot, 0, ""))
 	}
 	return c.takeOver(a)
 }
@@ -188,7 +190,7 @@ func (c *comparison) takeSlot(listed members.Listed, f filing, filings []filing,
 
 // checkFit names each way in which the slot file and the list differ.
 func (c *comparison) checkFit() error {
-	isUnplaced := func(i int) bool { return c.needsSlot[i] && c.seats[i] == noSlot }
+	isUnplaced := func(i int) bool { return c.needsSlot[i] && c.seats[i] == event.NoSlot }
 	err := c.list.Some(isUnplaced, func(m members.Listed) error {
 		if c.movers[m.Index] {
 			c.differ("%q needs a new slot, since they were struck or change their class: the first registrar must import its list again, with that class", m.ID())
@@ -251,7 +253,7 @@ func (c *comparison) takeOver(a *arrivals) error {
 	}
 	// Only the lost folder knew whether its request was taken back.
 	for _, e := range a.asked {
-		c.change.Events = append(c.change.Events, c.book.event(resumed, e.Slot, 0, ""))
+		c.change.Events = append(c.change.Events, c.book.event(event.Resumed, e.Slot, 0, ""))
 		c.Readmit++
 		c.note(lineResumed, e.Row, "")
 	}

@@ -7,6 +7,7 @@ import (
 	"io"
 	"slices"
 
+	"hustings/internal/party/registrar/event"
 	"hustings/internal/party/registrar/letter"
 	"hustings/internal/party/registrar/members"
 	"hustings/internal/party/registrar/store"
@@ -51,11 +52,11 @@ func (b *Book) Print(ctx context.Context, id string, o letter.Options) error {
 		return err
 	}
 	err = r.members.inParts(1, func(part []member) error {
-		noted, err := b.noteFirst(ctx, r, part, func(m member) store.Event { return b.event(drafted, m.Slot, m.version, "") })
+		noted, err := b.noteFirst(ctx, r, part, func(m member) event.Event { return b.event(event.Drafted, m.Slot, m.version, "") })
 		if err != nil || len(noted) == 0 {
 			return cmp.Or(err, store.ErrChanged)
 		}
-		return b.db.Write(store.Change{Expected: []members.Row{noted[0].Row}, Events: []store.Event{b.event(Printed, noted[0].Slot, noted[0].version, "")}})
+		return b.db.Write(store.Change{Expected: []members.Row{noted[0].Row}, Events: []event.Event{b.event(event.Printed, noted[0].Slot, noted[0].version, "")}})
 	})
 	if err != nil {
 		return err
@@ -66,9 +67,9 @@ func (b *Book) Print(ctx context.Context, id string, o letter.Options) error {
 
 // hasLetter reports whether an event stands for a letter that the book's clerk may see.
 // One with a code is out of date once the code or an address has changed.
-func (b *Book) hasLetter(m member, e store.Event, later []store.Event) bool {
-	return State(e.Kind) == noticed || State(e.Kind) == Printed && b.clerk != "" && e.Clerk == b.clerk &&
-		e.Number == m.version && m.state.canVote() && !m.isBeingReplaced() && !hasKind(later, corrected)
+func (b *Book) hasLetter(m member, e event.Event, later []event.Event) bool {
+	return e.Kind == event.Noticed || e.Kind == event.Printed && b.clerk != "" && e.Clerk == b.clerk &&
+		e.Number == m.version && m.state.canVote() && !m.isBeingReplaced() && !event.Has(later, event.Corrected)
 }
 
 // WriteLetter writes the page of a Happening's Letter.
@@ -81,10 +82,10 @@ func (b *Book) WriteLetter(ctx context.Context, w io.Writer, id string, number i
 	if err != nil {
 		return err
 	}
-	switch i := slices.IndexFunc(events, func(e store.Event) bool { return e.N == number }); {
+	switch i := slices.IndexFunc(events, func(e event.Event) bool { return e.N == number }); {
 	case i < 0 || !b.hasLetter(m, events[i], events[i+1:]):
 		return errors.New("that letter is out of date, or is another clerk's")
-	case State(events[i].Kind) == noticed:
+	case events[i].Kind == event.Noticed:
 		return form.WriteNotices(w, slices.Values([]letter.Letter{form.Plain(members.Row(events[i].Detail).Member(), m.Slot)}))
 	}
 	return form.WritePages(w, slices.Values([]letter.Letter{b.letterTo(m, form)}))

@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"slices"
 
+	"hustings/internal/party/registrar/event"
 	"hustings/internal/party/registrar/letter"
 	"hustings/internal/party/registrar/members"
 	"hustings/internal/party/registrar/store"
@@ -145,7 +146,7 @@ func (b *Book) Import(ctx context.Context, list *members.List, o ImportOptions) 
 // place gives slots to the members who need them.
 func (c *comparison) place(ctx context.Context) error {
 	e := c.book.id.Election
-	c.seats = slices.Repeat([]int32{noSlot}, c.list.Len())
+	c.seats = slices.Repeat([]int32{event.NoSlot}, c.list.Len())
 	c.change.Added.Each = c.eachAdded
 	if c.Added > 0 && !c.list.Has(members.Class) {
 		if err := FitClasses(c.list, &e.Manifest, true); err != nil {
@@ -225,13 +226,13 @@ func (c *comparison) draw() {
 func (c *comparison) seat(i, slot int) {
 	c.seats[i] = int32(slot)
 	c.change.Added.Count++
-	for _, event := range c.histories[i] {
-		event.Slot = slot
-		c.change.Events = append(c.change.Events, event)
+	for _, ev := range c.histories[i] {
+		ev.Slot = slot
+		c.change.Events = append(c.change.Events, ev)
 	}
 }
 
-func (c *comparison) isSeated(i int) bool { return c.seats[i] != noSlot }
+func (c *comparison) isSeated(i int) bool { return c.seats[i] != event.NoSlot }
 
 // eachAdded gives put the member of each new slot.
 func (c *comparison) eachAdded(put func(store.Entry) error) error {

@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 
+	"hustings/internal/party/registrar/event"
 	"hustings/internal/party/registrar/paper"
 	"hustings/internal/party/registrar/store"
 	"hustings/internal/protocol/election"
@@ -96,7 +97,7 @@ func (b *Book) inheritFiles(db *store.DB) (in store.Inheritance, err error) {
 	in.Notes[attestationsNote] = fmt.Append(nil, attested)
 	in.Envelopes = int(numbered)
 	if b.id.Election.TakesPaper() && facts.Owned > 0 && (!isCounted || !hasAll) {
-		in.Events = append(in.Events, b.event(recountDue, noSlot, 0, ""))
+		in.Events = append(in.Events, b.event(event.RecountDue, event.NoSlot, 0, ""))
 	}
 	return in, nil
 }
@@ -140,25 +141,25 @@ func (b *Book) inheritOnTrust(db *store.DB) (in store.Inheritance, err error) {
 	if isClub {
 		forgotten = max(g.forgotten, facts.Size)
 	}
-	in.Events = append(in.Events, b.event(forgot, noSlot, forgotten, ""), b.event(recountDue, noSlot, 0, ""))
+	in.Events = append(in.Events, b.event(event.Forgot, event.NoSlot, forgotten, ""), b.event(event.RecountDue, event.NoSlot, 0, ""))
 	if isKnownOld := errors.Is(b.checkFormerBook(), ErrOldCopy); !g.needsVouching && (isClub || !isKnownOld) {
-		in.Events = append(in.Events, b.event(confirmed, noSlot, 0, ""))
+		in.Events = append(in.Events, b.event(event.Confirmed, event.NoSlot, 0, ""))
 	}
 	return in, nil
 }
 
 // unansweredReissues returns an event for each slot whose last reissue has no receipt, and was trusted only because of the journal.
-func (b *Book) unansweredReissues(db *store.DB) (events []store.Event, err error) {
+func (b *Book) unansweredReissues(db *store.DB) (events []event.Event, err error) {
 	versions := map[int]int{}
-	_, err = db.EventsOfKinds(0, []string{string(reissued), string(reissueTaken)}, func(e store.Event) {
-		if State(e.Kind) == reissued && e.Detail == inJournal {
+	_, err = db.EventsOfKinds(0, []event.Kind{event.Reissued, event.ReissueTaken}, func(e event.Event) {
+		if e.Kind == event.Reissued && e.Detail == event.InJournal {
 			versions[e.Slot] = e.Number
 		} else if e.Number >= versions[e.Slot] {
 			delete(versions, e.Slot)
 		}
 	})
 	for slot, version := range versions {
-		events = append(events, b.event(reissueUnanswered, slot, version, ""))
+		events = append(events, b.event(event.ReissueUnanswered, slot, version, ""))
 	}
 	return events, err
 }

@@ -5,33 +5,27 @@ import (
 	"slices"
 	"strings"
 
+	"hustings/internal/party/registrar/event"
 	"hustings/internal/party/registrar/members"
 	"hustings/internal/party/registrar/paper"
-	"hustings/internal/party/registrar/store"
 )
 
 // A club that went on from a copy with no journal does not know what its lost machine cancelled.
 // A paper counts unless something suggests that it was cancelled, or went to a stranger.
 // A person then decides about that very code, since its member may have a good one too.
 
-// The detail of these events is the return code.
-const (
-	codeKept      State = "return-code-kept"
-	codeCancelled State = "return-code-cancelled"
-)
-
 // A returnedCode is one that would count, but for any doubt.
 type returnedCode struct {
 	paper.Code
 	envelope paper.Envelope
 	row      members.Row
-	history  []store.Event
+	history  []event.Event
 }
 
 // decisionOn returns the last that a history has about a code, or nothing.
-func (b *Book) decisionOn(code paper.Code, history []store.Event) State {
+func (b *Book) decisionOn(code paper.Code, history []event.Event) event.Kind {
 	for _, e := range slices.Backward(history) {
-		if kind := State(e.Kind); (kind == codeKept || kind == codeCancelled) && e.Detail == code.Format(b.id.Election) {
+		if kind := e.Kind; (kind == event.CodeKept || kind == event.CodeCancelled) && e.Detail == code.Format(b.id.Election) {
 			return kind
 		}
 	}
@@ -44,7 +38,7 @@ func (b *Book) isLost(code paper.Code) bool {
 }
 
 // isSurelyCancelled reports whether this book both made a code and cancelled it.
-func (b *Book) isSurelyCancelled(code paper.Code, history []store.Event) bool {
+func (b *Book) isSurelyCancelled(code paper.Code, history []event.Event) bool {
 	return code.Version < int(sumUp(history).cancelled) && !b.isLost(code)
 }
 
@@ -54,13 +48,13 @@ func (b *Book) knowsWhereItWent(c returnedCode, g gaps) bool {
 	if onlyBookForgot := c.Slot < g.forgotten && len(b.restores()) == 0; onlyBookForgot || c.IsPlain(b.id) {
 		return !b.isLost(c.Code)
 	}
-	return b.label(c.row) == c.Label() || !b.isLost(c.Code) && slices.ContainsFunc(c.history, func(e store.Event) bool {
+	return b.label(c.row) == c.Label() || !b.isLost(c.Code) && slices.ContainsFunc(c.history, func(e event.Event) bool {
 		return e.Was != "" && b.label(e.Was) == c.Label()
 	})
 }
 
 // isCancelledSinceCopy reports whether a slot has a cancellation that a lost machine may not have shared.
-func (b *Book) isCancelledSinceCopy(slot int, history []store.Event) bool {
+func (b *Book) isCancelledSinceCopy(slot int, history []event.Event) bool {
 	return int(sumUp(history).cancelled) > b.sharedVersion(slot)
 }
 
@@ -87,7 +81,7 @@ func (b *Book) listDoubts(good []returnedCode) (lines []string, err error) {
 	for _, c := range good {
 		var why string
 		switch {
-		case c.envelope.Action() == paper.Open || b.decisionOn(c.Code, c.history) == codeKept:
+		case c.envelope.Action() == paper.Open || b.decisionOn(c.Code, c.history) == event.CodeKept:
 			continue
 		case !b.knowsWhereItWent(c, g):
 			why = "it may have gone to another name or address than the member has now"
@@ -130,10 +124,10 @@ func (b *Book) checkDoubts(roll paper.Roll, envelopes []paper.Envelope) error {
 }
 
 // decideCodes returns the events for the return codes among some words, and the other words.
-func (b *Book) decideCodes(words []string, cancel bool) (events []store.Event, ids []string, err error) {
-	decision := codeKept
+func (b *Book) decideCodes(words []string, cancel bool) (events []event.Event, ids []string, err error) {
+	decision := event.CodeKept
 	if cancel {
-		decision = codeCancelled
+		decision = event.CodeCancelled
 	}
 	for _, word := range words {
 		if _, mistake := paper.ParseCode(b.id.Election, word); mistake != nil || b.db == nil || !paper.MayLabel(b.id.Election) {

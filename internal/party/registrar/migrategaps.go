@@ -4,20 +4,12 @@ import (
 	"errors"
 	"slices"
 
+	"hustings/internal/party/registrar/event"
 	"hustings/internal/party/registrar/store"
 )
 
 // A book with a whole journal has no gaps in its history. One may have them if an earlier release restored it from a copy or a list, or if its
 // journal was lost. It then replaces a code whenever its member's details change, and asks a person before it mails everyone or marks envelopes.
-
-// These events have no slot.
-const (
-	// forgot says that the book may lack some history of as many slots as its number. The last such event holds.
-	forgot State = "forgot"
-	// recountDue says that the book may lack envelopes, and countedByHand that a hand count has since agreed with it.
-	recountDue    State = "recount-due"
-	countedByHand State = "counted-by-hand"
-)
 
 // gaps says what the book's history may lack.
 type gaps struct {
@@ -38,22 +30,22 @@ type gaps struct {
 func (b *Book) gaps() (gaps, error) { return gapsOf(b.db) }
 
 func gapsOf(db *store.DB) (g gaps, err error) {
-	err = db.EventsOf(noSlot, func(e store.Event) {
-		switch State(e.Kind) {
-		case forgot:
+	err = db.EventsOf(event.NoSlot, func(e event.Event) {
+		switch e.Kind {
+		case event.Forgot:
 			g.forgotten = e.Number
 			g.restored = e.N
 			g.needsVouching = e.Number > 0
 			g.needsRecount = g.needsRecount && e.Number > 0
-		case recountDue, countedByHand:
-			g.needsRecount = State(e.Kind) == recountDue
-		case confirmed:
+		case event.RecountDue, event.CountedByHand:
+			g.needsRecount = e.Kind == event.RecountDue
+		case event.Confirmed:
 			g.needsVouching = false
-		case store.Upgraded:
+		case event.Upgraded:
 			g.upgrade = e.N
 			g.unnoted = e.Number
 			g.needsVouching = false
-		case reviewed:
+		case event.Reviewed:
 			g.isReviewed = true
 		}
 	})
@@ -61,17 +53,17 @@ func gapsOf(db *store.DB) (g gaps, err error) {
 }
 
 // hasUnnotedMail reports whether an earlier release may have mailed a slot's present code, whatever its history shows.
-func (g gaps) hasUnnotedMail(slot int, history []store.Event) bool {
+func (g gaps) hasUnnotedMail(slot int, history []event.Event) bool {
 	return slot < g.unnoted && !wasReplacedAfter(history, g.upgrade)
 }
 
 // mayHaveSent reports whether a folder that is lost may have sent a slot's present code.
-func (g gaps) mayHaveSent(slot int, history []store.Event) bool {
+func (g gaps) mayHaveSent(slot int, history []event.Event) bool {
 	return slot < g.forgotten && !wasReplacedAfter(history, g.restored)
 }
 
-func wasReplacedAfter(history []store.Event, event int64) bool {
-	return slices.ContainsFunc(history, func(e store.Event) bool { return State(e.Kind) == reissueTaken && e.N > event })
+func wasReplacedAfter(history []event.Event, ev int64) bool {
+	return slices.ContainsFunc(history, func(e event.Event) bool { return e.Kind == event.ReissueTaken && e.N > ev })
 }
 
 // NoteCopy records that a club of release 6 has gone on from a copy, so that the book may lack some history of every slot that it has.
@@ -85,9 +77,9 @@ func (b *Book) NoteCopy() error {
 	if err != nil {
 		return err
 	}
-	events := []store.Event{b.event(forgot, noSlot, max(g.forgotten, facts.Size), "")}
+	events := []event.Event{b.event(event.Forgot, event.NoSlot, max(g.forgotten, facts.Size), "")}
 	if !g.needsVouching {
-		events = append(events, b.event(confirmed, noSlot, 0, ""))
+		events = append(events, b.event(event.Confirmed, event.NoSlot, 0, ""))
 	}
 	return b.db.Write(store.Change{Events: events})
 }
@@ -120,7 +112,7 @@ func (b *Book) Vouch() error {
 	if err := b.checkVouched(); !errors.Is(err, ErrNotVouched) {
 		return err
 	}
-	return b.record(confirmed, noSlot, 0, "")
+	return b.record(event.Confirmed, event.NoSlot, 0, "")
 }
 
 // ErrNeedsHandCount is the error of marking or attesting with a book that may lack envelopes.
@@ -141,5 +133,5 @@ func (b *Book) NoteHandCount() error {
 	if err := b.CheckCounted(); !errors.Is(err, ErrNeedsHandCount) {
 		return err
 	}
-	return b.record(countedByHand, noSlot, 0, "")
+	return b.record(event.CountedByHand, event.NoSlot, 0, "")
 }

@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"strings"
 
+	"hustings/internal/party/registrar/event"
 	"hustings/internal/party/registrar/members"
 	"hustings/internal/party/registrar/store"
 )
@@ -21,18 +22,18 @@ var (
 )
 
 // undecided returns the replacements between two versions of which a history does not show what they did to the return codes.
-func undecided(history []store.Event, from, to int) (versions []int) {
+func undecided(history []event.Event, from, to int) (versions []int) {
 	for _, e := range history {
-		if State(e.Kind) == paperKept {
+		if e.Kind == event.PaperKept {
 			from = max(from, e.Number)
 		}
 	}
 	for version := from + 1; version <= to; version++ {
-		isOwn := func(e store.Event) bool {
-			return State(e.Kind) == reissued && e.Number == version && e.Detail == inJournal && !hasEvent(history, reissueUnanswered, version)
+		isOwn := func(e event.Event) bool {
+			return e.Kind == event.Reissued && e.Number == version && e.Detail == event.InJournal && !event.HasNumbered(history, event.ReissueUnanswered, version)
 		}
-		isExplained := hasEvent(history, reissueTaken, version) || slices.ContainsFunc(history, isOwn) || hasEvent(history, paperSpared, version)
-		if hasEvent(history, paperUndecided, version) || !isExplained {
+		isExplained := event.HasNumbered(history, event.ReissueTaken, version) || slices.ContainsFunc(history, isOwn) || event.HasNumbered(history, event.PaperSpared, version)
+		if event.HasNumbered(history, event.PaperUndecided, version) || !isExplained {
 			versions = append(versions, version)
 		}
 	}
@@ -90,7 +91,7 @@ func (b *Book) DecidePaper(ctx context.Context, ids []string, cancel bool) error
 }
 
 // decideSlots returns an event for each of a member's slots that has undecided return codes.
-func (b *Book) decideSlots(slots []store.Entry, cancel bool) (events []store.Event, err error) {
+func (b *Book) decideSlots(slots []store.Entry, cancel bool) (events []event.Event, err error) {
 	for _, e := range slots {
 		history, err := b.eventsOf(e.Slot)
 		if err != nil {
@@ -101,9 +102,9 @@ func (b *Book) decideSlots(slots []store.Entry, cancel bool) (events []store.Eve
 		switch {
 		case len(open) == 0:
 		case cancel:
-			events = append(events, b.event(paperCancelled, m.Slot, open[0], ""))
+			events = append(events, b.event(event.PaperCancelled, m.Slot, open[0], ""))
 		default:
-			events = append(events, b.event(paperKept, m.Slot, slices.Max(open), ""))
+			events = append(events, b.event(event.PaperKept, m.Slot, slices.Max(open), ""))
 		}
 		if cancel && len(open) > 1 {
 			b.warn(fmt.Errorf("for member %q this cancels the letters from before replacement code %d: decide once more, for the letter with that code", m.ID(), open[0]))

@@ -4,11 +4,9 @@ import (
 	"errors"
 	"slices"
 
+	"hustings/internal/party/registrar/event"
 	"hustings/internal/party/registrar/store"
 )
-
-// reviewed says that reviewUpgrade has been done. It has no slot.
-const reviewed State = "reviewed"
 
 // reviewUpgrade deals, once, with the return codes that release 5.0.0 left good at an address which it had corrected, or cancelled with no notice.
 func (b *Book) reviewUpgrade() error {
@@ -17,12 +15,12 @@ func (b *Book) reviewUpgrade() error {
 		return err
 	}
 	var ids []string
-	_, err = b.db.EventsOfKinds(0, []string{string(readdressed), string(corrected)}, func(e store.Event) { ids = append(ids, e.Was.ID()) })
+	_, err = b.db.EventsOfKinds(0, []event.Kind{event.Readdressed, event.Corrected}, func(e event.Event) { ids = append(ids, e.Was.ID()) })
 	if err != nil {
 		return err
 	}
 	slices.Sort(ids)
-	change := store.Change{Since: g.upgrade, Overtakes: func(e store.Event) bool { return State(e.Kind) == reviewed }}
+	change := store.Change{Since: g.upgrade, Overtakes: func(e event.Event) bool { return e.Kind == event.Reviewed }}
 	for _, id := range slices.Compact(ids) {
 		m, history, err := b.find(id)
 		if err != nil {
@@ -35,7 +33,7 @@ func (b *Book) reviewUpgrade() error {
 		return err
 	}
 	change.Events = append(change.Events, notices...)
-	change.Events = append(change.Events, b.event(reviewed, noSlot, 0, ""))
+	change.Events = append(change.Events, b.event(event.Reviewed, event.NoSlot, 0, ""))
 	err = b.db.Write(change)
 	if errors.Is(err, store.ErrChanged) {
 		return nil // Another process came first.
@@ -44,7 +42,7 @@ func (b *Book) reviewUpgrade() error {
 }
 
 // reviewMoves returns a notice for each member who was sent a paper for a slot that they have left, and has not posted one since.
-func (b *Book) reviewMoves(g gaps) (notices []store.Event, err error) {
+func (b *Book) reviewMoves(g gaps) (notices []event.Event, err error) {
 	superseded, err := b.db.Superseded()
 	if err != nil {
 		return nil, err
@@ -63,7 +61,7 @@ func (b *Book) reviewMoves(g gaps) (notices []store.Event, err error) {
 }
 
 // reviewPapers cancels a member's return codes if they have only gone astray. If the member has had one too, or an envelope has come, a person decides.
-func (b *Book) reviewPapers(m member, all []dispatch) []store.Event {
+func (b *Book) reviewPapers(m member, all []dispatch) []event.Event {
 	all = slices.DeleteFunc(all, func(d dispatch) bool { return d.version < m.oldestReturnCode() })
 	before := 0
 	for _, d := range all {
@@ -76,7 +74,7 @@ func (b *Book) reviewPapers(m member, all []dispatch) []store.Event {
 	}
 	wasPosted := func(d dispatch) bool { return d.version < before && (d.to.Address != "" || d.to.Email == "") }
 	if m.sent.hasEnvelope || slices.ContainsFunc(all, wasPosted) {
-		return []store.Event{b.event(paperUndecided, m.Slot, before, "")}
+		return []event.Event{b.event(event.PaperUndecided, m.Slot, before, "")}
 	}
-	return []store.Event{b.event(paperCancelled, m.Slot, before, "")}
+	return []event.Event{b.event(event.PaperCancelled, m.Slot, before, "")}
 }

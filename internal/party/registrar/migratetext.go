@@ -12,6 +12,7 @@ import (
 	"strconv"
 	"strings"
 
+	"hustings/internal/party/registrar/event"
 	"hustings/internal/party/registrar/members"
 	"hustings/internal/party/registrar/store"
 	"hustings/internal/protocol/election"
@@ -80,7 +81,7 @@ func (b *Book) readJournal(into *store.Change) error {
 		case e.Kind == "tested":
 			into.Tested = true
 		default:
-			into.Events, into.Tested = append(into.Events, e), into.Tested || State(e.Kind) == Mailed
+			into.Events, into.Tested = append(into.Events, e), into.Tested || e.Kind == event.Mailed
 		}
 		return nil
 	})
@@ -92,16 +93,16 @@ func (b *Book) readJournal(into *store.Change) error {
 
 // parseEvent reads a CRC-32, the kind, the slot, the number and the detail, separated by
 // spaces. In version 2 the time is joined to the kind by @.
-func parseEvent(line []byte) (store.Event, bool) {
+func parseEvent(line []byte) (event.Event, bool) {
 	sum, body, _ := bytes.Cut(line, []byte(" "))
 	fields := strings.SplitN(string(body), " ", 4)
 	if n, err := strconv.ParseUint(string(sum), 16, 32); err != nil || uint32(n) != crc32.ChecksumIEEE(body) || len(fields) != 4 {
-		return store.Event{}, false
+		return event.Event{}, false
 	}
 	slot, errSlot := strconv.ParseUint(fields[1], 10, 31)
 	number, errNumber := strconv.ParseUint(fields[2], 10, 8)
 	kind, when, _ := strings.Cut(fields[0], "@")
 	seconds, errTime := strconv.ParseInt(cmp.Or(when, "0"), 10, 64)
-	e := store.Event{Slot: int(slot), Time: seconds, Kind: kind, Number: int(number), Detail: fields[3]}
+	e := event.Event{Slot: int(slot), Time: seconds, Kind: event.Kind(kind), Number: int(number), Detail: fields[3]}
 	return e, errors.Join(errSlot, errNumber, errTime) == nil && slot <= election.MaxMembers
 }

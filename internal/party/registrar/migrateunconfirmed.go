@@ -3,16 +3,9 @@ package registrar
 import (
 	"strings"
 
+	"hustings/internal/party/registrar/event"
 	"hustings/internal/party/registrar/members"
 	"hustings/internal/party/registrar/store"
-)
-
-// A book that is lost with its journal is built again from a list, which may have other details for a member than the lost one had. Either may be the later.
-// So the member keeps their code, and is sent nothing, until a person or a further change says which details are right.
-const (
-	// unconfirmed has, as its detail, the marks of the details that were lost, a space, and their prints if those are known.
-	unconfirmed State = "unconfirmed"
-	confirmed   State = "confirmed"
 )
 
 const whyUnconfirmed = "the list from which this folder was rebuilt has another name or address for them than the lost folder had: give their right name and addresses to 'hustings roll correct'"
@@ -24,9 +17,9 @@ type stranger struct {
 }
 
 func (c *comparison) leaveUnconfirmed(s stranger) {
-	event := c.book.event(unconfirmed, s.Slot, int(byCorrection), s.lost.marks.String()+" "+s.lost.prints)
-	event.Was = s.Row
-	c.change.Events = append(c.change.Events, event)
+	ev := c.book.event(event.Unconfirmed, s.Slot, int(event.ByCorrection), s.lost.marks.String()+" "+s.lost.prints)
+	ev.Was = s.Row
+	c.change.Events = append(c.change.Events, ev)
 	c.note(lineStranger, s.Row, "")
 }
 
@@ -51,10 +44,10 @@ func (b *Book) doubts(lost lostDetails, row members.Row) changes {
 	return changes{lost.marks[0] != marks[0], hasMoved && hasEmail, hasMoved && !hasEmail}
 }
 
-func lostIn(history []store.Event) (lost lostDetails) {
-	for _, event := range history {
-		if State(event.Kind) == unconfirmed {
-			marks, prints, _ := strings.Cut(event.Detail, " ")
+func lostIn(history []event.Event) (lost lostDetails) {
+	for _, ev := range history {
+		if ev.Kind == event.Unconfirmed {
+			marks, prints, _ := strings.Cut(ev.Detail, " ")
 			lost.marks, _ = members.ParseMarks(marks) // The book wrote them.
 			lost.prints = prints
 		}
@@ -65,24 +58,24 @@ func lostIn(history []store.Event) (lost lostDetails) {
 // lostOfUnconfirmed returns, by slot, the lost details of each member who is still in doubt.
 func (b *Book) lostOfUnconfirmed() (map[int]lostDetails, error) {
 	lost := map[int]lostDetails{}
-	_, err := b.db.EventsOfKinds(0, []string{string(unconfirmed), string(confirmed)}, func(e store.Event) {
+	_, err := b.db.EventsOfKinds(0, []event.Kind{event.Unconfirmed, event.Confirmed}, func(e event.Event) {
 		delete(lost, e.Slot)
-		if State(e.Kind) == unconfirmed {
-			lost[e.Slot] = lostIn([]store.Event{e})
+		if e.Kind == event.Unconfirmed {
+			lost[e.Slot] = lostIn([]event.Event{e})
 		}
 	})
 	return lost, err
 }
 
 // settlesDoubt reports whether an edit gives each detail that differs from the lost one.
-func (e *edit) settlesDoubt(given changes, now members.Row, history []store.Event) bool {
+func (e *edit) settlesDoubt(given changes, now members.Row, history []event.Event) bool {
 	doubts := e.book.doubts(lostIn(history), now)
 	return given.any() && doubts.and(given) == doubts
 }
 
 // confirm takes some details for an unconfirmed member's right ones, and returns what may have gone to others.
-func (e *edit) confirm(was store.Entry, now members.Row, history []store.Event) exposure {
-	e.change.Events = append(e.change.Events, e.book.event(confirmed, was.Slot, int(e.source), ""))
+func (e *edit) confirm(was store.Entry, now members.Row, history []event.Event) exposure {
+	e.change.Events = append(e.change.Events, e.book.event(event.Confirmed, was.Slot, int(e.source), ""))
 	e.Confirmed++
 	lost := lostIn(history)
 	// The marks of a member with an email address leave out their postal one.

@@ -1,8 +1,8 @@
 package registrar
 
 import (
+	"hustings/internal/party/registrar/event"
 	"hustings/internal/party/registrar/letter"
-	"hustings/internal/party/registrar/store"
 )
 
 // A notice tells a member that a paper which they may have posted will not count, or may not. It goes with
@@ -16,15 +16,12 @@ type notice struct {
 	isHeeded bool
 }
 
-// paperMaybeStruck is paperStruck for a member who may already have had the new slot's letter, whose paper counts.
-const paperMaybeStruck State = "paper-maybe-struck"
-
 // lateNotice returns the event for a member who may not have been told what became of their earlier slot.
-func (b *Book) lateNotice(slot int, mayHaveNewPaper bool) store.Event {
+func (b *Book) lateNotice(slot int, mayHaveNewPaper bool) event.Event {
 	if mayHaveNewPaper {
-		return b.event(paperMaybeStruck, slot, 0, "")
+		return b.event(event.PaperMaybeStruck, slot, 0, "")
 	}
-	return b.event(paperStruck, slot, 0, "")
+	return b.event(event.PaperStruck, slot, 0, "")
 }
 
 // A way is how something goes to a member.
@@ -60,14 +57,14 @@ const (
 )
 
 // applyToNotice keeps from the notice the outcome of any mail or file that did not have it.
-func (s *sending) applyToNotice(e store.Event) {
-	switch kind := State(e.Kind); kind {
-	case offered, drafted:
+func (s *sending) applyToNotice(e event.Event) {
+	switch kind := e.Kind; kind {
+	case event.Offered, event.Drafted:
 		s.draft = afterNotice
-	case paperCancelled, paperStruck, paperMaybeStruck, paperUndecided:
+	case event.PaperCancelled, event.PaperStruck, event.PaperMaybeStruck, event.PaperUndecided:
 		s.draft = min(s.draft, beforeNotice)
-	case Mailed, Printed, Exported:
-		if s.draft == beforeNotice || s.draft == unnoted && kind == Exported {
+	case event.Mailed, event.Printed, event.Exported:
+		if s.draft == beforeNotice || s.draft == unnoted && kind == event.Exported {
 			return
 		}
 	}
@@ -75,22 +72,22 @@ func (s *sending) applyToNotice(e store.Event) {
 }
 
 // after returns the notice as an event leaves it.
-func (n notice) after(e store.Event) notice {
+func (n notice) after(e event.Event) notice {
 	version := uint8(e.Number)
-	switch kind := State(e.Kind); {
-	case kind == paperCancelled || kind == paperStruck:
+	switch kind := e.Kind; {
+	case kind == event.PaperCancelled || kind == event.PaperStruck:
 		return notice{paper: letter.Cancelled, version: version}
-	case (kind == paperUndecided || kind == paperMaybeStruck) && n.isDue():
+	case (kind == event.PaperUndecided || kind == event.PaperMaybeStruck) && n.isDue():
 		return notice{paper: n.paper, version: version}
-	case kind == paperUndecided || kind == paperMaybeStruck:
+	case kind == event.PaperUndecided || kind == event.PaperMaybeStruck:
 		return notice{paper: letter.Undecided, version: version}
-	case (kind == bounced || kind == delayed || kind == readdressed) && n.went == byMail:
+	case (kind == event.Bounced || kind == event.Delayed || kind == event.Readdressed) && n.went == byMail:
 		n.went = noWay
-	case kind == returned && version >= n.version:
+	case kind == event.Returned && version >= n.version:
 		n.isHeeded = true
-	case kind == Mailed && n.went == noWay && version >= n.version:
+	case kind == event.Mailed && n.went == noWay && version >= n.version:
 		return notice{paper: n.paper, went: byMail, version: version}
-	case (kind == Printed || kind == Exported) && n.went == noWay && version >= n.version:
+	case (kind == event.Printed || kind == event.Exported) && n.went == noWay && version >= n.version:
 		return notice{paper: n.paper, went: inFile, version: version}
 	}
 	return n

@@ -5,9 +5,9 @@ import (
 	"fmt"
 	"math"
 
+	"hustings/internal/party/registrar/event"
 	"hustings/internal/party/registrar/letter"
 	"hustings/internal/party/registrar/mailer"
-	"hustings/internal/party/registrar/store"
 )
 
 // Remind mails the members whose code has gone out and who, by the verified log,
@@ -37,7 +37,7 @@ func (b *Book) remind(ctx context.Context, server *mailer.Server, round int, o l
 	if err := b.plan(r); err != nil {
 		return Tally{}, err
 	}
-	note := func(m member) store.Event { return b.event(reminderBegun, m.Slot, round, "") }
+	note := func(m member) event.Event { return b.event(event.ReminderBegun, m.Slot, round, "") }
 	return b.mail(ctx, server, r, note, func(m member) (posting, mailer.Mail) {
 		mail := r.form.Plain(m.Member(), m.Slot).Reminder()
 		if (m.state == Mailed || m.state == Failed) && m.wasMailed() {
@@ -45,7 +45,7 @@ func (b *Book) remind(ctx context.Context, server *mailer.Server, round int, o l
 			mail.ID = b.newMailID(m)
 		}
 		mail.FailedBefore = m.sent.lastTry == tryPutOff || m.sent.deferrals > 0
-		return posting{m, reminded, round}, mail
+		return posting{m, event.Reminded, round}, mail
 	})
 }
 

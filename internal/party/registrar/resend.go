@@ -6,15 +6,10 @@ import (
 	"strings"
 	"time"
 
+	"hustings/internal/party/registrar/event"
 	"hustings/internal/party/registrar/letter"
 	"hustings/internal/party/registrar/mailer"
 	"hustings/internal/party/registrar/store"
-)
-
-// askedForMail and askedForCopy say that someone asked on the public form for a code that had gone by mail, or into a file.
-const (
-	askedForMail State = "asked-for-mail"
-	askedForCopy State = "asked-for-copy"
 )
 
 // Anyone can ask in a member's name, so these limit what a stranger can put in their mailbox, and make the registrar pay in postage.
@@ -60,12 +55,12 @@ func (b *Book) AskAgain(typed string, now time.Time) (asked Asked, err error) {
 		if kind == "" || isAskedTooOften(events, kind, now) {
 			continue
 		}
-		event := b.event(kind, m.Slot, m.version, "")
-		event.Time = now.Unix()
-		if err := b.db.Write(store.Change{Events: []store.Event{event}}); err != nil {
+		ev := b.event(kind, m.Slot, m.version, "")
+		ev.Time = now.Unix()
+		if err := b.db.Write(store.Change{Events: []event.Event{ev}}); err != nil {
 			return asked, err
 		}
-		if kind == askedForMail {
+		if kind == event.AskedForMail {
 			asked.Mails = append(asked.Mails, id)
 		} else {
 			asked.Copies++
@@ -109,14 +104,14 @@ func (b *Book) idsFor(typed string) (ids []string, err error) {
 }
 
 // wayToResend returns the kind of event that a request for the member's code makes, or nothing if it must have no effect.
-func (m member) wayToResend() State {
+func (m member) wayToResend() event.Kind {
 	wasWritten := m.state == Printed || m.state == Exported
 	switch {
 	case m.isBeingReplaced() || m.inDoubt():
 	case m.wasMailed() && (m.state == Mailed || m.state == Failed || wasWritten && m.Member().Address == ""):
-		return askedForMail
+		return event.AskedForMail
 	case wasWritten && m.sent.wants != inFile:
-		return askedForCopy
+		return event.AskedForCopy
 	}
 	return ""
 }
@@ -126,10 +121,10 @@ func (m member) awaitsCopy() bool {
 	return m.sent.wants == inFile && (m.state == Printed || m.state == Exported)
 }
 
-func isAskedTooOften(history []store.Event, kind State, now time.Time) bool {
+func isAskedTooOften(history []event.Event, kind event.Kind, now time.Time) bool {
 	ever, today := 0, 0
 	for _, e := range history {
-		if State(e.Kind) != kind {
+		if e.Kind != kind {
 			continue
 		}
 		age := now.Sub(time.Unix(e.Time, 0))
@@ -141,7 +136,7 @@ func isAskedTooOften(history []store.Event, kind State, now time.Time) bool {
 			today++
 		}
 	}
-	return today >= maxResendsInDay || kind == askedForCopy && ever >= maxCopies
+	return today >= maxResendsInDay || kind == event.AskedForCopy && ever >= maxCopies
 }
 
 // AwaitingMail returns those of some members who have asked for a mail, and have not been mailed or claimed since.
@@ -185,4 +180,6 @@ func (b *Book) Resend(ctx context.Context, server *mailer.Server, ids []string, 
 }
 
 // awaitsMail reports whether a member has asked for their code, and has not been mailed it since.
-func (m member) awaitsMail() bool { return m.sent.wants == byMail && m.wayToResend() == askedForMail }
+func (m member) awaitsMail() bool {
+	return m.sent.wants == byMail && m.wayToResend() == event.AskedForMail
+}

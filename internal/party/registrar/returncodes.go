@@ -3,26 +3,11 @@ package registrar
 import (
 	"context"
 
+	"hustings/internal/party/registrar/event"
 	"hustings/internal/party/registrar/paper"
 	"hustings/internal/party/registrar/store"
 	"hustings/internal/protocol/election"
 )
-
-// A member's earlier return codes outlive a replacement of their voting code, since they may be in the post. They are cancelled only if
-// they may be in other hands: they went to a name or address that was wrong, or a person says so. Where the book cannot know, a person decides.
-// The number of each of these events is the version before which it speaks of the return codes.
-const (
-	paperCancelled State = "paper-cancelled"
-	// paperKept says that a person has kept those that the book does not show as cancelled.
-	paperKept State = "paper-kept"
-	// paperSpared says that a person lets that one replacement cancel none. It says nothing of an earlier one.
-	paperSpared State = "paper-spared"
-	// paperUndecided leaves them to a person. So does a replacement that the book has missed.
-	paperUndecided State = "paper-undecided"
-)
-
-// paperStruck says that the return codes of the member's earlier slot no longer count. Its detail is the numbers of that slot's envelopes.
-const paperStruck State = "paper-struck"
 
 // PaperChoice is what a person says of a paper that went to a name or address which changes. If they
 // say nothing, it is cancelled if the book shows that it went there, and left undecided if the book cannot tell.
@@ -55,9 +40,9 @@ func (b *Book) CancelPaper(ctx context.Context, ids []string) (int, error) {
 func (b *Book) noteCancellations(ctx context.Context, ids []string) ([]request, error) {
 	var change store.Change
 	requests, err := b.requestsFor(ctx, ids, func(m member) (election.Entry, error) {
-		event := b.event(paperCancelled, m.Slot, m.version+1, "")
-		event.Was = m.Row
-		change.Events = append(change.Events, event)
+		ev := b.event(event.PaperCancelled, m.Slot, m.version+1, "")
+		ev.Was = m.Row
+		change.Events = append(change.Events, ev)
 		change.Owed = append(change.Owed, store.Duty{Slot: m.Slot, Version: m.version + 1, Holds: store.HoldsNone})
 		return b.nextCode(m)
 	})
@@ -96,7 +81,7 @@ func (b *Book) paperRoll(envelopes []paper.Envelope) (roll paper.Roll, unexplain
 			// A lost machine numbered its later versions otherwise, so checkDoubts asks about those.
 			oldest[own.Slot] = min(m.oldestReturnCode(), b.sharedVersion(own.Slot)+1)
 		}
-		if b.isSurelyCancelled(own, history) || b.decisionOn(own, history) == codeCancelled {
+		if b.isSurelyCancelled(own, history) || b.decisionOn(own, history) == event.CodeCancelled {
 			cancelled[own.Slot] = append(cancelled[own.Slot], own)
 		}
 		_, refusal := paper.Check(b.id, roll, envelope.Codes)

@@ -7,6 +7,7 @@ import (
 	"io"
 	"slices"
 
+	"hustings/internal/party/registrar/event"
 	"hustings/internal/party/registrar/letter"
 	"hustings/internal/party/registrar/store"
 )
@@ -25,7 +26,7 @@ type run struct {
 	// touched says which slots have had a later one.
 	touched []bool
 	// repeated is the event with which the last mailing to everyone again began.
-	repeated store.Event
+	repeated event.Event
 	resumed  bool
 	// held is the number of members who were left out because they are in doubt.
 	held int
@@ -102,7 +103,7 @@ func (m member) canBeNamed() bool { return m.state.canVote() || m.state == Claim
 
 // noteFirst returns those of a run's next members who are still to get something, as they now stand. It stores the event
 // that note gives for each, in a write that fails if they have changed. Nothing with a code may leave before that.
-func (b *Book) noteFirst(ctx context.Context, r *run, next []member, note func(member) store.Event) (noted []member, err error) {
+func (b *Book) noteFirst(ctx context.Context, r *run, next []member, note func(member) event.Event) (noted []member, err error) {
 	for part := range slices.Chunk(next, notedAtOnce) {
 		part, err = b.notePart(ctx, r, part, note)
 		if err != nil {
@@ -116,7 +117,7 @@ func (b *Book) noteFirst(ctx context.Context, r *run, next []member, note func(m
 // notedAtOnce is few enough members to hold up no other writer.
 const notedAtOnce = 2000
 
-func (b *Book) notePart(ctx context.Context, r *run, part []member, note func(member) store.Event) ([]member, error) {
+func (b *Book) notePart(ctx context.Context, r *run, part []member, note func(member) event.Event) ([]member, error) {
 	isStale, err := b.findTouched(r)
 	if err != nil {
 		return nil, err
@@ -151,9 +152,9 @@ func (b *Book) findTouched(r *run) (func(member) bool, error) {
 	if r.turn == nil {
 		return anyone, nil
 	}
-	err := b.db.EventsAfter(r.last, func(e store.Event) {
+	err := b.db.EventsAfter(r.last, func(e event.Event) {
 		r.last = e.N
-		if e.Slot != noSlot && e.Slot < len(r.touched) {
+		if e.Slot != event.NoSlot && e.Slot < len(r.touched) {
 			r.touched[e.Slot] = true
 		}
 	})
@@ -183,9 +184,9 @@ func (b *Book) lookAgain(ctx context.Context, was member) (member, error) {
 	if err != nil {
 		return m, err
 	}
-	behind := slices.ContainsFunc(events, func(e store.Event) bool {
-		kind := State(e.Kind)
-		return (kind == reissued || kind == recalled || kind == paperCancelled) && e.Number > m.version || kind == struckOut && m.state.isMailedUnasked()
+	behind := slices.ContainsFunc(events, func(e event.Event) bool {
+		kind := e.Kind
+		return (kind == event.Reissued || kind == event.Recalled || kind == event.PaperCancelled) && e.Number > m.version || kind == event.StruckOut && m.state.isMailedUnasked()
 	})
 	if behind {
 		err = b.sync(ctx)

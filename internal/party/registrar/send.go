@@ -11,6 +11,7 @@ import (
 	"time"
 	"unicode"
 
+	"hustings/internal/party/registrar/event"
 	"hustings/internal/party/registrar/letter"
 	"hustings/internal/party/registrar/mailer"
 	"hustings/internal/party/registrar/store"
@@ -124,12 +125,12 @@ func (b *Book) Send(ctx context.Context, server *mailer.Server, s Selection, o l
 			return Tally{}, err
 		}
 	}
-	note := func(m member) store.Event { return b.event(offered, m.Slot, m.version, m.Member().Email) }
+	note := func(m member) event.Event { return b.event(event.Offered, m.Slot, m.version, m.Member().Email) }
 	return b.mail(ctx, server, r, note, func(m member) (posting, mailer.Mail) {
 		mail := b.letterTo(m, r.form).Mail()
 		mail.ID = b.newMailID(m)
 		mail.FailedBefore = m.sent.deferrals > 0 || m.sent.mailbox.hasFailed()
-		return posting{m, Mailed, m.version}, mail
+		return posting{m, event.Mailed, m.version}, mail
 	})
 }
 
@@ -151,7 +152,7 @@ func (b *Book) resume(r *run) (err error) {
 	isDone := func(m member) bool { return int64(m.sent.at) > r.repeated.N && m.state != Waiting }
 	// A member who has never been tried may have joined since, and a mailbox may stay full for good.
 	isLeft := func(m member) bool {
-		return !isDone(m) && (m.state != Waiting || m.sent.deferrals > 0 || m.sent.state == 0 && m.Slot < r.repeated.Number) && m.sent.deferrals < maxDeferrals
+		return !isDone(m) && (m.state != Waiting || m.sent.deferrals > 0 || m.sent.last() == "" && m.Slot < r.repeated.Number) && m.sent.deferrals < maxDeferrals
 	}
 	if r.repeated.N > 0 {
 		_, r.resumed, err = r.members.find(isLeft)
@@ -160,7 +161,7 @@ func (b *Book) resume(r *run) (err error) {
 		}
 	}
 	if !r.resumed {
-		return b.record(repeated, noSlot, b.view().Size, "")
+		return b.record(event.Repeated, event.NoSlot, b.view().Size, "")
 	}
 	r.members, err = r.members.without(isDone)
 	return err
@@ -169,7 +170,7 @@ func (b *Book) resume(r *run) (err error) {
 // posting is a mail to a member, with the kind and number of the event that it makes if it goes.
 type posting struct {
 	member
-	kind   State
+	kind   event.Kind
 	number int
 }
 
@@ -181,7 +182,7 @@ func (b *Book) plan(r *run) error {
 }
 
 // mail sends what compose gives for each member of a run, after storing what note gives, and records what becomes of it.
-func (b *Book) mail(ctx context.Context, server *mailer.Server, r *run, note func(member) store.Event, compose func(member) (posting, mailer.Mail)) (Tally, error) {
+func (b *Book) mail(ctx context.Context, server *mailer.Server, r *run, note func(member) event.Event, compose func(member) (posting, mailer.Mail)) (Tally, error) {
 	sending, stop := context.WithCancelCause(ctx)
 	var watchers sync.WaitGroup
 	watchers.Go(func() {
@@ -231,7 +232,7 @@ func (b *Book) mail(ctx context.Context, server *mailer.Server, r *run, note fun
 	err = cmp.Or(<-recorded, err, context.Cause(sending))
 	if errors.Is(err, mailer.ErrUnreachable) && tally.Sent+tally.Failed+tally.Deferred == 0 {
 		for _, p := range begun {
-			err = errors.Join(err, b.record(deferred, p.Slot, p.number, "it could not be reached."))
+			err = errors.Join(err, b.record(event.Deferred, p.Slot, p.number, "it could not be reached."))
 		}
 	}
 	stop(nil)
@@ -241,7 +242,7 @@ func (b *Book) mail(ctx context.Context, server *mailer.Server, r *run, note fun
 }
 
 // eachDue gives use each member of a run who, as they stand when their turn comes, is still to get a mail. It notes some of them ahead.
-func (b *Book) eachDue(ctx context.Context, r *run, ahead int, note func(member) store.Event, use func(member) bool) error {
+func (b *Book) eachDue(ctx context.Context, r *run, ahead int, note func(member) event.Event, use func(member) bool) error {
 	var seen *boardView
 	return unlessEnough(r.members.inParts(ahead, func(next []member) error {
 		for len(next) > 0 {
@@ -276,20 +277,20 @@ func (b *Book) eachDue(ctx context.Context, r *run, ahead int, note func(member)
 }
 
 // outcome returns the kind and the detail of the event that records what became of a posting.
-func (p posting) outcome(failure *mailer.Failure) (State, string) {
+func (p posting) outcome(failure *mailer.Failure) (event.Kind, string) {
 	if failure == nil {
 		return p.kind, p.Member().Email
 	}
 	reason := cleanReason(failure.Reason)
 	switch {
-	case p.kind == Mailed && failure.Later:
-		return deferred, reason
-	case p.kind == Mailed:
-		return Failed, reason
+	case p.kind == event.Mailed && failure.Later:
+		return event.Deferred, reason
+	case p.kind == event.Mailed:
+		return event.Failed, reason
 	case failure.Later:
-		return reminderDeferred, reason
+		return event.ReminderDeferred, reason
 	}
-	return reminderRefused, reason
+	return event.ReminderRefused, reason
 }
 
 func (t *Tally) add(p posting, failure *mailer.Failure) {
@@ -302,7 +303,7 @@ func (t *Tally) add(p posting, failure *mailer.Failure) {
 	default:
 		t.Failed++
 	}
-	if failure.Later && p.kind == Mailed && p.isOwedMail() {
+	if failure.Later && p.kind == event.Mailed && p.isOwedMail() {
 		t.OnPaper++
 	}
 	if len(t.Troubles) < maxTroubles {

@@ -5,14 +5,14 @@ import (
 	"slices"
 	"strings"
 
+	"hustings/internal/party/registrar/event"
 	"hustings/internal/party/registrar/mailer"
-	"hustings/internal/party/registrar/store"
 )
 
 // sending is what a slot's events add up to.
 type sending struct {
-	// state is an index into States, and 0 before any event.
-	state, version, round uint8
+	// outcome is an index into outcomes. It is that of the code with a version.
+	outcome, version, round uint8
 	// known is the last version of the code up to which the book has missed nothing that matters: it has
 	// itself got the receipt for each replacement since it last gave a code out.
 	known uint8
@@ -40,11 +40,17 @@ type sending struct {
 	returned    uint8
 	// cancelled is the version before which return codes are cancelled.
 	cancelled uint8
-	// at is the number of the event that set state.
+	// at is the number of the event that set outcome.
 	at uint32
 	// remindedAt is the time of the last reminder.
 	remindedAt uint32
 }
+
+// outcomes is all that can become of a code. A summary holds an index, since there is one summary for each of millions of slots.
+var outcomes = []event.Kind{"", event.Mailed, event.Printed, event.Exported, event.Failed}
+
+// last returns what has last become of a code, or nothing if none has gone out.
+func (s *sending) last() event.Kind { return outcomes[s.outcome] }
 
 // A try is how far the last mail or reminder to a member came.
 type try uint8
@@ -59,7 +65,7 @@ const (
 func (m member) rank() uint8 { return m.sent.deferrals + uint8(m.sent.lastTry) }
 
 // sumUp returns what one slot's events add up to.
-func sumUp(history []store.Event) (s sending) {
+func sumUp(history []event.Event) (s sending) {
 	for _, e := range history {
 		s.apply(e)
 	}
@@ -84,44 +90,44 @@ func (m mailbox) isDead() bool { return m == mailboxRefused || m == mailboxBounc
 
 func (m mailbox) hasFailed() bool { return m.isDead() || m == mailboxUnsure || m == mailboxOwed }
 
-func (s *sending) apply(e store.Event) {
-	kind, number := State(e.Kind), uint8(e.Number)
+func (s *sending) apply(e event.Event) {
+	kind, number := e.Kind, uint8(e.Number)
 	switch kind {
-	case Mailed, Printed, Exported:
+	case event.Mailed, event.Printed, event.Exported:
 		s.hasMissed = s.hasMissed || number > s.known
 		s.known = max(s.known, number)
 		s.enter(kind, e)
-	case Failed, bounced, delayed:
-		s.enter(Failed, e)
-	case quoted:
+	case event.Failed, event.Bounced, event.Delayed:
+		s.enter(event.Failed, e)
+	case event.Quoted:
 		s.isQuoted = number == s.version
-	case reissued:
+	case event.Reissued:
 		s.asked = max(s.asked, number)
-	case reissueUnanswered:
+	case event.ReissueUnanswered:
 		if number > s.version { // If that code has gone out, the board had it before the copy.
 			s.known = min(s.known, number-1)
 		}
-	case reminded, reminderRefused:
+	case event.Reminded, event.ReminderRefused:
 		s.round = max(s.round, number)
 		s.remindedAt = uint32(e.Time)
-	case resumed, struckOut:
-		s.isResumed = kind == resumed
-	case unconfirmed, confirmed:
-		s.isUnconfirmed = kind == unconfirmed
-	case askedForMail:
+	case event.Resumed, event.StruckOut:
+		s.isResumed = kind == event.Resumed
+	case event.Unconfirmed, event.Confirmed:
+		s.isUnconfirmed = kind == event.Unconfirmed
+	case event.AskedForMail:
 		s.wants = byMail
-	case askedForCopy:
+	case event.AskedForCopy:
 		s.wants = inFile
-	case paperCancelled:
+	case event.PaperCancelled:
 		s.cancelled = max(s.cancelled, number)
-	case paperKept:
+	case event.PaperKept:
 		s.hasMissed = false
-	case returned:
+	case event.Returned:
 		s.hasEnvelope = true
 		s.returned = max(s.returned, number)
 	}
 	// Without a journal, a reissue that was only begun may have failed, and been made again after this folder was copied.
-	isTaken := kind == reissueTaken || kind == reissued && e.Detail != onlyBegun
+	isTaken := kind == event.ReissueTaken || kind == event.Reissued && e.Detail != event.OnlyBegun
 	if isTaken && number == s.known+1 {
 		s.known = number
 	}
@@ -130,7 +136,7 @@ func (s *sending) apply(e store.Event) {
 }
 
 // enter notes what has become of a code. A slow mailing may note an earlier code after a clerk has sent its replacement.
-func (s *sending) enter(state State, e store.Event) {
+func (s *sending) enter(outcome event.Kind, e event.Event) {
 	if e.Number < int(s.version) {
 		return
 	}
@@ -138,13 +144,13 @@ func (s *sending) enter(state State, e store.Event) {
 		s.mails = 0
 		s.isQuoted = false
 	}
-	s.state = uint8(slices.Index(States, state))
+	s.outcome = uint8(slices.Index(outcomes, outcome))
 	s.version = uint8(e.Number)
 	s.at = uint32(e.N)
 	s.wants = noWay
 }
 
-func (s *sending) applyToMailbox(e store.Event) {
+func (s *sending) applyToMailbox(e event.Event) {
 	learn := func(m mailbox) {
 		s.mailbox = m
 		s.deferrals = 0
@@ -156,42 +162,42 @@ func (s *sending) applyToMailbox(e store.Event) {
 		}
 	}
 	mayHaveArrived := strings.HasPrefix(e.Detail, mailer.MayHaveArrived)
-	switch kind := State(e.Kind); {
-	case kind == offered || kind == reminderBegun:
+	switch kind := e.Kind; {
+	case kind == event.Offered || kind == event.ReminderBegun:
 		s.lastTry = max(s.lastTry, tryBegun)
-	case kind == deferred || kind == overQuota:
+	case kind == event.Deferred || kind == event.OverQuota:
 		s.deferrals = min(s.deferrals+1, maxDeferrals)
-	case kind == reminderDeferred:
+	case kind == event.ReminderDeferred:
 		s.lastTry = tryPutOff
-	case kind == reminded || kind == reminderRefused && mayHaveArrived:
+	case kind == event.Reminded || kind == event.ReminderRefused && mayHaveArrived:
 		s.lastTry = trySettled
-	case kind == Mailed:
+	case kind == event.Mailed:
 		countMail()
 		learn(mailboxHasCode)
-	case kind == Failed && mayHaveArrived:
+	case kind == event.Failed && mayHaveArrived:
 		countMail()
 		learn(mailboxUnsure)
-	case kind == Failed || kind == reminderRefused:
+	case kind == event.Failed || kind == event.ReminderRefused:
 		learn(mailboxRefused)
-	case kind == delayed:
+	case kind == event.Delayed:
 		learn(mailboxUnsure)
-	case kind == quoted:
+	case kind == event.Quoted:
 		learn(mailboxOwed)
-	case kind == bounced && s.mails > 1: // The report may be older than a mail that has arrived.
+	case kind == event.Bounced && s.mails > 1: // The report may be older than a mail that has arrived.
 		s.mails--
 		learn(mailboxUnsure)
-	case kind == bounced:
+	case kind == event.Bounced:
 		s.mails = 0
 		learn(mailboxBounced)
-	case kind == readdressed:
+	case kind == event.Readdressed:
 		s.mails = 0
 		learn(mailboxUntried)
-	case kind == reissued:
+	case kind == event.Reissued:
 		s.deferrals = 0
 	}
 }
 
 // awaits reports whether a version of the code has yet to go out, with any notice that is due.
 func (s *sending) awaits(version int) bool {
-	return s.state == 0 || int(s.version) != version || s.isQuoted || s.notice.isDue() && States[s.state] != Failed
+	return s.outcome == 0 || int(s.version) != version || s.isQuoted || s.notice.isDue() && s.last() != event.Failed
 }

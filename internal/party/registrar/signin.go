@@ -6,14 +6,12 @@ import (
 	"fmt"
 	"strings"
 
+	"hustings/internal/party/registrar/event"
 	"hustings/internal/party/registrar/members"
 	"hustings/internal/party/registrar/store"
 	"hustings/internal/protocol/election"
 	"hustings/internal/server/site"
 )
-
-// signedIn says that a version of the code was first given to someone who had signed in as the member.
-const signedIn State = "signed-in"
 
 // ErrNotReady is the error of signing in while the roll is being changed for that member.
 var ErrNotReady = errors.New("the member's code cannot go out yet")
@@ -27,7 +25,7 @@ func (b *Book) hasPortal() bool { return b.id.Election.CodePageOf(b.id.Self.Inde
 // needsOnlySignIn reports whether nothing need be sent to a member who is waiting. One who may vote by post needs a letter's return code,
 // and must be told if one that they have had is replaced.
 func (b *Book) needsOnlySignIn(m member) bool {
-	wasSentOne := m.sent.state != 0
+	wasSentOne := m.sent.last() != ""
 	return b.hasPortal() && (!b.id.Election.TakesPaper() || m.hasEmail() && !wasSentOne)
 }
 
@@ -55,8 +53,8 @@ func (b *Book) SignIn(subject, language, from string) (link string, err error) {
 	case m.Slot >= b.Owned() || m.state != Claimed && (!m.state.canVote() || m.isBeingReplaced()):
 		return "", ErrNotReady
 	}
-	if !hasEvent(events, signedIn, m.version) {
-		err := b.db.Write(store.Change{Expected: []members.Row{m.Row}, Events: []store.Event{b.event(signedIn, m.Slot, m.version, "")}})
+	if !event.HasNumbered(events, event.SignedIn, m.version) {
+		err := b.db.Write(store.Change{Expected: []members.Row{m.Row}, Events: []event.Event{b.event(event.SignedIn, m.Slot, m.version, "")}})
 		if errors.Is(err, store.ErrChanged) {
 			return "", ErrNotReady
 		} else if err != nil {

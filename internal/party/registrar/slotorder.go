@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strings"
 
+	"hustings/internal/party/registrar/event"
 	"hustings/internal/party/registrar/members"
 	"hustings/internal/party/registrar/store"
 	"hustings/internal/protocol/election"
@@ -118,7 +119,7 @@ func (o Order) change() *store.Change { return cmp.Or(o.pending, new(store.Chang
 
 func (o Order) draw(slots int) (election.Draw, error) {
 	for _, e := range o.change().Events {
-		if State(e.Kind) == drawn {
+		if e.Kind == event.Drawn {
 			return parseDraw(e.Detail)
 		}
 	}
@@ -128,7 +129,7 @@ func (o Order) draw(slots int) (election.Draw, error) {
 // leavers returns the slots that are struck, or that this registrar means to strike, by the last reading of the board.
 func (o Order) leavers() (map[int]bool, error) {
 	v, change := o.book.view(), o.change()
-	later := map[int][]store.Event{}
+	later := map[int][]event.Event{}
 	for _, e := range change.Events {
 		if v.Removals[e.Slot] != 0 {
 			later[e.Slot] = append(later[e.Slot], e)

@@ -6,13 +6,14 @@ import (
 	"slices"
 	"time"
 
+	"hustings/internal/party/registrar/event"
 	"hustings/internal/party/registrar/store"
 )
 
 // State is where a member stands.
 type State string
 
-// The states of a member. Those from Mailed to Failed are also kinds of event.
+// The states of a member.
 const (
 	// Unpublished is a slot that some registrar has yet to publish, or the officer to admit.
 	Unpublished State = "unpublished"
@@ -53,71 +54,14 @@ func (s State) canVote() bool {
 // isMailedUnasked reports whether such a member belongs in a mailing to everyone. One who is being struck must be named.
 func (s State) isMailedUnasked() bool { return s.canVote() && s != Striking }
 
-const noSlot = store.NoSlot
-
-// The other kinds of event.
-const (
-	// reminded and reminderRefused are the outcomes of a reminder in the event's round, which is 0 for a scheduled one.
-	reminderBegun   State = "reminder-begun"
-	reminded        State = "reminded"
-	reminderRefused State = "reminder-refused"
-	// deferred says that the mail server did not take a code, which may be tried again. The member's state stays.
-	deferred State = "deferred"
-	// reminderDeferred is the same for a reminder. Earlier releases wrote deferred, or overQuota where they took the reply for a quota.
-	reminderDeferred State = "reminder-deferred"
-	overQuota        State = "over-quota"
-	// bounced says that a mail which the server took has not arrived. Its detail is the mail's serial, a space and the reason.
-	bounced State = "bounced"
-	// delayed is the same for one that may yet arrive. Earlier releases wrote bounced.
-	delayed State = "delayed"
-	// quoted says that a report shows a code which the member may hold. Its replacement is mailed, and if need be waits until then.
-	quoted State = "quoted"
-	// offered and drafted say that a mail or a file with the code was begun. The detail is the email address that it has, if any.
-	offered State = "offered"
-	drafted State = "drafted"
-	// repeated says that a mailing to everyone again began, when the roll had as many slots as its number. It has no slot.
-	repeated State = "repeated"
-	// drawn names, in its detail, the order of as many slots as its number. It has no slot.
-	drawn State = "drawn"
-	// readdressed says that the member's email address was changed, and corrected that another detail was.
-	readdressed State = "readdressed"
-	corrected   State = "corrected"
-	// recalled says that a change of name or address calls for the version of the code that is its number.
-	recalled State = "recalled"
-	// decided says that a person confirmed a list which lacks or changes a member who had claimed.
-	decided State = "decided"
-	// resumed says that a list has a member whom this registrar meant to strike. It holds until the next struckOut.
-	resumed State = "resumed"
-	// told and untold say whether an earlier address heard of such a change.
-	told   State = "told"
-	untold State = "untold"
-	// noticed says that a letter can tell the earlier postal address. Its detail is the member's row as it was.
-	noticed State = "noticed"
-	// reissued and struckOut say that this registrar began to post that entry. Only the board shows whether it arrived.
-	reissued  State = "reissued"
-	struckOut State = "struck-out"
-	// reissueTaken says that this very book got the receipt for a reissue. No history shows it.
-	reissueTaken State = "reissue-taken"
-	// reissueUnanswered says that the journal was lost while the book had no receipt for a reissue. A later copy may have made another with that number.
-	reissueUnanswered State = "reissue-unanswered"
-)
-
-// The details of a reissued event. The earliest releases gave none, and recorded it once they had the receipt.
-const (
-	// inJournal says that no copy of the book can have asked for that version without knowing of this request.
-	inJournal = "journal"
-	// onlyBegun is that of the later releases that had no journal.
-	onlyBegun = "begun"
-)
-
 // event returns an event that happens now, in the name of the book's clerk.
-func (b *Book) event(kind State, slot, number int, detail string) store.Event {
-	return store.Event{Slot: slot, Time: time.Now().Unix(), Kind: string(kind), Number: number, Detail: detail, Clerk: b.clerk}
+func (b *Book) event(kind event.Kind, slot, number int, detail string) event.Event {
+	return event.Event{Slot: slot, Time: time.Now().Unix(), Kind: kind, Number: number, Detail: detail, Clerk: b.clerk}
 }
 
 // record stores one such event.
-func (b *Book) record(kind State, slot, number int, detail string) error {
-	return b.db.Write(store.Change{Events: []store.Event{b.event(kind, slot, number, detail)}})
+func (b *Book) record(kind event.Kind, slot, number int, detail string) error {
+	return b.db.Write(store.Change{Events: []event.Event{b.event(kind, slot, number, detail)}})
 }
 
 // A member is a slot's member as the database and a view of the board have them.
@@ -175,7 +119,7 @@ func (v *boardView) member(e store.Entry, sent sending) member {
 }
 
 // find returns the member with an id, and their events. It reads no other member's.
-func (b *Book) find(id string) (m member, events []store.Event, err error) {
+func (b *Book) find(id string) (m member, events []event.Event, err error) {
 	if b.db == nil {
 		return m, nil, errEmpty
 	}
@@ -213,31 +157,31 @@ type ledger struct {
 	reasons map[int]string
 	// last is the number of the last event, and repeated is the last of its kind.
 	last     int64
-	repeated store.Event
+	repeated event.Event
 }
 
 const ledgerPage = 1 << 12
 
 func (b *Book) readLedger() (*ledger, error) {
 	l := &ledger{reasons: map[int]string{}}
-	return l, b.db.EventsAfter(0, func(e store.Event) {
+	return l, b.db.EventsAfter(0, func(e event.Event) {
 		l.last = e.N
-		if State(e.Kind) == repeated {
+		if e.Kind == event.Repeated {
 			l.repeated = e
 		}
-		if e.Slot == noSlot {
+		if e.Slot == event.NoSlot {
 			return
 		}
 		for e.Slot/ledgerPage >= len(l.pages) {
 			l.pages = append(l.pages, new([ledgerPage]sending))
 		}
 		l.pages[e.Slot/ledgerPage][e.Slot%ledgerPage].apply(e)
-		switch State(e.Kind) {
-		case Failed, deferred, overQuota:
+		switch e.Kind {
+		case event.Failed, event.Deferred, event.OverQuota:
 			l.reasons[e.Slot] = e.Detail
-		case bounced, delayed:
-			_, l.reasons[e.Slot] = splitBounce(e.Detail)
-		case Mailed, Printed, Exported:
+		case event.Bounced, event.Delayed:
+			_, l.reasons[e.Slot] = e.Bounce()
+		case event.Mailed, event.Printed, event.Exported:
 			delete(l.reasons, e.Slot)
 		}
 	})

@@ -12,6 +12,7 @@ import (
 	"github.com/gofrs/flock"
 	"github.com/ncruces/go-sqlite3"
 
+	"hustings/internal/party/registrar/event"
 	"hustings/internal/util/durable"
 	"hustings/internal/util/journal"
 )
@@ -104,7 +105,7 @@ func shredLeftovers(path string) error {
 
 // An Inheritance is what a database is given as it becomes the base of a journal.
 type Inheritance struct {
-	Events []Event
+	Events []event.Event
 	Notes  map[string][]byte
 	// Envelopes is the highest number that an envelope is known to have. No new one gets that, or a lower one.
 	Envelopes int

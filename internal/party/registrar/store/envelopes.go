@@ -4,6 +4,8 @@ import (
 	"errors"
 	"strconv"
 
+	"hustings/internal/party/registrar/event"
+
 	"github.com/ncruces/go-sqlite3"
 )
 
@@ -20,7 +22,7 @@ func (e Envelope) sum() int64 { return checksum(int64(e.N), e.Codes, e.Clerk) }
 
 // AddEnvelope stores an envelope under the next number, unless an earlier one has the same codes.
 // It returns whichever is stored. A new one's arrival is stored with it, and gets that number as its detail.
-func (d *DB) AddEnvelope(e Envelope, arrival Event) (Envelope, error) {
+func (d *DB) AddEnvelope(e Envelope, arrival event.Event) (Envelope, error) {
 	err := d.journalled(func(c *sqlite3.Conn) error {
 		if found, err := exists(c, "SELECT n FROM envelopes WHERE codes = "+sqlite3.Quote(e.Codes)); err != nil || found {
 			return err
@@ -34,7 +36,7 @@ func (d *DB) AddEnvelope(e Envelope, arrival Event) (Envelope, error) {
 			return err
 		}
 		arrival.Detail = strconv.Itoa(e.N)
-		return Change{Events: []Event{arrival}}.apply(c)
+		return Change{Events: []event.Event{arrival}}.apply(c)
 	})
 	if err != nil {
 		return Envelope{}, err

@@ -14,6 +14,7 @@ import (
 
 	"github.com/ncruces/go-sqlite3"
 
+	"hustings/internal/party/registrar/event"
 	"hustings/internal/party/registrar/members"
 	"hustings/internal/testkit/planttest"
 	"hustings/internal/util/journal"
@@ -98,18 +99,20 @@ func (w *walk) step(step int) {
 }
 
 func (w *walk) change(d *DB, name string) {
-	facts, event := must(d.Facts()), Event{Slot: NoSlot, Kind: "step", Detail: name}
+	facts, ev := must(d.Facts()), event.Event{Slot: event.NoSlot, Kind: "step", Detail: name}
 	unowned := facts.Size - facts.Owned
 	write := func(c Change) func() error {
-		c.Events = append(c.Events, event)
+		c.Events = append(c.Events, ev)
 		return func() error { return d.Write(c) }
 	}
 	lasting := []func() error{
 		write(Change{Updated: []members.Row{row(w.IntN(5), name)}, Tested: true}),
 		write(Change{Owed: []Duty{{Slot: w.IntN(3)}}, Cleared: []Duty{{Slot: w.IntN(3)}}, Owned: max(0, facts.Size-2)}),
-		write(Change{First: facts.Size, Added: InSlots(facts.Size, members.Member{ID: name}.Row()), Events: []Event{{Slot: facts.Size}}}),
+		write(Change{First: facts.Size, Added: InSlots(facts.Size, members.Member{ID: name}.Row()), Events: []event.Event{{Slot: facts.Size}}}),
 		write(Change{First: facts.Owned, Dropped: unowned, LastSeen: must(d.LastEvent())}),
-		func() error { return errorOf(d.AddEnvelope(Envelope{Codes: name, Clerk: "Bo"}, Event{Slot: NoSlot})) },
+		func() error {
+			return errorOf(d.AddEnvelope(Envelope{Codes: name, Clerk: "Bo"}, event.Event{Slot: event.NoSlot}))
+		},
 		func() error {
 			return d.SetNotes(map[string][]byte{name: bytes.Repeat([]byte(name), 1+w.IntN(2)*manyBytes/4), "last": nil})
 		},
@@ -171,7 +174,7 @@ func (w *walk) check() {
 		}
 	}
 	times := map[string]int{}
-	w.expect(rebuilt.EventsOf(NoSlot, func(e Event) { times[e.Detail]++ }))
+	w.expect(rebuilt.EventsOf(event.NoSlot, func(e event.Event) { times[e.Detail]++ }))
 	for _, e := range must(rebuilt.Envelopes()) {
 		times[e.Codes]++
 	}
@@ -194,7 +197,7 @@ func TestAGuardedWriteMissesNoChangeOfAnotherCopy(t *testing.T) {
 	command, desk, twin := must(openBeside(path)), must(openBeside(path)), must(Open(filepath.Join(t.TempDir(), "members.db"), "owner", journalBeside(path)))
 	attest := func() error { return command.SetNotes(map[string][]byte{"attestations": []byte("1")}) }
 	guard := must(command.Guard())
-	must(0, errors.Join(desk.Write(Change{Tested: true}), attest(), twin.CatchUp(), errorOf(twin.AddEnvelope(Envelope{Codes: "A"}, Event{})), desk.CatchUp()))
+	must(0, errors.Join(desk.Write(Change{Tested: true}), attest(), twin.CatchUp(), errorOf(twin.AddEnvelope(Envelope{Codes: "A"}, event.Event{})), desk.CatchUp()))
 	if err := attest(); !errors.Is(err, ErrOvertaken) {
 		t.Errorf("got %v", err)
 	}

@@ -7,6 +7,8 @@ import (
 	"strings"
 	"time"
 
+	"hustings/internal/party/registrar/event"
+
 	"github.com/ncruces/go-sqlite3"
 )
 
@@ -27,16 +29,12 @@ ALTER TABLE envelopes ADD form TEXT NOT NULL DEFAULT '';
 CREATE TABLE register (n INTEGER PRIMARY KEY, envelope TEXT NOT NULL, sum INTEGER NOT NULL);
 PRAGMA user_version = 6;`
 
-// Upgraded is the kind of the event that follows the last one of a version before 6. It has no slot.
-// Its number is that of the slots whose codes may have been mailed with no event to show it.
-const Upgraded = "upgraded"
-
 func noteUpgrade(c *sqlite3.Conn) error {
 	mailed, _, err := number(c, "SELECT owned * tested FROM book")
 	if err != nil {
 		return err
 	}
-	return Change{Events: []Event{{Slot: NoSlot, Time: time.Now().Unix(), Kind: Upgraded, Number: int(mailed)}}}.apply(c)
+	return Change{Events: []event.Event{{Slot: event.NoSlot, Time: time.Now().Unix(), Kind: event.Upgraded, Number: int(mailed)}}}.apply(c)
 }
 
 // toVersion5 makes the tables of version 4 into those of version 5, also in a new database. It rewrites no row.

@@ -10,10 +10,12 @@ import (
 	"strings"
 	"testing"
 
+	"hustings/internal/party/registrar/event"
+
 	"github.com/ncruces/go-sqlite3"
 )
 
-var oldEvent = Event{N: 1, Slot: 7, Time: 1_800_000_000, Kind: "failed", Number: 2, Detail: "550 Zoë", Clerk: "Bo"}
+var oldEvent = event.Event{N: 1, Slot: 7, Time: 1_800_000_000, Kind: "failed", Number: 2, Detail: "550 Zoë", Clerk: "Bo"}
 
 // releasedIndex is the index of words that the fourth release made.
 const releasedIndex = `
@@ -46,7 +48,7 @@ func TestAnEarlierReleaseThatStillRunsCanWriteNothing(t *testing.T) {
 
 // released returns a database of version 3 to 6, whose members have a name. It has that version's tables, and no later one's.
 func released(t *testing.T, version, size int, name string) string {
-	path, first := filepath.Join(t.TempDir(), "members.db"), Change{Owned: 20, Tested: true, Events: []Event{oldEvent}}
+	path, first := filepath.Join(t.TempDir(), "members.db"), Change{Owned: 20, Tested: true, Events: []event.Event{oldEvent}}
 	first.Added = namesakes(size, name)
 	back := ""
 	if version == 6 {
@@ -80,9 +82,9 @@ func migrated(path string) string {
 
 func wantWhole(t *testing.T, d *DB, size int) {
 	t.Helper()
-	var got Event
+	var got event.Event
 	n := 0
-	err := errors.Join(d.Members(func(Entry) { n++ }), d.EventsOf(7, func(e Event) { got = e }))
+	err := errors.Join(d.Members(func(Entry) { n++ }), d.EventsOf(7, func(e event.Event) { got = e }))
 	if err != nil || n != size || got != oldEvent || must(d.Facts()) != (Facts{size, 20, true}) {
 		t.Errorf("there are %d members, and the event %+v: %v", n, got, err)
 	}
@@ -95,9 +97,9 @@ func TestEarlierVersions(t *testing.T) {
 		for _, cache := range []string{path, path, filepath.Join(t.TempDir(), "members.db")} {
 			d := must(Open(cache, "owner", journalBeside(path)))
 			wantWhole(t, d, 30)
-			var notes []Event
-			err := d.EventsOf(NoSlot, func(e Event) { notes = append(notes, e) })
-			isNoted := len(notes) == 1 && notes[0].Kind == Upgraded && notes[0].Number == 20
+			var notes []event.Event
+			err := d.EventsOf(event.NoSlot, func(e event.Event) { notes = append(notes, e) })
+			isNoted := len(notes) == 1 && notes[0].Kind == event.Upgraded && notes[0].Number == 20
 			if err != nil || isNoted == (version == 6) {
 				t.Errorf("the upgrade of version %d is noted as %+v: %v", version, notes, err)
 			}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/ncruces/go-sqlite3"
 
+	"hustings/internal/party/registrar/event"
 	"hustings/internal/party/registrar/members"
 )
 
@@ -15,27 +16,6 @@ import (
 type Entry struct {
 	Slot int
 	members.Row
-}
-
-// NoSlot is the slot of an event that concerns no one member.
-const NoSlot = -1
-
-// Event is something that was done for the member in a slot.
-type Event struct {
-	// N numbers the events in the order in which they were stored.
-	N    int64
-	Slot int
-	// Time is in seconds since 1970, and 0 in an event of version 1.
-	Time int64
-	Kind string
-	// Number is a code's version, or a round of reminders.
-	Number int
-	// Detail is a line from the mail server, an address, or what was replaced.
-	Detail string
-	// Clerk is empty for what a command did.
-	Clerk string
-	// Was is the member as they were before a change to their details. Earlier releases did not keep it.
-	Was members.Row
 }
 
 func keyOf(id string) int64 {
@@ -126,15 +106,18 @@ func (d *DB) Find(id string) (found Entry, ok bool, err error) {
 const selectEvents = "SELECT n, slot, time, kind, number, detail, clerk, was, sum FROM events WHERE "
 
 // eventAt reads a row of selectEvents.
-func eventAt(s *sqlite3.Stmt) (Event, error) {
-	e := Event{s.ColumnInt64(0), s.ColumnInt(1), s.ColumnInt64(2), s.ColumnText(3), s.ColumnInt(4), s.ColumnText(5), s.ColumnText(6), members.Row(s.ColumnText(7))}
-	if s.ColumnInt64(8) != e.sum() {
-		return Event{}, errSum
+func eventAt(s *sqlite3.Stmt) (event.Event, error) {
+	e := event.Event{
+		N: s.ColumnInt64(0), Slot: s.ColumnInt(1), Time: s.ColumnInt64(2), Kind: event.Kind(s.ColumnText(3)),
+		Number: s.ColumnInt(4), Detail: s.ColumnText(5), Clerk: s.ColumnText(6), Was: members.Row(s.ColumnText(7)),
+	}
+	if s.ColumnInt64(8) != eventSum(e) {
+		return event.Event{}, errSum
 	}
 	return e, nil
 }
 
-func (d *DB) events(where string, arg int64, each func(Event)) error {
+func (d *DB) events(where string, arg int64, each func(event.Event)) error {
 	return d.step(selectEvents+where, []int64{arg}, func(s *sqlite3.Stmt) error {
 		e, err := eventAt(s)
 		if err == nil {
@@ -151,11 +134,11 @@ func (d *DB) LastEvent() (n int64, err error) {
 }
 
 // EventsOfKinds is EventsAfter for some rare kinds. It returns the number of the last event that it has looked at.
-func (d *DB) EventsOfKinds(n int64, kinds []string, each func(Event)) (int64, error) {
+func (d *DB) EventsOfKinds(n int64, kinds []event.Kind, each func(event.Event)) (int64, error) {
 	const part = 1_000_000
 	var quoted []string
 	for _, kind := range kinds {
-		quoted = append(quoted, sqlite3.Quote(kind))
+		quoted = append(quoted, sqlite3.Quote(string(kind)))
 	}
 	last, err := d.LastEvent()
 	for ; n < last && err == nil; n += part {
@@ -166,11 +149,11 @@ func (d *DB) EventsOfKinds(n int64, kinds []string, each func(Event)) (int64, er
 
 // EventsAfter gives each event after the nth to each, in order. It reads them in parts,
 // since the write-ahead log of a mailing grows for as long as any one reading lasts.
-func (d *DB) EventsAfter(n int64, each func(Event)) error {
+func (d *DB) EventsAfter(n int64, each func(event.Event)) error {
 	const part = 100_000
 	for read := part; read == part; {
 		read = 0
-		err := d.events(fmt.Sprint("n > ? ORDER BY n LIMIT ", part), n, func(e Event) {
+		err := d.events(fmt.Sprint("n > ? ORDER BY n LIMIT ", part), n, func(e event.Event) {
 			read++
 			n = e.N
 			each(e)
@@ -183,6 +166,6 @@ func (d *DB) EventsAfter(n int64, each func(Event)) error {
 }
 
 // EventsOf gives each of a slot's events to each, in order.
-func (d *DB) EventsOf(slot int, each func(Event)) error {
+func (d *DB) EventsOf(slot int, each func(event.Event)) error {
 	return d.events("slot = ? ORDER BY n", int64(slot), each)
 }

@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"hustings/internal/party/registrar/event"
 	"hustings/internal/party/registrar/members"
 	"hustings/internal/testkit/disktest"
 	"hustings/internal/util/journal"
@@ -73,7 +74,7 @@ func TestEachConfirmedChangeSurvivesAPowerCut(t *testing.T) {
 		var working sync.WaitGroup
 		for i := range clerks {
 			working.Go(func() {
-				for n := 1; total.Load() < cutAfter+clerks && processes[i%2].Write(Change{Updated: []members.Row{row(i, fmt.Sprint(n))}, Events: []Event{{Slot: i, Number: n}}}) == nil; n++ {
+				for n := 1; total.Load() < cutAfter+clerks && processes[i%2].Write(Change{Updated: []members.Row{row(i, fmt.Sprint(n))}, Events: []event.Event{{Slot: i, Number: n}}}) == nil; n++ {
 					confirmed[i] = n
 					if total.Add(1) == cutAfter {
 						disk.Cut()
@@ -87,7 +88,7 @@ func TestEachConfirmedChangeSurvivesAPowerCut(t *testing.T) {
 		left := []*DB{must(openCache(rebooted, "owner")), must(Open(filepath.Join(t.TempDir(), "members.db"), "owner", journalBeside(rebooted)))}
 		for n := range clerks * len(left) {
 			d, i, events := left[n/clerks], n%clerks, 0
-			err := d.EventsOf(i, func(Event) { events++ })
+			err := d.EventsOf(i, func(event.Event) { events++ })
 			found, _, _ := d.Find(fmt.Sprint("m", i))
 			if err != nil || total.Load() < cutAfter || events < confirmed[i] || found.Slot != i || events > 0 && found.Row != row(i, fmt.Sprint(events)) {
 				t.Errorf("clerk %d had %d changes confirmed, and there are %d events and %q: %v", i, confirmed[i], events, found.Row, err)
@@ -109,7 +110,7 @@ func TestCheckpointsAmongSeveralWriters(t *testing.T) {
 		defer d.Close()
 		working.Go(func() {
 			for range changes {
-				if err := d.commit([]Change{{Events: []Event{{Detail: strings.Repeat("x", 100_000)}}}})[0]; err != nil {
+				if err := d.commit([]Change{{Events: []event.Event{{Detail: strings.Repeat("x", 100_000)}}}})[0]; err != nil {
 					t.Error(err)
 				}
 			}
@@ -117,7 +118,7 @@ func TestCheckpointsAmongSeveralWriters(t *testing.T) {
 	}
 	working.Wait()
 	d, events := must(openBeside(path)), 0
-	if err := errors.Join(d.EventsOf(0, func(Event) { events++ }), d.Close()); err != nil || events != writers*changes {
+	if err := errors.Join(d.EventsOf(0, func(event.Event) { events++ }), d.Close()); err != nil || events != writers*changes {
 		t.Errorf("there are %d events: %v", events, err)
 	}
 }
@@ -188,11 +189,11 @@ func TestDamageToAnyColumnGivesAnError(t *testing.T) {
 		"events SET slot = 0", "events SET number = 2", "events SET time = 2", "events SET kind = 'x'", "events SET detail = 'x'", "events SET clerk = 'x'", "events SET was = 'x'",
 	} {
 		d := must(openBeside(create(t, t.TempDir(), 2)))
-		if err := errors.Join(d.Write(Change{Events: []Event{{Slot: 1}}}), d.scan("UPDATE "+damage, nil, nil, nil)); err != nil {
+		if err := errors.Join(d.Write(Change{Events: []event.Event{{Slot: 1}}}), d.scan("UPDATE "+damage, nil, nil, nil)); err != nil {
 			t.Fatal(err)
 		}
 		_, err := d.Facts()
-		if err = errors.Join(err, d.Members(func(Entry) {}), d.EventsAfter(0, func(Event) {}), d.Close()); !errors.Is(err, errSum) {
+		if err = errors.Join(err, d.Members(func(Entry) {}), d.EventsAfter(0, func(event.Event) {}), d.Close()); !errors.Is(err, errSum) {
 			t.Errorf("%s: got %v", damage, err)
 		}
 	}
@@ -201,11 +202,11 @@ func TestDamageToAnyColumnGivesAnError(t *testing.T) {
 func TestOnlySlotsThatAreNotOwnedCanBeDropped(t *testing.T) {
 	d := must(openBeside(create(t, t.TempDir(), 4)))
 	defer d.Close()
-	if d.Write(Change{Owned: 2, Events: []Event{{Slot: 1}, {Slot: 2}}}) != nil || d.Index(func() {}) != nil || d.Write(Change{First: 1, Dropped: 3}) == nil {
+	if d.Write(Change{Owned: 2, Events: []event.Event{{Slot: 1}, {Slot: 2}}}) != nil || d.Index(func() {}) != nil || d.Write(Change{First: 1, Dropped: 3}) == nil {
 		t.Fatal("an owned slot was dropped")
 	}
 	events := 0
-	err := errors.Join(d.Write(Change{First: 2, Dropped: 2, LastSeen: 2, Added: InSlots(2, row(3, "Bo"))}), d.EventsAfter(0, func(Event) { events++ }))
+	err := errors.Join(d.Write(Change{First: 2, Dropped: 2, LastSeen: 2, Added: InSlots(2, row(3, "Bo"))}), d.EventsAfter(0, func(event.Event) { events++ }))
 	if found, _, _ := d.Find("m3"); err != nil || found.Slot != 2 || events != 1 || must(d.Facts()).Size != 3 || len(must(d.Search("ann", 9))) != 2 {
 		t.Errorf("got %v and %d events: %v", found, events, err)
 	}

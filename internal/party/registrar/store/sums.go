@@ -5,6 +5,8 @@ import (
 	"errors"
 	"hash/crc32"
 
+	"hustings/internal/party/registrar/event"
+
 	"github.com/ncruces/go-sqlite3"
 )
 
@@ -20,8 +22,8 @@ func checksum(number int64, texts ...string) int64 {
 	return int64(crc32.ChecksumIEEE(data))
 }
 
-func (e Event) sum() int64 {
-	texts := []string{e.Kind, e.Detail, e.Clerk}
+func eventSum(e event.Event) int64 {
+	texts := []string{string(e.Kind), e.Detail, e.Clerk}
 	if e.Was != "" {
 		texts = append(texts, string(e.Was))
 	}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/ncruces/go-sqlite3"
 
+	"hustings/internal/party/registrar/event"
 	"hustings/internal/party/registrar/members"
 )
 
@@ -32,9 +33,9 @@ type Change struct {
 	// ErrChanged unless the members in Expected are as it gives them, once the slots are dropped.
 	Updated, Expected []members.Row
 	// Overtakes, if not nil, fails the change with ErrChanged if it is true of any event after the one numbered Since.
-	Overtakes func(Event) bool
+	Overtakes func(event.Event) bool
 	Since     int64
-	Events    []Event
+	Events    []event.Event
 	// Cleared holds duties to forget, and Owed new ones.
 	Cleared, Owed []Duty
 	// Owned and Tested can only raise the book's Facts.
@@ -61,8 +62,8 @@ func (d *DB) Write(c Change) error {
 }
 
 // Record stores any number of events, a few thousand at a time, so that it holds up no other writer.
-func (d *DB) Record(events []Event) error {
-	slices.SortStableFunc(events, func(a, b Event) int { return cmp.Compare(a.Slot, b.Slot) })
+func (d *DB) Record(events []event.Event) error {
+	slices.SortStableFunc(events, func(a, b event.Event) int { return cmp.Compare(a.Slot, b.Slot) })
 	for part := range slices.Chunk(events, 2000) {
 		if err := d.Write(Change{Events: part}); err != nil {
 			return err
@@ -124,9 +125,9 @@ func (change Change) apply(c *sqlite3.Conn) error {
 	if err := change.writeDuties(c); err != nil {
 		return err
 	}
-	return execute(c, "INSERT INTO events (slot, time, kind, number, detail, clerk, sum, was) VALUES (?, ?, ?, ?, ?, ?, ?, ?)", change.Events, 1, func(s *sqlite3.Stmt, _ int, e Event) error {
-		return errors.Join(s.BindInt(1, e.Slot), s.BindInt64(2, e.Time), s.BindText(3, e.Kind), s.BindInt(4, e.Number), s.BindText(5, e.Detail), s.BindText(6, e.Clerk),
-			s.BindInt64(7, e.sum()), s.BindText(8, string(e.Was)))
+	return execute(c, "INSERT INTO events (slot, time, kind, number, detail, clerk, sum, was) VALUES (?, ?, ?, ?, ?, ?, ?, ?)", change.Events, 1, func(s *sqlite3.Stmt, _ int, e event.Event) error {
+		return errors.Join(s.BindInt(1, e.Slot), s.BindInt64(2, e.Time), s.BindText(3, string(e.Kind)), s.BindInt(4, e.Number), s.BindText(5, e.Detail), s.BindText(6, e.Clerk),
+			s.BindInt64(7, eventSum(e)), s.BindText(8, string(e.Was)))
 	})
 }
 
