@@ -13,6 +13,7 @@ import (
 	"hustings/cmd/cli"
 	"hustings/cmd/hustings/prompt"
 	"hustings/internal/party/registrar"
+	"hustings/internal/party/registrar/importing"
 	"hustings/internal/protocol/election"
 	"hustings/internal/server/node"
 	"hustings/internal/server/partykey"
@@ -187,7 +188,7 @@ func (j *joinFlags) run(cmd *cobra.Command, steps func() error) error {
 			return err
 		}
 		j.Slots = j.list.Slots
-		j.Import = func(ctx context.Context, book *registrar.Book, o registrar.ImportOptions) error {
+		j.Import = func(ctx context.Context, book *registrar.Book, o importing.ImportOptions) error {
 			_, err := j.list.into(ctx, cmd, book, o)
 			return err
 		}

@@ -14,6 +14,7 @@ import (
 	"hustings/cmd/hustings/prompt"
 	"hustings/internal/party/registrar"
 	"hustings/internal/party/registrar/paper"
+	"hustings/internal/party/registrar/postal"
 	"hustings/internal/protocol/count"
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
@@ -53,12 +54,12 @@ func newPaperMarkCommand() *cobra.Command {
 		}
 		ctx, cancel := startWait(cmd)
 		defer cancel()
-		marking, err := book.CheckEnvelopes(ctx, filed)
-		if errors.Is(err, registrar.ErrUndecidedPapers) {
+		marking, err := postal.New(book).CheckEnvelopes(ctx, filed)
+		if errors.Is(err, postal.ErrUndecidedPapers) {
 			if err := decide(ctx, book); err != nil {
 				return err
 			}
-			marking, err = book.CheckEnvelopes(ctx, filed)
+			marking, err = postal.New(book).CheckEnvelopes(ctx, filed)
 		}
 		if err != nil {
 			return err
@@ -79,7 +80,7 @@ func newPaperMarkCommand() *cobra.Command {
 		}
 		ctx, cancel = startWait(cmd)
 		defer cancel()
-		marking, err = book.MarkEnvelopes(ctx, filed)
+		marking, err = postal.New(book).MarkEnvelopes(ctx, filed)
 		if err != nil {
 			return err
 		}
@@ -165,7 +166,7 @@ func newPaperKeyedCommand() *cobra.Command {
 	out := cmd.Flags().String("out", "", "the CSV `file` to write")
 	cli.Require(cmd, "out")
 	return withBook(cmd, func(book *registrar.Book, _ []string) error {
-		papers, err := book.KeyedPapers()
+		papers, err := postal.New(book).KeyedPapers()
 		if err != nil {
 			return err
 		}

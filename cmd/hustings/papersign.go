@@ -19,6 +19,7 @@ import (
 	"hustings/internal/party/officer"
 	"hustings/internal/party/registrar"
 	"hustings/internal/party/registrar/paper"
+	"hustings/internal/party/registrar/postal"
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
 	"hustings/internal/server/node"
@@ -288,7 +289,7 @@ func (s *signing) reconcile(ctx context.Context) (*paper.Return, error) {
 	ctx, cancel := waitWithin(ctx, s.cmd)
 	defer cancel()
 	if s.book != nil {
-		return s.book.Reconcile(ctx, s.batch)
+		return postal.New(s.book).Reconcile(ctx, s.batch)
 	}
 	return paper.NewReturn(ctx, s.officer, s.batch, nil)
 }
@@ -301,11 +302,11 @@ func (s *signing) sign(ctx context.Context) (err error) {
 	ctx, cancel := waitWithin(ctx, s.cmd)
 	defer cancel()
 	if s.officer == nil {
-		s.published, err = s.book.Sign(ctx, s.batch)
+		s.published, err = postal.New(s.book).Sign(ctx, s.batch)
 		return err
 	}
 	if s.book != nil {
-		if err := s.book.Attest(ctx, s.batch); err != nil {
+		if err := postal.New(s.book).Attest(ctx, s.batch); err != nil {
 			return err
 		}
 	}

@@ -14,6 +14,8 @@ import (
 
 	"hustings/cmd/cli"
 	"hustings/internal/party/registrar"
+	"hustings/internal/party/registrar/importing"
+	"hustings/internal/party/registrar/postal"
 	"hustings/internal/protocol/election"
 	"hustings/internal/server/node"
 	"hustings/internal/setup/join"
@@ -86,7 +88,7 @@ func newRollSlotsCommand() *cobra.Command {
 	cli.Require(cmd, "out")
 	return withBook(cmd, func(book *registrar.Book, _ []string) error {
 		out := &fileInPlace{path: *path}
-		if err := errors.Join(book.WriteSlots(out), out.close()); err != nil {
+		if err := errors.Join(importing.New(book).WriteSlots(out), out.close()); err != nil {
 			return err
 		}
 		fmt.Fprintf(cmd.ErrOrStderr(), "Wrote %d slots to %s. Give it to the other registrars only: with it, the board shows who has voted.\n", book.Len(), *path)
@@ -187,7 +189,7 @@ func newRollReissueCommand() *cobra.Command {
 	cancelsPaper := cmd.Flags().Bool("cancel-paper", false, "also cancel the ballot papers of their earlier letters, which someone else may have")
 	reissue := func(book *registrar.Book, ctx context.Context, ids []string) (int, error) {
 		if *cancelsPaper {
-			return book.CancelPaper(ctx, ids)
+			return postal.New(book).CancelPaper(ctx, ids)
 		}
 		n, err := book.Reissue(ctx, ids)
 		if n > 0 && book.Identity().Election.TakesPaper() {

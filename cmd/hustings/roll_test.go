@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"hustings/internal/party/registrar"
+	"hustings/internal/party/registrar/sending"
 	"hustings/internal/party/registrar/smtptest"
 	"hustings/internal/protocol/election"
 	"hustings/internal/testkit/votertest"
@@ -85,7 +85,7 @@ func TestAMailingThatWouldBeLateSaysSo(t *testing.T) {
 		{hour, 72 * hour, 1, "after the poll closes", afterClosing},
 		{-hour, hour, 1, "No one server", afterClosing},
 	} {
-		text, late := describePlan(registrar.Plan{Mails: 6_000_000, Opens: now.Add(c.opens), Closes: now.Add(c.closes)}, 10, c.relays, now)
+		text, late := describePlan(sending.Plan{Mails: 6_000_000, Opens: now.Add(c.opens), Closes: now.Add(c.closes)}, 10, c.relays, now)
 		if !strings.Contains(strings.ReplaceAll(text, "\n", " "), c.want) || late != c.late {
 			t.Errorf("%+v: %s", c, text)
 		}

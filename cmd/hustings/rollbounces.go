@@ -7,6 +7,7 @@ import (
 
 	"hustings/cmd/cli"
 	"hustings/internal/party/registrar"
+	"hustings/internal/party/registrar/sending"
 	"hustings/internal/protocol/record"
 )
 
@@ -23,7 +24,7 @@ func newRollBouncesCommand() *cobra.Command {
 	}
 	asJSON := cli.JSONFlag(cmd, "the counts")
 	return withBook(cmd, func(book *registrar.Book, paths []string) error {
-		found, err := book.ReadBounces(cmd.Context(), paths)
+		found, err := sending.New(book).ReadBounces(cmd.Context(), paths)
 		if found == nil {
 			return err
 		}

@@ -17,6 +17,8 @@ import (
 	"hustings/cmd/cli"
 	"hustings/internal/party/registrar"
 	"hustings/internal/party/registrar/desk"
+	"hustings/internal/party/registrar/helpdesk"
+	"hustings/internal/party/registrar/postal"
 	"hustings/internal/protocol/election"
 )
 
@@ -65,7 +67,7 @@ func newRollDeskCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		config.Book = book
+		config.Desk = helpdesk.New(book)
 		config.Clerks = book.Clerks()
 		fmt.Fprintf(cmd.ErrOrStderr(), "The help desk is at %s. Give each clerk a password with 'hustings roll desk add NAME'.\n", url)
 		return serveDesk(cmd.Context(), book, listener, desk.New(config))
@@ -81,7 +83,7 @@ func serveDesk(ctx context.Context, book *registrar.Book, listener net.Listener,
 		return server.Shutdown(context.WithoutCancel(ctx))
 	})
 	group.Go(func() error {
-		book.AttestHeld(ctx)
+		postal.New(book).AttestHeld(ctx)
 		return nil
 	})
 	group.Go(func() error { return server.Serve(listener) })

@@ -11,6 +11,7 @@ import (
 
 	"hustings/cmd/cli"
 	"hustings/internal/party/registrar"
+	"hustings/internal/party/registrar/helpdesk"
 	"hustings/internal/party/registrar/members"
 	"hustings/internal/protocol/election"
 	"hustings/internal/setup/join"
@@ -49,7 +50,7 @@ func newRollListCommand() *cobra.Command {
 }
 
 func printHistory(cmd *cobra.Command, book *registrar.Book, id string, asJSON bool) error {
-	h, err := book.History(cmd.Context(), id)
+	h, err := helpdesk.New(book).History(cmd.Context(), id)
 	if err != nil {
 		return err
 	}

@@ -14,6 +14,7 @@ import (
 	"hustings/cmd/hustings/prompt"
 	"hustings/internal/club"
 	"hustings/internal/party/registrar"
+	"hustings/internal/party/registrar/importing"
 	"hustings/internal/party/registrar/members"
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
@@ -40,7 +41,7 @@ func newRollImportCommand() *cobra.Command {
 		if err := im.readSlots(); err != nil {
 			return err
 		}
-		im.Approve = func(d *registrar.Difference) error {
+		im.Approve = func(d *importing.Difference) error {
 			if d.Earlier == 0 || !d.Changes() {
 				return nil
 			}
@@ -114,7 +115,7 @@ func newRollCorrectCommand() *cobra.Command {
 			return err
 		}
 		fmt.Fprint(cmd.ErrOrStderr(), list.Describe(someWarnings))
-		d, err := book.CorrectAll(cmd.Context(), list, registrar.Confirmer{Show: shower(cmd.ErrOrStderr()), Decide: decide, Papers: papers(), Approve: func(d *registrar.Difference) error {
+		d, err := importing.New(book).CorrectAll(cmd.Context(), list, importing.Confirmer{Show: shower(cmd.ErrOrStderr()), Decide: decide, Papers: papers(), Approve: func(d *importing.Difference) error {
 			if !d.Changes() {
 				return nil
 			}
@@ -133,11 +134,11 @@ func newRollCorrectCommand() *cobra.Command {
 
 // importer reads a member list, and imports it into a book.
 type importer struct {
-	registrar.ImportOptions
+	importing.ImportOptions
 	path, slotFile string
 	reading        members.Options
 	list           *members.List
-	papers         func() registrar.PaperChoice
+	papers         func() importing.PaperChoice
 }
 
 func (im *importer) addFlags(cmd *cobra.Command) {
@@ -151,13 +152,13 @@ func (im *importer) addFlags(cmd *cobra.Command) {
 	skipFlag(cmd, &im.reading)
 }
 
-func papersFlag(cmd *cobra.Command) func() registrar.PaperChoice {
+func papersFlag(cmd *cobra.Command) func() importing.PaperChoice {
 	// --keep-papers saves the votes that are in the post, and is off since a stranger at a wrong address could vote. Turn it on if
 	// the old details were the members' own, as when postcodes are added. See journal/paper/bugs/postcode-cancels-an-envelope.md.
 	keeps := cmd.Flags().Bool("keep-papers", false, "vouch that the ballot papers which went to the old names and addresses have reached their members, so that they still count")
-	return func() registrar.PaperChoice {
+	return func() importing.PaperChoice {
 		if *keeps {
-			return registrar.KeepPapers
+			return importing.KeepPapers
 		}
 		return ""
 	}
@@ -165,7 +166,7 @@ func papersFlag(cmd *cobra.Command) func() registrar.PaperChoice {
 
 func (im *importer) readSlots() (err error) {
 	if im.slotFile != "" {
-		im.Slots, err = registrar.SlotsAt(im.slotFile)
+		im.Slots, err = importing.SlotsAt(im.slotFile)
 	}
 	return err
 }
@@ -180,9 +181,9 @@ func (im *importer) read(cmd *cobra.Command, answers []members.Answer) (err erro
 }
 
 // into imports the list with the slot file and the approval that o gives, and says what that did. It reads the list if need be.
-func (im *importer) into(ctx context.Context, cmd *cobra.Command, book *registrar.Book, o registrar.ImportOptions) (*registrar.Difference, error) {
+func (im *importer) into(ctx context.Context, cmd *cobra.Command, book *registrar.Book, o importing.ImportOptions) (*importing.Difference, error) {
 	if columns := book.Identity().Election.ConstituencyColumns; im.list == nil || !slices.Equal(columns, im.reading.Constituencies) {
-		answers, err := book.Answers()
+		answers, err := importing.New(book).Answers()
 		if err != nil {
 			return nil, err
 		}
@@ -201,13 +202,13 @@ func (im *importer) into(ctx context.Context, cmd *cobra.Command, book *registra
 	o.SkipProblems = im.reading.Lenient
 	o.Decide = im.Decide
 	o.Papers = im.papers()
-	o.Show = func(d *registrar.Difference) {
+	o.Show = func(d *importing.Difference) {
 		for _, problem := range im.list.Problems.Grouped() {
 			fmt.Fprintln(cmd.ErrOrStderr(), "skipped:", problem)
 		}
 		shower(cmd.ErrOrStderr())(d)
 	}
-	d, err := book.Import(ctx, im.list, o)
+	d, err := importing.New(book).Import(ctx, im.list, o)
 	if err != nil {
 		return nil, cli.WithHint(err, "nothing was imported")
 	}
@@ -216,8 +217,8 @@ func (im *importer) into(ctx context.Context, cmd *cobra.Command, book *registra
 }
 
 // shower returns a function that prints the whole of a difference.
-func shower(out io.Writer) func(*registrar.Difference) {
-	return func(d *registrar.Difference) {
+func shower(out io.Writer) func(*importing.Difference) {
+	return func(d *importing.Difference) {
 		w := bufio.NewWriter(out)
 		for line := range d.Lines() {
 			fmt.Fprintln(w, record.Printable(line))
@@ -228,21 +229,21 @@ func shower(out io.Writer) func(*registrar.Difference) {
 
 // numberFlags adds a flag for each of some decisions, and returns a function that fails unless a person has given each number,
 // by its flag or at a terminal. --yes gives none, so that a script which knows nothing of them cannot make such a change.
-func numberFlags(cmd *cobra.Command, names ...string) func([]registrar.Decision) error {
+func numberFlags(cmd *cobra.Command, names ...string) func([]importing.Decision) error {
 	given := map[string]*int{}
-	for _, d := range (registrar.Counts{}).AllDecisions() {
+	for _, d := range (importing.Counts{}).AllDecisions() {
 		if slices.Contains(names, d.Flag) {
 			given[d.Flag] = cmd.Flags().Int(d.Flag, 0, "confirm the `number` of "+d.Counted)
 		}
 	}
-	return func(decisions []registrar.Decision) error {
-		open := slices.DeleteFunc(slices.Clone(decisions), func(d registrar.Decision) bool { return given[d.Flag] != nil && *given[d.Flag] == d.Number })
+	return func(decisions []importing.Decision) error {
+		open := slices.DeleteFunc(slices.Clone(decisions), func(d importing.Decision) bool { return given[d.Flag] != nil && *given[d.Flag] == d.Number })
 		unasked, err := cmd.Flags().GetBool("yes")
 		if err != nil || len(open) == 0 {
 			return err
 		}
 		if unasked || !atTerminal(cmd) {
-			return registrar.Undecided(open)
+			return importing.Undecided(open)
 		}
 		read := prompt.Lines(cmd.InOrStdin())
 		for _, d := range open {

@@ -14,6 +14,7 @@ import (
 
 	"hustings/cmd/cli"
 	"hustings/internal/party/registrar"
+	"hustings/internal/party/registrar/importing"
 	"hustings/internal/party/registrar/members"
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
@@ -91,8 +92,8 @@ func newRollCheckCommand() *cobra.Command {
 		}
 		var tooLong error
 		if e != nil {
-			tooLong = registrar.CheckLimit(list.Len(), &e.Manifest)
-			unfit := registrar.FitClasses(list, &e.Manifest, true)
+			tooLong = importing.CheckLimit(list.Len(), &e.Manifest)
+			unfit := importing.FitClasses(list, &e.Manifest, true)
 			if problems, ok := errors.AsType[members.Problems](unfit); ok {
 				list.Problems = append(list.Problems, problems...)
 			} else if unfit != nil {
@@ -134,7 +135,7 @@ func storedAnswers(dir string, files node.Files) ([]members.Answer, error) {
 	if err != nil {
 		return nil, err
 	}
-	answers, err := book.Answers()
+	answers, err := importing.New(book).Answers()
 	return answers, errors.Join(err, book.Close())
 }
 

@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"hustings/internal/party/registrar"
+	"hustings/internal/party/registrar/postal"
 )
 
 // This file holds the flags that answer for a book whose history has gaps, since it was restored without a journal. No other book asks for them.
@@ -32,8 +33,8 @@ func decisionFlags(cmd *cobra.Command) func(context.Context, *registrar.Book) er
 	cancelled := cmd.Flags().StringArray("cancel", nil, usage+"may have been in other hands; can be repeated")
 	return func(ctx context.Context, book *registrar.Book) error {
 		for i, word := range slices.Concat(*cancelled, *kept) {
-			err := book.DecidePaper(ctx, []string{word}, i < len(*cancelled))
-			if errors.Is(err, registrar.ErrNothingToDecide) {
+			err := postal.New(book).DecidePaper(ctx, []string{word}, i < len(*cancelled))
+			if errors.Is(err, postal.ErrNothingToDecide) {
 				book.Warn(err) // An earlier run of the same command may have decided it.
 			} else if err != nil {
 				return err

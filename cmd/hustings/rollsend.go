@@ -16,6 +16,7 @@ import (
 	"hustings/internal/party/registrar"
 	"hustings/internal/party/registrar/letter"
 	"hustings/internal/party/registrar/mailer"
+	"hustings/internal/party/registrar/sending"
 	"hustings/internal/protocol/record"
 	"hustings/internal/server/node"
 )
@@ -99,14 +100,14 @@ func letterFlags(cmd *cobra.Command, o *letter.Options) {
 	cmd.Flags().StringVar(&o.Contact, "contact", "", "a `line` that tells members where to turn for help")
 }
 
-func selectionFlags(cmd *cobra.Command, s *registrar.Selection) {
+func selectionFlags(cmd *cobra.Command, s *sending.Selection) {
 	cmd.Flags().StringArrayVar(&s.Members, "member", nil, "only the member with this `id`, even if their code has gone out; can be repeated")
 	// --again replaces mails that were lost, and is off since a second copy of a code alarms members. Turn it on if a mailing did not arrive. See journal/registrar/bugs/mailing-again-restarts.md.
 	cmd.Flags().BoolVar(&s.Again, "again", false, "also the members whose code has gone out, unless they have used it")
 }
 
 func newRollSendCommand() *cobra.Command {
-	var s registrar.Selection
+	var s sending.Selection
 	cmd := &cobra.Command{Use: "send --smtp URL --from ADDRESS", Short: "Mail their codes to the members who have none yet"}
 	selectionFlags(cmd, &s)
 	// --failed saves letters, and is off since a refused address is mostly refused again. Turn it on once the cause has been mended. See journal/registrar/mail-retries.md.
@@ -116,25 +117,25 @@ func newRollSendCommand() *cobra.Command {
 	testOnly := cmd.Flags().Bool("test", false, "only mail the sender a sample in each language")
 	hint := "correct their addresses with 'hustings roll correct' and send again, or run 'hustings roll letters'"
 	vouch, confirm := vouchFlag(cmd), yesFlag(cmd)
-	return withMailing(cmd, confirm, hint, func(book *registrar.Book, server *mailer.Server, o letter.Options) (registrar.Tally, error) {
-		if err := vouch(book); err != nil {
-			return registrar.Tally{}, err
+	return withMailing(cmd, confirm, hint, func(sender *sending.Sender, server *mailer.Server, o letter.Options) (sending.Tally, error) {
+		if err := vouch(sender.Book); err != nil {
+			return sending.Tally{}, err
 		}
 		if *testOnly {
-			outcome, refused, err := book.SendTest(cmd.Context(), server, o)
+			outcome, refused, err := sender.SendTest(cmd.Context(), server, o)
 			if refused {
 				err = errors.New(outcome)
 			} else if err == nil {
 				fmt.Fprintln(cmd.ErrOrStderr(), outcome)
 			}
-			return registrar.Tally{}, err
+			return sending.Tally{}, err
 		}
-		book.Tested = func(outcome string) error {
+		sender.Tested = func(outcome string) error {
 			fmt.Fprintln(cmd.ErrOrStderr(), outcome)
 			return confirm("Mail the members now?")
 		}
 		s.Limit = int(*limit)
-		return book.Send(cmd.Context(), server, s, o)
+		return sender.Send(cmd.Context(), server, s, o)
 	})
 }
 
@@ -142,13 +143,13 @@ func newRollRemindCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "remind --smtp URL --from ADDRESS", Short: "Mail a reminder to the members who have not used their code"}
 	round := cmd.Flags().Int("round", 1, "each member gets one reminder in a round: raise this `number` to remind them again")
 	hint := "later rounds skip those addresses until 'hustings roll correct' changes them"
-	return withMailing(cmd, yesFlag(cmd), hint, func(book *registrar.Book, server *mailer.Server, o letter.Options) (registrar.Tally, error) {
-		return book.Remind(cmd.Context(), server, *round, o)
+	return withMailing(cmd, yesFlag(cmd), hint, func(sender *sending.Sender, server *mailer.Server, o letter.Options) (sending.Tally, error) {
+		return sender.Remind(cmd.Context(), server, *round, o)
 	})
 }
 
 // withMailing makes cmd run a mailing. hint is the advice on refused mail.
-func withMailing(cmd *cobra.Command, confirm func(string) error, hint string, send func(*registrar.Book, *mailer.Server, letter.Options) (registrar.Tally, error)) *cobra.Command {
+func withMailing(cmd *cobra.Command, confirm func(string) error, hint string, send func(*sending.Sender, *mailer.Server, letter.Options) (sending.Tally, error)) *cobra.Command {
 	var m mailFlags
 	var o letter.Options
 	m.add(cmd)
@@ -162,7 +163,8 @@ func withMailing(cmd *cobra.Command, confirm func(string) error, hint string, se
 		if err != nil {
 			return err
 		}
-		book.Planned = func(p registrar.Plan) error {
+		sender := sending.New(book)
+		sender.Planned = func(p sending.Plan) error {
 			if p.Resumed {
 				fmt.Fprintln(cmd.ErrOrStderr(), "This goes on with the last mailing that had --again, and leaves out the members whom that has reached.")
 			}
@@ -176,8 +178,8 @@ func withMailing(cmd *cobra.Command, confirm func(string) error, hint string, se
 			}
 			return nil
 		}
-		showProgress(cmd, book, registrar.Tally.String)
-		tally, err := send(book, server, o)
+		showProgress(cmd, sender, sending.Tally.String)
+		tally, err := send(sender, server, o)
 		if err == nil || tally.Total > 0 {
 			fmt.Fprintln(cmd.ErrOrStderr(), tally)
 		}
@@ -214,7 +216,7 @@ const (
 )
 
 // describePlan says when a mailing can finish at a rate for each of some relays, and if that is late, how to finish in time.
-func describePlan(p registrar.Plan, rate float64, relays int, now time.Time) (text string, late lateness) {
+func describePlan(p sending.Plan, rate float64, relays int, now time.Time) (text string, late lateness) {
 	mailsEach := float64(p.Mails) / float64(relays)
 	seconds := mailsEach / rate
 	if seconds < time.Minute.Seconds() && seconds < p.Closes.Sub(now).Seconds() || seconds < 1 {
@@ -245,9 +247,9 @@ func describePlan(p registrar.Plan, rate float64, relays int, now time.Time) (te
 }
 
 // showProgress prints how far a long job has come every ten seconds, and when it will finish.
-func showProgress(cmd *cobra.Command, book *registrar.Book, describe func(registrar.Tally) string) {
+func showProgress(cmd *cobra.Command, sender *sending.Sender, describe func(sending.Tally) string) {
 	reported := time.Now()
-	book.Progress = func(t registrar.Tally) {
+	sender.Progress = func(t sending.Tally) {
 		if min(time.Since(reported), time.Since(t.Began)) > 10*time.Second {
 			reported = time.Now()
 			t.Troubles = nil
@@ -268,25 +270,25 @@ func adviseOnBook(cmd *cobra.Command, book *registrar.Book) {
 }
 
 func newRollLettersCommand() *cobra.Command {
-	var s registrar.Selection
+	var s sending.Selection
 	cmd := &cobra.Command{Use: "letters --out FOLDER", Short: "Write printable letters for the members whom mail has not reached"}
 	// --all reaches every member on paper, and is off since letters cost more than mail. Turn it on if there is no mail server, or it cannot finish in time.
 	cmd.Flags().BoolVar(&s.All, "all", false, "also the members whose mail has not been tried yet")
-	return withCodeFiles(cmd, &s, (*registrar.Book).Letters)
+	return withCodeFiles(cmd, &s, (*sending.Sender).Letters)
 }
 
 func newRollExportCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "export --out FOLDER", Short: "Write the codes that have not gone out to a mail-merge CSV file"}
-	var s registrar.Selection
+	var s sending.Selection
 	// --postal keeps other members' codes from the printer, and is off since a mail merge may be for everyone. Turn it on if 'roll send' does the
 	// mail.
 	cmd.Flags().BoolVar(&s.Postal, "postal", false, "only the members whom mail has not reached")
-	return withCodeFiles(cmd, &s, (*registrar.Book).Export)
+	return withCodeFiles(cmd, &s, (*sending.Sender).Export)
 }
 
-type codeWriter func(*registrar.Book, context.Context, string, registrar.Selection, letter.Options) ([]string, int, error)
+type codeWriter func(*sending.Sender, context.Context, string, sending.Selection, letter.Options) ([]string, int, error)
 
-func withCodeFiles(cmd *cobra.Command, s *registrar.Selection, write codeWriter) *cobra.Command {
+func withCodeFiles(cmd *cobra.Command, s *sending.Selection, write codeWriter) *cobra.Command {
 	var o letter.Options
 	dir := cmd.Flags().String("out", "", "the `folder` for the files; none in it is replaced")
 	cli.Require(cmd, "out")
@@ -297,8 +299,9 @@ func withCodeFiles(cmd *cobra.Command, s *registrar.Selection, write codeWriter)
 		if err := vouch(book); err != nil {
 			return err
 		}
-		showProgress(cmd, book, func(t registrar.Tally) string { return fmt.Sprintf("Codes written: %d of %d.", t.Sent, t.Total) })
-		files, n, err := write(book, cmd.Context(), *dir, *s, o)
+		sender := sending.New(book)
+		showProgress(cmd, sender, func(t sending.Tally) string { return fmt.Sprintf("Codes written: %d of %d.", t.Sent, t.Total) })
+		files, n, err := write(sender, cmd.Context(), *dir, *s, o)
 		for _, file := range files {
 			fmt.Fprintln(cmd.OutOrStdout(), file)
 		}

@@ -15,6 +15,7 @@ import (
 	"hustings/internal/party/registrar/codepage"
 	"hustings/internal/party/registrar/letter"
 	"hustings/internal/party/registrar/paper"
+	"hustings/internal/party/registrar/sending"
 	"hustings/internal/protocol/election"
 	"hustings/internal/server/node"
 )
@@ -102,13 +103,13 @@ func newRollServeCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		config.Book = book
+		config.Sender = sending.New(book)
 		config.Say = sayer(cmd)
 		if page := id.Election.CodePageOf(id.Self.Index); page.Address != "" {
 			config.Page = codepage.NewLink(id)
 			config.Say("Serving the members who come to %s", page.Address)
 		}
-		book.Planned = func(p registrar.Plan) error {
+		config.Sender.Planned = func(p sending.Plan) error {
 			text, _ := describePlan(p, flags.mail.Rate, len(flags.mail.URLs), time.Now())
 			_, err := fmt.Fprint(cmd.ErrOrStderr(), text)
 			return err

@@ -8,6 +8,7 @@ import (
 	"hustings/internal/party/registrar"
 	"hustings/internal/party/registrar/attend"
 	"hustings/internal/party/registrar/codepage"
+	"hustings/internal/party/registrar/sending"
 	"hustings/internal/server/node"
 )
 
@@ -32,8 +33,8 @@ func (c *club) attend(ctx context.Context) {
 		c.Say("warning: the election has reminders, and none is sent without --smtp and --from.")
 	}
 	err := c.awaitBook(ctx, func(book *registrar.Book) error {
-		config := attend.Config{Book: book, Mail: c.Mail, Letter: c.Letter, Say: c.Say}
-		config.WriteLetters = func(ctx context.Context) error { return c.writeLetters(ctx, book, registrar.Selection{}) }
+		config := attend.Config{Sender: sending.New(book), Mail: c.Mail, Letter: c.Letter, Say: c.Say}
+		config.WriteLetters = func(ctx context.Context) error { return c.writeLetters(ctx, book, sending.Selection{}) }
 		if c.codePage != nil {
 			config.Page = c.codePage
 		}
@@ -44,8 +45,8 @@ func (c *club) attend(ctx context.Context) {
 	}
 }
 
-func (c *club) writeLetters(ctx context.Context, book *registrar.Book, s registrar.Selection) error {
-	files, n, err := book.Letters(ctx, c.path("letters"), s, c.Letter)
+func (c *club) writeLetters(ctx context.Context, book *registrar.Book, s sending.Selection) error {
+	files, n, err := sending.New(book).Letters(ctx, c.path("letters"), s, c.Letter)
 	if n > 0 {
 		c.Say("Letters to print and hand out: %d, in %s. Delete them afterwards.", n, strings.Join(files, ", "))
 	}

@@ -10,6 +10,7 @@ import (
 	"hustings/internal/party/officer"
 	"hustings/internal/party/registrar"
 	"hustings/internal/party/registrar/paper"
+	"hustings/internal/party/registrar/postal"
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
 	"hustings/internal/transport/boardapi"
@@ -66,7 +67,7 @@ func (c *club) signHeldPapers(ctx context.Context) (stop func()) {
 	sign := func(book *registrar.Book) error {
 		var attester sync.WaitGroup
 		defer attester.Wait()
-		attester.Go(func() { book.AttestHeld(ctx) })
+		attester.Go(func() { postal.New(book).AttestHeld(ctx) })
 		paper.PublishHeld(ctx, c.ids[election.Officer], book, warn)
 		return nil
 	}

@@ -42,8 +42,8 @@ import (
 	"hustings/internal/party/issuer"
 	"hustings/internal/party/mixer"
 	"hustings/internal/party/officer"
-	"hustings/internal/party/registrar"
 	"hustings/internal/party/registrar/codepage"
+	"hustings/internal/party/registrar/importing"
 	"hustings/internal/party/registrar/letter"
 	"hustings/internal/party/registrar/mailer"
 	"hustings/internal/party/registrar/members"
@@ -101,7 +101,7 @@ type Config struct {
 	// Confirm asks the officer a question, and fails unless the answer is yes.
 	Confirm func(question string) error
 	// Decide fails unless the officer gives the numbers that a change to the roll needs.
-	Decide func([]registrar.Decision) error
+	Decide func([]importing.Decision) error
 	// Declare is given the verified result.
 	Declare func(*audit.Report) error
 }

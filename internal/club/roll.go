@@ -8,6 +8,7 @@ import (
 
 	"hustings/internal/party/officer"
 	"hustings/internal/party/registrar"
+	"hustings/internal/party/registrar/importing"
 	"hustings/internal/party/registrar/members"
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
@@ -54,7 +55,7 @@ func (c *club) readFirstMembers(draft *officer.Draft) (*members.List, error) {
 }
 
 func (c *club) fitMembers(list *members.List, m *election.Manifest, reading members.Options) (*members.List, error) {
-	err := registrar.FitClasses(list, m, true)
+	err := importing.FitClasses(list, m, true)
 	if !reading.Lenient || list.Partial || list.Len() == 0 || list.Questions != nil {
 		err = errors.Join(list.Refusal(reading.Lenient), err)
 	}
@@ -69,7 +70,7 @@ func (c *club) rereadMembers(mayAsk bool) (*members.List, error) {
 	reading := c.Reading
 	err := c.withBook(func(book *registrar.Book) (err error) {
 		if book.Len() > 0 {
-			reading.Answers, err = book.Answers()
+			reading.Answers, err = importing.New(book).Answers()
 		}
 		return err
 	})
@@ -125,15 +126,15 @@ func (c *club) enrol(ctx context.Context, phase election.Phase) error {
 	defer list.Drop()
 	return c.withBook(func(book *registrar.Book) error {
 		c.describe(list)
-		o := registrar.ImportOptions{SkipProblems: c.Reading.Lenient}
+		o := importing.ImportOptions{SkipProblems: c.Reading.Lenient}
 		o.Show = c.confirmer().Show
 		if book.Len() > 0 {
 			o.Confirmer = c.confirmer()
 		}
 		if c.wasPaused {
-			o.Papers = registrar.AskAboutPapers
+			o.Papers = importing.AskAboutPapers
 		}
-		d, err := book.Import(ctx, list, o)
+		d, err := importing.New(book).Import(ctx, list, o)
 		if err != nil || phase != election.Setup && !d.Changes() {
 			return err
 		}
@@ -142,17 +143,17 @@ func (c *club) enrol(ctx context.Context, phase election.Phase) error {
 }
 
 // confirmer shows how a later list differs, and asks before it changes the roll.
-func (c *club) confirmer() registrar.Confirmer {
-	return registrar.Confirmer{
-		Show: func(d *registrar.Difference) {
+func (c *club) confirmer() importing.Confirmer {
+	return importing.Confirmer{
+		Show: func(d *importing.Difference) {
 			for line := range d.Lines() {
 				c.Say("%s", record.Printable(line))
 			}
 		},
-		Decide: func(decisions []registrar.Decision) error {
+		Decide: func(decisions []importing.Decision) error {
 			return inTime(func() error { return c.Decide(decisions) })
 		},
-		Approve: func(d *registrar.Difference) error {
+		Approve: func(d *importing.Difference) error {
 			if !d.Changes() {
 				return nil
 			}
@@ -206,12 +207,12 @@ func inTime(ask func() error) error {
 
 // compareMembers warns if the member list differs from the roll.
 func (c *club) compareMembers(ctx context.Context) {
-	var d *registrar.Difference
+	var d *importing.Difference
 	list, err := c.rereadMembers(false)
 	if err == nil {
 		defer list.Drop()
 		err = c.withBook(func(book *registrar.Book) (err error) {
-			d, err = book.Import(ctx, list, registrar.ImportOptions{SkipProblems: c.Reading.Lenient, DryRun: true})
+			d, err = importing.New(book).Import(ctx, list, importing.ImportOptions{SkipProblems: c.Reading.Lenient, DryRun: true})
 			return err
 		})
 	}

@@ -13,6 +13,7 @@ import (
 	"hustings/internal/party/officer"
 	"hustings/internal/party/officer/results"
 	"hustings/internal/party/registrar"
+	"hustings/internal/party/registrar/sending"
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
 	"hustings/internal/transport/boardapi"
@@ -168,12 +169,13 @@ func (c *club) sendCodes(ctx context.Context, lastTry bool) error {
 
 func (c *club) sendFrom(ctx context.Context, book *registrar.Book, lastTry bool) (mailErr error) {
 	if c.Mail != nil {
-		book.Tested = func(outcome string) error {
+		sender := sending.New(book)
+		sender.Tested = func(outcome string) error {
 			c.Say("%s", outcome)
 			return nil
 		}
-		var tally registrar.Tally
-		tally, mailErr = book.Send(ctx, c.Mail, registrar.Selection{}, c.Letter)
+		var tally sending.Tally
+		tally, mailErr = sender.Send(ctx, c.Mail, sending.Selection{}, c.Letter)
 		if tally.Sent+tally.Failed > 0 {
 			c.Say("Codes mailed: %d. Refused by the mail server: %d.", tally.Sent, tally.Failed)
 		}
@@ -187,7 +189,7 @@ func (c *club) sendFrom(ctx context.Context, book *registrar.Book, lastTry bool)
 			mailErr = fmt.Errorf("the mail server did not take %d of the mails", tally.Deferred)
 		}
 	}
-	err := c.writeLetters(ctx, book, registrar.Selection{All: c.Mail == nil || lastTry})
+	err := c.writeLetters(ctx, book, sending.Selection{All: c.Mail == nil || lastTry})
 	return errors.Join(mailErr, err)
 }
 

@@ -14,7 +14,7 @@ import (
 	"sync"
 	"time"
 
-	"hustings/internal/party/registrar"
+	"hustings/internal/party/registrar/importing"
 	"hustings/internal/protocol/election"
 	"hustings/internal/server/identity"
 	"hustings/internal/server/node"
@@ -56,7 +56,7 @@ type rollWord struct {
 type Offer struct {
 	// Slots and List are its digests.
 	Slots, List election.Hash
-	File        registrar.SlotFile
+	File        importing.SlotFile
 }
 
 // ErrOtherList says that the first registrar has a list which this one has not compared with its own.
@@ -118,7 +118,7 @@ func (c *Client) AgreeOnRoll(ctx context.Context, id *node.Identity, o Offer) er
 	}
 }
 
-func (c *Client) awaitAnswers(ctx context.Context, id *node.Identity, word rollWord, file registrar.SlotFile) error {
+func (c *Client) awaitAnswers(ctx context.Context, id *node.Identity, word rollWord, file importing.SlotFile) error {
 	if err := c.leaveWord(ctx, id, word); err != nil {
 		return err
 	}

@@ -5,7 +5,7 @@ import (
 	"io"
 	"slices"
 
-	"hustings/internal/party/registrar"
+	"hustings/internal/party/registrar/importing"
 	"hustings/internal/server/identity"
 )
 
@@ -14,7 +14,7 @@ import (
 const pieceSize = 1 << 20
 
 // SealSlots writes a slot file, sealed for the other end of a channel.
-func SealSlots(w io.Writer, channel identity.Channel, slots registrar.SlotFile) error {
+func SealSlots(w io.Writer, channel identity.Channel, slots importing.SlotFile) error {
 	s := &sealer{to: w, channel: channel}
 	if err := slots(s); err != nil {
 		return err

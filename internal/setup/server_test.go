@@ -20,7 +20,7 @@ import (
 	"time"
 
 	"hustings/internal/party/officer"
-	"hustings/internal/party/registrar"
+	"hustings/internal/party/registrar/importing"
 	"hustings/internal/protocol/election"
 	"hustings/internal/server/identity"
 	"hustings/internal/server/node"
@@ -232,7 +232,7 @@ func TestRequestsAreLimitedInSizeAndRate(t *testing.T) {
 
 	huge := httptest.NewRequest(http.MethodPost, "/", nil)
 	huge.SetPathValue("to", "registrar:2")
-	for _, huge.ContentLength = range []int64{-1, registrar.MaxSlotsSize(&d.fixed.Election.Manifest) + 1} {
+	for _, huge.ContentLength = range []int64{-1, importing.MaxSlotsSize(&d.fixed.Election.Manifest) + 1} {
 		wantError(t, d.takeSlots(httptest.NewRecorder(), huge, guest{Party: firstRegistrar}, d.fixed), "must state its length")
 	}
 
@@ -345,7 +345,7 @@ func TestTheServerCanNeitherReadNorForgeASlotFile(t *testing.T) {
 	wantError(t, second.ask(ctx, "/slots", nil), "has yet to send")
 	wantError(t, second.ask(ctx, "/slots/registrar:2", slots[:99]), "only the first registrar")
 	wantError(t, first.ask(ctx, "/slots/mixer:1", slots[:99]), "only to another registrar")
-	check(t, first.SendSlots(ctx, ids[registrar1], registrar.SlotsIn(slots)))
+	check(t, first.SendSlots(ctx, ids[registrar1], importing.SlotsIn(slots)))
 	wantError(t, d.parties[mixer].ask(ctx, "/slots", nil), "has yet to send")
 
 	path := d.slotsPath(d.fixed, ids[registrar2].Self)
@@ -353,7 +353,7 @@ func TestTheServerCanNeitherReadNorForgeASlotFile(t *testing.T) {
 	const piece = pieceSize + identity.ChannelOverhead
 	seal := func(channel identity.Channel) []byte {
 		var file bytes.Buffer
-		check(t, SealSlots(&file, channel, registrar.SlotsIn(slots)))
+		check(t, SealSlots(&file, channel, importing.SlotsIn(slots)))
 		return file.Bytes()
 	}
 	another := seal(must(ids[registrar1].Channel(ids[registrar2].Self)))
@@ -372,10 +372,10 @@ func TestTheServerCanNeitherReadNorForgeASlotFile(t *testing.T) {
 
 	// The file stays until it has been imported, and one that has replaced it meanwhile stays too.
 	check(t, os.WriteFile(path, sealed, 0o600))
-	wantError(t, second.ReceiveSlots(ctx, ids[registrar2], func(registrar.SlotFile, int) error { return errors.New("refused") }), "refused")
+	wantError(t, second.ReceiveSlots(ctx, ids[registrar2], func(importing.SlotFile, int) error { return errors.New("refused") }), "refused")
 	var got [][]byte
-	for _, then := range []func() error{func() error { return first.SendSlots(ctx, ids[registrar1], registrar.SlotsIn([]byte("later"))) }, func() error { return nil }} {
-		check(t, second.ReceiveSlots(ctx, ids[registrar2], func(file registrar.SlotFile, _ int) error {
+	for _, then := range []func() error{func() error { return first.SendSlots(ctx, ids[registrar1], importing.SlotsIn([]byte("later"))) }, func() error { return nil }} {
+		check(t, second.ReceiveSlots(ctx, ids[registrar2], func(file importing.SlotFile, _ int) error {
 			var data bytes.Buffer
 			check(t, file(&data))
 			got = append(got, data.Bytes())

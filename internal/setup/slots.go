@@ -13,7 +13,7 @@ import (
 	"slices"
 	"time"
 
-	"hustings/internal/party/registrar"
+	"hustings/internal/party/registrar/importing"
 	"hustings/internal/protocol/election"
 	"hustings/internal/server/node"
 	"hustings/internal/transport/remote"
@@ -31,7 +31,7 @@ const (
 var firstRegistrar = election.Party{Role: election.Registrar}
 
 // SendSlots leaves the first registrar's slot file at the server, sealed for each other registrar but those whose indexes are in done.
-func (c *Client) SendSlots(ctx context.Context, id *node.Identity, slots registrar.SlotFile, done ...int) error {
+func (c *Client) SendSlots(ctx context.Context, id *node.Identity, slots importing.SlotFile, done ...int) error {
 	for _, to := range counterparts(id) {
 		if slices.Contains(done, to.Index) {
 			continue
@@ -43,7 +43,7 @@ func (c *Client) SendSlots(ctx context.Context, id *node.Identity, slots registr
 	return nil
 }
 
-func (c *Client) sendSlotsTo(ctx context.Context, id *node.Identity, to election.Party, slots registrar.SlotFile) error {
+func (c *Client) sendSlotsTo(ctx context.Context, id *node.Identity, to election.Party, slots importing.SlotFile) error {
 	channel, err := id.Channel(to)
 	if err != nil {
 		return err
@@ -91,18 +91,18 @@ func (c *Client) transfer(ctx context.Context, path string, body *io.SectionRead
 }
 
 // ReceiveSlots waits for the first registrar's slot file. Once use has accepted it, the server is asked to delete its copy.
-func (c *Client) ReceiveSlots(ctx context.Context, id *node.Identity, use func(file registrar.SlotFile, slots int) error) error {
+func (c *Client) ReceiveSlots(ctx context.Context, id *node.Identity, use func(file importing.SlotFile, slots int) error) error {
 	return c.useSlots(ctx, id, c.persist, use)
 }
 
 // DropSpentSlots has the server delete this registrar's slot file, unless it has more than the slots that are settled.
 // The first registrar sends one on every run, and one that nobody needs would outlast every registrar's erasure.
 func (c *Client) DropSpentSlots(ctx context.Context, id *node.Identity, settled int) error {
-	return c.TakeSlots(ctx, id, func(_ registrar.SlotFile, slots int) (bool, error) { return slots <= settled, nil })
+	return c.TakeSlots(ctx, id, func(_ importing.SlotFile, slots int) (bool, error) { return slots <= settled, nil })
 }
 
 // TakeSlots is ReceiveSlots without the wait. It does nothing if there is no file, and leaves one that use does not take.
-func (c *Client) TakeSlots(ctx context.Context, id *node.Identity, use func(file registrar.SlotFile, slots int) (taken bool, err error)) error {
+func (c *Client) TakeSlots(ctx context.Context, id *node.Identity, use func(file importing.SlotFile, slots int) (taken bool, err error)) error {
 	errNone := errors.New("there is no file to take")
 	once := func(_ context.Context, request func() error) error {
 		err := request()
@@ -111,7 +111,7 @@ func (c *Client) TakeSlots(ctx context.Context, id *node.Identity, use func(file
 		}
 		return err
 	}
-	err := c.useSlots(ctx, id, once, func(file registrar.SlotFile, slots int) error {
+	err := c.useSlots(ctx, id, once, func(file importing.SlotFile, slots int) error {
 		if taken, err := use(file, slots); err != nil || taken {
 			return err
 		}
@@ -124,7 +124,7 @@ func (c *Client) TakeSlots(ctx context.Context, id *node.Identity, use func(file
 }
 
 // useSlots fetches the slot file through ask, and checks all of it before use sees any.
-func (c *Client) useSlots(ctx context.Context, id *node.Identity, ask func(context.Context, func() error) error, use func(registrar.SlotFile, int) error) error {
+func (c *Client) useSlots(ctx context.Context, id *node.Identity, ask func(context.Context, func() error) error, use func(importing.SlotFile, int) error) error {
 	channel, err := id.Channel(firstRegistrar)
 	if err != nil {
 		return err
@@ -136,13 +136,13 @@ func (c *Client) useSlots(ctx context.Context, id *node.Identity, ask func(conte
 	defer sealed.Close()
 	var size int64
 	err = ask(ctx, func() (err error) {
-		size, err = c.transfer(ctx, "/slots", nil, io.NewOffsetWriter(sealed, 0), registrar.MaxSlotsSize(&id.Election.Manifest))
+		size, err = c.transfer(ctx, "/slots", nil, io.NewOffsetWriter(sealed, 0), importing.MaxSlotsSize(&id.Election.Manifest))
 		return err
 	})
 	if err != nil {
 		return err
 	}
-	file := registrar.SlotFile(func(w io.Writer) error { return OpenSlots(w, channel, io.NewSectionReader(sealed, 0, size)) })
+	file := importing.SlotFile(func(w io.Writer) error { return OpenSlots(w, channel, io.NewSectionReader(sealed, 0, size)) })
 	slots, err := file.Count()
 	if err != nil {
 		return fmt.Errorf("the slot file from the set-up server is not one that %s sealed for this registrar: %w", firstRegistrar, err)
@@ -164,7 +164,7 @@ func (s *Server) slotsPath(id *node.Identity, to election.Party) string {
 
 func (s *Server) takeSlots(w http.ResponseWriter, r *http.Request, from guest, id *node.Identity) error {
 	to, err := election.ParseParty(r.PathValue("to"))
-	limit := registrar.MaxSlotsSize(&id.Election.Manifest)
+	limit := importing.MaxSlotsSize(&id.Election.Manifest)
 	switch _, known := id.Election.Card(to); {
 	case from.Party != firstRegistrar || err != nil || !known || to.Role != election.Registrar:
 		return remote.Problemf(election.Forged, "only the first registrar sends a slot file, and only to another registrar")

@@ -27,7 +27,7 @@ import (
 
 // follower keeps a book's view of the board. A view is never changed once others can see it.
 type follower struct {
-	current atomic.Pointer[boardView]
+	current atomic.Pointer[View]
 	// reading lets one goroutine at a time read the board, and guards saved.
 	reading *semaphore.Weighted
 	saved   time.Time
@@ -40,8 +40,8 @@ type follower struct {
 // ErrNoBoard is the error of a reading of the board that failed.
 var ErrNoBoard = errors.New("reading the board, whose state 'hustings status' shows")
 
-// view returns the view as of the last sync.
-func (b *Book) view() *boardView {
+// View returns the view as of the last sync.
+func (b *Book) View() *View {
 	if b.current.Load() == nil {
 		b.current.CompareAndSwap(nil, b.loadBoard())
 	}
@@ -52,14 +52,14 @@ func (b *Book) view() *boardView {
 const maxBoardViewSize = 1 << 30
 
 // loadBoard returns the saved view, or an empty one if that is missing, damaged or of an earlier release.
-func (b *Book) loadBoard() *boardView {
+func (b *Book) loadBoard() *View {
 	e := b.id.Election
 	log := remote.NewLog(e, b.id.Peers(election.Board)).Log
-	fresh := &boardView{Deadline: e.Closes, Lengths: make([]int, len(e.Registrars)), Struck: map[int]bool{}, Removals: map[int]int{}, Versions: map[int]int{},
-		Draws: map[int]election.Draw{}, self: b.id.Self.Index, log: log}
+	fresh := &View{Deadline: e.Closes, Lengths: make([]int, len(e.Registrars)), Struck: map[int]bool{}, Removals: map[int]int{}, Versions: map[int]int{},
+		Draws: map[int]election.Draw{}, Self: b.id.Self.Index, log: log}
 	data, _ := durable.ReadFile(b.path(boardFile), maxBoardViewSize)
 	if end := bytes.LastIndexByte(data, '\n'); end >= 0 && bytes.Equal(data, seal(slices.Clone(data[:end]))) {
-		saved := &boardView{self: b.id.Self.Index, log: log}
+		saved := &View{Self: b.id.Self.Index, log: log}
 		if body, ok := bytes.CutPrefix(data[:end], []byte(b.heading(boardFile))); ok && json.Unmarshal(body, saved) == nil {
 			if checkpoint, err := record.OpenCheckpoint(e, saved.Checkpoint); err == nil {
 				log.Recall(checkpoint)
@@ -77,25 +77,25 @@ func (b *Book) loadBoard() *boardView {
 // seal appends a checksum.
 func seal(data []byte) []byte { return fmt.Appendf(data, "\n%x", sha256.Sum256(data)) }
 
-// sync brings the book up to date, and the view too, at least as far as some receipts, and checks that the book agrees with it.
-func (b *Book) sync(ctx context.Context, receipts ...*record.Receipt) error {
+// Sync brings the book up to date, and the view too, at least as far as some receipts, and checks that the book agrees with it.
+func (b *Book) Sync(ctx context.Context, receipts ...*record.Receipt) error {
 	if err := b.CatchUp(); err != nil {
 		return err
 	}
-	if err := b.readBoard(ctx, receipts...); err != nil {
+	if err := b.ReadBoard(ctx, receipts...); err != nil {
 		return err
 	}
-	v := b.view()
-	facts, err := b.facts()
+	v := b.View()
+	facts, err := b.Facts()
 	if err != nil {
 		return err
 	}
-	return b.checkKnown(v, min(facts.Owned, facts.Size))
+	return b.CheckKnown(v, min(facts.Owned, facts.Size))
 }
 
-// checkKnown refuses a book that knows the members of fewer slots than this registrar has published.
-func (b *Book) checkKnown(v *boardView, known int) error {
-	if published := v.Lengths[v.self]; published > known {
+// CheckKnown refuses a book that knows the members of fewer slots than this registrar has published.
+func (b *Book) CheckKnown(v *View, known int) error {
+	if published := v.Lengths[v.Self]; published > known {
 		return fmt.Errorf("the board has %d slots from %s that %s does not know of, so its codes would go to the wrong members: "+
 			"this registrar's journal has them, so run 'hustings restore' with your backup in an empty folder. "+
 			"If that journal is lost, ask a registrar who has published for a new slot file, and import with --slots", published, b.id.Self, b.dir)
@@ -103,7 +103,8 @@ func (b *Book) checkKnown(v *boardView, known int) error {
 	return nil
 }
 
-func (b *Book) readBoard(ctx context.Context, receipts ...*record.Receipt) error {
+// ReadBoard brings the view up to date, at least as far as some receipts. It needs no members.
+func (b *Book) ReadBoard(ctx context.Context, receipts ...*record.Receipt) error {
 	called, least := time.Now(), int64(0)
 	for _, r := range receipts {
 		least = max(least, r.Checkpoint.N)
@@ -112,11 +113,11 @@ func (b *Book) readBoard(ctx context.Context, receipts ...*record.Receipt) error
 		return fmt.Errorf("%w: %w", ErrNoBoard, err)
 	}
 	defer b.reading.Release(1)
-	v := *b.view()
-	if v.asked.After(called) && v.Read >= least {
+	v := *b.View()
+	if v.ReadAt.After(called) && v.Read >= least {
 		return nil // Another goroutine has read it for this one too.
 	}
-	v.asked = time.Now()
+	v.ReadAt = time.Now()
 	v.Claims = slices.Clone(v.Claims)
 	v.Lengths = slices.Clone(v.Lengths)
 	v.Struck = maps.Clone(v.Struck)
@@ -129,7 +130,7 @@ func (b *Book) readBoard(ctx context.Context, receipts ...*record.Receipt) error
 	}
 	if err != nil {
 		// What was read has been checked, and need not be read again.
-		v.asked = b.view().asked
+		v.ReadAt = b.View().ReadAt
 		b.current.Store(&v)
 		return fmt.Errorf("%w: %w", ErrNoBoard, err)
 	}
@@ -138,9 +139,9 @@ func (b *Book) readBoard(ctx context.Context, receipts ...*record.Receipt) error
 	}
 	// The other members need their codes all the same, and the next reading tries again.
 	if err := b.findDisputes(ctx, &v); err != nil && ctx.Err() == nil {
-		b.warn(fmt.Errorf("cannot tell whether the registrars agree on each member's class: %w", err))
+		b.WarnOf(fmt.Errorf("cannot tell whether the registrars agree on each member's class: %w", err))
 	}
-	same := bytes.Equal(v.Checkpoint, checkpoint.Note) && v.Compared == b.view().Compared
+	same := bytes.Equal(v.Checkpoint, checkpoint.Note) && v.Compared == b.View().Compared
 	if same || b.following.Load() && time.Since(b.saved) < followEvery {
 		b.current.Store(&v)
 		return nil
@@ -174,8 +175,8 @@ const (
 	followEvery = time.Second
 	// readingTime bounds one of the readings that go on beside other work.
 	readingTime = 30 * time.Second
-	// clerksWait is how long work for a clerk waits for a reading.
-	clerksWait = 10 * time.Second
+	// ClerksWait is how long work for a clerk waits for a reading.
+	ClerksWait = 10 * time.Second
 )
 
 // Follow reads the board until ctx ends, so that History and Search need not wait for it. Meanwhile no work waits long for the board.
@@ -188,20 +189,20 @@ func (b *Book) Follow(ctx context.Context) {
 	chores.Go(func() { b.keepIndex(ctx) })
 	chores.Go(func() {
 		b.learnMoves(ctx)
-		b.followMoves(ctx)
+		b.FollowMoves(ctx)
 	})
-	b.keepUp(ctx, followEvery, func() {})
+	b.KeepUp(ctx, followEvery, func() {})
 }
 
-// keepUp reads the board at an interval until ctx ends, and calls then after each reading.
+// KeepUp reads the board at an interval until ctx ends, and calls then after each reading.
 // Members need their codes even while the board is out of reach, so a failure is only a warning.
-func (b *Book) keepUp(ctx context.Context, every time.Duration, then func()) {
+func (b *Book) KeepUp(ctx context.Context, every time.Duration, then func()) {
 	for failing := false; wait.Sleep(ctx, every); then() {
 		brief, cancel := context.WithTimeout(ctx, readingTime)
-		err := b.sync(brief)
+		err := b.Sync(brief)
 		cancel()
 		if err != nil && !failing && ctx.Err() == nil {
-			b.warn(err)
+			b.WarnOf(err)
 		}
 		failing = err != nil
 	}
@@ -210,34 +211,34 @@ func (b *Book) keepUp(ctx context.Context, every time.Duration, then func()) {
 // learnMoves lets letters lead to the new address of a replica that has moved.
 func (b *Book) learnMoves(ctx context.Context) {
 	if err := b.id.SwapMoves(ctx); err != nil {
-		b.warn(fmt.Errorf("letters may name a replica's old address: %w", err))
+		b.WarnOf(fmt.Errorf("letters may name a replica's old address: %w", err))
 	}
 }
 
-// followMoves repeats that until ctx ends.
-func (b *Book) followMoves(ctx context.Context) {
-	for wait.Sleep(ctx, syncEvery) {
+// FollowMoves repeats that until ctx ends.
+func (b *Book) FollowMoves(ctx context.Context) {
+	for wait.Sleep(ctx, SyncEvery) {
 		b.learnMoves(ctx)
 	}
 }
 
-// syncAndLearn is sync before a letter is written.
-func (b *Book) syncAndLearn(ctx context.Context) error {
+// SyncAndLearn is Sync before a letter is written.
+func (b *Book) SyncAndLearn(ctx context.Context) error {
 	if !b.following.Load() {
 		b.learnMoves(ctx)
-		return b.sync(ctx)
+		return b.Sync(ctx)
 	}
-	ctx, cancel := context.WithTimeout(ctx, clerksWait)
+	ctx, cancel := context.WithTimeout(ctx, ClerksWait)
 	defer cancel()
-	return b.sync(ctx)
+	return b.Sync(ctx)
 }
 
-// glance is sync for a look-up.
-func (b *Book) glance(ctx context.Context) error {
+// Glance is Sync for a look-up.
+func (b *Book) Glance(ctx context.Context) error {
 	if b.following.Load() {
 		return nil
 	}
-	return b.sync(ctx)
+	return b.Sync(ctx)
 }
 
 // lastReplicaWait is how long the other replicas may take, once a majority have answered.
@@ -273,9 +274,13 @@ func longestLog(ctx context.Context, id *node.Identity, linger time.Duration) (l
 // ErrTooLate is the error of sending or replacing a code once the poll is closed or stopped.
 var ErrTooLate = errors.New("a code would come too late")
 
-// code returns a version of the code of the member in a slot.
-func (b *Book) code(slot int, row members.Row, version int) election.Code {
-	code := b.codes.salted(b.votingSalt(slot, version, b.view().drawAt(slot))).Code(slot, version)
+// CodeOf returns a version of the code of the member in a slot.
+func (b *Book) CodeOf(slot int, row members.Row, version int) election.Code {
+	code := b.Codes.salted(b.votingSalt(slot, version, b.View().drawAt(slot))).Code(slot, version)
 	code.Class = b.classOf(row)
 	return code
 }
+
+// SyncEvery is how often a mailing reads the board again. Millions of mails take
+// hours, in which members claim, codes are reissued, and the officer may stop the poll.
+const SyncEvery = 5 * time.Second

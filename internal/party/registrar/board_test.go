@@ -14,6 +14,7 @@ import (
 	"hustings/internal/party/board/reading"
 	"hustings/internal/party/officer"
 	"hustings/internal/party/registrar"
+	"hustings/internal/party/registrar/importing"
 	"hustings/internal/protocol/election"
 	"hustings/internal/server/node"
 	"hustings/internal/testkit/clustertest"
@@ -76,8 +77,8 @@ func disputeLateMember(t *testing.T, others string) *poll {
 	p.first, p.second = newOffice(t, p.Registrar(0)), newOffice(t, p.Registrar(1))
 	const heading = "id,name,class\n"
 	load := func(rows string) {
-		must(p.first.Import(listOf(heading+rows), registrar.ImportOptions{}))
-		must(p.second.Import(listOf(heading+rows), registrar.ImportOptions{Slots: p.first.WriteSlots}))
+		must(p.first.Import(listOf(heading+rows), importing.ImportOptions{}))
+		must(p.second.Import(listOf(heading+rows), importing.ImportOptions{Slots: p.first.WriteSlots}))
 	}
 	publish := func() {
 		check(errors.Join(p.first.PublishAgreed(t.Context()), p.second.PublishAgreed(t.Context())))
@@ -98,7 +99,7 @@ func disputeLateMember(t *testing.T, others string) *poll {
 	}
 	_, p.rows, _ = strings.Cut(rows+others, "\n")
 	load(p.rows + "late,Late Comer,a\n")
-	must(p.first.Import(listOf(heading+p.rows+"late,Late Comer,b\n"), registrar.ImportOptions{}))
+	must(p.first.Import(listOf(heading+p.rows+"late,Late Comer,b\n"), importing.ImportOptions{}))
 	publish()
 	p.Cluster().Await(4, election.KindRoll)
 	wantText(t, effect(), "disagree on the class of 1 member,")
@@ -122,7 +123,7 @@ func TestARegistrarWaitsForReplicasThatHaveYetToJoin(t *testing.T) {
 		return n.Serve(ctx)
 	})
 	o := newOffice(t, c.Identity(election.Party{Role: election.Registrar}))
-	must(o.Import(list(numbered(0, 2)), registrar.ImportOptions{}))
+	must(o.Import(list(numbered(0, 2)), importing.ImportOptions{}))
 	if _, err := o.Published(c.Ctx); err != nil {
 		t.Error(err)
 	}

@@ -11,12 +11,12 @@ import (
 	"hustings/internal/protocol/record"
 )
 
-// boardView is what a registrar needs of the log up to a checkpoint. It is kept
+// View is what a registrar needs of the log up to a checkpoint. It is kept
 // between commands, so that each reads only the entries since the last.
 //
 // Every entry is checked against the signed checkpoint. That the log obeys the
 // rules is left to the replicas who signed it, and to the checker.
-type boardView struct {
+type View struct {
 	Checkpoint []byte `json:"checkpoint"`
 	// Read is the number of entries that the other fields account for.
 	Read     int64 `json:"read"`
@@ -52,14 +52,14 @@ type boardView struct {
 	// Restores holds the restore entries of a club.
 	Restores []restore `json:"restores,omitempty"`
 
-	holds holds
-	self  int
+	Holds holds `json:"-"`
+	Self  int   `json:"-"`
 	log   *record.Log
-	// asked is when this process began the reading that gave the view.
-	asked time.Time
+	// ReadAt is when this process began the reading that gave the view.
+	ReadAt time.Time `json:"-"`
 }
 
-func (v *boardView) apply(e *election.Election, entries [][]byte) error {
+func (v *View) apply(e *election.Election, entries [][]byte) error {
 	for _, raw := range entries {
 		// Half of the log is ballots, which say nothing of the roll.
 		if len(raw) == 0 || election.Kind(raw[0]) != election.KindBallot {
@@ -74,7 +74,7 @@ func (v *boardView) apply(e *election.Election, entries [][]byte) error {
 	return nil
 }
 
-func (v *boardView) note(e *election.Election, entry election.Entry) {
+func (v *View) note(e *election.Election, entry election.Entry) {
 	switch x := entry.(type) {
 	case *election.Roll:
 		if x.Registrar == 0 && e.Rules().Draws {
@@ -93,19 +93,19 @@ func (v *boardView) note(e *election.Election, entry election.Entry) {
 		v.Fixed = e.Has(election.KindAmend)
 	case *election.Amend:
 		for slot := range v.Removals {
-			if v.isAskedByAll(slot) && !v.claimed(slot) {
+			if v.isAskedByAll(slot) && !v.Claimed(slot) {
 				v.Struck[slot] = true
 			}
 		}
 		v.Size = slices.Min(v.Lengths)
 	case *election.Delivery:
-		if x.Registrar == v.self {
+		if x.Registrar == v.Self {
 			v.Delivery = *x
 		}
 	case *election.Strike:
 		v.Struck[x.Slot] = true
 	case *election.Reissue:
-		if x.Registrar == v.self {
+		if x.Registrar == v.Self {
 			v.Versions[x.Slot] = x.Version
 		}
 	case *election.Restore:
@@ -137,12 +137,13 @@ func (v *boardView) note(e *election.Election, entry election.Entry) {
 	}
 }
 
-func (v *boardView) claimed(slot int) bool {
+// Claimed reports whether a slot's codes have been used.
+func (v *View) Claimed(slot int) bool {
 	return slot/8 < len(v.Claims) && v.Claims[slot/8]&(1<<(slot%8)) != 0
 }
 
-// tooLate says why no code can go out now, or returns nil.
-func (v *boardView) tooLate() error {
+// TooLate says why no code can go out now, or returns nil.
+func (v *View) TooLate() error {
 	if v.LastCall {
 		return fmt.Errorf("the poll has closed, so %w", ErrTooLate)
 	} else if v.Stopped {
@@ -151,51 +152,54 @@ func (v *boardView) tooLate() error {
 	return nil
 }
 
-func (v *boardView) isEnding() bool { return v.tooLate() != nil }
+// IsEnding reports whether it is too late for a code to go out.
+func (v *View) IsEnding() bool { return v.TooLate() != nil }
 
-func (v *boardView) isStruck(slot int) bool { return v.Struck[slot] || v.Disputed[slot] }
+// IsStruck is also true of a slot whose class is disputed.
+func (v *View) IsStruck(slot int) bool { return v.Struck[slot] || v.Disputed[slot] }
 
-func (v *boardView) hasLiveCode(slot int) bool {
-	return slot < v.Size && !v.claimed(slot) && !v.isStruck(slot)
+// HasLiveCode reports whether a slot could still claim.
+func (v *View) HasLiveCode(slot int) bool {
+	return slot < v.Size && !v.Claimed(slot) && !v.IsStruck(slot)
 }
 
-// isAsked reports whether this registrar has asked to strike a slot.
-func (v *boardView) isAsked(slot int) bool { return v.Removals[slot]&(1<<v.self) != 0 }
+// IsAsked reports whether this registrar has asked to strike a slot.
+func (v *View) IsAsked(slot int) bool { return v.Removals[slot]&(1<<v.Self) != 0 }
 
-// isStriking reports whether it has, and still means it.
-func (v *boardView) isStriking(slot int, sent sending) bool {
-	return v.isAsked(slot) && !sent.isResumed
+// IsStriking reports whether it has, and still means it.
+func (v *View) IsStriking(slot int, sent event.Summary) bool {
+	return v.IsAsked(slot) && !sent.IsResumed
 }
 
-// isLost reports whether a slot is struck, or will be by the officer's next amendment.
-func (v *boardView) isLost(slot int) bool { return v.isStruck(slot) || v.isAskedByAll(slot) }
+// IsLost reports whether a slot is struck, or will be by the officer's next amendment.
+func (v *View) IsLost(slot int) bool { return v.IsStruck(slot) || v.isAskedByAll(slot) }
 
-func (v *boardView) isAskedByAll(slot int) bool {
+func (v *View) isAskedByAll(slot int) bool {
 	return bits.OnesCount(uint(v.Removals[slot])) == len(v.Lengths)
 }
 
 // state returns where a slot's member stands.
-func (v *boardView) state(slot int, sent sending) State {
-	switch waiting := sent.awaits(v.Versions[slot]); {
-	case v.isStruck(slot):
+func (v *View) state(slot int, sent event.Summary) State {
+	switch waiting := sent.Awaits(v.Versions[slot]); {
+	case v.IsStruck(slot):
 		return Struck
 	case slot >= v.Size:
 		return Unpublished
-	case v.claimed(slot):
+	case v.Claimed(slot):
 		return Claimed
-	case v.holds.slots[slot] || waiting && v.holds.covers(slot):
+	case v.Holds.slots[slot] || waiting && v.Holds.Covers(slot):
 		return Held
-	case v.isStriking(slot, sent):
+	case v.IsStriking(slot, sent):
 		return Striking
-	case sent.mailbox == mailboxBounced && int(sent.version) != v.Versions[slot]:
+	case sent.Mailbox == event.MailboxBounced && int(sent.Version) != v.Versions[slot]:
 		return Failed // The replacement would bounce too.
 	case waiting:
 		return Waiting
-	case sent.last() == event.Mailed:
+	case sent.Last() == event.Mailed:
 		return Mailed
-	case sent.last() == event.Printed:
+	case sent.Last() == event.Printed:
 		return Printed
-	case sent.last() == event.Exported:
+	case sent.Last() == event.Exported:
 		return Exported
 	}
 	return Failed

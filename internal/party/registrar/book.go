@@ -20,7 +20,10 @@
 //  6. An entry for the board is noted as begun before it leaves, so the history shows it even if no answer ever comes.
 //
 // Copies of the folder on other machines may be open too. Each catches up before it acts, and a write from one that is behind fails.
-// The files whose names begin with migrate are for books whose history has gaps: those of earlier releases, and those whose journal was lost.
+// The files whose names begin with migrate open the books of earlier releases.
+//
+// This package is the book itself, with its view of the board and its entries there. The work that is done with a book lies in
+// four packages, which this one does not know: importing, sending, postal and helpdesk. Package event has a member's history.
 package registrar
 
 import (
@@ -36,12 +39,16 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"time"
 
+	"github.com/gofrs/flock"
 	"golang.org/x/sync/semaphore"
 
-	"hustings/internal/party/registrar/members"
 	"hustings/internal/party/registrar/store"
+	"hustings/internal/protocol/chunk"
+	"hustings/internal/protocol/election"
 	"hustings/internal/server/node"
+	"hustings/internal/transport/boardapi"
 	"hustings/internal/util/durable"
 	"hustings/internal/util/journal"
 )
@@ -57,20 +64,10 @@ const (
 
 // Book is a registrar's private data. Once it has members, it is safe for concurrent use.
 type Book struct {
-	// Planned, if not nil, is called before a mailing to more than the members who were named. Its error stops it.
-	Planned func(Plan) error
-	// Progress, if not nil, is called after each mail and each file of letters, by one goroutine at a time.
-	Progress func(Tally)
-	// Tested, if not nil, is called when the test mail before a book's first mailing
-	// has gone to the sender, with the outcome that SendTest returned. Its error stops the mailing.
-	Tested func(outcome string) error
 	// Warn, if not nil, is told of failures that stop nothing.
 	Warn func(error)
-	// CannotMail keeps a History from advising a mail.
-	CannotMail bool
-
-	// clerk is named in the events that this Book records.
-	clerk string
+	// Clerk is named in the events that this Book records.
+	Clerk string
 	*folder
 }
 
@@ -80,21 +77,17 @@ type folder struct {
 	// unlogged holds the restores of a club whose record cannot.
 	unlogged []restore
 	id       *node.Identity
-	codes    Codes
+	Codes    Codes
 	// classes maps the id of each class to its index.
 	classes map[string]int
 	lock    io.Closer
 	// journal is nil until the registrar has one.
 	journal      *journal.Journal
 	beganJournal bool
-	// db is nil until members have been imported.
-	db          *store.DB
+	// DB is nil until members have been imported.
+	DB          *store.DB
 	size, owned atomic.Int64
 	logo        atomic.Pointer[[]byte]
-	// marked is at most the number of envelopes that are marked on the log.
-	marked atomic.Int64
-	// hasKeyed says that this process has stored a keying.
-	hasKeyed atomic.Bool
 	follower
 	reporting sync.Mutex
 }
@@ -111,7 +104,7 @@ func lockBook(dir, keyDir string, id *node.Identity, lock func(dir string) (io.C
 	for _, class := range id.Election.Classes {
 		b.classes[class.ID] = class.Index
 	}
-	b.codes, err = NewCodes(id.Election, id.Key)
+	b.Codes, err = NewCodes(id.Election, id.Key)
 	if err != nil {
 		return nil, err
 	}
@@ -133,17 +126,17 @@ func Open(dir, keyDir string, id *node.Identity) (*Book, error) {
 	if err != nil {
 		return nil, err
 	}
-	_, err = b.facts()
+	_, err = b.Facts()
 	if err == nil {
 		err = b.reviewUpgrade()
 	}
-	if err != nil && !errors.Is(err, errEmpty) {
+	if err != nil && !errors.Is(err, ErrEmpty) {
 		return nil, errors.Join(err, b.Close())
 	}
 	return b, nil
 }
 
-// openDatabase fails with errEmpty if no members have been imported.
+// openDatabase fails with ErrEmpty if no members have been imported.
 func (b *Book) openDatabase() (err error) {
 	if b.journal == nil {
 		if err := b.openJournal(context.Background()); err != nil {
@@ -151,22 +144,22 @@ func (b *Book) openDatabase() (err error) {
 		}
 	}
 	if b.journal == nil && !b.hasFile(databaseFile) && !b.hasFile(membersFile) {
-		return errEmpty
+		return ErrEmpty
 	}
 	if b.journal == nil || b.hasFile(membersFile) {
 		if err := b.beginLocalJournal(); err != nil {
 			return err
 		}
 	}
-	b.db, err = store.Open(b.path(databaseFile), b.owner(), b.journal)
+	b.DB, err = store.Open(b.path(databaseFile), b.owner(), b.journal)
 	if errors.Is(err, store.ErrUnjournalled) { // Its migration was cut short.
 		if err := b.beginLocalJournal(); err != nil {
 			return err
 		}
-		b.db, err = store.Open(b.path(databaseFile), b.owner(), b.journal)
+		b.DB, err = store.Open(b.path(databaseFile), b.owner(), b.journal)
 	}
 	if errors.Is(err, store.ErrEmpty) {
-		return errEmpty
+		return ErrEmpty
 	}
 	if err != nil {
 		return withRemedy(err)
@@ -179,24 +172,24 @@ func (b *Book) hasFile(name string) bool {
 	return !errors.Is(err, fs.ErrNotExist)
 }
 
-// facts opens the database if need be, and notes its size. Without one, the error is errEmpty.
-func (b *Book) facts() (facts store.Facts, err error) {
-	if b.db == nil {
+// Facts opens the database if need be, and notes its size. Without one, the error is ErrEmpty.
+func (b *Book) Facts() (Facts store.Facts, err error) {
+	if b.DB == nil {
 		if err := b.openDatabase(); err != nil {
-			return facts, err
+			return Facts, err
 		}
 	}
-	if facts, err = b.db.Facts(); err == nil {
-		b.size.Store(int64(facts.Size))
-		b.owned.Store(int64(facts.Owned))
+	if Facts, err = b.DB.Facts(); err == nil {
+		b.size.Store(int64(Facts.Size))
+		b.owned.Store(int64(Facts.Owned))
 	}
-	return facts, err
+	return Facts, err
 }
 
 // Close closes the book.
 func (b *Book) Close() (err error) {
-	if b.db != nil {
-		err = b.db.Close()
+	if b.DB != nil {
+		err = b.DB.Close()
 	}
 	return errors.Join(err, b.lock.Close())
 }
@@ -210,6 +203,9 @@ func (b *Book) KeyDir() string { return b.keyDir }
 // Identity is the book's registrar.
 func (b *Book) Identity() *node.Identity { return b.id }
 
+// Election is the one that the book is for.
+func (b *Book) Election() *election.Election { return b.id.Election }
+
 // Len is the number of slots, struck ones included, when this process last looked.
 func (b *Book) Len() int { return int(b.size.Load()) }
 
@@ -218,16 +214,16 @@ func (b *Book) Owned() int { return int(b.owned.Load()) }
 
 // The jobs that only one process at a time may do. Work for members who are named needs no turn.
 const (
-	changingSlots  = "importing or publishing"
-	sendingCodes   = "mailing codes"
-	reminding      = "mailing reminders"
-	writingCodes   = "writing codes to files"
-	readingBounces = "reading bounces"
+	ChangingSlots  = "importing or publishing"
+	SendingCodes   = "mailing codes"
+	Reminding      = "mailing reminders"
+	WritingCodes   = "writing codes to files"
+	ReadingBounces = "reading bounces"
 	changingClerks = "changing the clerks"
 )
 
-// takeTurn keeps other processes from a job until the result is closed.
-func (b *Book) takeTurn(job string) (io.Closer, error) {
+// TakeTurn keeps other processes from a job until the result is closed.
+func (b *Book) TakeTurn(job string) (io.Closer, error) {
 	lock, err := durable.LockJob(b.dir, strings.ReplaceAll(job, " ", "-"))
 	if errors.Is(err, durable.ErrLocked) {
 		return nil, fmt.Errorf("another command is %s: %w", job, err)
@@ -245,10 +241,10 @@ func (t turn) Close() error { return errors.Join(t.guard.Close(), t.lock.Close()
 
 // guarded makes a turn of a lock that has just been taken.
 func (b *Book) guarded(lock io.Closer) (io.Closer, error) {
-	if b.db == nil {
+	if b.DB == nil {
 		return lock, nil // Only one copy can make the first import.
 	}
-	guard, err := b.db.Guard()
+	guard, err := b.DB.Guard()
 	if err != nil {
 		return nil, errors.Join(withRemedy(err), lock.Close())
 	}
@@ -259,10 +255,12 @@ var (
 	// ErrNoMember is the error for an id that is not in the book.
 	ErrNoMember = errors.New("no member")
 
-	errEmpty = errors.New("no members have been imported into this data folder: run 'hustings roll import', or name the folder with --data")
+	// ErrEmpty is the error of using a book before its first import.
+	ErrEmpty = errors.New("no members have been imported into this data folder: run 'hustings roll import', or name the folder with --data")
 )
 
-func (b *Book) warn(err error) {
+// WarnOf tells Warn, if there is one.
+func (b *Book) WarnOf(err error) {
 	if b.Warn != nil {
 		b.Warn(err)
 	}
@@ -277,57 +275,11 @@ func (b *Book) heading(name string) string {
 	return fmt.Sprintf("hustings-%s %d %s\n", name, formatVersion, b.owner())
 }
 
-// A holding is the slots of one id.
-type holding struct {
-	key     members.Key
-	present store.Entry
-	// earlier holds those that it has superseded, in order.
-	earlier []store.Entry
-	// filings holds those that a slot file gives the id.
-	filings []filing
-}
-
-// eachID gives each id's slots to use, in the order of their keys, until that fails. file may be nil.
-func (b *Book) eachID(file *slotIndex, use func(holding) error) error {
-	superseded, err := b.db.Superseded()
-	if err != nil {
-		return err
-	}
-	earlier := map[members.Key][]store.Entry{}
-	for _, e := range superseded {
-		key := members.KeyOf(e.ID())
-		earlier[key] = append(earlier[key], e)
-	}
-	var filed *filingCursor
-	if file != nil {
-		filed, err = file.cursor()
-		if err != nil {
-			return err
-		}
-	}
-	return b.db.MembersInBatches(func(batch []store.Entry) (err error) {
-		for _, e := range batch {
-			key := members.KeyOf(e.ID())
-			id := holding{key: key, present: e, earlier: earlier[key]}
-			if filed != nil {
-				id.filings, err = filed.take(key)
-				if err != nil {
-					return err
-				}
-			}
-			if err := use(id); err != nil {
-				return err
-			}
-		}
-		return nil
-	})
-}
-
 // Members returns the members with the given ids, each once, as they stood when the board was last read.
 func (b *Book) Members(ids []string) (list []Standing, err error) {
-	found, err := b.findAll(ids)
+	found, err := b.FindAll(ids)
 	for _, m := range found {
-		list = append(list, Standing{Member: m.Member(), State: m.state, HasPosted: m.hasPosted()})
+		list = append(list, Standing{Member: m.Member(), State: m.State, HasPosted: m.HasPosted()})
 	}
 	return list, err
 }
@@ -346,8 +298,8 @@ func checkHeading(path, line, want string) error {
 	return nil
 }
 
-// readLines checks the heading of the file with a name, and hands on each later line with it.
-func readLines(name string, file io.Reader, want string, use func(heading string, line []byte) error) (err error) {
+// ReadLines checks the heading of the file with a name, and hands on each later line with it.
+func ReadLines(name string, file io.Reader, want string, use func(heading string, line []byte) error) (err error) {
 	lines := bufio.NewScanner(file)
 	lines.Buffer(make([]byte, 1<<20), 16<<20)
 	lines.Scan()
@@ -364,12 +316,59 @@ func readLines(name string, file io.Reader, want string, use func(heading string
 	return err
 }
 
-// readFile is readLines for one of the book's text files.
+// readFile is ReadLines for one of the book's text files.
 func (b *Book) readFile(name string, use func(heading string, line []byte) error) error {
 	f, err := durable.Open(b.path(name), os.O_RDONLY)
 	if err != nil {
 		return err
 	}
 	defer f.Close()
-	return readLines(b.path(name), f, b.heading(name), use)
+	return ReadLines(b.path(name), f, b.heading(name), use)
+}
+
+// Logo returns the election's, if it has one.
+func (b *Book) Logo(ctx context.Context) ([]byte, error) {
+	hash := b.id.Election.Logo
+	if hash == (election.Hash{}) {
+		return nil, nil
+	}
+	if b.logo.Load() == nil {
+		logo, err := boardapi.Get(ctx, b.id.Board, "/chunk/"+hash.String(), election.MaxImageSize, func(data []byte) (chunk.Checked, error) {
+			return chunk.Check(hash, data)
+		})
+		if err != nil {
+			return nil, fmt.Errorf("no replica has the election's logo: ask the officer to run 'hustings officer start' again: %w", err)
+		}
+		b.logo.Store(new(logo.Bytes()))
+	}
+	return *b.logo.Load(), nil
+}
+
+// StoreFirst makes the database, and a local journal if the registrar has chosen no other.
+func (b *Book) StoreFirst(first store.Change) error {
+	if b.journal == nil {
+		if err := b.beginLocalJournal(); err != nil {
+			return err
+		}
+	}
+	return store.Create(b.path(databaseFile), b.owner(), b.journal, first)
+}
+
+// As returns the same book, which names a clerk in what it records.
+func (b *Book) As(clerk string) *Book {
+	named := *b
+	named.Clerk = clerk
+	return &named
+}
+
+// AwaitPaperTurn keeps every other goroutine and process from such work, until the result is closed.
+func (b *Book) AwaitPaperTurn(ctx context.Context) (io.Closer, error) {
+	if b.DB == nil {
+		return nil, ErrEmpty
+	}
+	turn := flock.New(b.path("lock-paper"))
+	if _, err := turn.TryLockContext(ctx, 5*time.Millisecond); err != nil {
+		return nil, fmt.Errorf("another command is marking envelopes or attesting papers, so try again when it has ended: %w", err)
+	}
+	return b.guarded(turn)
 }

@@ -15,13 +15,14 @@ import (
 	"hustings/internal/party/registrar"
 	"hustings/internal/party/registrar/letter"
 	"hustings/internal/party/registrar/mailer"
+	"hustings/internal/party/registrar/sending"
 	"hustings/internal/party/registrar/smtptest"
 	"hustings/internal/protocol/election"
 	"hustings/internal/util/cputime"
 )
 
 // printed writes the letters of a selection, and returns their codes.
-func (o *office) printed(s registrar.Selection) (codes []election.Code) {
+func (o *office) printed(s sending.Selection) (codes []election.Code) {
 	files, _, err := o.Letters(o.t.Context(), o.t.TempDir(), s, letter.Options{})
 	check(err)
 	for _, file := range files {
@@ -33,7 +34,7 @@ func (o *office) printed(s registrar.Selection) (codes []election.Code) {
 }
 
 // readBounces reads some mails as one mbox file.
-func (o *office) readBounces(mails ...string) *registrar.Bounces {
+func (o *office) readBounces(mails ...string) *sending.Bounces {
 	var mbox strings.Builder
 	for _, mail := range mails {
 		mbox.WriteString("From MAILER-DAEMON Fri Jan  8 12:00:00 2027\n" + mail + "\n")
@@ -89,7 +90,7 @@ func TestBounces(t *testing.T) {
 		mail[strings.TrimSuffix(m.To, "@example.org")] = m
 	}
 	// These two may have had the other copy.
-	o.send(registrar.Selection{Members: []string{"m2", "m3"}})
+	o.send(sending.Selection{Members: []string{"m2", "m3"}})
 	forged := strings.Replace(reportOn(mail["m5"], "failed", false), mail["m5"].Header.Get("X-Hustings-ID")[:17], "hustings-00000000", 1)
 	inbox := []string{
 		reportOn(mail["m0"], "failed", false),
@@ -173,7 +174,7 @@ func TestEveryMemberGetsMailOrALetter(t *testing.T) {
 			for _, code := range o.printed(everyone) {
 				held[[2]int{code.Slot, code.Version}] = true
 			}
-			present := o.printed(registrar.Selection{All: true, Again: true})
+			present := o.printed(sending.Selection{All: true, Again: true})
 			for _, code := range present {
 				if !held[[2]int{code.Slot, code.Version}] {
 					t.Errorf("slot %d got neither mail nor a letter", code.Slot)

@@ -30,7 +30,7 @@ func (b *Book) PublishAgreed(ctx context.Context) error {
 }
 
 func (b *Book) publishIf(ctx context.Context, agreed func(context.Context) error) error {
-	turn, err := b.takeTurn(changingSlots)
+	turn, err := b.TakeTurn(ChangingSlots)
 	if err != nil {
 		return err
 	}
@@ -46,15 +46,15 @@ func (b *Book) publishIf(ctx context.Context, agreed func(context.Context) error
 		return err
 	}
 	// The slots of another registrar's wrong list can be struck only once this one has listed them too.
-	return b.settle(ctx)
+	return b.SettleAsRead(ctx)
 }
 
 func (b *Book) publishAfter(ctx context.Context, earlier ...*record.Receipt) error {
-	if err := b.sync(ctx, earlier...); err != nil {
+	if err := b.Sync(ctx, earlier...); err != nil {
 		return err
 	}
-	v, size := b.view(), b.Len()
-	first := v.Lengths[v.self]
+	v, size := b.View(), b.Len()
+	first := v.Lengths[v.Self]
 	if first == size {
 		return nil
 	}
@@ -63,24 +63,24 @@ func (b *Book) publishAfter(ctx context.Context, earlier ...*record.Receipt) err
 	}
 	classes := make([]uint16, size)
 	if len(b.id.Election.Classes) > 1 {
-		superseded, err := b.db.Superseded()
+		superseded, err := b.DB.Superseded()
 		note := func(e store.Entry) { classes[e.Slot] = uint16(b.classOf(e.Row)) }
-		if err := errors.Join(err, b.db.Members(note)); err != nil {
+		if err := errors.Join(err, b.DB.Members(note)); err != nil {
 			return err
 		}
 		for _, e := range superseded {
 			note(e)
 		}
 	}
-	draw, err := b.drawOf(size)
+	draw, err := b.DrawOf(size)
 	if err != nil {
 		return err
 	}
 	change := store.Change{Owned: size}
 	if first == 0 {
-		change.Events = []event.Event{b.event(event.Forgot, event.NoSlot, 0, "")} // No other folder can have sent a code.
+		change.Events = []event.Event{b.NewEvent(event.Forgot, event.NoSlot, 0, "")} // No other folder can have sent a code.
 	}
-	if err := b.db.Write(change); err != nil {
+	if err := b.DB.Write(change); err != nil {
 		return err
 	}
 	receipt, err := publish(ctx, b.id, first, size-first, func(slot int) int { return int(classes[slot]) }, draw, b.votingSalt(first, 0, draw))
@@ -90,8 +90,8 @@ func (b *Book) publishAfter(ctx context.Context, earlier ...*record.Receipt) err
 	} else if err != nil {
 		return err
 	}
-	defer b.report(ctx, nil)
-	return b.sync(ctx, receipt)
+	defer b.ReportDelivery(ctx, nil)
+	return b.Sync(ctx, receipt)
 }
 
 // Strike takes members off the roll for good, by a public entry for each. It returns how many entries it posted.
@@ -99,14 +99,14 @@ func (b *Book) publishAfter(ctx context.Context, earlier ...*record.Receipt) err
 // Its error names all who have claimed or are not on the roll, but they do not keep it from striking the others.
 func (b *Book) Strike(ctx context.Context, ids []string) (int, error) {
 	var unfit []error
-	n, err := b.change(ctx, ids, func(m member) (election.Entry, error) {
+	n, err := b.PostFor(ctx, ids, func(m Member) (election.Entry, error) {
 		switch {
-		case m.state == Claimed || m.state == Unpublished:
-			unfit = append(unfit, m.unfit())
-		case m.state != Struck && !b.view().isAsked(m.Slot):
+		case m.State == Claimed || m.State == Unpublished:
+			unfit = append(unfit, m.Unfit())
+		case m.State != Struck && !b.View().IsAsked(m.Slot):
 			return b.strikeEntry(m.Slot), nil
-		case m.state != Struck && m.sent.isResumed:
-			return nil, b.record(event.StruckOut, m.Slot, 0, "") // The board still has the earlier request.
+		case m.State != Struck && m.Sent.IsResumed:
+			return nil, b.Record(event.StruckOut, m.Slot, 0, "") // The board still has the earlier request.
 		}
 		return nil, nil
 	})
@@ -114,7 +114,7 @@ func (b *Book) Strike(ctx context.Context, ids []string) (int, error) {
 }
 
 func (b *Book) strikeEntry(slot int) election.Entry {
-	if b.view().Fixed && b.id.Election.Has(election.KindRemoval) {
+	if b.View().Fixed && b.id.Election.Has(election.KindRemoval) {
 		return &election.Removal{Registrar: b.id.Self.Index, Slot: slot}
 	}
 	return &election.Strike{Registrar: b.id.Self.Index, Slot: slot}
@@ -124,63 +124,66 @@ func (b *Book) strikeEntry(slot int) election.Entry {
 // how many it replaced. It also replaces a code that has no record of going out, since the book cannot know that it has not.
 // A paper that is posted with an earlier return code still counts.
 func (b *Book) Reissue(ctx context.Context, ids []string) (int, error) {
-	return b.change(ctx, ids, b.nextCode)
+	return b.PostFor(ctx, ids, b.NextCode)
 }
 
-func (b *Book) nextCode(m member) (election.Entry, error) {
-	if !m.state.canVote() && m.state != Held {
-		return nil, m.unfit()
+// NextCode returns the entry that replaces a member's code, or why none may.
+func (b *Book) NextCode(m Member) (election.Entry, error) {
+	if !m.State.CanVote() && m.State != Held {
+		return nil, m.Unfit()
 	}
-	if err := cmp.Or(b.id.Election.CheckTakesVotes(), b.view().tooLate()); err != nil {
+	if err := cmp.Or(b.id.Election.CheckTakesVotes(), b.View().TooLate()); err != nil {
 		return nil, fmt.Errorf("no code was replaced: %w", err)
 	}
-	if m.version == election.MaxCodeVersion {
-		return nil, fmt.Errorf("member %q: %w", m.ID(), errLastVersion)
+	if m.CodeVersion == election.MaxCodeVersion {
+		return nil, fmt.Errorf("member %q: %w", m.ID(), ErrLastVersion)
 	}
-	return b.reissueEntry(m.Entry, m.version+1), nil
+	return b.reissueEntry(m.Entry, m.CodeVersion+1), nil
 }
 
-var errLastVersion = fmt.Errorf("a code can be replaced at most %d times", election.MaxCodeVersion)
+// ErrLastVersion is the error of replacing a code once too often.
+var ErrLastVersion = fmt.Errorf("a code can be replaced at most %d times", election.MaxCodeVersion)
 
 // reissueEntry needs the slot's member, since a code's key depends on their class.
 func (b *Book) reissueEntry(e store.Entry, version int) election.Entry {
-	key := b.id.Election.CodeKeys([]election.Code{b.code(e.Slot, e.Row, version)})[0]
+	key := b.id.Election.CodeKeys([]election.Code{b.CodeOf(e.Slot, e.Row, version)})[0]
 	return &election.Reissue{Registrar: b.id.Self.Index, Slot: e.Slot, Version: version, Key: key}
 }
 
-// change posts the entry, if any, that decide gives for each member. It posts
+// PostFor posts the entry, if any, that decide gives for each member. It posts
 // none if decide refuses any member.
-func (b *Book) change(ctx context.Context, ids []string, decide func(m member) (election.Entry, error)) (int, error) {
-	requests, err := b.requestsFor(ctx, ids, decide)
+func (b *Book) PostFor(ctx context.Context, ids []string, decide func(m Member) (election.Entry, error)) (int, error) {
+	requests, err := b.RequestsFor(ctx, ids, decide)
 	if err != nil {
 		return 0, err
 	}
-	return b.postNamed(ctx, requests)
+	return b.PostNamed(ctx, requests)
 }
 
-func (b *Book) requestsFor(ctx context.Context, ids []string, decide func(m member) (election.Entry, error)) ([]request, error) {
-	if err := b.sync(ctx); err != nil {
+// RequestsFor reads the board, and returns the requests that PostFor would post.
+func (b *Book) RequestsFor(ctx context.Context, ids []string, decide func(m Member) (election.Entry, error)) ([]Request, error) {
+	if err := b.Sync(ctx); err != nil {
 		return nil, err
 	}
-	list, err := b.findAll(ids)
+	list, err := b.FindAll(ids)
 	if err != nil {
 		return nil, err
 	}
-	var requests []request
+	var requests []Request
 	for _, m := range list {
 		entry, err := decide(m)
 		if err != nil {
 			return nil, err
 		}
 		if entry != nil {
-			requests = append(requests, request{id: m.ID(), slot: m.Slot, entry: entry})
+			requests = append(requests, Request{id: m.ID(), slot: m.Slot, entry: entry})
 		}
 	}
 	return requests, nil
 }
 
-// postNamed is postAll with an error that names each member whose request failed.
-func (b *Book) postNamed(ctx context.Context, requests []request) (int, error) {
+// PostNamed is postAll with an error that names each member whose request failed.
+func (b *Book) PostNamed(ctx context.Context, requests []Request) (int, error) {
 	n, err := b.postAll(ctx, requests)
 	var errs []error
 	for _, r := range requests {
@@ -191,8 +194,8 @@ func (b *Book) postNamed(ctx context.Context, requests []request) (int, error) {
 	return n, errors.Join(append(errs, err)...)
 }
 
-// A request is a strike or a replacement for the board, and why it failed.
-type request struct {
+// A Request is a strike or a replacement for the board, and why it failed.
+type Request struct {
 	id    string
 	slot  int
 	entry election.Entry
@@ -200,7 +203,7 @@ type request struct {
 }
 
 // postAll returns how many of some requests the board took, and then reads it. One refusal does not stop the others.
-func (b *Book) postAll(ctx context.Context, requests []request) (int, error) {
+func (b *Book) postAll(ctx context.Context, requests []Request) (int, error) {
 	if len(requests) == 0 {
 		return 0, nil
 	}
@@ -219,8 +222,8 @@ func (b *Book) postAll(ctx context.Context, requests []request) (int, error) {
 	if len(receipts) == 0 && errors.Is(requests[0].err, ErrUnconfirmed) {
 		return 0, nil // The board is out of reach.
 	}
-	defer b.reportAfter(ctx, len(requests))
-	return len(receipts), b.sync(ctx, receipts...)
+	defer b.ReportAfter(ctx, len(requests))
+	return len(receipts), b.Sync(ctx, receipts...)
 }
 
 // ErrUnconfirmed is the error of an entry that may have reached the board.
@@ -233,13 +236,13 @@ func (b *Book) post(ctx context.Context, slot int, entry election.Entry) (*recor
 		number = reissue.Version
 		detail = event.InJournal
 	}
-	if err := b.record(kind, slot, number, detail); err != nil {
+	if err := b.Record(kind, slot, number, detail); err != nil {
 		return nil, err
 	}
 	receipt, err := b.id.Board.Submit(ctx, b.id.Sign(entry))
 	switch taken, isTaken := errors.AsType[*boardapi.TakenError](err); {
 	case err == nil && kind == event.Reissued:
-		return receipt, b.record(event.ReissueTaken, slot, number, "")
+		return receipt, b.Record(event.ReissueTaken, slot, number, "")
 	case err == nil:
 		return receipt, nil
 	case isTaken && entry.Kind() == election.KindStrike:
@@ -250,12 +253,12 @@ func (b *Book) post(ctx context.Context, slot int, entry election.Entry) (*recor
 	return nil, err
 }
 
-// unfit returns an error that explains why a member's state rules out the change.
-func (m member) unfit() error {
+// Unfit returns an error that explains why a member's state rules out the change.
+func (m Member) Unfit() error {
 	return fmt.Errorf("member %q %s", m.ID(), map[State]string{
 		Unpublished: "is not on the roll yet: every registrar must first run 'hustings roll publish', and after the approval the officer 'hustings officer amend'",
 		Held:        "gets no code yet: " + whyHeld,
 		Claimed:     "has already claimed a credential, which nothing can undo",
 		Struck:      "was struck off the roll",
-	}[m.state])
+	}[m.State])
 }

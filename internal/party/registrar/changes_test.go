@@ -10,6 +10,7 @@ import (
 	"hustings/internal/party/registrar"
 	"hustings/internal/party/registrar/letter"
 	"hustings/internal/party/registrar/mailer"
+	"hustings/internal/party/registrar/sending"
 	"hustings/internal/protocol/election"
 	"hustings/internal/testkit/votertest"
 )
@@ -37,7 +38,7 @@ func TestChangesDuringThePollTakeEveryRegistrarAndTheOfficer(t *testing.T) {
 	p.add(numbered(3, 4))
 	must(o.Strike(ctx, []string{"m0", "m1", "m2"}))
 	must(p.second.Strike(ctx, []string{"m0", "m1"}))
-	wantTally(t, o.send(registrar.Selection{Again: true}), 0, 0)
+	wantTally(t, o.send(sending.Selection{Again: true}), 0, 0)
 	wantTally(t, must(o.Remind(ctx, o.server(), 1, letter.Options{})), 0, 0)
 	must(o.Reissue(ctx, []string{"m2"}))
 	wantTally(t, o.send(everyone), 0, 0)
@@ -54,7 +55,7 @@ func TestChangesDuringThePollTakeEveryRegistrarAndTheOfficer(t *testing.T) {
 func TestAMemberStruckDuringAMailingGetsNoCode(t *testing.T) {
 	p := newPoll(t, numbered(10, 30))
 	o := p.first
-	o.Progress = func(tally registrar.Tally) {
+	o.Progress = func(tally sending.Tally) {
 		if tally.Sent == 1 {
 			must(o.another().Strike(t.Context(), []string{"m29"}))
 		}
@@ -86,7 +87,7 @@ func TestAMemberWhomOnlyOneRegistrarWouldStrikeCanStillGetACode(t *testing.T) {
 	p.second.send(everyone)
 	p.Open()
 	must(p.first.Strike(t.Context(), []string{"m0"}))
-	if _, err := p.first.Send(t.Context(), p.first.server(), registrar.Selection{Members: []string{"m0"}}, letter.Options{}); err != nil {
+	if _, err := p.first.Send(t.Context(), p.first.server(), sending.Selection{Members: []string{"m0"}}, letter.Options{}); err != nil {
 		t.Fatal(err)
 	}
 	check(p.claimAs("m0"))
@@ -97,7 +98,7 @@ func TestMailHasThePresentTitleAndClosingTime(t *testing.T) {
 	o, officer := p.first, p.Cluster().Identity(election.Party{Role: election.Officer})
 	const title = "The right title"
 	deadline := p.Closes + 86400
-	o.Progress = func(tally registrar.Tally) {
+	o.Progress = func(tally sending.Tally) {
 		if tally.Sent == 1 {
 			must(officer.Board.Post(t.Context(), officer.Sign(&election.Correct{Number: 1, Place: election.Place{Contest: election.WholeElection}, Text: title})))
 			p.Open()
@@ -120,13 +121,13 @@ func TestMailHasThePresentTitleAndClosingTime(t *testing.T) {
 }
 
 // mailAcrossAStop has the officer stop the poll after a mailing's first mail, and then calls stopped with the stop's index.
-func mailAcrossAStop(t *testing.T, stopped func(o *office, index int64)) (registrar.Tally, error) {
+func mailAcrossAStop(t *testing.T, stopped func(o *office, index int64)) (sending.Tally, error) {
 	p := &poll{t: t, Poll: votertest.StartWithoutRoll(t, election.TestSmall, func(m *election.Manifest) { m.ClosesByHand = true })}
 	p.first, p.second = newOffice(t, p.Registrar(0)), newOffice(t, p.Registrar(1))
 	p.add(numbered(10, 30))
 	p.Open()
 	o, officer := p.first, p.Cluster().Identity(election.Party{Role: election.Officer})
-	o.Progress = func(tally registrar.Tally) {
+	o.Progress = func(tally sending.Tally) {
 		if tally.Sent == 1 {
 			stopped(o, must(officer.Board.Post(t.Context(), officer.Sign(&election.Stop{}))).Index)
 		}

@@ -10,7 +10,7 @@ import (
 	"strings"
 	"testing"
 
-	"hustings/internal/party/registrar"
+	"hustings/internal/party/registrar/importing"
 	"hustings/internal/party/registrar/members"
 	"hustings/internal/protocol/election"
 	"hustings/internal/testkit/electiontest"
@@ -25,7 +25,7 @@ func TestRegistrarsMustAgreeOnEachMembersClass(t *testing.T) {
 		{ID: "north", Title: "North coast", Weight: 1}, {ID: "societies", Title: "Societies", Weight: 250},
 	}})
 	first, second := newOffice(t, offlineIdentity(p, 0)), newOffice(t, offlineIdentity(p, 1))
-	load := func(o *office, text string, options registrar.ImportOptions) error {
+	load := func(o *office, text string, options importing.ImportOptions) error {
 		_, err := o.Import(listOf(text), options)
 		return err
 	}
@@ -35,17 +35,17 @@ func TestRegistrarsMustAgreeOnEachMembersClass(t *testing.T) {
 		"id,name,class\n1,Ann,\n":                             `line 2: the class ""`,
 		"id,name,class,votes\n1,Ann,north,1\n2,Q,north,250\n": "line 3: the list gives this member 250 votes, and the election gives them 1",
 	} {
-		wantError(t, load(first, text, registrar.ImportOptions{}), want)
+		wantError(t, load(first, text, importing.ImportOptions{}), want)
 	}
-	check(load(first, "id,name,class,votes\n1,Ann,North Coast,1\n2,Quay,SOCIETIES,250\n", registrar.ImportOptions{}))
-	check(load(first, "id,name\n1,Ann\n2,Quay\n", registrar.ImportOptions{}))
-	check(load(first, "id,name,class\n1,Ann,north\n2,Quay,\n3,Cy,\n", registrar.ImportOptions{SkipProblems: true}))
+	check(load(first, "id,name,class,votes\n1,Ann,North Coast,1\n2,Quay,SOCIETIES,250\n", importing.ImportOptions{}))
+	check(load(first, "id,name\n1,Ann\n2,Quay\n", importing.ImportOptions{}))
+	check(load(first, "id,name,class\n1,Ann,north\n2,Quay,\n3,Cy,\n", importing.ImportOptions{SkipProblems: true}))
 	first.reopen()
 
-	slots := registrar.ImportOptions{Slots: first.WriteSlots}
+	slots := importing.ImportOptions{Slots: first.WriteSlots}
 	wantError(t, load(second, "id,name,class\n1,Ann,north\n2,Quay,north\n", slots), `"2" is in the class "societies" on the first registrar's list, but in "north" on yours`)
 	check(load(second, "id,name,class\n1,Ann,north\n2,Quay,societies\n", slots))
-	wantError(t, load(second, "id,name,class\n1,Ann,north\n2,Quay,north\n", registrar.ImportOptions{}), "--slots")
+	wantError(t, load(second, "id,name,class\n1,Ann,north\n2,Quay,north\n", importing.ImportOptions{}), "--slots")
 }
 
 func TestATitleThatTwoClassesShareNamesNeither(t *testing.T) {
@@ -54,10 +54,10 @@ func TestATitleThatTwoClassesShareNamesNeither(t *testing.T) {
 		{ID: "staff", Title: "Staff", Weight: 1}, {ID: "retired", Title: "Staff", Weight: 1},
 	}}
 	list := listOf("id,name,class\n1,Pier,small\n2,Quay,Societies\n")
-	check(registrar.FitClasses(list, m, true))
+	check(importing.FitClasses(list, m, true))
 	wantError(t, list.Err(), `line 3: several classes have the title "Societies"`)
 	list = listOf("id,name,class\n1,Ann,Staff\n")
-	check(registrar.FitClasses(list, m, true))
+	check(importing.FitClasses(list, m, true))
 	var classes []string
 	check(list.Each(func(m members.Listed) error {
 		classes = append(classes, m.Member().Class)
@@ -70,7 +70,7 @@ func TestATitleThatTwoClassesShareNamesNeither(t *testing.T) {
 
 func TestAClassColumnGivesNoWeightWithoutClasses(t *testing.T) {
 	o, _ := offline(t)
-	_, err := o.Import(listOf("id,name,class,votes\n1,Quay,society,250\n"), registrar.ImportOptions{})
+	_, err := o.Import(listOf("id,name,class,votes\n1,Quay,society,250\n"), importing.ImportOptions{})
 	wantError(t, err, "the election gives them 1")
 }
 
@@ -82,14 +82,15 @@ func TestAFolderAndASlotFileOfVersion1StillOpen(t *testing.T) {
 	write(filepath.Join(dir, "members"), fmt.Sprintf("%s%x\n", rows, sha256.Sum256([]byte(rows))))
 	const event = "owned 2 0 "
 	write(filepath.Join(dir, "journal"), fmt.Sprintf("hustings-journal 1 %s registrar:1\n\n%08x %s", p.ID, crc32.ChecksumIEEE([]byte(event)), event))
-	first := &office{Book: must(openWithJournal(t, dir, t.TempDir(), id)), t: t, id: id, dir: dir}
+	first := &office{t: t, id: id, dir: dir}
+	first.use(must(openWithJournal(t, dir, t.TempDir(), id)))
 	if got := must(first.Members([]string{"m0", "m1"})); got[1].Describe() != "Member 1, m1@example.org" {
 		t.Errorf("got %+v", got)
 	}
 	if got := string(first.slotFile()); !strings.HasPrefix(got, fmt.Sprintf("hustings-slots 4 %s 2\n", p.ID)) || !slices.Equal(first.slots(), []string{"m1", "m0"}) {
 		t.Errorf("the slot file is %q", got)
 	}
-	must(newOffice(t, offlineIdentity(p, 1)).Import(list(numbered(0, 2)), registrar.ImportOptions{Slots: registrar.SlotsIn(fmt.Appendf(nil, "hustings-slots 1 %s\nm1\nm0\n", p.ID))}))
+	must(newOffice(t, offlineIdentity(p, 1)).Import(list(numbered(0, 2)), importing.ImportOptions{Slots: importing.SlotsIn(fmt.Appendf(nil, "hustings-slots 1 %s\nm1\nm0\n", p.ID))}))
 	check(first.Close())
 }
 
@@ -98,7 +99,7 @@ func TestACorrectedClassGivesTheDrawANewName(t *testing.T) {
 	p := electiontest.New(t, electiontest.Config{Classes: []election.ClassSpec{{ID: "a", Title: "A", Weight: 1}, {ID: "b", Title: "B", Weight: 1}}})
 	o := newOffice(t, offlineIdentity(p, 0))
 	heading := func(row string) string {
-		must(o.Import(listOf("id,name,class\n"+row), registrar.ImportOptions{}))
+		must(o.Import(listOf("id,name,class\n"+row), importing.ImportOptions{}))
 		line, _, _ := strings.Cut(string(o.slotFile()), "\n")
 		return line
 	}
@@ -114,7 +115,7 @@ func TestAMembersConstituenciesChooseTheirClass(t *testing.T) {
 	}}
 	read := func(text string, columns ...members.Column) (*members.List, error) {
 		list := must(members.Read(strings.NewReader(text), members.Options{Constituencies: m.ConstituencyColumns, Columns: columns}))
-		return list, errors.Join(registrar.FitClasses(list, m, true), registrar.FitClasses(list, m, true), list.Refusal(false))
+		return list, errors.Join(importing.FitClasses(list, m, true), importing.FitClasses(list, m, true), list.Refusal(false))
 	}
 	const rows = "1,Ann,1 High St,leeds,ASH\n2,Bo,2 High St,York,Yew\n3,Cy,3 High St,Leeds,Left Bank\n"
 	renamed := []members.Column{{Field: members.Class, Heading: "Kirk"}, {Field: members.Class, Heading: "Burgh"}}

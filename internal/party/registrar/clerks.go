@@ -51,7 +51,7 @@ func (c *Clerks) encode(hashes map[string]string) []byte {
 
 // edit fails if another command is doing the same.
 func (c *Clerks) edit(change func(hashes map[string]string) error) error {
-	turn, err := c.book.takeTurn(changingClerks)
+	turn, err := c.book.TakeTurn(changingClerks)
 	if err != nil {
 		return err
 	}

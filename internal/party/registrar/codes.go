@@ -19,8 +19,8 @@ import (
 type Codes struct {
 	registrar int
 	secret    [32]byte
-	// mailKey seals the ids of the mails that hold codes.
-	mailKey [32]byte
+	// MailKey seals the ids of the mails that hold codes.
+	MailKey [32]byte
 }
 
 // NewCodes returns the codes of the registrar whose key is key.

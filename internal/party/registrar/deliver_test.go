@@ -7,8 +7,9 @@ import (
 	"strings"
 	"testing"
 
-	"hustings/internal/party/registrar"
+	"hustings/internal/party/registrar/importing"
 	"hustings/internal/party/registrar/letter"
+	"hustings/internal/party/registrar/sending"
 	"hustings/internal/protocol/chunk"
 	"hustings/internal/protocol/election"
 	"hustings/internal/testkit/clustertest"
@@ -21,7 +22,7 @@ func TestAMemberWhoCannotVoteGetsNoCodeByName(t *testing.T) {
 	o, ctx := newPoll(t, numbered(0, 2)).first, t.Context()
 	must(o.Strike(ctx, []string{"m0"}))
 	wantError(t, o.Print(ctx, "m0", letter.Options{}), "was struck off the roll")
-	_, err := o.Send(ctx, o.server(), registrar.Selection{Members: []string{"m1", "m0"}}, letter.Options{})
+	_, err := o.Send(ctx, o.server(), sending.Selection{Members: []string{"m1", "m0"}}, letter.Options{})
 	wantError(t, err, "was struck off the roll")
 }
 
@@ -46,7 +47,7 @@ func TestAReplicaCannotPutItsOwnPictureInTheLetters(t *testing.T) {
 	replica := id.Peers(election.Board)[0]
 	id.Board = boardapi.NewClient(c.Election, []remote.Peer{{URL: replica.URL, Client: &http.Client{Transport: falseChunks{replica.Client.Transport}}}})
 	o := newOffice(t, id)
-	must(o.Import(list(numbered(0, 1)), registrar.ImportOptions{}))
+	must(o.Import(list(numbered(0, 1)), importing.ImportOptions{}))
 	check(o.Publish(c.Ctx))
 	wantError(t, o.Print(c.Ctx, "m0", letter.Options{}), chunk.ErrDamaged.Error())
 }

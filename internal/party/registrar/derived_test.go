@@ -3,7 +3,7 @@ package registrar_test
 import (
 	"testing"
 
-	"hustings/internal/party/registrar"
+	"hustings/internal/party/registrar/importing"
 	"hustings/internal/protocol/election"
 	"hustings/internal/testkit/votertest"
 )
@@ -32,10 +32,10 @@ func startWithoutIDs(t *testing.T) *poll {
 func TestASharedAddressChangesNoID(t *testing.T) {
 	p := startWithoutIDs(t)
 	const bea = "Bea Fox,fox@example.org\n"
-	wantCounts(t, p.relist(noIDs+al+ann+bo+bea), registrar.Counts{Added: 2, Unchanged: 2})
+	wantCounts(t, p.relist(noIDs+al+ann+bo+bea), importing.Counts{Added: 2, Unchanged: 2})
 	amend(p)
 	p.sendAll()
-	wantCounts(t, p.relist(noIDs+al+ann+bea), registrar.Counts{Strike: 1, Unchanged: 3})
+	wantCounts(t, p.relist(noIDs+al+ann+bea), importing.Counts{Strike: 1, Unchanged: 3})
 	amend(p)
 	check(p.claimAs("Bea Fox <fox@example.org>"))
 
@@ -53,15 +53,15 @@ func TestAVoterReturnsWithAnotherAddress(t *testing.T) {
 	p.relist(noIDs + bo)
 	_, err := p.first.Import(listOf(noIDs+bo+"Lee Ann,new@example.org\n"), confirmed(nil))
 	wantError(t, err, `line 3: "new@example.org" has the name of "lee@example.org", who has used their code`)
-	wantCounts(t, p.relist(noIDs+bo+"Ann Lee,new@example.org,yes\n"), registrar.Counts{Added: 1, Unchanged: 1})
+	wantCounts(t, p.relist(noIDs+bo+"Ann Lee,new@example.org,yes\n"), importing.Counts{Added: 1, Unchanged: 1})
 }
 
 func TestPaperNeedsIDs(t *testing.T) {
 	t.Parallel()
 	paper := &election.Manifest{ReturnAddress: "Freepost"}
-	if registrar.FitClasses(listOf(noIDs+ann), paper, true) == nil {
+	if importing.FitClasses(listOf(noIDs+ann), paper, true) == nil {
 		t.Error("an election with paper took a list without ids")
 	}
-	check(registrar.FitClasses(list(numbered(0, 1)), paper, true))
-	check(registrar.FitClasses(listOf(noIDs+ann), &election.Manifest{}, true))
+	check(importing.FitClasses(list(numbered(0, 1)), paper, true))
+	check(importing.FitClasses(listOf(noIDs+ann), &election.Manifest{}, true))
 }

@@ -17,9 +17,10 @@ import (
 
 	"github.com/emersion/go-smtp"
 
-	"hustings/internal/party/registrar"
 	"hustings/internal/party/registrar/desk"
+	"hustings/internal/party/registrar/importing"
 	"hustings/internal/party/registrar/letter"
+	"hustings/internal/party/registrar/sending"
 	"hustings/internal/party/registrar/smtptest"
 )
 
@@ -27,17 +28,17 @@ func TestAMailingLeavesTheBookOpenToOthers(t *testing.T) {
 	p, ctx := newPoll(t, numbered(10, 40)+"post,P,\n"), t.Context()
 	o, other := p.first, p.first.another()
 	var merge []string
-	o.Progress = func(tally registrar.Tally) {
+	o.Progress = func(tally sending.Tally) {
 		if tally.Sent != 1 {
 			return
 		}
 		_, err := other.Send(ctx, o.server(), everyone, letter.Options{})
 		wantError(t, err, "another command is mailing codes")
-		wantTally(t, other.send(registrar.Selection{Members: []string{"m39"}}), 1, 0)
+		wantTally(t, other.send(sending.Selection{Members: []string{"m39"}}), 1, 0)
 		must(other.Reissue(ctx, []string{"m38"}))
 		other.correct(plain + "m37,Member 37,new@example.org\n")
-		_, _, errLetter := other.Letters(ctx, t.TempDir(), registrar.Selection{Members: []string{"m36"}}, letter.Options{})
-		merge, _, err = other.Export(ctx, t.TempDir(), registrar.Selection{Postal: true}, letter.Options{})
+		_, _, errLetter := other.Letters(ctx, t.TempDir(), sending.Selection{Members: []string{"m36"}}, letter.Options{})
+		merge, _, err = other.Export(ctx, t.TempDir(), sending.Selection{Postal: true}, letter.Options{})
 		check(errors.Join(err, errLetter))
 	}
 	wantTally(t, o.send(everyone), 28, 0)
@@ -58,7 +59,7 @@ type clerk struct {
 
 func (o *office) openDesk() string {
 	check(o.Index(o.t.Context(), func() {}))
-	server := httptest.NewServer(desk.New(desk.Config{Book: o.Book, Clerks: o.clerks(), Mail: o.server()}))
+	server := httptest.NewServer(desk.New(desk.Config{Desk: o.Desk, Clerks: o.clerks(), Mail: o.server()}))
 	o.t.Cleanup(server.Close)
 	return server.URL
 }
@@ -154,7 +155,7 @@ func TestAChangedAddressIsToldToTheOldOne(t *testing.T) {
 	if smtptest.Codes(notice) != nil || strings.Contains(notice, "Low Rd") {
 		t.Errorf("got %s", notice)
 	}
-	edit := registrar.Edit{Shown: registrar.Addresses{Email: "zoe@example.org"}, Typed: registrar.Addresses{Email: "other@example.org"}}
+	edit := importing.Edit{Shown: importing.Addresses{Email: "zoe@example.org"}, Typed: importing.Addresses{Email: "other@example.org"}}
 	check(o.Correct(t.Context(), nil, "m0", edit, letter.Options{}))
 	if h := must(o.History(t.Context(), "m0")); !h.Untold {
 		t.Errorf("got %+v", h)
@@ -191,7 +192,7 @@ func TestCommandsThatWriteToOneFolderAtOnceLoseNoLetter(t *testing.T) {
 	for i := range commands {
 		writing.Go(func() {
 			var err error
-			files[i], _, err = o.Letters(t.Context(), dir, registrar.Selection{Members: []string{fmt.Sprint("m", i)}}, letter.Options{})
+			files[i], _, err = o.Letters(t.Context(), dir, sending.Selection{Members: []string{fmt.Sprint("m", i)}}, letter.Options{})
 			check(err)
 		})
 	}

@@ -17,10 +17,11 @@ import (
 // A slot is disputed if the registrars have not all published it in the same class. The board treats it as struck,
 // but no entry says so: the classes are in the rows of the registrars' lists.
 
-const dispute = "the registrars have published this member in different classes, so they cannot vote until every registrar has imported a list with the same class, and readmitted them"
+// WhyDisputed explains such a slot to the registrar.
+const WhyDisputed = "the registrars have published this member in different classes, so they cannot vote until every registrar has imported a list with the same class, and readmitted them"
 
 // findDisputes compares the classes of the slots that every registrar has published since it last did.
-func (b *Book) findDisputes(ctx context.Context, v *boardView) error {
+func (b *Book) findDisputes(ctx context.Context, v *View) error {
 	e, first, end := b.id.Election, v.Compared, slices.Min(v.Lengths)
 	if len(e.Classes) == 1 || len(e.Registrars) == 1 || first >= end {
 		return nil

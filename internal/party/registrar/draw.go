@@ -14,15 +14,10 @@ import (
 // The board cannot show whose a slot is, and no member can vote with codes from two orders of the slots. So the first
 // registrar gives each order that it draws a random name, which goes with the slot file and with its keys on the board.
 
-// noteDraw records the name of the order of the slots as they now are.
-func (c *comparison) noteDraw(draw election.Draw) {
-	c.change.Events = append(c.change.Events, c.book.event(event.Drawn, event.NoSlot, c.change.First+c.change.Added.Count, hex.EncodeToString(draw[:])))
-}
-
-// drawOf returns the name of the order of the book's first slots, or zero if it has none.
-func (b *Book) drawOf(slots int) (draw election.Draw, err error) {
+// DrawOf returns the name of the order of the book's first slots, or zero if it has none.
+func (b *Book) DrawOf(slots int) (draw election.Draw, err error) {
 	name := ""
-	err = b.db.EventsOf(event.NoSlot, func(e event.Event) {
+	err = b.DB.EventsOf(event.NoSlot, func(e event.Event) {
 		if e.Kind == event.Drawn && e.Number == slots {
 			name = e.Detail
 		}
@@ -30,10 +25,11 @@ func (b *Book) drawOf(slots int) (draw election.Draw, err error) {
 	if err != nil {
 		return draw, err
 	}
-	return parseDraw(name)
+	return ParseDraw(name)
 }
 
-func parseDraw(name string) (draw election.Draw, err error) {
+// ParseDraw reads the name of a draw, which may be empty.
+func ParseDraw(name string) (draw election.Draw, err error) {
 	decoded, err := hex.DecodeString(name)
 	if err != nil || name != "" && len(decoded) != len(draw) {
 		return draw, fmt.Errorf("%.40q is not the name of a draw", name)
@@ -49,11 +45,11 @@ func (b *Book) awaitSameDraw(ctx context.Context) error {
 	}
 	first := b.id.Election.Registrars[0].Name
 	for told := false; ; told = true {
-		if err := b.sync(ctx); err != nil {
+		if err := b.Sync(ctx); err != nil {
 			return err
 		}
-		v, size := b.view(), b.Len()
-		if v.Lengths[v.self] == size || v.LastCall {
+		v, size := b.View(), b.Len()
+		if v.Lengths[v.Self] == size || v.LastCall {
 			return nil // There is nothing that could be published.
 		}
 		// If the first has published fewer slots than this book has, the rest may be to come.
@@ -66,7 +62,7 @@ func (b *Book) awaitSameDraw(ctx context.Context) error {
 			}
 		}
 		if !told {
-			b.warn(fmt.Errorf("waiting for %s to publish these slots first, since it may yet draw them again", first))
+			b.WarnOf(fmt.Errorf("waiting for %s to publish these slots first, since it may yet draw them again", first))
 		}
 		if !wait.Sleep(ctx, time.Second) {
 			return fmt.Errorf("%s has yet to publish these slots: %w", first, context.Cause(ctx))
@@ -76,8 +72,8 @@ func (b *Book) awaitSameDraw(ctx context.Context) error {
 
 // sharesDraw reports whether the first registrar has published the order of the book's first slots.
 // If either has no name for it, only a slot file's word that they are published shows that.
-func (b *Book) sharesDraw(v *boardView, slots int) (bool, error) {
-	own, err := b.drawOf(slots)
+func (b *Book) sharesDraw(v *View, slots int) (bool, error) {
+	own, err := b.DrawOf(slots)
 	if none := (election.Draw{}); own == none || v.Draws[slots] == none {
 		return b.Owned() >= slots, err
 	}

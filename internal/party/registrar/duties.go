@@ -24,101 +24,101 @@ type holds struct {
 	slots map[int]bool
 }
 
-func (h holds) covers(slot int) bool {
+func (h holds) Covers(slot int) bool {
 	_, held := h.slots[slot]
 	return held || h.blocked && slot >= h.from
 }
 
 // isDone reports whether nothing more can or need be done about a duty.
-func (v *boardView) isDone(d store.Duty) bool {
-	return v.isStruck(d.Slot) || d.Version > 0 && v.Versions[d.Slot] >= d.Version || d.Holds == store.HoldsNone && v.claimed(d.Slot)
+func (v *View) isDone(d store.Duty) bool {
+	return v.IsStruck(d.Slot) || d.Version > 0 && v.Versions[d.Slot] >= d.Version || d.Holds == store.HoldsNone && v.Claimed(d.Slot)
 }
 
-// blocks reports whether other slots' codes wait for a duty.
-func (v *boardView) blocks(d store.Duty) bool { return d.Holds != store.HoldsNone && !v.isDone(d) }
+// Blocks reports whether other slots' codes wait for a duty.
+func (v *View) Blocks(d store.Duty) bool { return d.Holds != store.HoldsNone && !v.isDone(d) }
 
 // findHolds reads the duties afresh, since any process may have added some.
-func (b *Book) findHolds(v *boardView) error {
-	if b.db == nil {
+func (b *Book) findHolds(v *View) error {
+	if b.DB == nil {
 		return nil
 	}
-	duties, err := b.db.Duties()
+	duties, err := b.DB.Duties()
 	if err != nil {
 		return err
 	}
-	h := holds{blocked: slices.ContainsFunc(duties, v.blocks), from: math.MaxInt, slots: map[int]bool{}}
+	h := holds{blocked: slices.ContainsFunc(duties, v.Blocks), from: math.MaxInt, slots: map[int]bool{}}
 	for _, d := range duties {
 		done := v.isDone(d)
 		if !done {
 			h.undone++
 		}
-		if !done && v.claimed(d.Slot) {
+		if !done && v.Claimed(d.Slot) {
 			h.claimed++
 		}
-		if v.blocks(d) {
+		if v.Blocks(d) {
 			h.from = min(h.from, d.Holds)
 		}
 		if !done || h.blocked && d.Holds != store.HoldsNone {
 			h.slots[d.Slot] = h.slots[d.Slot] || !done && d.Version > 0
 		}
 	}
-	v.holds = h
+	v.Holds = h
 	return nil
 }
 
 // Settle posts the strikes and replacements that imports and corrections have called for. It can safely be repeated.
 // Once the officer has approved the roll, a strike is only a request: every registrar and the officer must agree.
 func (b *Book) Settle(ctx context.Context) error {
-	if err := b.sync(ctx); err != nil {
+	if err := b.Sync(ctx); err != nil {
 		return err
 	}
-	return b.settle(ctx)
+	return b.SettleAsRead(ctx)
 }
 
-// settle is Settle by the last reading of the board.
-func (b *Book) settle(ctx context.Context) error {
-	duties, err := b.db.Duties()
+// SettleAsRead is Settle by the last reading of the board.
+func (b *Book) SettleAsRead(ctx context.Context) error {
+	duties, err := b.DB.Duties()
 	if err != nil {
 		return err
 	}
-	v := b.view()
-	var due []request
+	v := b.View()
+	var due []Request
 	for _, d := range duties {
 		switch {
-		case v.isDone(d) || v.claimed(d.Slot) || b.isEarly(v, d) || v.isEnding():
+		case v.isDone(d) || v.Claimed(d.Slot) || b.isEarly(v, d) || v.IsEnding():
 		case d.Version > 0:
 			holder, err := b.recalledFrom(d.Slot)
 			if err != nil {
 				return err
 			}
-			due = append(due, request{slot: d.Slot, entry: b.reissueEntry(holder, v.Versions[d.Slot]+1)})
-		case !v.isAsked(d.Slot):
-			due = append(due, request{slot: d.Slot, entry: b.strikeEntry(d.Slot)})
+			due = append(due, Request{slot: d.Slot, entry: b.reissueEntry(holder, v.Versions[d.Slot]+1)})
+		case !v.IsAsked(d.Slot):
+			due = append(due, Request{slot: d.Slot, entry: b.strikeEntry(d.Slot)})
 		}
 	}
 	if _, err := b.postAll(ctx, due); err != nil {
 		return err
 	}
-	v = b.view()
+	v = b.View()
 	// A slot that claimed while its entry was on the way is left for a person.
 	for _, r := range due {
-		if r.err != nil && !v.claimed(r.slot) {
+		if r.err != nil && !v.Claimed(r.slot) {
 			return fmt.Errorf("the board lacks a strike or a replacement, which 'hustings roll publish' asks for again: %w", r.err)
 		}
 	}
 	// While any duty blocks, those that are done still say whose new codes wait for it.
-	blocked := slices.ContainsFunc(duties, v.blocks)
+	blocked := slices.ContainsFunc(duties, v.Blocks)
 	done := slices.DeleteFunc(duties, func(d store.Duty) bool { return !v.isDone(d) || blocked && d.Holds != store.HoldsNone })
 	if len(done) == 0 {
 		return nil
 	}
-	return b.db.Write(store.Change{Cleared: done})
+	return b.DB.Write(store.Change{Cleared: done})
 }
 
 // isEarly reports whether the board would refuse a duty's entry because its slot has yet to join the roll.
-func (b *Book) isEarly(v *boardView, d store.Duty) bool {
+func (b *Book) isEarly(v *View, d store.Duty) bool {
 	if d.Version == 0 && v.Fixed {
-		return d.Slot >= v.Lengths[v.self]
+		return d.Slot >= v.Lengths[v.Self]
 	}
 	return d.Slot >= v.Size
 }
@@ -126,7 +126,7 @@ func (b *Book) isEarly(v *boardView, d store.Duty) bool {
 // recalledFrom returns the member whose code a duty replaces. The change that owed the duty stored them with it.
 func (b *Book) recalledFrom(slot int) (store.Entry, error) {
 	holder := store.Entry{Slot: slot}
-	err := b.db.EventsOf(slot, func(e event.Event) {
+	err := b.DB.EventsOf(slot, func(e event.Event) {
 		if e.Is(event.Recalled, event.PaperCancelled) && e.Was != "" {
 			holder.Row = e.Was
 		}

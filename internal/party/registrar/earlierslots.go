@@ -9,22 +9,23 @@ import (
 
 // A member who changes class gets a new slot at once, and keeps the earlier one until the officer amends the roll.
 
-// earlierSlots holds, by member, the superseded slots whose codes still work.
-type earlierSlots map[members.Key][]store.Entry
+// EarlierSlots holds, by member, the superseded slots whose codes still work.
+type EarlierSlots map[members.Key][]store.Entry
 
-func (b *Book) earlierSlots(v *boardView) (earlierSlots, error) {
-	superseded, err := b.db.Superseded()
-	live := earlierSlots{}
+// EarlierSlots returns those of the book, by a view.
+func (b *Book) EarlierSlots(v *View) (EarlierSlots, error) {
+	superseded, err := b.DB.Superseded()
+	live := EarlierSlots{}
 	for _, e := range superseded {
-		if key := members.KeyOf(e.ID()); v.hasLiveCode(e.Slot) {
+		if key := members.KeyOf(e.ID()); v.HasLiveCode(e.Slot) {
 			live[key] = append(live[key], e)
 		}
 	}
 	return live, err
 }
 
-// checkCorrectable refuses a correction that would reach only a member's new slot.
-func (s earlierSlots) checkCorrectable(id string) error {
+// CheckCorrectable refuses a correction that would reach only a member's new slot.
+func (s EarlierSlots) CheckCorrectable(id string) error {
 	if s[members.KeyOf(id)] == nil {
 		return nil
 	}

@@ -10,7 +10,7 @@ import (
 	"testing"
 
 	"hustings/internal/party/officer"
-	"hustings/internal/party/registrar"
+	"hustings/internal/party/registrar/importing"
 	"hustings/internal/protocol/election"
 )
 
@@ -183,9 +183,9 @@ var errMended = errors.New("the list has to be mended")
 
 // load imports the list at both registrars, who confirm every number that is true.
 func (s *society) load() {
-	o := registrar.ImportOptions{}
-	o.Decide = func(decisions []registrar.Decision) error {
-		if slices.ContainsFunc(decisions, func(d registrar.Decision) bool { return d.Flag == "claimed" }) && s.mend() {
+	o := importing.ImportOptions{}
+	o.Decide = func(decisions []importing.Decision) error {
+		if slices.ContainsFunc(decisions, func(d importing.Decision) bool { return d.Flag == "claimed" }) && s.mend() {
 			return errMended
 		}
 		return nil

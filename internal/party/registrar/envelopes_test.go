@@ -8,9 +8,9 @@ import (
 	"strings"
 	"testing"
 
-	"hustings/internal/party/registrar"
 	"hustings/internal/party/registrar/letter"
 	"hustings/internal/party/registrar/paper"
+	"hustings/internal/party/registrar/sending"
 	"hustings/internal/protocol/election"
 	"hustings/internal/testkit/electiontest"
 	"hustings/internal/testkit/votertest"
@@ -23,9 +23,9 @@ var (
 
 // slips returns the return codes of a member who has a letter from the first registrar, and a mail from the second.
 func (p *poll) slips(id string) []string {
-	files, _, err := p.first.Letters(p.t.Context(), p.t.TempDir(), registrar.Selection{Members: []string{id}}, letter.Options{})
+	files, _, err := p.first.Letters(p.t.Context(), p.t.TempDir(), sending.Selection{Members: []string{id}}, letter.Options{})
 	check(err)
-	p.second.send(registrar.Selection{Members: []string{id}})
+	p.second.send(sending.Selection{Members: []string{id}})
 	mails := p.second.smtp.Messages()
 	return []string{printedReturnCode.FindStringSubmatch(read(files[0]))[1], mailedReturnCode.FindStringSubmatch(mails[len(mails)-1].Body)[1]}
 }
@@ -63,7 +63,7 @@ func newPaperPollOf(t *testing.T, members int) *poll {
 	p.second = newOffice(t, p.Registrar(1))
 	p.add(numbered(0, members))
 	p.Open()
-	p.first.send(registrar.Selection{})
+	p.first.send(sending.Selection{})
 	return p
 }
 
@@ -154,10 +154,10 @@ func TestAVoidedEnvelopeIsTold(t *testing.T) {
 	says(slices.Collect(moved.Lines()), "envelope")
 	check(o.Settle(ctx))
 	says(must(o.History(ctx, "m0")).Tell, "will not count")
-	o.send(registrar.Selection{})
+	o.send(sending.Selection{})
 	mails := o.smtp.Messages()
 	says(mails[len(mails)-1].Body, "will not count")
-	files, _, err := o.Letters(ctx, t.TempDir(), registrar.Selection{Members: []string{"m0"}}, letter.Options{})
+	files, _, err := o.Letters(ctx, t.TempDir(), sending.Selection{Members: []string{"m0"}}, letter.Options{})
 	check(err)
 	says(read(files[0]), "will not count")
 }

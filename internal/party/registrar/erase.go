@@ -70,11 +70,11 @@ func (b *Book) checkErasable() error {
 		return err
 	}
 	if _, err := os.Stat(b.dir); errors.Is(err, fs.ErrNotExist) {
-		return errEmpty // A mistyped name must not leave the real folder whole.
+		return ErrEmpty // A mistyped name must not leave the real folder whole.
 	}
 	_, err := Locate(b.keyDir, b.id)
 	if errors.Is(err, fs.ErrNotExist) {
-		return errEmpty
+		return ErrEmpty
 	}
 	return err
 }
@@ -82,12 +82,12 @@ func (b *Book) checkErasable() error {
 // checkOver does not go by the clock, since the poll may have been extended, and an outage holds it open.
 func (b *Book) checkOver(ctx context.Context, published *record.Log) (err error) {
 	if published == nil {
-		err = b.readBoard(ctx)
+		err = b.ReadBoard(ctx)
 	} else {
 		err = b.readRecord(ctx, published)
 	}
 	switch {
-	case b.view().Result:
+	case b.View().Result:
 		return nil
 	case err == nil:
 		return errors.New("the log shows no result yet, and members may still need their codes")
@@ -101,5 +101,5 @@ func (b *Book) readRecord(ctx context.Context, log *record.Log) error {
 	if err != nil {
 		return err
 	}
-	return log.Read(ctx, checkpoint, max(checkpoint.N-1, 0), func(_ int64, entries [][]byte) error { return b.view().apply(b.id.Election, entries) })
+	return log.Read(ctx, checkpoint, max(checkpoint.N-1, 0), func(_ int64, entries [][]byte) error { return b.View().apply(b.id.Election, entries) })
 }

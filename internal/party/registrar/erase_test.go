@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"hustings/internal/party/registrar"
+	"hustings/internal/party/registrar/importing"
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
 	"hustings/internal/server/identity"
@@ -46,8 +47,8 @@ func TestEraseLeavesNoMemberOnceThePollIsOver(t *testing.T) {
 			}
 		}
 		o := newOffice(t, must(identity.New(poll.Election, network, poll.Key(election.Registrar, 0), election.Registrar)))
-		must(o.Import(list(numbered(0, 3)), registrar.ImportOptions{}))
-		must(o.Import(list(numbered(0, 1)+"m1,Member One,\n"+numbered(2, 5)), registrar.ImportOptions{}))
+		must(o.Import(list(numbered(0, 3)), importing.ImportOptions{}))
+		must(o.Import(list(numbered(0, 1)+"m1,Member One,\n"+numbered(2, 5)), importing.ImportOptions{}))
 		wantError(t, registrar.Erase(t.Context(), o.dir, o.keys, o.id, nil, agree), "in use")
 		check(o.Close())
 		return o, record.OpenFolder(poll.Election, dir)
@@ -65,7 +66,8 @@ func TestEraseLeavesNoMemberOnceThePollIsOver(t *testing.T) {
 	wantError(t, registrar.Erase(t.Context(), running.dir, running.keys, over.id, final, agree), "another election")
 	wantError(t, registrar.Erase(t.Context(), over.dir, over.keys, over.id, final, func() error { return errors.New("not yet") }), "not yet")
 
-	twin := &office{Book: must(registrar.Open(t.TempDir(), over.keys, over.id)), t: t}
+	twin := &office{t: t}
+	twin.use(must(registrar.Open(t.TempDir(), over.keys, over.id)))
 	defer twin.Close()
 	locator, _ := twin.Locator()
 	// A second name for the file shows what becomes of its bytes.
@@ -80,7 +82,7 @@ func TestEraseLeavesNoMemberOnceThePollIsOver(t *testing.T) {
 		}
 	}
 	// A copy that still runs writes nothing more.
-	_, err := twin.Import(list(numbered(0, 6)), registrar.ImportOptions{})
+	_, err := twin.Import(list(numbered(0, 6)), importing.ImportOptions{})
 	wantError(t, err, "erased")
 	for _, path := range append(must(filepath.Glob(filepath.Join(locator.Place.Folder, "*", "*"))), must(filepath.Glob(filepath.Join(over.keys, "*")))...) {
 		if text := read(path); len(text) > 100 {

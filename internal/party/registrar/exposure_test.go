@@ -6,14 +6,14 @@ import (
 	"strings"
 	"testing"
 
-	"hustings/internal/party/registrar"
 	"hustings/internal/party/registrar/letter"
 	"hustings/internal/party/registrar/members"
+	"hustings/internal/party/registrar/sending"
 	"hustings/internal/party/registrar/smtptest"
 	"hustings/internal/testkit/electiontest"
 )
 
-func only(ids ...string) registrar.Selection { return registrar.Selection{Members: ids} }
+func only(ids ...string) sending.Selection { return sending.Selection{Members: ids} }
 
 // newPostalPoll takes paper, and its first registrar has postal addresses. Nothing has been sent.
 func newPostalPoll(t *testing.T) *poll {
@@ -39,7 +39,7 @@ func TestAnOldMailboxCannotVoteByPost(t *testing.T) {
 		t.Errorf("the first registrar mailed its return code: %s", mail)
 	}
 	merged := o.exported(only("m1"))[0]
-	posted := o.exported(registrar.Selection{Members: []string{"m2"}, Postal: true})[0]
+	posted := o.exported(sending.Selection{Members: []string{"m2"}, Postal: true})[0]
 	o.correct("id,email\nm1,one@example.org\nm2,two@example.org\n")
 	if p.counts(merged["return_code"]) || !p.counts(posted["return_code"]) || posted["email"] != "" {
 		t.Errorf("only the second of these should count: %v, %v", merged, posted)
@@ -54,7 +54,7 @@ func TestReturnCodesThatTheFifthReleaseMailed(t *testing.T) {
 	o.letterFor("m1")
 	var mailed []string
 	for _, id := range []string{"m0", "m1", "m2"} {
-		mailed = append(mailed, o.ReturnCodeOf(o.code(id)))
+		mailed = append(mailed, o.ReturnCode(o.code(id), ""))
 	}
 	o.correct("id,email\nm0,zero@example.org\nm1,one@example.org\n")
 	o.send(everyone)
@@ -191,12 +191,12 @@ func TestEachFileOfLettersHasThePresentBallotPaper(t *testing.T) {
 	t.Parallel()
 	p := editedPoll(t, numbered(0, 501), electiontest.TakePaper)
 	p.Open()
-	p.first.Progress = func(tally registrar.Tally) {
+	p.first.Progress = func(tally sending.Tally) {
 		if tally.Sent < tally.Total {
 			p.Reword()
 		}
 	}
-	files, _, err := p.first.Letters(t.Context(), t.TempDir(), registrar.Selection{All: true}, letter.Options{})
+	files, _, err := p.first.Letters(t.Context(), t.TempDir(), sending.Selection{All: true}, letter.Options{})
 	check(err)
 	if strings.Contains(read(files[0]), "Do NOT") || !strings.Contains(read(files[1]), "Do NOT") {
 		t.Error("only the second file should have the corrected text")

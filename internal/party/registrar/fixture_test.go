@@ -10,9 +10,12 @@ import (
 	"time"
 
 	"hustings/internal/party/registrar"
+	"hustings/internal/party/registrar/helpdesk"
+	"hustings/internal/party/registrar/importing"
 	"hustings/internal/party/registrar/letter"
 	"hustings/internal/party/registrar/mailer"
 	"hustings/internal/party/registrar/members"
+	"hustings/internal/party/registrar/sending"
 	"hustings/internal/party/registrar/smtptest"
 	"hustings/internal/protocol/election"
 	"hustings/internal/server/node"
@@ -56,6 +59,8 @@ func numbered(lo, hi int) (rows string) {
 // office is one registrar, with a mail server of its own.
 type office struct {
 	*registrar.Book
+	*helpdesk.Desk
+	*importing.Importer
 	t    testing.TB
 	id   *node.Identity
 	dir  string
@@ -65,9 +70,22 @@ type office struct {
 
 func newOffice(t testing.TB, id *node.Identity) *office {
 	o := &office{t: t, id: id, dir: t.TempDir(), keys: t.TempDir(), smtp: smtptest.Start(t, smtptest.Options{})}
-	o.Book = must(openWithJournal(t, o.dir, o.keys, id))
+	o.use(must(openWithJournal(t, o.dir, o.keys, id)))
 	t.Cleanup(func() { _ = o.Close() })
 	return o
+}
+
+// use gives the office another book.
+func (o *office) use(book *registrar.Book) {
+	o.Book = book
+	o.Desk = helpdesk.New(book)
+	o.Importer = importing.New(book)
+}
+
+// CancelPaperAndDie does as much of CancelPaper as needs no answer from the board.
+func (o *office) CancelPaperAndDie(id string) error {
+	_, err := o.NoteCancellations(o.t.Context(), []string{id})
+	return err
 }
 
 // openWithJournal gives a registrar a journal of its own, unless its key folder has one.
@@ -79,10 +97,10 @@ func openWithJournal(t testing.TB, dir, keys string, id *node.Identity) (*regist
 }
 
 // Import is the book's, in the test's context. It checks that a list is stored as it would be proposed.
-func (o *office) Import(list *members.List, options registrar.ImportOptions) (*registrar.Difference, error) {
+func (o *office) Import(list *members.List, options importing.ImportOptions) (*importing.Difference, error) {
 	var proposed bytes.Buffer
-	options.Agree = func(order registrar.Order) error { return order.Write(&proposed) }
-	d, err := o.Book.Import(o.t.Context(), list, options)
+	options.Agree = func(order importing.Order) error { return order.Write(&proposed) }
+	d, err := o.Importer.Import(o.t.Context(), list, options)
 	if err == nil && proposed.Len() > 0 && !bytes.Equal(proposed.Bytes(), o.slotFile()) {
 		o.t.Errorf("the slots were proposed as\n%s\nand stored as\n%s", &proposed, o.slotFile())
 	}
@@ -90,16 +108,16 @@ func (o *office) Import(list *members.List, options registrar.ImportOptions) (*r
 }
 
 // confirmed returns the options of a registrar who confirms every number.
-func confirmed(slots []byte) (o registrar.ImportOptions) {
+func confirmed(slots []byte) (o importing.ImportOptions) {
 	if slots != nil {
-		o.Slots = registrar.SlotsIn(slots)
+		o.Slots = importing.SlotsIn(slots)
 	}
-	o.Decide = func([]registrar.Decision) error { return nil }
+	o.Decide = func([]importing.Decision) error { return nil }
 	return o
 }
 
 // correct applies a file of corrections.
-func (o *office) correct(text string) registrar.Counts {
+func (o *office) correct(text string) importing.Counts {
 	list := must(members.Read(strings.NewReader(text), members.Options{Corrections: true}))
 	d := must(o.CorrectAll(o.t.Context(), list, confirmed(nil).Confirmer))
 	if d.Replace > 0 {
@@ -111,13 +129,13 @@ func (o *office) correct(text string) registrar.Counts {
 // reopen leaves the office with nothing but what is on disk.
 func (o *office) reopen() {
 	check(o.Close())
-	o.Book = must(registrar.Open(o.dir, o.keys, o.id))
+	o.use(must(registrar.Open(o.dir, o.keys, o.id)))
 }
 
 // another opens the book as a second process would.
 func (o *office) another() *office {
 	other := *o
-	other.Book = must(registrar.Open(o.dir, o.keys, o.id))
+	other.use(must(registrar.Open(o.dir, o.keys, o.id)))
 	o.t.Cleanup(func() { _ = other.Close() })
 	return &other
 }
@@ -126,7 +144,7 @@ func (o *office) server() *mailer.Server {
 	return must(mailer.New(mailer.Config{URLs: []string{o.smtp.URL}, From: "vote@example.org", Rate: 1e4, Pause: time.Millisecond}))
 }
 
-func (o *office) send(s registrar.Selection) registrar.Tally {
+func (o *office) send(s sending.Selection) sending.Tally {
 	return must(o.Send(o.t.Context(), o.server(), s, letter.Options{}))
 }
 
@@ -187,8 +205,8 @@ func startPoll(t testing.TB, rows string) *poll {
 // add has both registrars import and publish members.
 func (p *poll) add(rows string) {
 	p.rows += rows
-	must(p.first.Import(list(p.rows), registrar.ImportOptions{}))
-	must(p.second.Import(list(p.rows), registrar.ImportOptions{Slots: p.first.WriteSlots}))
+	must(p.first.Import(list(p.rows), importing.ImportOptions{}))
+	must(p.second.Import(list(p.rows), importing.ImportOptions{Slots: p.first.WriteSlots}))
 	check(errors.Join(p.first.Publish(p.t.Context()), p.second.Publish(p.t.Context())))
 }
 

@@ -8,7 +8,7 @@ import (
 	"strings"
 	"testing"
 
-	"hustings/internal/party/registrar"
+	"hustings/internal/party/registrar/importing"
 	"hustings/internal/testkit/electiontest"
 )
 
@@ -42,7 +42,7 @@ func FuzzSlotFile(f *testing.F) {
 		book := must(openWithJournal(t, t.TempDir(), t.TempDir(), id))
 		defer book.Close()
 		file := []byte("hustings-slots 1 " + id.Election.ID.String() + "\n" + slots)
-		if _, err := book.Import(ended(t), list(numbered(0, 3)), registrar.ImportOptions{Slots: registrar.SlotsIn(file)}); (err == nil) != (book.Len() == 3) {
+		if _, err := importing.New(book).Import(ended(t), list(numbered(0, 3)), importing.ImportOptions{Slots: importing.SlotsIn(file)}); (err == nil) != (book.Len() == 3) {
 			t.Fatalf("3 members have %d slots, with the error %v", book.Len(), err)
 		}
 	})
@@ -86,7 +86,7 @@ func FuzzSlotHeading(f *testing.F) {
 		book := must(openWithJournal(t, t.TempDir(), t.TempDir(), id))
 		defer book.Close()
 		file := []byte("hustings-slots " + string(rune('0'+version%5)) + " " + id.Election.ID.String() + rest)
-		if _, err := book.Import(ended(t), list(numbered(0, 3)), registrar.ImportOptions{Slots: registrar.SlotsIn(file)}); (err == nil) != (book.Len() == 3) {
+		if _, err := importing.New(book).Import(ended(t), list(numbered(0, 3)), importing.ImportOptions{Slots: importing.SlotsIn(file)}); (err == nil) != (book.Len() == 3) {
 			t.Fatalf("3 members have %d slots, with the error %v", book.Len(), err)
 		}
 	})

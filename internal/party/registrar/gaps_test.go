@@ -6,7 +6,7 @@ import (
 	"strings"
 	"testing"
 
-	"hustings/internal/party/registrar"
+	"hustings/internal/party/registrar/importing"
 	"hustings/internal/party/registrar/letter"
 	"hustings/internal/party/registrar/members"
 	"hustings/internal/party/registrar/paper"
@@ -56,7 +56,7 @@ func TestKeepingPapersRevivesNoneThatALostFolderCancelled(t *testing.T) {
 	must(o.CancelPaper(t.Context(), []string{"m0"}))
 	restore()
 	keeping := confirmed(nil).Confirmer
-	keeping.Papers = registrar.KeepPapers
+	keeping.Papers = importing.KeepPapers
 	must(o.CorrectAll(t.Context(), must(members.Read(strings.NewReader("id,address\nm0,1 Quay Street EH6\n"), members.Options{Corrections: true})), keeping))
 	check(o.Settle(t.Context()))
 	p.Open().Close()

@@ -14,9 +14,12 @@ import (
 	"testing"
 
 	"hustings/internal/party/registrar"
+	"hustings/internal/party/registrar/importing"
 	"hustings/internal/party/registrar/letter"
 	"hustings/internal/party/registrar/members"
 	"hustings/internal/party/registrar/paper"
+	"hustings/internal/party/registrar/postal"
+	"hustings/internal/party/registrar/sending"
 	"hustings/internal/party/registrar/smtptest"
 	"hustings/internal/party/registrar/store"
 	"hustings/internal/protocol/election"
@@ -146,8 +149,8 @@ func (s *season) correctOne() { s.own.correct(csvOf(s.truth[s.move()])) }
 func (s *season) correctAtDesk() {
 	before := slices.Clone(s.truth)
 	i := s.move()
-	edit := registrar.Edit{Shown: registrar.Addresses{Email: before[i].Email, Postal: before[i].Address}, Typed: registrar.Addresses{Email: s.truth[i].Email, Postal: s.truth[i].Address}}
-	check(s.own.As("Ann").Correct(s.t.Context(), s.own.server(), before[i].ID, edit, letter.Options{}))
+	edit := importing.Edit{Shown: importing.Addresses{Email: before[i].Email, Postal: before[i].Address}, Typed: importing.Addresses{Email: s.truth[i].Email, Postal: s.truth[i].Address}}
+	check(s.own.Desk.As("Ann").Correct(s.t.Context(), s.own.server(), before[i].ID, edit, letter.Options{}))
 }
 
 func (s *season) importList(slots []byte) {
@@ -177,7 +180,7 @@ func (s *season) reissue() {
 	}
 }
 
-func (s *season) mail() { s.own.send(registrar.Selection{Limit: s.IntN(4)}) }
+func (s *season) mail() { s.own.send(sending.Selection{Limit: s.IntN(4)}) }
 
 func (s *season) mailAndCorrect() {
 	other, fix := s.own.another(), csvOf(s.truth[s.move()])
@@ -227,9 +230,9 @@ func (s *season) deliver(to, text string, returnCode *regexp.Regexp) *delivery {
 	return &s.delivered[len(s.delivered)-1]
 }
 
-func (s *season) print() { s.printFor(registrar.Selection{All: s.IntN(2) == 0}) }
+func (s *season) print() { s.printFor(sending.Selection{All: s.IntN(2) == 0}) }
 
-func (s *season) printFor(selection registrar.Selection) {
+func (s *season) printFor(selection sending.Selection) {
 	files, _, err := s.own.Letters(s.t.Context(), s.t.TempDir(), selection, letter.Options{})
 	check(err)
 	for _, file := range files {
@@ -249,7 +252,7 @@ func (s *season) export() {
 }
 
 // exported writes a mail merge, and returns its rows.
-func (o *office) exported(s registrar.Selection) (named []map[string]string) {
+func (o *office) exported(s sending.Selection) (named []map[string]string) {
 	files, _, err := o.Export(o.t.Context(), o.t.TempDir(), s, letter.Options{})
 	check(err)
 	for _, file := range files {
@@ -327,7 +330,7 @@ func (s *season) finish() {
 			s.t.Errorf("%s is left out: %s", m.ID, m.Reason)
 		}
 		wantText(s.t.(*testing.T), m.Reason, "--member")
-		s.printFor(registrar.Selection{Members: []string{m.ID}})
+		s.printFor(sending.Selection{Members: []string{m.ID}})
 	}
 }
 
@@ -372,7 +375,7 @@ func (o *office) takes(returnCode string) bool {
 	e := o.id.Election
 	own := must(paper.ParseCode(e, returnCode))
 	err := o.recordEnvelope(returnCode, paper.Code{Slot: own.Slot, Registrar: 1 - own.Registrar}.Format(e))
-	if !errors.As(err, new(*registrar.RefusedEnvelope)) {
+	if !errors.As(err, new(*postal.RefusedEnvelope)) {
 		check(err)
 	}
 	return err == nil

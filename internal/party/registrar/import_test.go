@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"hustings/internal/party/registrar"
+	"hustings/internal/party/registrar/importing"
 	"hustings/internal/party/registrar/letter"
 	"hustings/internal/protocol/election"
 	"hustings/internal/server/node"
@@ -46,7 +47,7 @@ func TestImportAfterAKill(t *testing.T) {
 		left = write(filepath.Join(o.dir, filepath.Base(w.(*os.File).Name())), "Ann Lee")
 		return nil
 	}))
-	must(o.Import(list(numbered(0, 3)), registrar.ImportOptions{}))
+	must(o.Import(list(numbered(0, 3)), importing.ImportOptions{}))
 	if _, err := os.Stat(left); err == nil || o.Len() != 3 {
 		t.Errorf("%s is still there, or there are %d members", left, o.Len())
 	}
@@ -54,16 +55,16 @@ func TestImportAfterAKill(t *testing.T) {
 
 func TestSlotsAreRandomAndNeverMove(t *testing.T) {
 	o, _ := offline(t)
-	must(o.Import(list(numbered(10, 50)), registrar.ImportOptions{}))
+	must(o.Import(list(numbered(10, 50)), importing.ImportOptions{}))
 	before := o.slots()
 	other := newOffice(t, o.id)
-	must(other.Import(list(numbered(10, 50)), registrar.ImportOptions{}))
+	must(other.Import(list(numbered(10, 50)), importing.ImportOptions{}))
 	if slices.IsSorted(before) || slices.Equal(before, other.slots()) {
 		t.Errorf("the list decides the slots: %v", before)
 	}
-	for _, want := range []registrar.Counts{{Added: 10, Unchanged: 40}, {Unchanged: 50}} {
+	for _, want := range []importing.Counts{{Added: 10, Unchanged: 40}, {Unchanged: 50}} {
 		o.reopen()
-		if got := must(o.Import(list(numbered(10, 60)), registrar.ImportOptions{})).Counts; got != want || !slices.Equal(o.slots()[:40], before) || o.Len() != 50 {
+		if got := must(o.Import(list(numbered(10, 60)), importing.ImportOptions{})).Counts; got != want || !slices.Equal(o.slots()[:40], before) || o.Len() != 50 {
 			t.Errorf("got %+v, want %+v; slots %v", got, want, o.slots())
 		}
 	}
@@ -71,15 +72,15 @@ func TestSlotsAreRandomAndNeverMove(t *testing.T) {
 
 func TestAnImportIsWholeOrRefused(t *testing.T) {
 	o, _ := offline(t)
-	must(o.Import(list(numbered(0, 2)), registrar.ImportOptions{}))
+	must(o.Import(list(numbered(0, 2)), importing.ImportOptions{}))
 	for _, c := range []struct {
 		rows    string
-		options registrar.ImportOptions
+		options importing.ImportOptions
 		problem string
 	}{
-		{"x,X,\nX,X,\n", registrar.ImportOptions{}, "line 3: the id \"X\" differs"},
-		{"x,X,\ny,Zo\xeb,\n", registrar.ImportOptions{SkipProblems: true}, "line 3: the text is not UTF-8"},
-		{"x,X,\n" + numbered(1, 2), registrar.ImportOptions{}, "--strike 1"},
+		{"x,X,\nX,X,\n", importing.ImportOptions{}, "line 3: the id \"X\" differs"},
+		{"x,X,\ny,Zo\xeb,\n", importing.ImportOptions{SkipProblems: true}, "line 3: the text is not UTF-8"},
+		{"x,X,\n" + numbered(1, 2), importing.ImportOptions{}, "--strike 1"},
 	} {
 		_, err := o.Import(list(c.rows), c.options)
 		wantError(t, err, c.problem)
@@ -87,20 +88,20 @@ func TestAnImportIsWholeOrRefused(t *testing.T) {
 			t.Fatalf("%q was partly imported", c.rows)
 		}
 	}
-	if got := must(o.Import(list("x,X,\nX,X,\n"+numbered(0, 2)), registrar.ImportOptions{SkipProblems: true})); got.Added != 1 {
+	if got := must(o.Import(list("x,X,\nX,X,\n"+numbered(0, 2)), importing.ImportOptions{SkipProblems: true})); got.Added != 1 {
 		t.Errorf("got %+v", got)
 	}
 }
 
 func TestASlotFileIsTrustedForOrderAlone(t *testing.T) {
 	first, second := offline(t)
-	must(first.Import(list(numbered(0, 3)), registrar.ImportOptions{}))
+	must(first.Import(list(numbered(0, 3)), importing.ImportOptions{}))
 	heading, _, _ := strings.Cut(string(first.slotFile()), "\n")
 	follow := func(text string) error {
-		_, err := second.Import(list(numbered(0, 3)), registrar.ImportOptions{Slots: registrar.SlotsIn([]byte(text))})
+		_, err := second.Import(list(numbered(0, 3)), importing.ImportOptions{Slots: importing.SlotsIn([]byte(text))})
 		return err
 	}
-	_, err := second.Import(list(numbered(0, 3)), registrar.ImportOptions{})
+	_, err := second.Import(list(numbered(0, 3)), importing.ImportOptions{})
 	wantError(t, err, "--slots")
 	wantError(t, follow(heading+"\nm0\nm1\nm2\nghost\n"), `"ghost" is on the first registrar's list, and not on yours`)
 	wantError(t, follow(heading+"\nghost\nm0\nm2\tnorth\nspirit\n"), `(4):
@@ -133,24 +134,24 @@ func TestASlotFileMovesNoPublishedSlot(t *testing.T) {
 
 func TestABookHasOneOwner(t *testing.T) {
 	first, second := offline(t)
-	must(first.Import(list(numbered(0, 3)), registrar.ImportOptions{}))
+	must(first.Import(list(numbered(0, 3)), importing.ImportOptions{}))
 	_, err := registrar.Open(first.dir, first.keys, second.id)
 	wantError(t, err, "another election or registrar")
 }
 
 func TestASlotFileMayGainBlankLinesOnItsWay(t *testing.T) {
 	first, second := offline(t)
-	must(first.Import(list(numbered(0, 3)), registrar.ImportOptions{}))
+	must(first.Import(list(numbered(0, 3)), importing.ImportOptions{}))
 	mailed := strings.ReplaceAll(string(first.slotFile()), "\n", "\r\n \r\n") + "\r\n"
-	if _, err := second.Import(list(numbered(0, 3)), registrar.ImportOptions{Slots: registrar.SlotsIn([]byte(mailed))}); err != nil || !slices.Equal(first.slots(), second.slots()) {
+	if _, err := second.Import(list(numbered(0, 3)), importing.ImportOptions{Slots: importing.SlotsIn([]byte(mailed))}); err != nil || !slices.Equal(first.slots(), second.slots()) {
 		t.Errorf("got %v", err)
 	}
 }
 
 func TestANewDrawKeepsTheCorrectionsOfTheMembersWhoStay(t *testing.T) {
 	p := newPoll(t, numbered(0, 2))
-	must(p.first.Import(list(numbered(0, 30)), registrar.ImportOptions{}))
-	must(p.second.Import(list(numbered(0, 30)), registrar.ImportOptions{Slots: p.first.WriteSlots}))
+	must(p.first.Import(list(numbered(0, 30)), importing.ImportOptions{}))
+	must(p.second.Import(list(numbered(0, 30)), importing.ImportOptions{Slots: p.first.WriteSlots}))
 	var slots []byte
 	for _, o := range []*office{p.first, p.second} {
 		o.correct("id,email\nm4,new@example.org\n")
@@ -168,10 +169,10 @@ func TestANewDrawKeepsTheCorrectionsOfTheMembersWhoStay(t *testing.T) {
 
 func TestANewDrawLosesNoCorrectionThatIsMadeWhileItAsks(t *testing.T) {
 	o := newPoll(t, numbered(0, 1)).first
-	must(o.Import(list(numbered(0, 4)), registrar.ImportOptions{}))
+	must(o.Import(list(numbered(0, 4)), importing.ImportOptions{}))
 	options := confirmed(nil)
-	options.Approve = func(*registrar.Difference) error {
-		edit := registrar.Edit{Shown: registrar.Addresses{Email: "m1@example.org"}, Typed: registrar.Addresses{Email: "new@example.org"}}
+	options.Approve = func(*importing.Difference) error {
+		edit := importing.Edit{Shown: importing.Addresses{Email: "m1@example.org"}, Typed: importing.Addresses{Email: "new@example.org"}}
 		return o.another().Correct(t.Context(), o.server(), "m1", edit, letter.Options{})
 	}
 	_, err := o.Import(list(numbered(0, 3)), options)
@@ -184,17 +185,17 @@ func TestANewDrawLosesNoCorrectionThatIsMadeWhileItAsks(t *testing.T) {
 func TestNamesakesAreNotSwappedBetweenListsThatShareNoAddress(t *testing.T) {
 	p := electiontest.New(t, electiontest.Config{})
 	first, second := newOffice(t, offlineIdentity(p, 0)), newOffice(t, offlineIdentity(p, 1))
-	must(first.Import(list("3,Cy Diaz,son@example.org\n4,Cy Diaz,dad@example.org\n5,Di Eze,di@example.org\n"), registrar.ImportOptions{}))
+	must(first.Import(list("3,Cy Diaz,son@example.org\n4,Cy Diaz,dad@example.org\n5,Di Eze,di@example.org\n"), importing.ImportOptions{}))
 	swapped, shown := listOf("id,name,address\n4,Cy Diaz,1 Son Street\n3,Cy Diaz,2 Dad Road\n5,Di Eze,3 Quay Street\n"), ""
-	options := registrar.ImportOptions{Slots: first.WriteSlots}
-	options.Show = func(d *registrar.Difference) { shown = fmt.Sprint(slices.Collect(d.Lines())) }
+	options := importing.ImportOptions{Slots: first.WriteSlots}
+	options.Show = func(d *importing.Difference) { shown = fmt.Sprint(slices.Collect(d.Lines())) }
 	_, err := second.Import(swapped, options)
 	wantError(t, err, "--namesakes 2")
 	wantText(t, shown, `namesake "3"`, `namesake "4"`)
 
 	// With the postal addresses on both lists, only the swapped one is stopped.
 	right := listOf("id,name,address\n3,Cy Diaz,1 Son Street\n4,Cy Diaz,2 Dad Road\n5,Di Eze,3 Quay Street\n")
-	must(first.Import(right, registrar.ImportOptions{}))
+	must(first.Import(right, importing.ImportOptions{}))
 	_, err = second.Import(swapped, options)
 	wantError(t, err, "--namesakes 2")
 	must(second.Import(right, options))
@@ -204,7 +205,7 @@ func TestNamesakesAreNotSwappedBetweenListsThatShareNoAddress(t *testing.T) {
 func TestOnePersonInTwoRowsHasOneVote(t *testing.T) {
 	bugtest.Expect(t, "journal/registrar/what-no-list-shows.md", "one person has two slots")
 	o, _ := offline(t)
-	if _, err := o.Import(list("1,Ann Lee,ann@example.org\n2,Ann Shaw,shaw@example.com\n"), registrar.ImportOptions{}); err == nil {
+	if _, err := o.Import(list("1,Ann Lee,ann@example.org\n2,Ann Shaw,shaw@example.com\n"), importing.ImportOptions{}); err == nil {
 		t.Error("one person has two slots")
 	}
 }

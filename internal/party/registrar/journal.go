@@ -217,18 +217,18 @@ func (b *Book) Locator() (l journal.Locator, found bool) {
 
 // Position returns how much of its journal the book has.
 func (b *Book) Position() (journal.Position, error) {
-	if b.db == nil {
+	if b.DB == nil {
 		return journal.Position{}, nil
 	}
-	return b.db.Position()
+	return b.DB.Position()
 }
 
 // CatchUp gives the book every change that any copy of it has confirmed so far.
 func (b *Book) CatchUp() error {
-	if b.db == nil {
-		return errEmpty
+	if b.DB == nil {
+		return ErrEmpty
 	}
-	return withRemedy(b.db.CatchUp())
+	return withRemedy(b.DB.CatchUp())
 }
 
 // MoveJournal takes a registrar's journal to another place, or begins one there. No book may be open meanwhile.
@@ -265,7 +265,7 @@ func (b *Book) relocate(old, l journal.Locator) error {
 }
 
 // ReplaceJournal takes the operator's word that a data folder is the latest, and makes it the base of a new journal.
-// It is for a journal that is lost, and for an earlier release's folder that gave ErrOldCopy. migrategaps.go says what the book then doubts.
+// It is for a journal that is lost, and for an earlier release's folder that gave ErrOldCopy. gaps.go says what the book then doubts.
 func ReplaceJournal(ctx context.Context, dir, keyDir string, id *node.Identity, to journal.Place) (err error) {
 	b, err := lockBook(dir, keyDir, id, durable.Lock)
 	if err != nil {

@@ -11,9 +11,11 @@ import (
 	"time"
 
 	"hustings/internal/party/registrar"
+	"hustings/internal/party/registrar/importing"
 	"hustings/internal/party/registrar/letter"
 	"hustings/internal/party/registrar/mailer"
 	"hustings/internal/party/registrar/paper"
+	"hustings/internal/party/registrar/sending"
 	"hustings/internal/party/registrar/smtptest"
 	"hustings/internal/party/registrar/store"
 	"hustings/internal/protocol/election"
@@ -55,7 +57,7 @@ func TestARestoreForgetsNothingAndAsksNothing(t *testing.T) {
 				t.Errorf("the clerks are %q and %q", bo, cy)
 			}
 			// The list still has the address that was corrected.
-			if d := must(o.Import(list(p.rows), registrar.ImportOptions{})); d.Changes() {
+			if d := must(o.Import(list(p.rows), importing.ImportOptions{})); d.Changes() {
 				t.Errorf("got %+v", d.Counts)
 			}
 			if tally := o.send(everyone); tally.Sent != 3 || tally.Held != 0 || o.code("m1").Version != 1 {
@@ -83,7 +85,7 @@ func TestATwinSeesEveryChange(t *testing.T) {
 func TestATwinsMailStopsAnImportThatDidNotSeeIt(t *testing.T) {
 	o := newPoll(t, "m0,Member 0,stranger@example.org\n").first
 	twin, options := o.twin(), confirmed(nil)
-	options.Approve = func(*registrar.Difference) error {
+	options.Approve = func(*importing.Difference) error {
 		twin.send(everyone)
 		return nil
 	}
@@ -152,8 +154,8 @@ func TestAnOldCopyFollowsItsJournal(t *testing.T) {
 	} {
 		wantError(t, change.journal(), "in use")
 		check(errors.Join(o.Close(), change.journal()))
-		o.Book = must(registrar.Open(o.dir, o.keys, o.id))
-		wantTally(t, o.send(registrar.Selection{Limit: 1}), 1, 0)
+		o.use(must(registrar.Open(o.dir, o.keys, o.id)))
+		wantTally(t, o.send(sending.Selection{Limit: 1}), 1, 0)
 		change.goBack()
 		if got := must(o.Status(ctx)).Members[registrar.Mailed]; got != i+1 {
 			t.Errorf("step %d: %d members were mailed", i, got)
@@ -189,7 +191,7 @@ func bucketOffice(t testing.TB, members int) (*office, *journaltest.Bucket) {
 	p := &poll{Poll: votertest.StartWithoutRoll(t, election.TestSmall), t: t}
 	o := &office{t: t, id: p.Registrar(0), dir: filepath.Join(t.TempDir(), "roll"), keys: t.TempDir(), smtp: smtptest.Start(t, smtptest.Options{})}
 	check(registrar.BeginJournal(t.Context(), o.dir, o.keys, o.id, bucket.Place))
-	o.Book = must(registrar.Open(o.dir, o.keys, o.id))
+	o.use(must(registrar.Open(o.dir, o.keys, o.id)))
 	t.Cleanup(func() { _ = o.Close() })
 	p.first = o
 	p.second = newOffice(t, p.Registrar(1))
@@ -226,7 +228,7 @@ func BenchmarkSlowStore(b *testing.B) {
 	bucket.Delay(50 * time.Millisecond)
 	server := must(mailer.New(mailer.Config{URLs: []string{o.smtp.URL}, From: "vote@example.org", Rate: 1e4, Connections: 32}))
 	for b.Loop() {
-		must(o.Send(b.Context(), server, registrar.Selection{Again: true}, letter.Options{}))
+		must(o.Send(b.Context(), server, sending.Selection{Again: true}, letter.Options{}))
 	}
 	b.ReportMetric(float64(members*b.N)/b.Elapsed().Seconds(), "mails/s")
 }

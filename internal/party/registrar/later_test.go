@@ -8,8 +8,10 @@ import (
 	"testing"
 
 	"hustings/internal/party/registrar"
+	"hustings/internal/party/registrar/importing"
 	"hustings/internal/party/registrar/letter"
 	"hustings/internal/party/registrar/members"
+	"hustings/internal/party/registrar/sending"
 	"hustings/internal/party/registrar/store"
 	"hustings/internal/protocol/election"
 	"hustings/internal/testkit/votertest"
@@ -28,14 +30,14 @@ func (p *poll) sendAll() (sent int) {
 }
 
 // relist has both registrars confirm and publish a list, and returns what it did at the first.
-func (p *poll) relist(text string) registrar.Counts {
+func (p *poll) relist(text string) importing.Counts {
 	d := must(p.first.Import(listOf(text), confirmed(nil)))
 	must(p.second.Import(listOf(text), confirmed(p.first.slotFile())))
 	check(errors.Join(p.first.Publish(p.t.Context()), p.second.Publish(p.t.Context())))
 	return d.Counts
 }
 
-func wantCounts(t *testing.T, got, want registrar.Counts) {
+func wantCounts(t *testing.T, got, want importing.Counts) {
 	t.Helper()
 	if got != want {
 		t.Errorf("got %+v, want %+v", got, want)
@@ -48,8 +50,8 @@ const plain = "id,name,email\n"
 func TestStrikesNeedTheirNumber(t *testing.T) {
 	p := newPoll(t, numbered(0, 3))
 	var shown []string
-	o := registrar.ImportOptions{}
-	o.Show = func(d *registrar.Difference) { shown = slices.Collect(d.Lines()) }
+	o := importing.ImportOptions{}
+	o.Show = func(d *importing.Difference) { shown = slices.Collect(d.Lines()) }
 	_, err := p.first.Import(list(numbered(3, 4)), o)
 	wantError(t, err, "--strike 3")
 	wantText(t, strings.Join(shown, "\n"), `add      "m3"`, `strike   "m0" (Member 0, m0@example.org)`, `strike   "m1"`, `strike   "m2"`)
@@ -68,7 +70,7 @@ func TestNewCodesWaitForStrikes(t *testing.T) {
 	check(errors.Join(p.first.Publish(t.Context()), p.second.Publish(t.Context())))
 	amend(p)
 	wantTally(t, p.first.send(everyone), 0, 0)
-	_, err := p.first.Send(t.Context(), p.first.server(), registrar.Selection{Members: []string{"A"}}, letter.Options{})
+	_, err := p.first.Send(t.Context(), p.first.server(), sending.Selection{Members: []string{"A"}}, letter.Options{})
 	wantError(t, err, "gets no code yet")
 
 	p.relist(plain + numbered(1, 2) + wed)
@@ -81,20 +83,20 @@ func TestNewCodesWaitForStrikes(t *testing.T) {
 func TestALeaversID(t *testing.T) {
 	p := openPoll(t, numbered(0, 3))
 	leaver := []election.Code{p.first.code("m0"), p.second.code("m0")}
-	wantCounts(t, p.relist(plain+"m0,Zoe Hart,zoe@example.org\n"+numbered(1, 2)), registrar.Counts{Changed: 1, Unchanged: 1, Strike: 1, Replace: 1})
+	wantCounts(t, p.relist(plain+"m0,Zoe Hart,zoe@example.org\n"+numbered(1, 2)), importing.Counts{Changed: 1, Unchanged: 1, Strike: 1, Replace: 1})
 	amend(p)
 	p.sendAll()
 	wantError(t, p.claim(leaver...), "version")
 	check(p.claimAs("m0"))
 
-	wantCounts(t, p.relist(plain+"m0,Zoe Hart,zoe@example.org\n"+numbered(1, 2)+"m2,Yan Wu,yan@example.org\n"), registrar.Counts{Unchanged: 2, Readmit: 1})
+	wantCounts(t, p.relist(plain+"m0,Zoe Hart,zoe@example.org\n"+numbered(1, 2)+"m2,Yan Wu,yan@example.org\n"), importing.Counts{Unchanged: 2, Readmit: 1})
 	amend(p)
 	p.sendAll()
 	check(p.claimAs("m2"))
 
 	// A folder that is rebuilt from the slot file and the last list has the same slots, and owes nothing.
 	rebuilt := newOffice(t, p.first.id)
-	must(rebuilt.Import(list("m0,Zoe Hart,zoe@example.org\n"+numbered(1, 2)+"m2,Yan Wu,yan@example.org\n"), registrar.ImportOptions{Slots: p.first.WriteSlots}))
+	must(rebuilt.Import(list("m0,Zoe Hart,zoe@example.org\n"+numbered(1, 2)+"m2,Yan Wu,yan@example.org\n"), importing.ImportOptions{Slots: p.first.WriteSlots}))
 	if must(rebuilt.Order().Digest()) != must(p.first.Order().Digest()) || must(rebuilt.Status(t.Context())).Owed != 0 {
 		t.Errorf("the rebuilt folder has the slots %v", rebuilt.slots())
 	}
@@ -103,13 +105,13 @@ func TestALeaversID(t *testing.T) {
 func TestALeaverWhoHasVoted(t *testing.T) {
 	p := openPoll(t, numbered(0, 2))
 	check(p.claimAs("m0"))
-	_, err := p.first.Import(list(numbered(1, 2)), registrar.ImportOptions{})
+	_, err := p.first.Import(list(numbered(1, 2)), importing.ImportOptions{})
 	wantError(t, err, "--claimed 1")
 	// A namesake at another address needs no more than that decision, which is asked for once.
 	rows := numbered(1, 2) + "n,Member 0,other@example.org\n"
-	wantCounts(t, p.relist(plain+rows), registrar.Counts{Added: 1, Unchanged: 1, Claimed: 1})
+	wantCounts(t, p.relist(plain+rows), importing.Counts{Added: 1, Unchanged: 1, Claimed: 1})
 	amend(p)
-	if d := must(p.first.Import(list(rows), registrar.ImportOptions{})); d.VotedAndLeft != 1 || p.sendAll() != 2 {
+	if d := must(p.first.Import(list(rows), importing.ImportOptions{})); d.VotedAndLeft != 1 || p.sendAll() != 2 {
 		t.Errorf("got %+v", d)
 	}
 	_, err = p.first.Import(list(rows+"again,Member 0,m0@example.org\n"), confirmed(nil))
@@ -134,36 +136,36 @@ func TestMovesBetweenClasses(t *testing.T) {
 	p.relist(text("a"))
 	p.sendAll()
 	p.Open()
-	wantCounts(t, p.relist(text("b")), registrar.Counts{Unchanged: 40, Strike: 2})
+	wantCounts(t, p.relist(text("b")), importing.Counts{Unchanged: 40, Strike: 2})
 	check(p.claimAs("m0"))
 	amend(p)
 	if sent := p.sendAll(); sent != 0 || must(p.first.Status(t.Context())).Overtaken != 1 {
 		t.Errorf("%d codes were sent", sent)
 	}
-	wantCounts(t, p.relist(text("b")), registrar.Counts{Unchanged: 41, Strike: 1, Claimed: 1})
+	wantCounts(t, p.relist(text("b")), importing.Counts{Unchanged: 41, Strike: 1, Claimed: 1})
 	amend(p)
 	if sent := p.sendAll(); sent != 2 || p.first.code("m1").Class != 1 || p.first.code("m0").Class != 0 {
 		t.Errorf("%d codes were sent", sent)
 	}
 	check(p.claimAs("m1"))
-	wantCounts(t, p.relist(text("b")), registrar.Counts{Unchanged: 41})
+	wantCounts(t, p.relist(text("b")), importing.Counts{Unchanged: 41})
 }
 
 func TestACorrectionReplacesACodeThatHasGone(t *testing.T) {
 	p := newPoll(t, numbered(0, 3))
 	o := p.first
-	wantCounts(t, o.correct("id,email\nm2,early@example.org\n"), registrar.Counts{Changed: 1})
+	wantCounts(t, o.correct("id,email\nm2,early@example.org\n"), importing.Counts{Changed: 1})
 	p.sendAll()
 	p.Open()
-	wantCounts(t, o.correct("id,email,address\nm0,right@example.org,\nm2,early@example.org,1 Quay St\n"), registrar.Counts{Changed: 2, Replace: 1})
-	edit := registrar.Edit{Shown: registrar.Addresses{Email: "m1@example.org"}, Typed: registrar.Addresses{Email: "desk@example.org"}}
+	wantCounts(t, o.correct("id,email,address\nm0,right@example.org,\nm2,early@example.org,1 Quay St\n"), importing.Counts{Changed: 2, Replace: 1})
+	edit := importing.Edit{Shown: importing.Addresses{Email: "m1@example.org"}, Typed: importing.Addresses{Email: "desk@example.org"}}
 	check(o.Correct(t.Context(), o.server(), "m1", edit, letter.Options{}))
 	wantError(t, p.claimAs("m0"), "version")
 	wantError(t, p.claimAs("m1"), "version")
 	wantTally(t, o.send(everyone), 2, 0)
 	check(errors.Join(p.claimAs("m0"), p.claimAs("m1"), p.claimAs("m2")))
 
-	_, err := o.CorrectAll(t.Context(), list("ghost,Ghost,\n"), registrar.Confirmer{})
+	_, err := o.CorrectAll(t.Context(), list("ghost,Ghost,\n"), importing.Confirmer{})
 	wantError(t, err, "only 'hustings roll import' adds members")
 }
 
@@ -181,7 +183,7 @@ func TestAReplacementOutlivesACrash(t *testing.T) {
 func TestAClaimWhileTheImportAsks(t *testing.T) {
 	p := openPoll(t, numbered(0, 2))
 	o := confirmed(nil)
-	o.Approve = func(*registrar.Difference) error { return p.claimAs("m0") }
+	o.Approve = func(*importing.Difference) error { return p.claimAs("m0") }
 	if _, err := p.first.Import(list(numbered(1, 3)), o); !errors.Is(err, store.ErrChanged) {
 		t.Errorf("got %v", err)
 	}
@@ -190,12 +192,12 @@ func TestAClaimWhileTheImportAsks(t *testing.T) {
 func TestAListThatLacksACorrection(t *testing.T) {
 	o, _ := offline(t)
 	const heading = "id,name,email,address,do not email\n"
-	must(o.Import(listOf(heading+"a,Ann Lea,ann@bücher.example,1 Quay St 02134,no\nb,Bo,,,no\n"), registrar.ImportOptions{}))
+	must(o.Import(listOf(heading+"a,Ann Lea,ann@bücher.example,1 Quay St 02134,no\nb,Bo,,,no\n"), importing.ImportOptions{}))
 	o.correct(heading + "a,Ann Lee,ann@example.org,2 Low Rd,yes\nb,Bo,bo@example.org,,no\n")
 	held := func() string { return fmt.Sprint(must(o.Members([]string{"a", "b"}))) }
 	corrected := held()
-	d := must(o.Import(listOf(heading+"a,ANN LEA,ann@xn--bcher-kva.example,1 Quay St. 2134,no\nb,Bo,,,no\n"), registrar.ImportOptions{}))
-	if d.Counts != (registrar.Counts{Unchanged: 2, Kept: 2}) || held() != corrected {
+	d := must(o.Import(listOf(heading+"a,ANN LEA,ann@xn--bcher-kva.example,1 Quay St. 2134,no\nb,Bo,,,no\n"), importing.ImportOptions{}))
+	if d.Counts != (importing.Counts{Unchanged: 2, Kept: 2}) || held() != corrected {
 		t.Errorf("got %+v, and the members %s", d.Counts, held())
 	}
 	// A detail that is new is the list's to change, and another person does not inherit a correction.
@@ -208,12 +210,12 @@ func TestAListThatLacksACorrection(t *testing.T) {
 // The membership system has not heard of a correction, and now puts a title before the name.
 func TestAPlainYesUndoesNoCorrection(t *testing.T) {
 	o, _ := offline(t)
-	must(o.Import(list("a,Ann Lee,wrong@example.org\n"), registrar.ImportOptions{}))
+	must(o.Import(list("a,Ann Lee,wrong@example.org\n"), importing.ImportOptions{}))
 	o.correct("id,email\na,ann@example.org\n")
-	_, err := o.Import(list("a,Ms Ann Lee,wrong@example.org\n"), registrar.ImportOptions{})
+	_, err := o.Import(list("a,Ms Ann Lee,wrong@example.org\n"), importing.ImportOptions{})
 	wantError(t, err, "--undo 1")
-	d := must(o.Import(list("a,Ms Ann Lee,ann@example.org\n"), registrar.ImportOptions{}))
-	wantCounts(t, d.Counts, registrar.Counts{Changed: 1})
+	d := must(o.Import(list("a,Ms Ann Lee,ann@example.org\n"), importing.ImportOptions{}))
+	wantCounts(t, d.Counts, importing.Counts{Changed: 1})
 }
 
 func TestASkippedRowStrikesNobody(t *testing.T) {
@@ -222,7 +224,7 @@ func TestASkippedRowStrikesNobody(t *testing.T) {
 	options.SkipProblems = true
 	text := "id,name,email,status\nm0,Lee, Ann,m0@example.org,Active\nm1,Member 1,m1@example.org,Lapsed\nm2,Member 2,m2@example.org,Active\n"
 	d := must(o.Import(must(members.Read(strings.NewReader(text), members.Options{Lenient: true})), options))
-	wantCounts(t, d.Counts, registrar.Counts{Unchanged: 2, Strike: 1})
+	wantCounts(t, d.Counts, importing.Counts{Unchanged: 2, Strike: 1})
 }
 
 // The ids are row numbers, and the second list is sorted the other way.
@@ -234,8 +236,8 @@ func TestRegistrarsMustAgreeOnNames(t *testing.T) {
 		{"id,email\n1,ann@x.org\n2,bo@x.org\n", plain + "1,Ann,ann@x.org\n2,Bo,bo@x.org"}: 0,
 	} {
 		first, second := offline(t)
-		must(first.Import(listOf(lists[0]), registrar.ImportOptions{}))
-		if _, err := second.Import(listOf(lists[1]), registrar.ImportOptions{Slots: first.WriteSlots}); want > 0 {
+		must(first.Import(listOf(lists[0]), importing.ImportOptions{}))
+		if _, err := second.Import(listOf(lists[1]), importing.ImportOptions{Slots: first.WriteSlots}); want > 0 {
 			wantError(t, err, fmt.Sprint("--differ ", want))
 		} else {
 			check(err)
@@ -253,7 +255,7 @@ func TestRegistrarsMustAgreeOnNamesakes(t *testing.T) {
 		"3,Cy Diaz,cy@example.org,1 Quay St\n4,Cy Diaz,,\n":        0,
 	} {
 		first, second := offline(t)
-		must(first.Import(listOf(heading+"3,Cy Diaz,cy@example.org,\n4,Cy Diaz,,1 Quay St\n"), registrar.ImportOptions{}))
+		must(first.Import(listOf(heading+"3,Cy Diaz,cy@example.org,\n4,Cy Diaz,,1 Quay St\n"), importing.ImportOptions{}))
 		d := must(second.Import(listOf(heading+rows), confirmed(first.slotFile())))
 		if d.Differ != want {
 			t.Errorf("%q: %d members differ, not %d", rows, d.Differ, want)
@@ -305,6 +307,6 @@ func TestNobodyIsAddedAfterTheClose(t *testing.T) {
 
 func TestALaterListExchangesNoNamesakesUnasked(t *testing.T) {
 	p := newPoll(t, "3,Cy Diaz,son@example.org\n4,Cy Diaz,dad@example.org\n")
-	_, err := p.second.Import(list("4,Cy Diaz,son@example.org\n3,Cy Diaz,dad@example.org\n"), registrar.ImportOptions{})
+	_, err := p.second.Import(list("4,Cy Diaz,son@example.org\n3,Cy Diaz,dad@example.org\n"), importing.ImportOptions{})
 	wantError(t, err, "--namesakes 2")
 }

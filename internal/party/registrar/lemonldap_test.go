@@ -17,8 +17,8 @@ import (
 	"testing"
 	"time"
 
-	"hustings/internal/party/registrar"
 	"hustings/internal/party/registrar/attend"
+	"hustings/internal/party/registrar/sending"
 	"hustings/internal/util/wait"
 )
 
@@ -112,7 +112,7 @@ func TestMembersSignInAtLemonLDAP(t *testing.T) {
 			if link == "" {
 				t.Fatal("the right password gives no link")
 			}
-			p.second.send(registrar.Selection{})
+			p.second.send(sending.Selection{})
 			check(p.claim(p.codeIn(link), p.second.code("m0")))
 
 			// This portal asks for no second password within 5 s of the first.

@@ -9,8 +9,8 @@ import (
 
 	"github.com/emersion/go-smtp"
 
-	"hustings/internal/party/registrar"
 	"hustings/internal/party/registrar/letter"
+	"hustings/internal/party/registrar/sending"
 	"hustings/internal/party/registrar/smtptest"
 )
 
@@ -33,7 +33,7 @@ func TestTheSenderGetsATestMailFirst(t *testing.T) {
 		t.Fatalf("got %v", got)
 	}
 	o.reopen()
-	wantTally(t, o.send(registrar.Selection{Limit: 1}), 1, 0)
+	wantTally(t, o.send(sending.Selection{Limit: 1}), 1, 0)
 	wantTally(t, o.send(everyone), 1, 0)
 	if got := recipients(o.smtp.All()); !slices.Equal(got, []string{"m0", "m1", "vote", "vote"}) {
 		t.Errorf("mail went to %v", got)
@@ -109,7 +109,7 @@ func TestAMailingToEveryoneAgainGoesOnWhereItStopped(t *testing.T) {
 	o.send(everyone)
 	o.smtp = smtptest.Start(t, smtptest.Options{})
 	for range 3 {
-		o.send(registrar.Selection{Again: true, Limit: 2})
+		o.send(sending.Selection{Again: true, Limit: 2})
 	}
 	if got := recipients(o.smtp.Messages()); len(slices.Compact(slices.Clone(got))) != 6 {
 		t.Errorf("three days' mail went to %v", got)
@@ -119,8 +119,8 @@ func TestAMailingToEveryoneAgainGoesOnWhereItStopped(t *testing.T) {
 // A rebuilt book takes every member for one of these.
 func TestAMailingToEveryoneAgainGoesOnToMembersWhoWereNeverTried(t *testing.T) {
 	o := newPoll(t, numbered(0, 4)).first
-	o.send(registrar.Selection{Again: true, Limit: 2})
-	o.send(registrar.Selection{Again: true, Limit: 2})
+	o.send(sending.Selection{Again: true, Limit: 2})
+	o.send(sending.Selection{Again: true, Limit: 2})
 	if left := o.undelivered(); left != nil {
 		t.Errorf("two days' mail leaves out %v", left)
 	}
@@ -136,7 +136,7 @@ func TestOneFullMailboxDoesNotBlockMailingsToEveryoneAgain(t *testing.T) {
 		return nil
 	}})
 	for run, want := range []int{2, 0, 0, 2} {
-		if tally := o.send(registrar.Selection{Again: true}); tally.Sent != want || tally.Deferred != 1 {
+		if tally := o.send(sending.Selection{Again: true}); tally.Sent != want || tally.Deferred != 1 {
 			t.Errorf("run %d: %v", run+1, tally)
 		}
 	}
@@ -167,17 +167,17 @@ func TestAMailingToEveryoneAgainEndsAndCanBeRepeated(t *testing.T) {
 	p := newPoll(t, numbered(0, 5))
 	o := p.first
 	o.send(everyone)
-	wantTally(t, o.send(registrar.Selection{Again: true, Limit: 3}), 3, 0)
-	wantTally(t, o.send(registrar.Selection{Again: true}), 2, 0)
+	wantTally(t, o.send(sending.Selection{Again: true, Limit: 3}), 3, 0)
+	wantTally(t, o.send(sending.Selection{Again: true}), 2, 0)
 	p.add(numbered(5, 6))
-	wantTally(t, o.send(registrar.Selection{Again: true}), 6, 0)
+	wantTally(t, o.send(sending.Selection{Again: true}), 6, 0)
 }
 
 func TestAMailingToEveryoneAgainOutlastsAQuotaThatIsMetTwice(t *testing.T) {
 	o := newPoll(t, numbered(0, 3)).first
 	o.send(everyone)
-	again := registrar.Selection{Again: true}
-	wantTally(t, o.send(registrar.Selection{Again: true, Limit: 2}), 2, 0)
+	again := sending.Selection{Again: true}
+	wantTally(t, o.send(sending.Selection{Again: true, Limit: 2}), 2, 0)
 	working := o.smtp
 	o.smtp = smtptest.Start(t, smtptest.Options{Screen: func(smtptest.Message) error {
 		return &smtp.SMTPError{Code: 550, EnhancedCode: smtp.EnhancedCode{5, 4, 5}, Message: "daily sending limit"}

@@ -94,10 +94,10 @@ func (b *Book) inheritFiles(db *store.DB) (in store.Inheritance, err error) {
 	if err := errors.Join(errAttested, errNumbered, errHeld, err); err != nil {
 		return in, err
 	}
-	in.Notes[attestationsNote] = fmt.Append(nil, attested)
+	in.Notes[AttestationsNote] = fmt.Append(nil, attested)
 	in.Envelopes = int(numbered)
 	if b.id.Election.TakesPaper() && facts.Owned > 0 && (!isCounted || !hasAll) {
-		in.Events = append(in.Events, b.event(event.RecountDue, event.NoSlot, 0, ""))
+		in.Events = append(in.Events, b.NewEvent(event.RecountDue, event.NoSlot, 0, ""))
 	}
 	return in, nil
 }
@@ -139,11 +139,11 @@ func (b *Book) inheritOnTrust(db *store.DB) (in store.Inheritance, err error) {
 	// A club gives any later slot new codes, and its pause is the time for repeating corrections.
 	isClub, forgotten := b.isInClub(), math.MaxInt32
 	if isClub {
-		forgotten = max(g.forgotten, facts.Size)
+		forgotten = max(g.Forgotten, facts.Size)
 	}
-	in.Events = append(in.Events, b.event(event.Forgot, event.NoSlot, forgotten, ""), b.event(event.RecountDue, event.NoSlot, 0, ""))
-	if isKnownOld := errors.Is(b.checkFormerBook(), ErrOldCopy); !g.needsVouching && (isClub || !isKnownOld) {
-		in.Events = append(in.Events, b.event(event.Confirmed, event.NoSlot, 0, ""))
+	in.Events = append(in.Events, b.NewEvent(event.Forgot, event.NoSlot, forgotten, ""), b.NewEvent(event.RecountDue, event.NoSlot, 0, ""))
+	if isKnownOld := errors.Is(b.checkFormerBook(), ErrOldCopy); !g.NeedsVouching && (isClub || !isKnownOld) {
+		in.Events = append(in.Events, b.NewEvent(event.Confirmed, event.NoSlot, 0, ""))
 	}
 	return in, nil
 }
@@ -159,7 +159,7 @@ func (b *Book) unansweredReissues(db *store.DB) (events []event.Event, err error
 		}
 	})
 	for slot, version := range versions {
-		events = append(events, b.event(event.ReissueUnanswered, slot, version, ""))
+		events = append(events, b.NewEvent(event.ReissueUnanswered, slot, version, ""))
 	}
 	return events, err
 }

@@ -61,7 +61,8 @@ func TestAReleasedBookKeepsItsCodesAndItsHistory(t *testing.T) {
 	wantError(t, err, "another election or registrar")
 
 	keys := t.TempDir()
-	o := &office{Book: must(openWithJournal(t, dir, keys, p.first.id)), t: t, id: p.first.id, dir: dir, keys: keys, smtp: p.second.smtp}
+	o := &office{t: t, id: p.first.id, dir: dir, keys: keys, smtp: p.second.smtp}
+	o.use(must(openWithJournal(t, dir, keys, p.first.id)))
 	if got := o.undelivered(); !slices.Equal(got, []string{"m1 failed 550 no such user", "m3 waiting"}) {
 		t.Errorf("undelivered: %q", got)
 	}
@@ -97,7 +98,7 @@ func TestTheFactsInAReleasedKeyFolderGoToTheJournal(t *testing.T) {
 	write(prefix+".papers", "intended")
 	write(prefix+".held-papers", "held")
 	write(prefix+".salts.json", `{"version": 1, "restores": [{"slots": 1}]}`)
-	o.Book = must(openWithJournal(t, o.dir, o.keys, id))
+	o.use(must(openWithJournal(t, o.dir, o.keys, id)))
 	if _, err := os.Stat(prefix + ".held-papers"); err == nil {
 		t.Error("the papers are left in the key folder")
 	}

@@ -6,6 +6,7 @@ import (
 
 	"hustings/internal/party/officer"
 	"hustings/internal/party/registrar"
+	"hustings/internal/party/registrar/importing"
 	"hustings/internal/protocol/election"
 	"hustings/internal/testkit/votertest"
 )
@@ -35,7 +36,7 @@ func openClassedPoll(t *testing.T, text string, edits ...func(*election.Manifest
 }
 
 // publishAlone has one registrar publish a list that the other never sees.
-func (o *office) publishAlone(text string) registrar.Counts {
+func (o *office) publishAlone(text string) importing.Counts {
 	d := must(o.Import(listOf(text), confirmed(nil)))
 	check(o.Publish(o.t.Context()))
 	return d.Counts
@@ -60,15 +61,15 @@ func TestBackOnTheList(t *testing.T) {
 	if sent := p.finish(moved); sent != 2 {
 		t.Errorf("%d codes were sent", sent)
 	}
-	wantCounts(t, p.relist(moved), registrar.Counts{Unchanged: 2})
+	wantCounts(t, p.relist(moved), importing.Counts{Unchanged: 2})
 
 	// A second strike, by list or by hand, is as serious as the first.
-	wantCounts(t, p.first.publishAlone(classed+boRow), registrar.Counts{Unchanged: 1, Strike: 1})
+	wantCounts(t, p.first.publishAlone(classed+boRow), importing.Counts{Unchanged: 1, Strike: 1})
 	wantText(t, fmt.Sprint(p.first.state("m0")), "striking")
-	wantCounts(t, p.relist(moved), registrar.Counts{Unchanged: 2, Resumed: 1})
+	wantCounts(t, p.relist(moved), importing.Counts{Unchanged: 2, Resumed: 1})
 	must(p.first.Strike(t.Context(), []string{"m0"}))
 	wantText(t, fmt.Sprint(p.first.state("m0")), "striking")
-	wantCounts(t, p.relist(moved), registrar.Counts{Unchanged: 2, Readmit: 1})
+	wantCounts(t, p.relist(moved), importing.Counts{Unchanged: 2, Readmit: 1})
 	wantText(t, fmt.Sprint(p.first.state("m0")), "mailed")
 	check(p.claimAs("m0"))
 }
@@ -114,7 +115,7 @@ func TestACorrectionOutlastsAMove(t *testing.T) {
 	p := openClassedPoll(t, annInA)
 	p.first.correct("id,email\nm0,right@example.org\n")
 	p.finish(annInB)
-	wantCounts(t, p.relist(annInB), registrar.Counts{Unchanged: 2, Kept: 1})
+	wantCounts(t, p.relist(annInB), importing.Counts{Unchanged: 2, Kept: 1})
 }
 
 func TestAnIDPassesToAnotherClass(t *testing.T) {
@@ -122,7 +123,7 @@ func TestAnIDPassesToAnotherClass(t *testing.T) {
 	const zoe = classed + boRow + "m0,Zoe,zoe@example.org,b\n"
 	must(p.first.Import(listOf(zoe), confirmed(nil)))
 	d := must(p.second.Import(listOf(zoe), confirmed(p.first.slotFile())))
-	wantCounts(t, d.Counts, registrar.Counts{Unchanged: 1, Strike: 1})
+	wantCounts(t, d.Counts, importing.Counts{Unchanged: 1, Strike: 1})
 }
 
 // A folder is rebuilt after a member has voted in their old class, and before their slot in the new one is struck.
@@ -182,7 +183,7 @@ func TestOneStrikeForTwoSlots(t *testing.T) {
 	p.first.publishAlone(annInB)
 	p.first.publishAlone(classed + boRow)
 	d := must(p.second.Import(listOf(classed+boRow), confirmed(p.first.slotFile())))
-	wantCounts(t, d.Counts, registrar.Counts{Unchanged: 1, Strike: 1})
+	wantCounts(t, d.Counts, importing.Counts{Unchanged: 1, Strike: 1})
 	if owed := must(p.second.Status(t.Context())).Owed; owed != 2 {
 		t.Errorf("%d slots are to be struck", owed)
 	}
@@ -194,7 +195,7 @@ func TestRebuiltAfterAStrikeWasTakenBack(t *testing.T) {
 	p.first.publishAlone(classed + boRow)
 	p.first.publishAlone(annInA)
 	rebuilt := newOffice(t, p.first.id)
-	_, err := rebuilt.Import(listOf(annInA), registrar.ImportOptions{Slots: p.second.WriteSlots})
+	_, err := rebuilt.Import(listOf(annInA), importing.ImportOptions{Slots: p.second.WriteSlots})
 	wantError(t, err, "--readmit 1")
 	must(rebuilt.Import(listOf(annInA), confirmed(p.second.slotFile())))
 	rebuilt.vouch()

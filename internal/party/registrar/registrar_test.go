@@ -12,14 +12,16 @@ import (
 	"github.com/emersion/go-smtp"
 
 	"hustings/internal/party/registrar"
+	"hustings/internal/party/registrar/importing"
 	"hustings/internal/party/registrar/letter"
+	"hustings/internal/party/registrar/sending"
 	"hustings/internal/party/registrar/smtptest"
 	"hustings/internal/protocol/election"
 )
 
-var everyone = registrar.Selection{}
+var everyone = sending.Selection{}
 
-func wantTally(t *testing.T, got registrar.Tally, sent, failed int) {
+func wantTally(t *testing.T, got sending.Tally, sent, failed int) {
 	t.Helper()
 	if got.Sent != sent || got.Failed != failed {
 		t.Errorf("got %+v, want %d sent and %d failed", got, sent, failed)
@@ -47,7 +49,7 @@ func TestUndeliveredCodesAreListedAndResent(t *testing.T) {
 
 	o.smtp.Reject("gone@example.org", "tpyo@example.org")
 	o.correct(plain + "typo,T,typo@example.org\n")
-	wantTally(t, o.send(registrar.Selection{Failed: true}), 2, 1)
+	wantTally(t, o.send(sending.Selection{Failed: true}), 2, 1)
 	dir := t.TempDir()
 	files, n, err := o.Letters(t.Context(), dir, everyone, letter.Options{})
 	if err != nil || n != 3 || o.undelivered() != nil {
@@ -56,7 +58,7 @@ func TestUndeliveredCodesAreListedAndResent(t *testing.T) {
 	if again, _, err := o.Letters(t.Context(), dir, everyone, letter.Options{}); again != nil || err != nil {
 		t.Errorf("a second run wrote %v: %v", again, err)
 	}
-	if again, n, err := o.Letters(t.Context(), dir, registrar.Selection{Again: true}, letter.Options{}); n != 3 || again[0] == files[0] {
+	if again, n, err := o.Letters(t.Context(), dir, sending.Selection{Again: true}, letter.Options{}); n != 3 || again[0] == files[0] {
 		t.Errorf("a reprint wrote %d letters to %v: %v", n, again, err)
 	}
 
@@ -92,7 +94,7 @@ func TestAMailingResumesAfterACrash(t *testing.T) {
 	o := p.first
 	ctx, interrupt := context.WithCancel(t.Context())
 	defer interrupt()
-	o.Progress = func(tally registrar.Tally) {
+	o.Progress = func(tally sending.Tally) {
 		if tally.Sent == 10 {
 			interrupt()
 		}
@@ -195,13 +197,13 @@ func TestALostFolderCannotSendWrongCodes(t *testing.T) {
 	p.first.send(everyone)
 
 	fresh := newOffice(t, p.first.id)
-	must(fresh.Import(list(numbered(0, 20)), registrar.ImportOptions{}))
+	must(fresh.Import(list(numbered(0, 20)), importing.ImportOptions{}))
 	wantError(t, fresh.Publish(t.Context()), "wrong members")
 	_, err := fresh.Send(t.Context(), fresh.server(), everyone, letter.Options{})
 	wantError(t, err, "wrong members")
 
 	rebuilt := newOffice(t, p.first.id)
-	must(rebuilt.Import(list(numbered(0, 20)), registrar.ImportOptions{Slots: p.second.WriteSlots}))
+	must(rebuilt.Import(list(numbered(0, 20)), importing.ImportOptions{Slots: p.second.WriteSlots}))
 	rebuilt.vouch()
 	wantTally(t, rebuilt.send(everyone), 20, 0)
 	if rebuilt.code("m7") != p.first.code("m7") {

@@ -10,25 +10,25 @@ import (
 )
 
 const (
-	// reportEvery is how often a long mailing tells the board how far it has come.
-	reportEvery = 10 * time.Minute
+	// ReportEvery is how often a long mailing tells the board how far it has come.
+	ReportEvery = 10 * time.Minute
 	reportWait  = 15 * time.Second
 )
 
-// smallRoll is the most members that are counted again after work for one or a few. To count millions takes seconds.
-const smallRoll = 100_000
+// SmallRoll is the most members that are counted again after work for one or a few. To count millions takes seconds.
+const SmallRoll = 100_000
 
 // Small reports whether Status is quick.
-func (b *Book) Small() bool { return b.Len() <= smallRoll }
+func (b *Book) Small() bool { return b.Len() <= SmallRoll }
 
-// reportAfter is report after work for a number of members.
-func (b *Book) reportAfter(ctx context.Context, members int) {
+// ReportAfter is ReportDelivery after work for a number of members.
+func (b *Book) ReportAfter(ctx context.Context, members int) {
 	switch {
-	case !b.Small() && members <= smallRoll/1000:
+	case !b.Small() && members <= SmallRoll/1000:
 	case b.following.Load():
 		b.reportDue.Store(true)
 	default:
-		b.report(ctx, nil)
+		b.ReportDelivery(ctx, nil)
 	}
 }
 
@@ -37,21 +37,21 @@ func (b *Book) reportWhenDue(ctx context.Context) {
 	for wait.Sleep(ctx, followEvery) {
 		isDue := b.reportDue.Swap(false)
 		if isDue {
-			b.report(ctx, nil)
+			b.ReportDelivery(ctx, nil)
 		}
 	}
 }
 
-// report tells the board how many of this registrar's codes have gone out, if that
+// ReportDelivery tells the board how many of this registrar's codes have gone out, if that
 // has changed. Members need their codes whatever the board does, so a failure is
 // only a warning, and the next command makes up for it. l may be nil.
-func (b *Book) report(ctx context.Context, l *ledger) {
-	if !b.id.Election.Has(election.KindDelivery) || b.view().LastCall || ctx.Err() != nil || !b.reporting.TryLock() {
+func (b *Book) ReportDelivery(ctx context.Context, l *ledger) {
+	if !b.id.Election.Has(election.KindDelivery) || b.View().LastCall || ctx.Err() != nil || !b.reporting.TryLock() {
 		return
 	}
 	defer b.reporting.Unlock()
 	if err := b.postDelivery(ctx, l); err != nil {
-		b.warn(fmt.Errorf("the board's count of codes sent stays as it was until 'hustings roll status' is run: %w", err))
+		b.WarnOf(fmt.Errorf("the board's count of codes sent stays as it was until 'hustings roll status' is run: %w", err))
 	}
 }
 
@@ -64,15 +64,15 @@ func (b *Book) postDelivery(ctx context.Context, l *ledger) (err error) {
 	ctx, cancel := context.WithTimeout(ctx, reportWait)
 	defer cancel()
 	// Another process may have reported meanwhile.
-	if err := b.sync(ctx); err != nil {
+	if err := b.Sync(ctx); err != nil {
 		return err
 	}
-	v := b.view()
-	next := election.Delivery{Registrar: v.self, Number: v.Delivery.Number + 1}
-	for slot := range v.Lengths[v.self] {
+	v := b.View()
+	next := election.Delivery{Registrar: v.Self, Number: v.Delivery.Number + 1}
+	for slot := range v.Lengths[v.Self] {
 		switch state := v.state(slot, l.of(slot)); {
-		case state == Struck || state != Claimed && v.isStriking(slot, l.of(slot)):
-		case state.Undelivered() && (state != Waiting || !b.hasPortal()):
+		case state == Struck || state != Claimed && v.IsStriking(slot, l.of(slot)):
+		case state.Undelivered() && (state != Waiting || !b.HasPortal()):
 			next.Unsent++
 		default:
 			next.Sent++
@@ -85,5 +85,5 @@ func (b *Book) postDelivery(ctx context.Context, l *ledger) (err error) {
 	if err != nil {
 		return err
 	}
-	return b.sync(ctx, receipt)
+	return b.Sync(ctx, receipt)
 }

@@ -13,11 +13,11 @@ import (
 
 	"github.com/emersion/go-smtp"
 
-	"hustings/internal/party/registrar"
 	"hustings/internal/party/registrar/attend"
 	"hustings/internal/party/registrar/codepage"
 	"hustings/internal/party/registrar/letter"
 	"hustings/internal/party/registrar/mailer"
+	"hustings/internal/party/registrar/sending"
 	"hustings/internal/party/registrar/smtptest"
 	"hustings/internal/protocol/election"
 	"hustings/internal/testkit/votertest"
@@ -35,7 +35,7 @@ func editedPoll(t testing.TB, rows string, edit func(*election.Manifest)) *poll 
 
 // attend runs an office's attendant until stop is called, or the test ends.
 func (o *office) attend(config attend.Config) (stop func()) {
-	config.Book = o.Book
+	config.Sender = o.Sender
 	if config.Say == nil {
 		config.Say = o.t.Logf
 	}
@@ -71,8 +71,8 @@ func TestResend(t *testing.T) {
 	p := newPoll(t, numbered(0, 6)+"00417,Ann,home@example.org\n00418,Ben,home@example.org\n00419,Cai,cai@example.org\n")
 	o := p.first
 	o.smtp.Reject("m5@example.org")
-	o.send(registrar.Selection{})
-	p.second.send(registrar.Selection{})
+	o.send(sending.Selection{})
+	p.second.send(sending.Selection{})
 	code := o.code("m0")
 	check(p.claimAs("m1"))
 	must(o.Strike(t.Context(), []string{"m2"}))
@@ -117,10 +117,10 @@ func TestResendByLetter(t *testing.T) {
 		return text
 	}
 	letters := func(ids ...string) []string {
-		return smtptest.Codes(written(o.Letters(t.Context(), t.TempDir(), registrar.Selection{Members: ids}, letter.Options{})))
+		return smtptest.Codes(written(o.Letters(t.Context(), t.TempDir(), sending.Selection{Members: ids}, letter.Options{})))
 	}
 	export := func() string {
-		return written(o.Export(t.Context(), t.TempDir(), registrar.Selection{}, letter.Options{}))
+		return written(o.Export(t.Context(), t.TempDir(), sending.Selection{}, letter.Options{}))
 	}
 	code := letters("m0")[:1]
 	export()
@@ -165,7 +165,7 @@ func TestARequestForALostCodeIsKeptUntilItsMailGoes(t *testing.T) {
 		return nil
 	}})
 	var sent wait.Value[int]
-	o.Progress = func(tally registrar.Tally) { sent.Set(tally.Sent) }
+	o.Progress = func(tally sending.Tally) { sent.Set(tally.Sent) }
 	o.attend(attend.Config{Mail: o.server(), Page: quietPage{}})
 	sent.Until(p.Cluster().Ctx, func(n int) bool { return n > 0 })
 	if len(o.smtp.Messages()) != 1 {
@@ -178,7 +178,7 @@ var errMailboxFull = &smtp.SMTPError{Code: 452, EnhancedCode: smtp.EnhancedCode{
 func TestALostCodeIsMailedIfItsLetterHasNoAddress(t *testing.T) {
 	o := newPoll(t, numbered(0, 1)).first
 	o.send(everyone)
-	check(o.As("Ann").Print(t.Context(), "m0", letter.Options{}))
+	check(o.Desk.As("Ann").Print(t.Context(), "m0", letter.Options{}))
 	if o.askAgain("m0", 0) == nil {
 		t.Error("nothing was mailed")
 	}

@@ -9,7 +9,9 @@ import (
 	"testing"
 
 	"hustings/internal/party/registrar"
+	"hustings/internal/party/registrar/importing"
 	"hustings/internal/party/registrar/letter"
+	"hustings/internal/party/registrar/sending"
 	"hustings/internal/util/journal/journaltest"
 )
 
@@ -18,7 +20,7 @@ func (o *office) backUp() (restore func()) {
 	backup := o.t.TempDir()
 	check(o.Close())
 	check(os.CopyFS(backup, os.DirFS(o.dir)))
-	o.Book = must(registrar.Open(o.dir, o.keys, o.id))
+	o.use(must(registrar.Open(o.dir, o.keys, o.id)))
 	return func() {
 		o.dir = backup
 		check(registrar.ReplaceJournal(o.t.Context(), o.dir, o.keys, o.id, journaltest.Place(o.t)))
@@ -69,11 +71,11 @@ func TestASlotFileFromAFolderThatDidNotPublishSendsNobodyAnothersCode(t *testing
 	p := newPoll(t, numbered(0, 20))
 	p.first.send(everyone)
 	fresh, rebuilt := newOffice(t, p.first.id), newOffice(t, p.first.id)
-	must(fresh.Import(list(numbered(0, 20)), registrar.ImportOptions{}))
+	must(fresh.Import(list(numbered(0, 20)), importing.ImportOptions{}))
 	_, err := fresh.Send(t.Context(), fresh.server(), everyone, letter.Options{})
 	wantError(t, err, "wrong members")
 
-	_, _ = rebuilt.Import(list(numbered(0, 20)), registrar.ImportOptions{Slots: fresh.WriteSlots}) // Either step may refuse.
+	_, _ = rebuilt.Import(list(numbered(0, 20)), importing.ImportOptions{Slots: fresh.WriteSlots}) // Either step may refuse.
 	_, _ = rebuilt.Send(t.Context(), rebuilt.server(), everyone, letter.Options{})
 	wrong := 0
 	for _, m := range rebuilt.smtp.Messages() {
@@ -89,15 +91,15 @@ func TestASlotFileFromAFolderThatDidNotPublishSendsNobodyAnothersCode(t *testing
 func TestOnlyTheSlotFileOfABookThatPublishedRestoresARoll(t *testing.T) {
 	p := newPoll(t, numbered(0, 20))
 	fresh, rebuilt := newOffice(t, p.first.id), newOffice(t, p.first.id)
-	must(fresh.Import(list(numbered(0, 20)), registrar.ImportOptions{}))
+	must(fresh.Import(list(numbered(0, 20)), importing.ImportOptions{}))
 	// This folder has never read the board.
-	must(rebuilt.Import(list(numbered(0, 20)), registrar.ImportOptions{Slots: fresh.WriteSlots}))
+	must(rebuilt.Import(list(numbered(0, 20)), importing.ImportOptions{Slots: fresh.WriteSlots}))
 	_, err := rebuilt.Send(t.Context(), rebuilt.server(), everyone, letter.Options{})
 	wantError(t, err, "wrong members")
 
 	_, order, _ := strings.Cut(string(p.first.slotFile()), "\n")
 	early, old := fmt.Appendf(nil, "hustings-slots 3 %s 0\n%s", p.ID, order), fmt.Appendf(nil, "hustings-slots 2 %s\n%s", p.ID, order)
-	for _, options := range []registrar.ImportOptions{{Slots: registrar.SlotsIn(early), TrustSlots: true}, {Slots: registrar.SlotsIn(old), TrustSlots: true}} {
+	for _, options := range []importing.ImportOptions{{Slots: importing.SlotsIn(early), TrustSlots: true}, {Slots: importing.SlotsIn(old), TrustSlots: true}} {
 		o := newOffice(t, p.first.id)
 		must(o.Import(list(numbered(0, 20)), options))
 		o.vouch()
@@ -127,14 +129,14 @@ func TestAfterARestoreAMemberWhoseCodeWasReplacedMustBeNamed(t *testing.T) {
 	must(o.Reissue(ctx, []string{"m0"}))
 	warned := ""
 	o.Warn = func(err error) { warned += err.Error() }
-	if tally := o.send(registrar.Selection{Again: true}); tally.Sent != 1 || tally.Held != 1 || must(o.Status(ctx)).InDoubt != 1 {
+	if tally := o.send(sending.Selection{Again: true}); tally.Sent != 1 || tally.Held != 1 || must(o.Status(ctx)).InDoubt != 1 {
 		t.Errorf("got %+v", tally)
 	}
 	if _, n, err := o.Export(ctx, t.TempDir(), everyone, letter.Options{}); n != 0 || err != nil {
 		t.Errorf("%d codes were exported: %v", n, err)
 	}
 	wantText(t, warned+must(o.History(ctx, "m0")).Do, `member "m0"`, "Confirm them with the member")
-	wantTally(t, o.send(registrar.Selection{Members: []string{"m0"}}), 1, 0)
+	wantTally(t, o.send(sending.Selection{Members: []string{"m0"}}), 1, 0)
 	must(o.Reissue(ctx, []string{"m0"}))
 	wantTally(t, o.send(everyone), 1, 0)
 }
@@ -155,8 +157,8 @@ func TestARegistrarDoesNotPublishAnotherDrawThanTheFirst(t *testing.T) {
 	// The first takes back a list of as many members, then of fewer, and then of more.
 	for _, sizes := range [][2]int{{20, 20}, {30, 35}, {50, 45}} {
 		before, wrong, right := p.first.Len(), list(numbered(0, sizes[0]-1)+"ghost,Ghost,\n"), list(numbered(0, sizes[1]))
-		must(p.first.Import(wrong, registrar.ImportOptions{}))
-		must(p.second.Import(wrong, registrar.ImportOptions{Slots: p.first.WriteSlots}))
+		must(p.first.Import(wrong, importing.ImportOptions{}))
+		must(p.second.Import(wrong, importing.ImportOptions{Slots: p.first.WriteSlots}))
 		must(p.first.Import(right, confirmed(nil)))
 		early := p.first.slotFile()
 		check(p.first.Publish(t.Context()))
@@ -177,8 +179,8 @@ func TestARegistrarDoesNotPublishAnotherDrawThanTheFirst(t *testing.T) {
 
 func TestARegistrarPublishesOnlyAfterTheFirst(t *testing.T) {
 	p := newPoll(t, numbered(0, 2))
-	must(p.first.Import(list(numbered(0, 5)), registrar.ImportOptions{}))
-	must(p.second.Import(list(numbered(0, 5)), registrar.ImportOptions{Slots: p.first.WriteSlots}))
+	must(p.first.Import(list(numbered(0, 5)), importing.ImportOptions{}))
+	must(p.second.Import(list(numbered(0, 5)), importing.ImportOptions{Slots: p.first.WriteSlots}))
 	waited := false
 	p.second.Warn = func(error) {
 		waited = true
@@ -196,7 +198,7 @@ func TestARegistrarPublishesOnlyAfterTheFirst(t *testing.T) {
 func TestASlotFileOfAnEarlierReleaseIsNotTakenForThePublishedOne(t *testing.T) {
 	p := newPoll(t, numbered(0, 2))
 	o := newOffice(t, p.first.id)
-	must(o.Import(list(numbered(0, 2)), registrar.ImportOptions{Slots: registrar.SlotsIn(fmt.Appendf(nil, "hustings-slots 2 %s\nm0\nm1\n", p.ID))}))
+	must(o.Import(list(numbered(0, 2)), importing.ImportOptions{Slots: importing.SlotsIn(fmt.Appendf(nil, "hustings-slots 2 %s\nm0\nm1\n", p.ID))}))
 	_, err := o.Send(t.Context(), o.server(), everyone, letter.Options{})
 	wantError(t, err, "wrong members")
 }

@@ -9,28 +9,29 @@ import (
 	"hustings/internal/util/spill"
 )
 
-// A roster is some members in an order. They need not fit in memory.
-type roster struct {
+// A Roster is some members in an order. They need not fit in memory.
+type Roster struct {
 	size int
-	// each gives them to use, until that fails.
-	each func(use func(member) error) error
-	// drop frees their room on the disk.
-	drop func()
+	// Each gives them to use, until that fails.
+	Each func(use func(Member) error) error
+	// Drop frees their room on the disk.
+	Drop func()
 }
 
-// errEnough ends a pass over a roster early.
-var errEnough = errors.New("no more members are needed")
+// ErrEnough ends a pass over a roster early.
+var ErrEnough = errors.New("no more members are needed")
 
-// unlessEnough returns any other error.
-func unlessEnough(err error) error {
-	if errors.Is(err, errEnough) {
+// UnlessEnough returns any other error.
+func UnlessEnough(err error) error {
+	if errors.Is(err, ErrEnough) {
 		return nil
 	}
 	return err
 }
 
-func rosterOf(list []member) roster {
-	each := func(use func(member) error) error {
+// RosterOf returns a roster of a few members.
+func RosterOf(list []Member) Roster {
+	each := func(use func(Member) error) error {
 		for _, m := range list {
 			if err := use(m); err != nil {
 				return err
@@ -38,20 +39,20 @@ func rosterOf(list []member) roster {
 		}
 		return nil
 	}
-	return roster{len(list), each, func() {}}
+	return Roster{len(list), each, func() {}}
 }
 
-// gather returns the members who pass keep, by their rank and then in the order of their ids. The caller must drop them.
-func (b *Book) gather(keep func(member) bool, rank func(member) uint8) (roster, *ledger, error) {
+// Gather returns the members who pass keep, by their rank and then in the order of their ids. The caller must drop them.
+func (b *Book) Gather(keep func(Member) bool, rank func(Member) uint8) (Roster, *ledger, error) {
 	l, err := b.readLedger()
 	if err != nil {
-		return roster{}, nil, err
+		return Roster{}, nil, err
 	}
 	// A record is a rank, a row, a zero and a slot.
 	const slotSize = 4
-	records, v := spill.NewSorter(b.dir), b.view()
+	records, v := spill.NewSorter(b.dir), b.View()
 	var record []byte
-	err = b.eachAsOf(l, v, func(m member) error {
+	err = b.eachAsOf(l, v, func(m Member) error {
 		if !keep(m) {
 			return nil
 		}
@@ -63,72 +64,73 @@ func (b *Book) gather(keep func(member) bool, rank func(member) uint8) (roster, 
 	})
 	if err != nil {
 		records.Drop()
-		return roster{}, nil, err
+		return Roster{}, nil, err
 	}
-	each := func(use func(member) error) error {
+	each := func(use func(Member) error) error {
 		return records.Each(func(record []byte) error {
 			slotAt := len(record) - slotSize
 			e := store.Entry{Slot: int(binary.BigEndian.Uint32(record[slotAt:])), Row: members.Row(record[1 : slotAt-1])}
-			return use(v.member(e, l.of(e.Slot)))
+			return use(v.Member(e, l.of(e.Slot)))
 		})
 	}
-	return roster{records.Len(), each, records.Drop}, l, nil
+	return Roster{records.Len(), each, records.Drop}, l, nil
 }
 
-func oneRank(member) uint8 { return 0 }
+func oneRank(Member) uint8 { return 0 }
 
-func (r roster) len() int { return r.size }
+// Len counts the members.
+func (r Roster) Len() int { return r.size }
 
-// first returns at most n of the members.
-func (r roster) first(n int) roster {
-	each := func(use func(member) error) error {
+// First returns at most n of the members.
+func (r Roster) First(n int) Roster {
+	each := func(use func(Member) error) error {
 		left := n
-		return unlessEnough(r.each(func(m member) error {
+		return UnlessEnough(r.Each(func(m Member) error {
 			if left == 0 {
-				return errEnough
+				return ErrEnough
 			}
 			left--
 			return use(m)
 		}))
 	}
-	return roster{min(n, r.size), each, r.drop}
+	return Roster{min(n, r.size), each, r.Drop}
 }
 
-// without returns the members who fail a test.
-func (r roster) without(test func(member) bool) (roster, error) {
-	rest := roster{drop: r.drop}
-	rest.each = func(use func(member) error) error {
-		return r.each(func(m member) error {
+// Without returns the members who fail a test.
+func (r Roster) Without(test func(Member) bool) (Roster, error) {
+	rest := Roster{Drop: r.Drop}
+	rest.Each = func(use func(Member) error) error {
+		return r.Each(func(m Member) error {
 			if test(m) {
 				return nil
 			}
 			return use(m)
 		})
 	}
-	err := rest.each(func(member) error {
+	err := rest.Each(func(Member) error {
 		rest.size++
 		return nil
 	})
 	return rest, err
 }
 
-// find returns the first member who passes a test.
-func (r roster) find(test func(member) bool) (first member, found bool, err error) {
-	err = r.each(func(m member) error {
+// Find returns the first member who passes a test.
+func (r Roster) Find(test func(Member) bool) (first Member, found bool, err error) {
+	err = r.Each(func(m Member) error {
 		if !test(m) {
 			return nil
 		}
 		first = m
 		found = true
-		return errEnough
+		return ErrEnough
 	})
-	return first, found, unlessEnough(err)
+	return first, found, UnlessEnough(err)
 }
 
-// inParts is each for up to n members at a time.
-func (r roster) inParts(n int, use func([]member) error) error {
-	part := make([]member, 0, min(n, r.size))
-	err := r.each(func(m member) error {
+// InParts is Each for up to n members at a time.
+func (r Roster) InParts(n int, use func([]Member) error) error {
+	part := make([]Member, 0, min(n, r.size))
+	err := r.Each(func(m Member) error {
 		part = append(part, m)
 		if len(part) < n {
 			return nil

@@ -26,29 +26,30 @@ type restore struct {
 
 func (r restore) lacks(slot, version int) bool { return slot >= r.Slots || version > r.Versions[slot] }
 
-func (v *boardView) noteRestore(x *election.Restore) {
-	v.Restores = append(slices.Clip(v.Restores), restore{x.Salt, v.Lengths[v.self], maps.Clone(v.Versions)})
+func (v *View) noteRestore(x *election.Restore) {
+	v.Restores = append(slices.Clip(v.Restores), restore{x.Salt, v.Lengths[v.Self], maps.Clone(v.Versions)})
 }
 
-func (b *Book) restores() []restore {
+// Restores returns the club's, oldest first.
+func (b *Book) Restores() []restore {
 	if b.id.Election.Has(election.KindRestore) {
-		return b.view().Restores
+		return b.View().Restores
 	}
 	return b.unlogged
 }
 
 // FollowsLoss reports whether a club has gone on from a copy, so that its lost machine may have given out codes, by the last reading of the board.
 func (b *Book) FollowsLoss() (bool, error) {
-	if len(b.restores()) == 0 {
+	if len(b.Restores()) == 0 {
 		return false, nil
 	}
-	g, err := b.gaps()
-	return g.forgotten > 0, err
+	g, err := b.Gaps()
+	return g.Forgotten > 0, err
 }
 
-// salt returns that of a code which is published, or is about to be. It is zero for a code from before any restore.
-func (b *Book) salt(slot, version int) election.Salt {
-	for _, r := range slices.Backward(b.restores()) {
+// Salt returns that of a code which is published, or is about to be. It is zero for a code from before any restore.
+func (b *Book) Salt(slot, version int) election.Salt {
+	for _, r := range slices.Backward(b.Restores()) {
 		if r.lacks(slot, version) {
 			return r.Salt
 		}
@@ -56,12 +57,12 @@ func (b *Book) salt(slot, version int) election.Salt {
 	return election.Salt{}
 }
 
-// isLate reports whether a club of version 6 adds a slot after its first list.
-func (b *Book) isLate(slot int) bool {
+// IsLate reports whether a club of version 6 adds a slot after its first list.
+func (b *Book) IsLate(slot int) bool {
 	if !b.id.Election.Has(election.KindRestore) {
 		return false
 	}
-	for published := range b.view().Draws {
+	for published := range b.View().Draws {
 		if published <= slot {
 			return true
 		}
@@ -70,7 +71,7 @@ func (b *Book) isLate(slot int) bool {
 }
 
 // drawAt returns the draw with which a slot was published.
-func (v *boardView) drawAt(slot int) (draw election.Draw) {
+func (v *View) drawAt(slot int) (draw election.Draw) {
 	end := math.MaxInt
 	for published, name := range v.Draws {
 		if slot < published && published < end {
@@ -81,11 +82,11 @@ func (v *boardView) drawAt(slot int) (draw election.Draw) {
 	return draw
 }
 
-// votingSalt is salt for a voting code. A late one also depends on its draw, since a club
+// votingSalt is Salt for a voting code. A late one also depends on its draw, since a club
 // can go back to a snapshot unawares, and so deal the slot again with no restore entry.
 func (b *Book) votingSalt(slot, version int, draw election.Draw) election.Salt {
-	salt := b.salt(slot, version)
-	if b.isLate(slot) {
+	salt := b.Salt(slot, version)
+	if b.IsLate(slot) {
 		subtle.XORBytes(salt[:], salt[:], draw[:])
 	}
 	return salt

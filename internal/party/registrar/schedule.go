@@ -13,14 +13,14 @@ type Stage struct {
 
 // Stage returns the poll's.
 func (b *Book) Stage() Stage {
-	v := b.view()
-	return Stage{Closed: v.isEnding(), Over: v.Result}
+	v := b.View()
+	return Stage{Closed: v.IsEnding(), Over: v.Result}
 }
 
 // DueRound returns the round of the last scheduled reminder whose time has come. It returns 0 before the first, and unless members can vote.
 // It goes by the clock as well as the board, which may be out of reach.
 func (b *Book) DueRound(now time.Time) (round int) {
-	if v := b.view(); !v.Fixed || v.isEnding() || now.Unix() >= v.Deadline {
+	if v := b.View(); !v.Fixed || v.IsEnding() || now.Unix() >= v.Deadline {
 		return 0
 	}
 	for _, at := range b.id.Election.Reminders {
@@ -32,4 +32,4 @@ func (b *Book) DueRound(now time.Time) (round int) {
 }
 
 // Check reads the board, and fails if the book does not agree with it.
-func (b *Book) Check(ctx context.Context) error { return b.syncAndLearn(ctx) }
+func (b *Book) Check(ctx context.Context) error { return b.SyncAndLearn(ctx) }

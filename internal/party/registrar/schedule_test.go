@@ -7,10 +7,10 @@ import (
 	"testing"
 	"time"
 
-	"hustings/internal/party/registrar"
 	"hustings/internal/party/registrar/attend"
 	"hustings/internal/party/registrar/letter"
 	"hustings/internal/party/registrar/mailer"
+	"hustings/internal/party/registrar/sending"
 	"hustings/internal/party/registrar/smtptest"
 	"hustings/internal/protocol/election"
 	"hustings/internal/util/wait"
@@ -24,8 +24,8 @@ func TestReminderSchedule(t *testing.T) {
 		m.Reminders = []int64{m.Opens + 10, m.Opens + 20, m.Closes - 10}
 	})
 	o := p.first
-	o.send(registrar.Selection{})
-	p.second.send(registrar.Selection{})
+	o.send(sending.Selection{})
+	p.second.send(sending.Selection{})
 	check(p.claimAs("m0"))
 	expectRounds := func(rounds map[int64]int) {
 		t.Helper()
@@ -58,10 +58,10 @@ func TestReminderStopsAtTheClose(t *testing.T) {
 	t.Parallel()
 	p := editedPoll(t, numbered(0, 3), func(m *election.Manifest) { m.Reminders = []int64{m.Opens + 1} })
 	o := p.first
-	o.send(registrar.Selection{})
+	o.send(sending.Selection{})
 	p.Open()
 	var said wait.Value[string]
-	o.Progress = func(registrar.Tally) { said.Set("begun") }
+	o.Progress = func(sending.Tally) { said.Set("begun") }
 	slow := must(mailer.New(mailer.Config{URLs: []string{o.smtp.URL}, From: "vote@example.org", Rate: 1e-4}))
 	o.attend(attend.Config{Mail: slow, Say: func(format string, args ...any) { said.Set(fmt.Sprintf(format, args...)) }})
 	said.Until(p.Cluster().Ctx, func(line string) bool { return line == "begun" })

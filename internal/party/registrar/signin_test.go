@@ -24,6 +24,7 @@ import (
 	"hustings/internal/party/registrar"
 	"hustings/internal/party/registrar/attend"
 	"hustings/internal/party/registrar/codepage"
+	"hustings/internal/party/registrar/sending"
 	"hustings/internal/protocol/election"
 	"hustings/internal/server/site"
 	"hustings/internal/transport/boardapi"
@@ -51,7 +52,7 @@ func (p *poll) codeIn(link string) election.Code {
 func TestSignIn(t *testing.T) {
 	p := newPortalPoll(t, numbered(0, 4))
 	o := p.first
-	p.second.send(registrar.Selection{})
+	p.second.send(sending.Selection{})
 	if mail := p.second.smtp.Messages()[0].Body; !strings.Contains(mail, "sign in to your account with The Society") || strings.Contains(mail, "sent separately") {
 		t.Errorf("the other registrar's mail is %s", mail)
 	}
@@ -65,7 +66,7 @@ func TestSignIn(t *testing.T) {
 	}
 	for _, subject := range []string{"m1", "M2", " m2", "m2@example.org", ""} {
 		isNear := subject == "M2" || subject == " m2"
-		if _, err := o.SignIn(subject, "", ""); !errors.Is(err, registrar.ErrNoMember) || errors.Is(err, registrar.ErrOtherSpelling) != isNear {
+		if _, err := o.SignIn(subject, "", ""); !errors.Is(err, registrar.ErrNoMember) || errors.Is(err, sending.ErrOtherSpelling) != isNear {
 			t.Errorf("%q gets %v", subject, err)
 		}
 	}
@@ -83,7 +84,7 @@ func TestSignIn(t *testing.T) {
 	must(o.Import(list(numbered(0, 1)+"m2,Newcomer,m2@example.org\n"+numbered(3, 5)), confirmed(nil)))
 	check(o.Check(t.Context()))
 	for _, id := range []string{"m2", "m4"} {
-		if _, err := o.SignIn(id, "", ""); !errors.Is(err, registrar.ErrNotReady) {
+		if _, err := o.SignIn(id, "", ""); !errors.Is(err, sending.ErrNotReady) {
 			t.Errorf("before the roll has changed, %s gets %v", id, err)
 		}
 	}
@@ -112,7 +113,7 @@ func TestSignInCountsAsSent(t *testing.T) {
 	}
 
 	// A member who has had a letter may have posted it, and has no reason to sign in.
-	p.first.printed(registrar.Selection{Members: []string{"m0"}})
+	p.first.printed(sending.Selection{Members: []string{"m0"}})
 	must(p.first.Reissue(t.Context(), []string{"m0"}))
 	if s := must(p.first.Status(t.Context())); s.CanSignIn != 1 {
 		t.Errorf("after a letter's code is replaced, the status is %+v", s)
@@ -123,7 +124,7 @@ func TestSignInCountsAsSent(t *testing.T) {
 func TestPortalCannotMoveTheMailedCode(t *testing.T) {
 	p := newPortalPoll(t, numbered(0, 2))
 	o := p.second
-	o.send(registrar.Selection{})
+	o.send(sending.Selection{})
 	// One of the two victims was struck, and gets a new slot, which the repeated import finds unpublished.
 	must(o.Strike(t.Context(), []string{"m1"}))
 	later := "m0,Member 0,new@example.org\nm1,Member 1,new@example.net\n"
@@ -131,7 +132,7 @@ func TestPortalCannotMoveTheMailedCode(t *testing.T) {
 	must(o.Import(list(later), confirmed(p.first.slotFile())))
 	d := must(o.Import(list(later), confirmed(p.first.slotFile())))
 	check(errors.Join(p.first.Publish(t.Context()), o.Publish(t.Context())))
-	o.send(registrar.Selection{Again: true})
+	o.send(sending.Selection{Again: true})
 	mailedThere := func() (n int) {
 		for _, m := range o.smtp.Messages() {
 			n += strings.Count(m.To, "new@")
@@ -142,7 +143,7 @@ func TestPortalCannotMoveTheMailedCode(t *testing.T) {
 		t.Errorf("%d mails went to the new address, after %+v", mailedThere(), d.Counts)
 	}
 	o.correct("id,email\nm0,new@example.org\n")
-	o.send(registrar.Selection{})
+	o.send(sending.Selection{})
 	if mailedThere() != 1 {
 		t.Error("a confirmed address gets no code")
 	}
@@ -276,7 +277,7 @@ func TestOnlyThePortalsTokenGivesACode(t *testing.T) {
 		}
 	}
 	_, link := p.signIn(p.key, map[string]any{"iat": 1000, "auth_time": 1000}) // The portal's clock need not be right.
-	p.second.send(registrar.Selection{})
+	p.second.send(sending.Selection{})
 	check(p.claim(p.codeIn(link), p.second.code("m0")))
 }
 

@@ -16,7 +16,7 @@ func (o *office) snapshot() (goBack func()) {
 	check(o.Close())
 	check(os.CopyFS(dir, os.DirFS(o.dir)))
 	check(os.CopyFS(keys, os.DirFS(o.keys)))
-	o.Book = must(registrar.Open(o.dir, o.keys, o.id))
+	o.use(must(registrar.Open(o.dir, o.keys, o.id)))
 	return func() {
 		o.dir = dir
 		o.keys = keys
@@ -110,11 +110,11 @@ func TestAnUpgradeSetsNoOpenedEnvelopeAside(t *testing.T) {
 	p := newPaperPoll(t)
 	o := p.first
 	p.second.send(everyone)
-	second := p.second.ReturnCodeOf(p.second.code("m0"))
-	strayed := []string{o.ReturnCodeOf(o.code("m0")), second}
+	second := p.second.ReturnCode(p.second.code("m0"), "")
+	strayed := []string{o.ReturnCode(o.code("m0"), ""), second}
 	o.correct("id,email\nm0,zero@example.org\n")
 	o.send(everyone)
-	own := []string{o.ReturnCodeOf(o.code("m0")), second}
+	own := []string{o.ReturnCode(o.code("m0"), ""), second}
 	p.Close()
 	last := p.wantActions(p.bureauFile(strayed, own), paper.Open, paper.Repeated)
 	check(o.NoteUpgrade())

@@ -1,13 +1,10 @@
 package registrar
 
 import (
-	"cmp"
 	"context"
-	"errors"
 	"slices"
 
 	"hustings/internal/party/registrar/members"
-	"hustings/internal/party/registrar/store"
 	"hustings/internal/protocol/election"
 )
 
@@ -44,58 +41,59 @@ type Status struct {
 }
 
 // NeedsOfficer reports whether, at the last reading of the board, a change to the roll also took the officer's amendment.
-func (b *Book) NeedsOfficer() bool { return b.view().Fixed && b.id.Election.Has(election.KindAmend) }
+func (b *Book) NeedsOfficer() bool { return b.View().Fixed && b.id.Election.Has(election.KindAmend) }
 
 // Status reads the board, counts the members, and brings the board's count of codes sent up to date.
 func (b *Book) Status(ctx context.Context) (Status, error) {
-	if err := b.sync(ctx); err != nil {
+	if err := b.Sync(ctx); err != nil {
 		return Status{}, err
 	}
-	s := Status{Members: map[State]int{}, Behind: b.behind(), NeedsOfficer: b.NeedsOfficer()}
-	g, err := b.gaps()
+	s := Status{Members: map[State]int{}, Behind: b.Behind(), NeedsOfficer: b.NeedsOfficer()}
+	g, err := b.Gaps()
 	if err != nil {
 		return Status{}, err
 	}
-	s.NeedsConfirming = g.needsVouching
-	s.Ended = b.view().isEnding()
-	s.Owed = b.view().holds.undone
-	s.Overtaken = b.view().holds.claimed
+	s.NeedsConfirming = g.NeedsVouching
+	s.Ended = b.View().IsEnding()
+	s.Owed = b.View().Holds.undone
+	s.Overtaken = b.View().Holds.claimed
 	for _, state := range States {
 		s.Members[state] = 0
 	}
-	l, err := b.each(func(m member) {
-		s.Members[m.state]++
-		if m.state == Waiting && b.needsOnlySignIn(m) {
+	l, err := b.each(func(m Member) {
+		s.Members[m.State]++
+		if m.State == Waiting && b.needsOnlySignIn(m) {
 			s.CanSignIn++
-		} else if m.awaitsMail() {
+		} else if m.AwaitsMail() {
 			s.AskedForMail++
-		} else if m.awaitsCopy() {
+		} else if m.AwaitsCopy() {
 			s.AskedAgain++
-		} else if m.state == Waiting && m.inDoubt() {
+		} else if m.State == Waiting && m.InDoubt() {
 			s.InDoubt++
-		} else if m.state == Waiting && !m.hasEmail() {
+		} else if m.State == Waiting && !m.HasEmail() {
 			s.NeedLetters++
-		} else if m.isDisputed {
+		} else if m.IsDisputed {
 			s.Disputed++
 		} else if m.isStranded() {
 			s.Stranded++
 		}
 	})
 	if err == nil {
-		b.report(ctx, l)
+		b.ReportDelivery(ctx, l)
 	}
 	return s, err
 }
 
 // Published reads the board, and returns the number of slots that each registrar has published.
 func (b *Book) Published(ctx context.Context) ([]int, error) {
-	err := b.sync(ctx)
-	return slices.Clone(b.view().Lengths), err
+	err := b.Sync(ctx)
+	return slices.Clone(b.View().Lengths), err
 }
 
-func (b *Book) behind() []string {
+// Behind lists the registrars who have published fewer slots than the book has.
+func (b *Book) Behind() []string {
 	parties := []string{}
-	for i, length := range b.view().Lengths {
+	for i, length := range b.View().Lengths {
 		if length < b.Len() {
 			parties = append(parties, election.Party{Role: election.Registrar, Index: i}.String())
 		}
@@ -115,57 +113,32 @@ type Standing struct {
 
 // List reads the board, and gives use the members whose state passes keep, in the order of their ids.
 func (b *Book) List(ctx context.Context, keep func(State) bool, use func(Standing)) error {
-	if err := b.sync(ctx); err != nil {
+	if err := b.Sync(ctx); err != nil {
 		return err
 	}
-	list, l, err := b.gather(func(m member) bool { return keep(m.state) }, oneRank)
+	list, l, err := b.Gather(func(m Member) bool { return keep(m.State) }, oneRank)
 	if err != nil {
 		return err
 	}
-	defer list.drop()
-	return list.each(func(m member) error {
-		use(Standing{Member: m.Member(), State: m.state, Reason: l.reasonFor(m)})
+	defer list.Drop()
+	return list.Each(func(m Member) error {
+		use(Standing{Member: m.Member(), State: m.State, Reason: l.reasonFor(m)})
 		return nil
 	})
 }
 
-func (l *ledger) reasonFor(m member) string {
+func (l *ledger) reasonFor(m Member) string {
 	switch {
-	case m.inDoubt():
-		return m.doubt()
-	case m.state == Held:
+	case m.InDoubt():
+		return m.Doubt()
+	case m.State == Held:
 		return whyHeld
-	case m.isDisputed:
-		return dispute
+	case m.IsDisputed:
+		return WhyDisputed
 	case m.isStranded():
 		return whyStranded
-	case m.state.Undelivered():
+	case m.State.Undelivered():
 		return l.reasons[m.Slot]
 	}
 	return ""
-}
-
-// Search returns the member whose id is text, and then others who have each of its words in their
-// id, name or addresses. It returns at most limit, and needs Index.
-func (b *Book) Search(ctx context.Context, text string, limit int) (found []Standing, err error) {
-	if err := b.glance(ctx); err != nil {
-		return nil, err
-	}
-	entries, err := b.db.Search(text, limit)
-	if err != nil {
-		return nil, err
-	}
-	slices.SortFunc(entries, func(x, y store.Entry) int { return cmp.Compare(x.Row, y.Row) })
-	ids := []string{text}
-	for _, e := range entries {
-		ids = append(ids, e.ID())
-	}
-	for _, id := range ids {
-		if m, _, err := b.find(id); err == nil && (found == nil || m.ID() != found[0].ID) {
-			found = append(found, Standing{Member: m.Member(), State: m.state})
-		} else if err != nil && !errors.Is(err, ErrNoMember) {
-			return nil, err
-		}
-	}
-	return found[:min(limit, len(found))], nil
 }

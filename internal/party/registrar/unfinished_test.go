@@ -4,7 +4,7 @@ import (
 	"strings"
 	"testing"
 
-	"hustings/internal/party/registrar"
+	"hustings/internal/party/registrar/importing"
 	"hustings/internal/party/registrar/letter"
 	"hustings/internal/party/registrar/members"
 	"hustings/internal/party/registrar/paper"
@@ -55,7 +55,7 @@ func TestNoCorrectionMissesTheCodeOfAnUnfinishedMove(t *testing.T) {
 	must(o.Import(listOf(annInB), confirmed(nil)))
 	_, err := o.CorrectAll(ctx, must(members.Read(strings.NewReader(fix), members.Options{Corrections: true})), confirmed(nil).Confirmer)
 	wantError(t, err, "earlier class still works")
-	typed := registrar.Edit{Shown: registrar.Addresses{Email: "ann@example.org"}, Typed: registrar.Addresses{Email: "new@example.org"}}
+	typed := importing.Edit{Shown: importing.Addresses{Email: "ann@example.org"}, Typed: importing.Addresses{Email: "new@example.org"}}
 	wantError(t, o.Correct(ctx, o.server(), "m0", typed, letter.Options{}), "earlier class still works")
 	must(o.Import(listOf(annInA), confirmed(nil)))
 	if got := o.correct(fix); got.Replace != 1 {

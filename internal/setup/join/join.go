@@ -16,6 +16,7 @@ import (
 	"path/filepath"
 
 	"hustings/internal/party/registrar"
+	"hustings/internal/party/registrar/importing"
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
 	"hustings/internal/server/identity"
@@ -46,8 +47,8 @@ type Config struct {
 	Key func(name string, role election.Role) (*partykey.Key, error)
 	// Import imports a registrar's member list, if one was given, with the slot file and the approval that the options give.
 	// Slots is the slot file that the operator has named, if any.
-	Import   func(context.Context, *registrar.Book, registrar.ImportOptions) error
-	Slots    registrar.SlotFile
+	Import   func(context.Context, *registrar.Book, importing.ImportOptions) error
+	Slots    importing.SlotFile
 	Confirm  func(question string) error
 	ReadLine func(context.Context) (string, error)
 	Warn     func(error)

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"sync"
 
-	"hustings/internal/party/registrar"
+	"hustings/internal/party/registrar/importing"
 	"hustings/internal/setup"
 	"hustings/internal/util/wait"
 )
@@ -14,7 +14,7 @@ import (
 // One registrar's replacement of a code is enough to shut a member out. So a list that changes who is on the roll waits, unstored, for all of them.
 
 // propose returns once every other registrar has accepted the first's list.
-func (r *rolling) propose(ctx context.Context, order registrar.Order) error {
+func (r *rolling) propose(ctx context.Context, order importing.Order) error {
 	for {
 		published, err := r.published(ctx)
 		if err != nil {
@@ -31,8 +31,8 @@ func (r *rolling) propose(ctx context.Context, order registrar.Order) error {
 }
 
 // acceptSent is compareWith for a file from the set-up server. It reports false if the first registrar turns to another list.
-func (r *rolling) acceptSent(ctx context.Context, slots registrar.SlotFile) (accepted bool, err error) {
-	err = r.compareWith(ctx, slots, func(registrar.Order) error { return r.awaitStored(ctx, slots) })
+func (r *rolling) acceptSent(ctx context.Context, slots importing.SlotFile) (accepted bool, err error) {
+	err = r.compareWith(ctx, slots, func(importing.Order) error { return r.awaitStored(ctx, slots) })
 	if errors.Is(err, setup.ErrOtherList) {
 		r.say("Nothing is imported yet, since the first registrar now has another list.")
 		return false, nil
@@ -41,8 +41,8 @@ func (r *rolling) acceptSent(ctx context.Context, slots registrar.SlotFile) (acc
 }
 
 // awaitStored accepts the list of a slot file, and waits until the first registrar has stored it.
-func (r *rolling) awaitStored(ctx context.Context, slots registrar.SlotFile) error {
-	list, err := r.book.ListDigest(slots)
+func (r *rolling) awaitStored(ctx context.Context, slots importing.SlotFile) error {
+	list, err := importing.New(r.book).ListDigest(slots)
 	if err != nil {
 		return err
 	}

@@ -10,6 +10,7 @@ import (
 	"sync"
 
 	"hustings/internal/party/registrar"
+	"hustings/internal/party/registrar/importing"
 	"hustings/internal/protocol/election"
 	"hustings/internal/server/node"
 	"hustings/internal/server/partykey"
@@ -70,9 +71,9 @@ type rolling struct {
 }
 
 // importList asks before the list changes anything. agree may be nil.
-func (r *rolling) importList(ctx context.Context, slots registrar.SlotFile, agree func(registrar.Order) error) error {
-	o := registrar.ImportOptions{Slots: slots, MustCompare: r.id.Self.Index > 0, Agree: agree}
-	o.Approve = func(d *registrar.Difference) error {
+func (r *rolling) importList(ctx context.Context, slots importing.SlotFile, agree func(importing.Order) error) error {
+	o := importing.ImportOptions{Slots: slots, MustCompare: r.id.Self.Index > 0, Agree: agree}
+	o.Approve = func(d *importing.Difference) error {
 		r.slots = d.Slots
 		r.dropped = r.dropped || d.Redraws
 		if d.Redraws && r.id.Self.Index == 0 {
@@ -100,7 +101,7 @@ func (r *rolling) published(ctx context.Context) ([]int, error) {
 
 // lead is the first registrar's part.
 func (r *rolling) lead(ctx context.Context) error {
-	if err := r.importList(ctx, r.Slots, func(order registrar.Order) error { return r.propose(ctx, order) }); err != nil {
+	if err := r.importList(ctx, r.Slots, func(order importing.Order) error { return r.propose(ctx, order) }); err != nil {
 		return err
 	}
 	return r.offerRoll(ctx)
@@ -116,7 +117,7 @@ func (r *rolling) offerRoll(ctx context.Context) error {
 			return err
 		}
 	}
-	roll, err := r.offerOf(r.book.Order())
+	roll, err := r.offerOf(importing.New(r.book).Order())
 	if err != nil {
 		return err
 	}
@@ -126,7 +127,7 @@ func (r *rolling) offerRoll(ctx context.Context) error {
 		if err := r.client.ShowRoll(ctx, r.id, roll, false); err != nil {
 			return err
 		}
-		return r.client.SendSlots(ctx, r.id, r.book.WriteSlots, done...)
+		return r.client.SendSlots(ctx, r.id, importing.New(r.book).WriteSlots, done...)
 	})
 	// The others can compare their lists before the board runs.
 	if r.dropped || r.book.Owned() < r.book.Len() {
@@ -157,15 +158,15 @@ func (r *rolling) offerRoll(ctx context.Context) error {
 	return errors.Join(r.noteAgreement(roll.List, roll.List), r.client.ShowRoll(ctx, r.id, roll, true))
 }
 
-func (r *rolling) offerOf(order registrar.Order) (roll setup.Offer, err error) {
+func (r *rolling) offerOf(order importing.Order) (roll setup.Offer, err error) {
 	roll.Slots, err = order.Digest()
 	if err != nil {
 		return roll, err
 	}
-	roll.List, err = r.book.ListDigest(order.Write)
+	roll.List, err = importing.New(r.book).ListDigest(order.Write)
 	// The others discard a file that has another digest.
 	roll.File = func(w io.Writer) error {
-		written, err := r.book.ListDigest(func(digest io.Writer) error { return order.Write(io.MultiWriter(w, digest)) })
+		written, err := importing.New(r.book).ListDigest(func(digest io.Writer) error { return order.Write(io.MultiWriter(w, digest)) })
 		if err == nil && written != roll.List {
 			return errOutdatedOffer
 		}
@@ -199,12 +200,12 @@ func (r *rolling) noteAgreement(own, firsts election.Hash) error {
 }
 
 // compareWith imports the list with the first registrar's slot file, and so has a person confirm how they differ.
-func (r *rolling) compareWith(ctx context.Context, slots registrar.SlotFile, agree func(registrar.Order) error) error {
+func (r *rolling) compareWith(ctx context.Context, slots importing.SlotFile, agree func(importing.Order) error) error {
 	if err := r.importList(ctx, slots, agree); err != nil || slots == nil {
 		return err
 	}
-	own, errOwn := r.book.ListDigest(r.book.WriteSlots)
-	firsts, err := r.book.ListDigest(slots)
+	own, errOwn := importing.New(r.book).ListDigest(importing.New(r.book).WriteSlots)
+	firsts, err := importing.New(r.book).ListDigest(slots)
 	if err := errors.Join(errOwn, err); err != nil {
 		return err
 	}
@@ -214,13 +215,13 @@ func (r *rolling) compareWith(ctx context.Context, slots registrar.SlotFile, agr
 // follow is each other registrar's part.
 func (r *rolling) follow(ctx context.Context) error {
 	err := r.compareWith(ctx, r.Slots, nil)
-	if errors.Is(err, registrar.ErrNeedsComparison) {
+	if errors.Is(err, importing.ErrNeedsComparison) {
 		err = r.awaitComparison(ctx)
 	}
-	needsSlots := errors.Is(err, registrar.ErrNeedsSlots)
+	needsSlots := errors.Is(err, importing.ErrNeedsSlots)
 	if needsSlots && r.book.Owned() < r.book.Len() {
 		// The server no longer has the slot file that this book took, so its differences from the list are shown from the book.
-		if err := r.importList(ctx, r.book.WriteSlots, nil); err != nil {
+		if err := r.importList(ctx, importing.New(r.book).WriteSlots, nil); err != nil {
 			r.say("This list does not fit the slots that the first registrar sent before, so it must join again with the same members: %v", err)
 		}
 	}
@@ -265,13 +266,13 @@ func (r *rolling) awaitComparison(ctx context.Context) error {
 
 func (r *rolling) receiveSlots(ctx context.Context) (err error) {
 	for imported := false; !imported && err == nil; {
-		err = r.client.ReceiveSlots(ctx, r.id, func(slots registrar.SlotFile, count int) (err error) {
+		err = r.client.ReceiveSlots(ctx, r.id, func(slots importing.SlotFile, count int) (err error) {
 			if count <= r.book.Owned() {
 				// A file that adds nothing was sent twice for an earlier list, unless --trust-slots has fixed slots that were never published.
-				if differs, err := r.book.Contradicts(slots); err != nil || !differs {
+				if differs, err := importing.New(r.book).Contradicts(slots); err != nil || !differs {
 					return err
 				}
-				if err := r.book.GiveUpSlots(ctx); err != nil {
+				if err := importing.New(r.book).GiveUpSlots(ctx); err != nil {
 					return fmt.Errorf("the first registrar has drawn the slots again, and %w", err)
 				}
 			}
@@ -292,7 +293,7 @@ func (r *rolling) awaitFirst(ctx context.Context) error {
 	case lengths[0] > r.book.Len(): // Even the slots of a wrong list must be taken, once they are published.
 		return setup.ErrOtherSlots
 	}
-	roll, err := r.offerOf(r.book.Order())
+	roll, err := r.offerOf(importing.New(r.book).Order())
 	if err != nil {
 		return err
 	}
@@ -343,8 +344,8 @@ func (r *rolling) answer(ctx context.Context, roll setup.Offer, isSettled bool) 
 
 // compareIfSent is compareWith, once the first registrar has sent the slot file of its present list.
 func (r *rolling) compareIfSent(ctx context.Context) (compared bool, err error) {
-	err = r.client.TakeSlots(ctx, r.id, func(slots registrar.SlotFile, _ int) (bool, error) {
-		sent, errSent := r.book.ListDigest(slots)
+	err = r.client.TakeSlots(ctx, r.id, func(slots importing.SlotFile, _ int) (bool, error) {
+		sent, errSent := importing.New(r.book).ListDigest(slots)
 		present, err := r.client.FirstsList(ctx, r.id)
 		if err := errors.Join(errSent, err); err != nil || sent != present {
 			return true, err // An earlier list's file is of no more use.

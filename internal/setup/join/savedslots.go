@@ -10,6 +10,7 @@ import (
 	"os"
 
 	"hustings/internal/party/registrar"
+	"hustings/internal/party/registrar/importing"
 	"hustings/internal/server/node"
 	"hustings/internal/setup"
 	"hustings/internal/util/durable"
@@ -35,12 +36,12 @@ func writeSlotsBeside(backup string, book *registrar.Book) error {
 		if _, err := io.WriteString(w, sealedHeading); err != nil {
 			return err
 		}
-		return setup.SealSlots(w, own, book.WritePublishedSlots)
+		return setup.SealSlots(w, own, importing.New(book).WritePublishedSlots)
 	})
 }
 
 // savedSlots returns those beside a backup, or nil if it has none. Earlier releases left the fingerprint out of the file's name.
-func savedSlots(backup string, id *node.Identity) registrar.SlotFile {
+func savedSlots(backup string, id *node.Identity) importing.SlotFile {
 	for _, path := range []string{slotsBeside(backup, id), backup + ".slots"} {
 		if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) {
 			return func(w io.Writer) error { return openSlots(w, path, id) }
@@ -70,11 +71,11 @@ func openSlots(w io.Writer, path string, id *node.Identity) error {
 }
 
 // slotsForRebuilding returns the options with which the member list can be imported again. They have no Slots if it cannot.
-func (j *joining) slotsForRebuilding(id *node.Identity) registrar.ImportOptions {
+func (j *joining) slotsForRebuilding(id *node.Identity) importing.ImportOptions {
 	if j.Slots != nil {
-		return registrar.ImportOptions{Slots: j.Slots}
+		return importing.ImportOptions{Slots: j.Slots}
 	}
-	return registrar.ImportOptions{Slots: savedSlots(j.Backup, id), OwnSlots: true}
+	return importing.ImportOptions{Slots: savedSlots(j.Backup, id), OwnSlots: true}
 }
 
 // replaceLocalJournal begins an empty journal in place of one that went with its machine, and returns cause for any other loss.
@@ -105,7 +106,7 @@ func (j *joining) replaceLocalJournal(ctx context.Context, id *node.Identity, ca
 }
 
 // rebuildRoll imports the member list into the slots that it had, and checks the result against the board.
-func (j *joining) rebuildRoll(ctx context.Context, book *registrar.Book, o registrar.ImportOptions) error {
+func (j *joining) rebuildRoll(ctx context.Context, book *registrar.Book, o importing.ImportOptions) error {
 	if err := j.Import(ctx, book, o); err != nil {
 		return fmt.Errorf("%w\nGive the member list that you last imported. Any other registrar can also write a slot file for --slots, with 'hustings roll slots'", err)
 	}

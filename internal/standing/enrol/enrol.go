@@ -17,8 +17,10 @@ import (
 
 	"hustings/internal/party/officer"
 	"hustings/internal/party/registrar"
+	"hustings/internal/party/registrar/importing"
 	"hustings/internal/party/registrar/letter"
 	"hustings/internal/party/registrar/mailer"
+	"hustings/internal/party/registrar/sending"
 	"hustings/internal/protocol/charter"
 	"hustings/internal/protocol/election"
 	"hustings/internal/server/node"
@@ -81,7 +83,7 @@ func Run(ctx context.Context, dir string, id *node.Identity, mail *mailer.Server
 	for i := 1; id.Self.Index == 0 && i < len(id.Election.Registrars); i++ {
 		channel, err := id.Channel(election.Party{Role: election.Registrar, Index: i})
 		if err == nil {
-			err = durable.WriteStream(SlotsFile(dir, i), 0o600, func(w io.Writer) error { return setup.SealSlots(w, channel, book.WriteSlots) })
+			err = durable.WriteStream(SlotsFile(dir, i), 0o600, func(w io.Writer) error { return setup.SealSlots(w, channel, importing.New(book).WriteSlots) })
 		}
 		if err != nil {
 			return err
@@ -106,15 +108,15 @@ func Run(ctx context.Context, dir string, id *node.Identity, mail *mailer.Server
 }
 
 // sendCodes gives a code to each member who has none yet. Without a mail server, every member gets a letter.
-func (job Job) sendCodes(ctx context.Context, dir string, book *registrar.Book, mail *mailer.Server, o letter.Options, log *slog.Logger) (tally registrar.Tally, err error) {
+func (job Job) sendCodes(ctx context.Context, dir string, book *registrar.Book, mail *mailer.Server, o letter.Options, log *slog.Logger) (tally sending.Tally, err error) {
 	if mail != nil {
-		tally, err = book.Send(ctx, mail, registrar.Selection{}, o)
+		tally, err = sending.New(book).Send(ctx, mail, sending.Selection{}, o)
 		log.Info("mailed the codes", "sent", tally.Sent, "refused", tally.Failed, "put_off", tally.Deferred)
 	}
 	if !job.Letters {
 		return tally, err
 	}
-	files, n, unwritten := book.Letters(ctx, filepath.Join(dir, "letters"), registrar.Selection{All: mail == nil}, o)
+	files, n, unwritten := sending.New(book).Letters(ctx, filepath.Join(dir, "letters"), sending.Selection{All: mail == nil}, o)
 	if n > 0 {
 		log.Warn("print these letters, and hand them out", "letters", n, "files", files)
 	}
@@ -136,13 +138,13 @@ func (job Job) makeRoll(ctx context.Context, dir string, book *registrar.Book) e
 	defer list.Drop()
 	// The list as it was read has no problem that the operator has not accepted, so any more are of this election's classes.
 	accepted := len(list.Problems)
-	if err := registrar.FitClasses(list, &id.Election.Manifest, true); err != nil || len(list.Problems) > accepted {
+	if err := importing.FitClasses(list, &id.Election.Manifest, true); err != nil || len(list.Problems) > accepted {
 		return &Blocked{"the classes and votes in its member list are not those of the election, and its operator's log says why", errors.Join(err, list.Err())}
 	}
-	if err := registrar.CheckLimit(list.Len(), &id.Election.Manifest); err != nil {
+	if err := importing.CheckLimit(list.Len(), &id.Election.Manifest); err != nil {
 		return &Blocked{fmt.Sprintf("the electorate has %d members, and the office's max_members is %d", list.Len(), job.Office.MaxMembers), err}
 	}
-	o := registrar.ImportOptions{SkipProblems: true}
+	o := importing.ImportOptions{SkipProblems: true}
 	reason := "it cannot make a roll from its member list, and its operator's log says why"
 	if id.Self.Index > 0 {
 		if o.Slots, err = job.fetchSlots(ctx, dir, id); err != nil {
@@ -156,15 +158,15 @@ func (job Job) makeRoll(ctx context.Context, dir string, book *registrar.Book) e
 			list.Len(), id.Election.Registrars[0].Name, theirs)
 	}
 	var doubts []string
-	o.Show = func(d *registrar.Difference) {
+	o.Show = func(d *importing.Difference) {
 		if len(d.Decisions()) > 0 {
 			doubts = slices.Collect(d.Lines())
 		}
 	}
-	o.Decide = func([]registrar.Decision) error {
+	o.Decide = func([]importing.Decision) error {
 		return fmt.Errorf("both lists must give each id the same name, and give namesakes the same addresses:\n%s", strings.Join(doubts, "\n"))
 	}
-	_, err = book.Import(ctx, list, o)
+	_, err = importing.New(book).Import(ctx, list, o)
 	if err != nil && ctx.Err() == nil && !isPassing(err) {
 		return &Blocked{reason, err}
 	}
@@ -177,7 +179,7 @@ func isPassing(err error) bool {
 }
 
 // fetchSlots waits for the first registrar's slot file, which stays sealed on the disk.
-func (job Job) fetchSlots(ctx context.Context, dir string, id *node.Identity) (registrar.SlotFile, error) {
+func (job Job) fetchSlots(ctx context.Context, dir string, id *node.Identity) (importing.SlotFile, error) {
 	channel, err := id.Channel(election.Party{Role: election.Registrar})
 	if err != nil {
 		return nil, err
@@ -193,7 +195,7 @@ func (job Job) fetchSlots(ctx context.Context, dir string, id *node.Identity) (r
 	}
 	first := groupapi.At(job.First, fmt.Sprintf("%s/calls/%s/slots/%d", job.First, job.Name, id.Self.Index))
 	for {
-		found, err := download(ctx, first, channel.Seal(nil, nil, nil), path, registrar.MaxSlotsSize(&id.Election.Manifest))
+		found, err := download(ctx, first, channel.Seal(nil, nil, nil), path, importing.MaxSlotsSize(&id.Election.Manifest))
 		if found && err == nil {
 			err = slots(io.Discard)
 		}

@@ -18,6 +18,8 @@ import (
 	"hustings/internal/party/registrar/codepage"
 	"hustings/internal/party/registrar/letter"
 	"hustings/internal/party/registrar/mailer"
+	"hustings/internal/party/registrar/postal"
+	"hustings/internal/party/registrar/sending"
 	"hustings/internal/protocol/record"
 	"hustings/internal/util/wait"
 )
@@ -27,7 +29,7 @@ const lookEvery = time.Second
 
 // Config is what a registrar attends with.
 type Config struct {
-	Book *registrar.Book
+	Sender *sending.Sender
 	// Page is nil if the registrar has none. With a Portal, it is one for signing in.
 	Page   codepage.Source
 	Portal *Portal
@@ -62,17 +64,17 @@ func Run(ctx context.Context, config Config) error {
 	defer jobs.Wait()
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
-	jobs.Go(func() { a.Book.Follow(ctx) })
-	jobs.Go(func() { a.Book.AttestHeld(ctx) })
+	jobs.Go(func() { a.Sender.Follow(ctx) })
+	jobs.Go(func() { postal.New(a.Sender.Book).AttestHeld(ctx) })
 	if a.Mail != nil {
 		jobs.Go(func() { a.remind(ctx) })
 		jobs.Go(func() { a.watchLogins(ctx) })
 	}
 	switch {
 	case a.Page == nil:
-		await(ctx, func() bool { return a.Book.Stage().Over })
+		await(ctx, func() bool { return a.Sender.Stage().Over })
 	case a.Portal != nil:
-		jobs.Go(func() { a.Book.ReportSignIn(ctx) })
+		jobs.Go(func() { a.Sender.ReportSignIn(ctx) })
 		a.serveSignIns(ctx)
 	default:
 		backlog := make(chan string, maxBacklog)
@@ -102,11 +104,11 @@ func (a *attendant) prepare(ctx context.Context) error {
 }
 
 func (a *attendant) readBook(ctx context.Context) error {
-	err := a.Book.Check(ctx)
+	err := a.Sender.Check(ctx)
 	if err != nil || a.Page == nil || a.Portal != nil {
 		return err
 	}
-	return a.Book.Index(ctx, func() { a.Say("Indexing the members' addresses. This is done once, and takes minutes for millions.") })
+	return a.Sender.Index(ctx, func() { a.Say("Indexing the members' addresses. This is done once, and takes minutes for millions.") })
 }
 
 func (a *attendant) warn(job string, err error) {

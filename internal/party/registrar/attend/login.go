@@ -23,7 +23,7 @@ func (a *attendant) watchLogins(ctx context.Context) {
 
 // mailTrouble is what the form tells the night watch.
 func (a *attendant) mailTrouble() string {
-	if !a.cannotLogIn.Load() || a.Book.Stage().Closed {
+	if !a.cannotLogIn.Load() || a.Sender.Stage().Closed {
 		return ""
 	}
 	return "the registrar cannot log in at its mail server"

@@ -17,7 +17,7 @@ const (
 // remind sends each round when it is due, until ctx ends. A round whose successor is due already is left out.
 func (a *attendant) remind(ctx context.Context) {
 	for finished := 0; ctx.Err() == nil; wait.Sleep(ctx, lookEvery) {
-		round := a.Book.DueRound(time.Now())
+		round := a.Sender.DueRound(time.Now())
 		if round <= finished {
 			continue
 		}
@@ -33,13 +33,13 @@ func (a *attendant) sendRound(ctx context.Context, round int) (whole bool) {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	go func() {
-		await(ctx, func() bool { return a.Book.DueRound(time.Now()) == 0 })
+		await(ctx, func() bool { return a.Sender.DueRound(time.Now()) == 0 })
 		stop()
 	}()
-	isOvertaken := func() bool { return ctx.Err() != nil || a.Book.DueRound(time.Now()) != round }
+	isOvertaken := func() bool { return ctx.Err() != nil || a.Sender.DueRound(time.Now()) != round }
 	passes := 0
 	for pause := firstRetry; !isOvertaken(); pause = min(2*pause, lastRetry) {
-		tally, err := a.Book.RemindAsScheduled(ctx, a.Mail, round, a.Letter)
+		tally, err := a.Sender.RemindAsScheduled(ctx, a.Mail, round, a.Letter)
 		tally.Troubles = nil // A service's log names no member.
 		a.Say("Reminder %d. %s", round, tally)
 		if err == nil {

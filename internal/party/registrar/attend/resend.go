@@ -7,8 +7,8 @@ import (
 	"slices"
 	"time"
 
-	"hustings/internal/party/registrar"
 	"hustings/internal/party/registrar/codepage"
+	"hustings/internal/party/registrar/sending"
 	"hustings/internal/util/wait"
 )
 
@@ -18,7 +18,7 @@ const maxBacklog = 100_000
 // serveForm never waits for a look-up or a mail. If it did, the room that the page has left would show who is a member.
 func (a *attendant) serveForm(ctx context.Context, backlog chan<- string) {
 	offer := func() (codepage.Offer, bool) {
-		stage := a.Book.Stage()
+		stage := a.Sender.Stage()
 		return codepage.Offer{Closed: stage.Closed, Contact: a.Letter.Contact, Trouble: a.mailTrouble()}, stage.Over
 	}
 	a.collect(ctx, offer, func(request codepage.Request) {
@@ -42,18 +42,18 @@ func (a *attendant) resend(ctx context.Context, backlog <-chan string) {
 }
 
 // lookUp waits for a request, and takes some more if they are there, so that their mails share connections.
-func (a *attendant) lookUp(ctx context.Context, backlog <-chan string) (all registrar.Asked) {
-	for range min(max(1, len(backlog)), registrar.MaxResent) {
+func (a *attendant) lookUp(ctx context.Context, backlog <-chan string) (all sending.Asked) {
+	for range min(max(1, len(backlog)), sending.MaxResent) {
 		select {
 		case typed := <-backlog:
-			asked, err := a.Book.AskAgain(typed, time.Now())
+			asked, err := a.Sender.AskAgain(typed, time.Now())
 			if err != nil {
 				a.warn("a request for a lost code failed", err)
 			}
 			all.Mails = append(all.Mails, asked.Mails...)
 			all.Copies += asked.Copies
 		case <-ctx.Done():
-			return registrar.Asked{}
+			return sending.Asked{}
 		}
 	}
 	return all
@@ -75,8 +75,8 @@ func (a *attendant) mailAgain(ctx context.Context, ids []string) {
 		a.warn(notResent, errors.New("give --smtp and --from"))
 		return
 	}
-	for part := range slices.Chunk(ids, registrar.MaxResent) {
-		tally, err := a.Book.Resend(ctx, a.Mail, part, a.Letter)
+	for part := range slices.Chunk(ids, sending.MaxResent) {
+		tally, err := a.Sender.Resend(ctx, a.Mail, part, a.Letter)
 		if tally.Total > 0 {
 			a.Say("Codes that were asked for again: %d. Mailed: %d.", tally.Total, tally.Sent)
 		}
@@ -95,7 +95,7 @@ func (a *attendant) mailAgain(ctx context.Context, ids []string) {
 // retryMails keeps trying the mails that have not gone, also in an earlier run, until ctx ends. No new request waits for it.
 func (a *attendant) retryMails(ctx context.Context) {
 	const longestPause = 5 * time.Minute
-	ids, err := a.Book.AllAwaitingMail()
+	ids, err := a.Sender.AllAwaitingMail()
 	if err != nil {
 		a.warn(notResent, fmt.Errorf("run 'hustings roll send' for any from before this start: %w", err))
 	}

@@ -10,6 +10,7 @@ import (
 
 	"hustings/internal/party/registrar"
 	"hustings/internal/party/registrar/codepage"
+	"hustings/internal/party/registrar/sending"
 )
 
 const (
@@ -65,7 +66,7 @@ func (a *attendant) serveSignIns(ctx context.Context) {
 	})
 	stop()
 	_ = checks.Wait() // Each has reported its own failure.
-	if a.Book.Stage().Over {
+	if a.Sender.Stage().Over {
 		a.closePage(ctx)
 	}
 }
@@ -95,7 +96,7 @@ func (s *signIns) check(ctx context.Context, in codepage.SignIn) (string, codepa
 	}
 	link, err := s.link(subject, in)
 	switch {
-	case errors.Is(err, registrar.ErrOtherSpelling):
+	case errors.Is(err, sending.ErrOtherSpelling):
 		s.warn("someone signed in whose account is nearly on the roll", err)
 		return "", codepage.Unlisted
 	case errors.Is(err, registrar.ErrNoMember):
@@ -157,12 +158,12 @@ func (s *signIns) doubtPortal(ctx context.Context, trouble string, in codepage.S
 
 func (s *signIns) link(subject string, in codepage.SignIn) (string, error) {
 	done := s.troubles.noteIfSlow(bookHangs, hangTime)
-	link, err := s.Book.SignIn(subject, in.Language, in.From)
+	link, err := s.Sender.SignIn(subject, in.Language, in.From)
 	done()
 	// A success ends nothing, since a member who has signed in before needs no write.
 	if isTrouble(err) {
 		s.troubles.note(bookFails, func(context.Context) bool {
-			_, err := s.Book.SignIn(subject, "", "")
+			_, err := s.Sender.SignIn(subject, "", "")
 			return isTrouble(err)
 		})
 	}
@@ -171,5 +172,5 @@ func (s *signIns) link(subject string, in codepage.SignIn) (string, error) {
 
 // isTrouble reports whether an error would meet other members too.
 func isTrouble(err error) bool {
-	return err != nil && !errors.Is(err, errUnproved) && !errors.Is(err, registrar.ErrNoMember) && !errors.Is(err, registrar.ErrNotReady)
+	return err != nil && !errors.Is(err, errUnproved) && !errors.Is(err, registrar.ErrNoMember) && !errors.Is(err, sending.ErrNotReady)
 }

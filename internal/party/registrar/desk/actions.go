@@ -11,7 +11,10 @@ import (
 	"time"
 
 	"hustings/internal/party/registrar"
+	"hustings/internal/party/registrar/helpdesk"
+	"hustings/internal/party/registrar/importing"
 	"hustings/internal/party/registrar/mailer"
+	"hustings/internal/party/registrar/sending"
 )
 
 // A clerk waits this long for the mail server, and for the board.
@@ -24,7 +27,7 @@ func (d *desk) act(w http.ResponseWriter, r *http.Request, p page) {
 	id, action := r.FormValue("id"), r.PostFormValue("action")
 	// The second half of a double click waits for the first, and shares its outcome.
 	_, err, _ := d.acting.Do(fmt.Sprint(p.Clerk, id, r.PostForm), func() (any, error) {
-		return nil, d.do(ctx, d.bookOf(p), id, registrar.Action(action), r.PostForm)
+		return nil, d.do(ctx, d.bookOf(p), id, helpdesk.Action(action), r.PostForm)
 	})
 	if err == nil {
 		http.Redirect(w, r, "/member?"+url.Values{"id": {id}, "done": {action}}.Encode(), http.StatusSeeOther)
@@ -36,24 +39,24 @@ func (d *desk) act(w http.ResponseWriter, r *http.Request, p page) {
 }
 
 // boxes names the box that must be ticked for each action on a code.
-var boxes = map[registrar.Action]string{registrar.Reissuing: "sure", registrar.Mailing: "sure-mail", registrar.Printing: "sure-print"}
+var boxes = map[helpdesk.Action]string{helpdesk.Reissuing: "sure", helpdesk.Mailing: "sure-mail", helpdesk.Printing: "sure-print"}
 
-func (d *desk) do(ctx context.Context, book *registrar.Book, id string, action registrar.Action, form url.Values) error {
+func (d *desk) do(ctx context.Context, book *helpdesk.Desk, id string, action helpdesk.Action, form url.Values) error {
 	edit := editIn(form)
 	switch {
-	case action == registrar.Correcting && edit.Typed == edit.Shown: // Enter presses this button, whichever box is ticked.
+	case action == helpdesk.Correcting && edit.Typed == edit.Shown: // Enter presses this button, whichever box is ticked.
 		return errors.New("no address was changed; to replace or send the code, press the button beside its box")
-	case action == registrar.Correcting && form.Has("email") && form.Has("address"):
+	case action == helpdesk.Correcting && form.Has("email") && form.Has("address"):
 		return d.correct(ctx, book, id, edit, form.Has("sure-address"))
-	case boxes[action] == "" || action == registrar.Mailing && d.Mail == nil:
+	case boxes[action] == "" || action == helpdesk.Mailing && d.Mail == nil:
 		return errors.New("the form is not complete")
 	case edit.Typed != edit.Shown:
 		return errors.New("you have changed an address, so first save it, or change it back")
 	case !form.Has(boxes[action]):
 		return errors.New("first tick the box beside that button")
-	case action == registrar.Reissuing && d.election().TakesPaper() && !form.Has("paper"):
+	case action == helpdesk.Reissuing && d.election().TakesPaper() && !form.Has("paper"):
 		return errors.New("first choose whether a ballot paper from an earlier letter still counts")
-	case action == registrar.Reissuing:
+	case action == helpdesk.Reissuing:
 		_, err, _ := d.replacing.Do(id, func() (any, error) { return nil, replace(ctx, book, id, form) })
 		return err
 	}
@@ -64,14 +67,14 @@ func (d *desk) do(ctx context.Context, book *registrar.Book, id string, action r
 		return errors.New("someone else has changed an address since you opened this page, so check it again")
 	case h.Last == action && form.Get("shown-events") == strconv.Itoa(len(h.Events)-1):
 		return nil // This very page has just done it.
-	case action == registrar.Printing:
+	case action == helpdesk.Printing:
 		return book.Print(ctx, id, d.Letter)
 	}
 	return d.mail(ctx, book, id)
 }
 
-func (d *desk) mail(ctx context.Context, book *registrar.Book, id string) error {
-	tally, err := book.Send(ctx, d.Mail, registrar.Selection{Members: []string{id}}, d.Letter)
+func (d *desk) mail(ctx context.Context, book *helpdesk.Desk, id string) error {
+	tally, err := book.Send(ctx, d.Mail, sending.Selection{Members: []string{id}}, d.Letter)
 	switch {
 	case tally.Sent > 0:
 		return nil
@@ -86,7 +89,7 @@ func (d *desk) mail(ctx context.Context, book *registrar.Book, id string) error 
 }
 
 // correct saves a clerk's change. Unless they are sure, it refuses one that leaves no address, or gives another member's.
-func (d *desk) correct(ctx context.Context, book *registrar.Book, id string, edit registrar.Edit, sure bool) error {
+func (d *desk) correct(ctx context.Context, book *helpdesk.Desk, id string, edit importing.Edit, sure bool) error {
 	if !sure {
 		if err := checkAddresses(ctx, book, id, edit); err != nil {
 			return err
@@ -95,7 +98,7 @@ func (d *desk) correct(ctx context.Context, book *registrar.Book, id string, edi
 	return book.Correct(ctx, d.Mail, id, edit, d.Letter)
 }
 
-func checkAddresses(ctx context.Context, book *registrar.Book, id string, edit registrar.Edit) error {
+func checkAddresses(ctx context.Context, book *helpdesk.Desk, id string, edit importing.Edit) error {
 	h, err := book.History(ctx, id)
 	if err != nil {
 		return err
@@ -129,7 +132,7 @@ func plain(address string) string {
 }
 
 // replace replaces the code that the clerk's page showed, so that a double click or an old page does not replace the next one too.
-func replace(ctx context.Context, book *registrar.Book, id string, form url.Values) error {
+func replace(ctx context.Context, book *helpdesk.Desk, id string, form url.Values) error {
 	shown := form.Get("shown-version")
 	cancels := form.Get("paper") == "cancel"
 	ctx, cancel := context.WithTimeout(ctx, boardTime)
@@ -137,7 +140,7 @@ func replace(ctx context.Context, book *registrar.Book, id string, form url.Valu
 	switch h, err := book.History(ctx, id); {
 	case err != nil:
 		return err
-	case shown == strconv.Itoa(h.Version-1) && h.Last == registrar.Reissuing && h.PaperCancelled == cancels:
+	case shown == strconv.Itoa(h.Version-1) && h.Last == helpdesk.Reissuing && h.PaperCancelled == cancels:
 		return nil
 	case shown != "" && shown != strconv.Itoa(h.Version):
 		return errors.New("the code has been replaced since you opened this page, so check it again")

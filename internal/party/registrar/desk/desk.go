@@ -20,6 +20,8 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"hustings/internal/party/registrar"
+	"hustings/internal/party/registrar/helpdesk"
+	"hustings/internal/party/registrar/importing"
 	"hustings/internal/party/registrar/letter"
 	"hustings/internal/party/registrar/mailer"
 	"hustings/internal/server/signin"
@@ -49,8 +51,8 @@ var (
 
 // Config is what a desk works with.
 type Config struct {
-	// Book has been indexed, and follows the board.
-	Book   *registrar.Book
+	// Desk's book has been indexed, and follows the board.
+	Desk   *helpdesk.Desk
 	Clerks Clerks
 	// Mail is nil for a desk that can only print.
 	Mail   *mailer.Server
@@ -78,10 +80,10 @@ type page struct {
 	Done, Problem, Hint string
 	Found               []registrar.Standing
 	More                bool
-	Member              *registrar.History
+	Member              *helpdesk.History
 	CanMail, Stale      bool
 	// Typed fills the fields for the member's addresses, and Letter is one that the last action has left to print.
-	Typed  registrar.Addresses
+	Typed  importing.Addresses
 	Letter int64
 	// Surprising asks the clerk to confirm what they have typed.
 	Surprising bool
@@ -116,7 +118,7 @@ func New(c Config) http.Handler {
 }
 
 func (d *desk) show(w http.ResponseWriter, status int, p page) {
-	p.Heading = d.Book.Title()
+	p.Heading = d.Desk.Title()
 	p.CanMail = d.Mail != nil
 	p.TakesPaper = d.election().TakesPaper()
 	var text bytes.Buffer
@@ -134,7 +136,7 @@ func (d *desk) search(w http.ResponseWriter, r *http.Request, p page) {
 		d.show(w, http.StatusOK, p)
 		return
 	}
-	found, err := d.Book.Search(r.Context(), p.Query, maxFound+1)
+	found, err := d.Desk.Search(r.Context(), p.Query, maxFound+1)
 	if err != nil {
 		p.Problem = explain(err)
 		d.show(w, http.StatusInternalServerError, p)

@@ -7,8 +7,9 @@ import (
 	"net/http"
 	"net/url"
 
-	"hustings/internal/party/registrar"
+	"hustings/internal/party/registrar/helpdesk"
 	"hustings/internal/party/registrar/paper"
+	"hustings/internal/party/registrar/postal"
 	"hustings/internal/party/registrar/store"
 	"hustings/internal/protocol/election"
 )
@@ -35,7 +36,7 @@ func (d *desk) addPaperRoutes(routes *http.ServeMux) {
 	d.addForm(routes, "/unsettled", d.unsettled, d.removePaper)
 }
 
-func (d *desk) election() *election.Election { return d.Book.Identity().Election }
+func (d *desk) election() *election.Election { return d.Desk.Identity().Election }
 
 func (d *desk) envelopeForm(w http.ResponseWriter, r *http.Request, p page) {
 	typed, found := d.takeUnsavedForm(r)
@@ -55,7 +56,7 @@ func (d *desk) showEnvelope(w http.ResponseWriter, p page, typed url.Values) {
 		form.Codes = append(form.Codes, field{Name: fmt.Sprint("code", i), Label: card.Name, Value: codes[i]})
 	}
 	var err error
-	form.Total, form.Latest, err = d.Book.LatestEnvelopes(maxLatest)
+	form.Total, form.Latest, err = d.Desk.LatestEnvelopes(maxLatest)
 	if err != nil {
 		p.Problem = explain(err)
 	}
@@ -66,7 +67,7 @@ func (d *desk) recordEnvelope(w http.ResponseWriter, r *http.Request, p page) {
 	var kept url.Values
 	number, isNew, err := record(r, d.bookOf(p))
 	switch {
-	case errors.As(err, new(*registrar.RefusedEnvelope)):
+	case errors.As(err, new(*postal.RefusedEnvelope)):
 		p.Problem = fmt.Sprintf("The envelope was not recorded, since %v. If the codes are as printed, set it aside with its inner envelope unopened.", err)
 		if _, mistake := paper.ParseCodes(d.election(), r.PostForm["code"]); mistake != nil {
 			kept = r.PostForm
@@ -85,7 +86,7 @@ func (d *desk) recordEnvelope(w http.ResponseWriter, r *http.Request, p page) {
 	d.showEnvelope(w, p, kept)
 }
 
-func record(r *http.Request, book *registrar.Book) (number int, isNew bool, err error) {
+func record(r *http.Request, book *helpdesk.Desk) (number int, isNew bool, err error) {
 	if err := r.ParseForm(); err != nil {
 		return 0, false, err
 	}

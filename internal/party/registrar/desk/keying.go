@@ -146,9 +146,9 @@ func emptyPaper(class, number string) url.Values {
 // showPaper shows the form as it was typed, with whatever the clerk may see of that paper's earlier readings.
 func (d *desk) showPaper(w http.ResponseWriter, p page, typed url.Values) {
 	var keyed paper.Keyed
-	seen, err := d.Book.CountKeyings()
+	seen, err := d.Desk.CountKeyings()
 	if number, mistake := paperNumber(typed.Get("number")); err == nil && mistake == nil {
-		err = d.Book.EachKeyed(number, number, func(k paper.Keyed) { keyed = k })
+		err = d.Desk.EachKeyed(number, number, func(k paper.Keyed) { keyed = k })
 	}
 	if err != nil {
 		d.fail(w, p, err)

@@ -11,13 +11,15 @@ import (
 	"time"
 
 	"hustings/internal/party/registrar"
+	"hustings/internal/party/registrar/helpdesk"
+	"hustings/internal/party/registrar/importing"
 )
 
 // staleAfter is the age at which what is known of the board gets a warning.
 const staleAfter = 30 * time.Second
 
-func (d *desk) bookOf(p page) *registrar.Book {
-	book := d.Book.As(p.Clerk)
+func (d *desk) bookOf(p page) *helpdesk.Desk {
+	book := d.Desk.As(p.Clerk)
 	book.CannotMail = d.Mail == nil
 	return book
 }
@@ -31,7 +33,7 @@ func (d *desk) member(w http.ResponseWriter, r *http.Request, p page) {
 }
 
 // showMember keeps in the form whatever the clerk had typed into it.
-func (d *desk) showMember(w http.ResponseWriter, r *http.Request, status int, p page, edit registrar.Edit) {
+func (d *desk) showMember(w http.ResponseWriter, r *http.Request, status int, p page, edit importing.Edit) {
 	h, err := d.bookOf(p).History(r.Context(), r.FormValue("id"))
 	if errors.Is(err, registrar.ErrNoMember) {
 		p.Problem = err.Error()
@@ -58,7 +60,7 @@ func (d *desk) showMember(w http.ResponseWriter, r *http.Request, status int, p 
 
 // outcome says what the last action has done. It is shown after a redirect, so that to reload the page
 // repeats nothing, and it comes from the history, so that it is shown only while it is true.
-func (d *desk) outcome(h *registrar.History) string {
+func (d *desk) outcome(h *helpdesk.History) string {
 	send := "email or print"
 	if d.Mail == nil || h.Mailbox() == "" {
 		send = "print"
@@ -74,23 +76,23 @@ func (d *desk) outcome(h *registrar.History) string {
 	if h.Recalled && h.PaperCancelled {
 		next += " Tell the member that the ballot paper which went to the old address is cancelled."
 	}
-	return map[registrar.Action]string{
-		registrar.Mailing:    h.Events[len(h.Events)-1].What,
-		registrar.Printing:   "The letter with the code is ready.",
-		registrar.Reissuing:  "The old code no longer works. Now " + send + " the new one.",
-		registrar.Correcting: saved + next,
+	return map[helpdesk.Action]string{
+		helpdesk.Mailing:    h.Events[len(h.Events)-1].What,
+		helpdesk.Printing:   "The letter with the code is ready.",
+		helpdesk.Reissuing:  "The old code no longer works. Now " + send + " the new one.",
+		helpdesk.Correcting: saved + next,
 	}[h.Last]
 }
 
-func addressesOf(h *registrar.History) registrar.Addresses {
-	return registrar.Addresses{Email: h.Email, Postal: h.Address}
+func addressesOf(h *helpdesk.History) importing.Addresses {
+	return importing.Addresses{Email: h.Email, Postal: h.Address}
 }
 
-func editIn(form url.Values) registrar.Edit {
-	read := func(prefix string) registrar.Addresses {
-		return registrar.Addresses{Email: form.Get(prefix + "email"), Postal: strings.ReplaceAll(form.Get(prefix+"address"), "\r\n", "\n")}
+func editIn(form url.Values) importing.Edit {
+	read := func(prefix string) importing.Addresses {
+		return importing.Addresses{Email: form.Get(prefix + "email"), Postal: strings.ReplaceAll(form.Get(prefix+"address"), "\r\n", "\n")}
 	}
-	return registrar.Edit{Shown: read("shown-"), Typed: read(""), Paper: registrar.PaperChoice(form.Get("paper"))}
+	return importing.Edit{Shown: read("shown-"), Typed: read(""), Paper: importing.PaperChoice(form.Get("paper"))}
 }
 
 func (d *desk) letter(w http.ResponseWriter, r *http.Request, p page) {
@@ -103,7 +105,7 @@ func (d *desk) letter(w http.ResponseWriter, r *http.Request, p page) {
 	}
 	if err != nil {
 		p.Problem = "The letter cannot be shown. " + explain(err)
-		d.showMember(w, r, http.StatusConflict, p, registrar.Edit{})
+		d.showMember(w, r, http.StatusConflict, p, importing.Edit{})
 		return
 	}
 	_, _ = w.Write(text.Bytes()) // It can be opened again.

@@ -5,7 +5,9 @@ import (
 	"errors"
 
 	"hustings/internal/party/registrar"
+	"hustings/internal/party/registrar/importing"
 	"hustings/internal/party/registrar/mailer"
+	"hustings/internal/party/registrar/sending"
 	"hustings/internal/util/journal"
 )
 
@@ -25,11 +27,11 @@ func explain(err error) string {
 	switch {
 	case errors.As(err, new(surprise)):
 		return "Nothing was saved, since " + err.Error() + ". If that is right, tick the box above the button, and save again."
-	case errors.Is(err, registrar.ErrVoidsEnvelope):
+	case errors.Is(err, importing.ErrVoidsEnvelope):
 		return "Nothing was saved, since " + err.Error() + ". Ask whether the member posted it, choose below whether it still counts, and save again."
 	case errors.Is(err, registrar.ErrUnconfirmed):
 		return "Take care: the election's servers have not confirmed the change, and may yet make it. In a few minutes, replace the code once more, and then send it."
-	case errors.Is(err, registrar.ErrBeingReplaced):
+	case errors.Is(err, sending.ErrBeingReplaced):
 		return "Nothing was sent, since the replacement of this code is not confirmed, and it may stop working. Replace the code once more, and then send it."
 	case errors.Is(err, journal.ErrUnavailable):
 		return "That is not confirmed, so try again in a few minutes. If this goes on, tell the registrar that " + err.Error()

@@ -6,7 +6,7 @@ import (
 	"strings"
 	"sync/atomic"
 
-	"hustings/internal/party/registrar"
+	"hustings/internal/party/registrar/importing"
 )
 
 type session struct {
@@ -18,7 +18,7 @@ type session struct {
 // A place is where a clerk was at work. The form for signing in carries it, so that a restart of the desk loses nothing.
 type place struct {
 	ID, Find string
-	Edit     registrar.Edit
+	Edit     importing.Edit
 	// Page is the path of a page for paper ballots, and Form is what the clerk had sent to it.
 	Page, Form string
 }
@@ -90,7 +90,7 @@ func (d *desk) clerk(r *http.Request) (name string, err error) {
 }
 
 // takeUnsaved returns, once, what a request's clerk had typed for its member before they signed in.
-func (d *desk) takeUnsaved(r *http.Request) (edit registrar.Edit, found bool) {
+func (d *desk) takeUnsaved(r *http.Request) (edit importing.Edit, found bool) {
 	s, found := d.sessions.Holder(r)
 	if !found {
 		return edit, false

@@ -27,13 +27,13 @@ type removal struct{ Number, Seen int }
 func (u *unsettledPage) Removal(k paper.Keyed) removal { return removal{k.Paper().Number, u.seen} }
 
 func (d *desk) unsettled(w http.ResponseWriter, _ *http.Request, p page) {
-	seen, err := d.Book.CountKeyings()
+	seen, err := d.Desk.CountKeyings()
 	if err != nil {
 		d.fail(w, p, err)
 		return
 	}
 	u := &unsettledPage{Classes: d.election().Classes, seen: seen}
-	err = d.Book.EachKeyed(1, maxPaperNumber, func(k paper.Keyed) {
+	err = d.Desk.EachKeyed(1, maxPaperNumber, func(k paper.Keyed) {
 		switch {
 		case k.Agreed:
 			u.Agreed++
