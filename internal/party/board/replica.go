@@ -315,6 +315,7 @@ func (r *replica) run(ctx context.Context) error {
 		start(r.member.Run, r.surveyIssuers, r.abandonIfLost, r.runPublisher, r.runCheckpointSaver, r.pending.Run, r.runChecker)
 		start(r.runSaver, r.store.Scrub, r.followRest, r.keepAwake)
 		start(r.thinEvidence, r.health.Run, r.keeper.Run, r.endorser.Run, r.services.RunMixers,
+			func(ctx context.Context) error { return r.endorser.WakeOnSteps(ctx, r.applied.Watch) },
 			func(ctx context.Context) error { return r.blobs.Run(ctx, r.applied.Watch) },
 			func(ctx context.Context) error { return r.counter.Run(ctx, r.endorser.Wake) },
 			func(ctx context.Context) error {

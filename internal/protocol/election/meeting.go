@@ -16,8 +16,10 @@ import (
 const (
 	// MaxMeetingClasses is the most that a device can load without sheets.
 	MaxMeetingClasses = mostWithoutSheets
-	// MaxRounds is the most in a meeting, and MaxLiveRounds the most that may have a notice and not yet be filed.
-	MaxRounds, MaxLiveRounds = 1000, 4
+	// MaxRounds is the most in a meeting.
+	MaxRounds = 1000
+	// MaxLiveRounds is the most that may have a notice and not yet be filed.
+	MaxLiveRounds = 4
 	// MaxAgendaSize lets a notice fit in an entry.
 	MaxAgendaSize = 65_000
 )

@@ -80,7 +80,7 @@ func party(role election.Role, index int) election.Party {
 	return election.Party{Role: role, Index: index}
 }
 
-func (h *hall) classOf(slot int) int { return slot % len(h.Election.Classes) }
+func (h *hall) classOf(slot int) int { return slot % len(h.Classes) }
 
 func (h *hall) start(p election.Party) {
 	h.StartNode(p, func(ctx context.Context, n *node.Node) error {

@@ -11,7 +11,7 @@ import (
 	"hustings/internal/util/wait"
 )
 
-// WaitQuery, in a request for a list, makes a replica hold it for a while unless the list has an entry.
+// WaitQuery makes a replica hold a request for a list for a while, unless the list has an entry.
 const WaitQuery = "wait"
 
 // Follow gives use the checked receipts for entries of some kinds as they come, from each replica, and so several times over and from several goroutines.

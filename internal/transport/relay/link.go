@@ -124,6 +124,14 @@ func (l *link) recall(bytes int) {
 	l.owed = min(l.owed, l.reserved)
 }
 
+// noteEnclosed takes bytes that have left with a feed off what is owed, since nobody will ask for them.
+func (l *link) noteEnclosed(bytes int) {
+	if l.owed > 0 && bytes >= l.owed {
+		l.sending.until = time.Time{}
+	}
+	l.owed = max(l.owed-bytes, 0)
+}
+
 // maySend reports whether the node should serve a request for so many bytes now.
 func (l *link) maySend(priority Priority, bytes int) bool {
 	switch {

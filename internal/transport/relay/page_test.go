@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"hustings/internal/protocol/chunk"
 	"net/http"
 	"testing"
 	"testing/synctest"
@@ -67,6 +68,34 @@ func TestAHintDoesNotWaitForTheNextReadOfAFeed(t *testing.T) {
 		}
 		if took := time.Since(began); took > 2*feedPause {
 			t.Errorf("three hints in a row took %v", took)
+		}
+	})
+}
+
+// A mixer's proof follows its list at once, and must not wait for urgent bytes that will never be asked for.
+func TestAListThatLeavesWithTheFeedKeepsNoLink(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		nodes := newNetwork(t, 2)
+		maker, next := nodes[0], nodes[1]
+		keeps := func(nd *node, d *direction) bool {
+			nd.swarm.mu.Lock()
+			defer nd.swarm.mu.Unlock()
+			return d.flowing()
+		}
+		list := noise(1, maxShort)
+		maker.server.Reserve(t.Context(), len(list))
+		hash := must(maker.store.Offer(list))
+		maker.server.shortChunks(t.Context(), []chunk.Item{{Hash: hash, Hint: true}})
+		if keeps(maker, &maker.swarm.sending) {
+			t.Error("the maker still keeps its uplink")
+		}
+
+		maker.serveChunks(http.NotFound)
+		if _, err := next.swarm.From(maker.Peer).At(First).Limit(urgentGap/4).Get(t.Context(), election.Hash{1}); err == nil {
+			t.Fatal("a chunk came that nobody has")
+		}
+		if keeps(next, &next.swarm.receiving) {
+			t.Error("the next mixer keeps its link for a chunk that it no longer wants")
 		}
 	})
 }

@@ -281,6 +281,9 @@ func (s *Server) shortChunks(ctx context.Context, items []chunk.Item) map[int]ch
 			room -= size
 		}
 	}
+	s.swarm.mu.Lock()
+	defer s.swarm.mu.Unlock()
+	s.swarm.noteEnclosed(maxEnclosed - room)
 	return enclosed
 }
 

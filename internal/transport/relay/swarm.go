@@ -197,6 +197,9 @@ func (s *Swarm) release(by Source, wants []*want) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.count(by, wants, -1)
+	if s.urgent == 0 {
+		s.receiving.until = time.Time{}
+	}
 }
 
 // count adds or takes away one caller's interest in those wants that are still open.

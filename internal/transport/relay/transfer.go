@@ -144,7 +144,7 @@ func (s *Swarm) fetch(ctx context.Context, f *flight, w *want, have *partial, as
 			f.size = size
 		}
 		f.patience = min(f.patience, s.patienceFor(f.size)) // A peer earns none by the length that it states.
-		if f.priority == First {
+		if f.priority == First && s.urgent > 0 {            // The chunk may have come with a feed meanwhile.
 			s.noteUrgent(&s.receiving, f.size)
 		}
 		s.mu.Unlock()
