@@ -2,6 +2,7 @@ package main
 
 import (
 	"fmt"
+	"net/http"
 	"path/filepath"
 	"regexp"
 	"strings"
@@ -14,8 +15,7 @@ func TestMeeting(t *testing.T) {
 	t.Parallel()
 	c := newChartered(t)
 	c.found("secretary", "# meetings = true", "meetings = true\nomission = true")
-	c.write("secretary/meeting.toml", fmt.Sprintf("version = 6\nmeeting = true\ntitle = 'Annual meeting'\nopens = 2020-01-01T09:00:00Z\ncloses = %s\n",
-		time.Now().Add(time.Hour).UTC().Format(time.RFC3339)))
+	c.writeMeeting("secretary")
 	c.refused("secretary", "hustings call national meeting.toml --yes", "may not hold meetings")
 	name := filepath.Base(lastLine(c.run("secretary", "hustings call --yes"+strings.TrimPrefix(c.guide("meetings", "Call the meeting", ""), "hustings call"))))
 	desk := "secretary/calls/" + name
@@ -57,4 +57,32 @@ func TestMeeting(t *testing.T) {
 	minutes := c.run(desk, "hustings meeting minutes")
 	c.contains(minutes, "The motion is carried", "It was misread.", "left out <bdi>The Outsider", "The motion is not carried")
 	c.contains(c.run("auditor", regexp.MustCompile(`hustings verify [^<]+`).FindString(minutes)), "The amendment", "It was misread.")
+}
+
+func (c *chartered) writeMeeting(folder string) {
+	c.write(folder+"/meeting.toml", fmt.Sprintf("version = 6\nmeeting = true\ntitle = 'Annual meeting'\nopens = 2020-01-01T09:00:00Z\ncloses = %s\n",
+		time.Now().Add(time.Hour).UTC().Format(time.RFC3339)))
+}
+
+// The club's desk follows a meeting that is chaired from a terminal, as a second desk would.
+func TestAClubHoldsAMeeting(t *testing.T) {
+	t.Parallel()
+	c := newStandingClub(t)
+	c.startIn("club")
+	c.writeMeeting("club")
+	name := filepath.Base(lastLine(c.run("club", "hustings call club meeting.toml --yes")))
+	folder, pages := "club/calls/"+name, "/desk/meetings/"+name
+	c.write(folder+"/motion.toml", "[[contest]]\nid = 'motion'\nrule = 'motion'\ntitle = 'That we meet in May'\n")
+	c.run(folder, "hustings meeting put motion.toml")
+	c.run("voter", c.voteCommand("Annual meeting", 1, "for")+" --vote 1")
+	c.awaitText(pages+"/state", `"ballots":1`)
+	answer, err := c.client.Post(c.url("club")+pages+"/close", "application/json", strings.NewReader(`{"number": 1}`))
+	c.check(err)
+	c.check(answer.Body.Close())
+	if answer.StatusCode != http.StatusUnauthorized {
+		t.Errorf("an order from someone who has not signed in gets %s", answer.Status)
+	}
+	c.run(folder, "hustings meeting close 1 --countdown 0s && hustings meeting adjourn")
+	c.awaitText(pages+"/state", `"adjourned":true`)
+	c.awaitText(pages+"/minutes", "The motion is carried")
 }

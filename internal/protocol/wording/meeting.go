@@ -1,8 +1,6 @@
 package wording
 
 // All but the English are model-translated, and the Portuguese is Brazilian.
-//
-//nolint:misspell // It would read French and Portuguese as English.
 var meetingTimes = map[string]string{
 	"en": "The meeting begins on {opens}. Keep the voting page open during it, and each vote will appear there. Your code serves for all of them.",
 	"es": "La reunión empieza el {opens}. Mantenga abierta la página de votación, y cada votación aparecerá en ella. Su código sirve para todas.",
