@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"hustings/internal/party/registrar/smtptest"
 	"hustings/internal/protocol/record"
@@ -169,4 +170,37 @@ func TestAStandingClubCallsOffWhatASnapshotHasLost(t *testing.T) {
 	if page := c.get(c.url("club") + "/vote/" + noted + "/"); page != "" {
 		t.Error("an election that has lost a ballot still serves its page")
 	}
+}
+
+// The machine is lost once between two votes, and an old copy takes over during one.
+func TestAStandingClubsMeetingOutlastsItsMachine(t *testing.T) {
+	t.Parallel()
+	c := newStandingClub(t)
+	c.startIn("first")
+	c.write("first/meeting.toml", fmt.Sprintf("version = 6\nmeeting = true\ntitle = 'Annual meeting'\nopens = 2020-01-01T09:00:00Z\ncloses = %s\n",
+		time.Now().Add(time.Hour).UTC().Format(time.RFC3339)))
+	name := filepath.Base(lastLine(c.run("first", "hustings call club meeting.toml --yes")))
+	chair := "first/calls/" + name
+	put := func(title string) {
+		c.write(chair+"/motion.toml", "[[contest]]\nid = 'motion'\nrule = 'motion'\ntitle = '"+title+"'\n")
+		c.run(chair, "hustings meeting put motion.toml")
+	}
+	put("The motion")
+	c.run("voter", c.voteCommand("Annual meeting", 1, "for")+" --vote 1")
+	c.contains(c.run(chair, "hustings meeting close 1 --countdown 0s"), "The motion is carried")
+	c.await("the filing", func() bool { return c.get(c.url("club")+"/board/"+name+"/entries?kind=filed") != "[]" })
+	c.crash()
+
+	c.startIn("second")
+	put("The amendment")
+	c.run("voter", c.voteCommand("Annual meeting", 1, "against")+" --vote 2")
+	c.run("", "until cp -a second copy; do rm -rf copy; done")
+	c.run("voter", c.voteCommand("Annual meeting", 2, "against")+" --vote 2")
+	c.crash()
+	c.startIn("copy")
+	c.awaitText("/board/"+name+"/r/2/can-vote", "ok")
+	c.contains(c.run(chair, "hustings meeting close 2 --countdown 0s"), "The motion is not carried")
+	c.run(chair, "hustings meeting adjourn")
+	c.await("the erasure of the logs' journals", func() bool { return c.run("share", "ls *-log-*/*segment* 2>/dev/null || true") == "" })
+	c.contains(c.run("auditor", "hustings charter export "+c.url("club")+" all; hustings verify all"), "The amendment", "Ballots in all: 3")
 }

@@ -18,6 +18,7 @@ import (
 	"hustings/internal/party/board/logjournal"
 	"hustings/internal/party/board/logstore"
 	"hustings/internal/protocol/election"
+	"hustings/internal/protocol/record"
 	"hustings/internal/server/node"
 	"hustings/internal/server/partykey"
 	"hustings/internal/setup"
@@ -56,7 +57,7 @@ func runClubReplica(ctx context.Context, n *node.Node, options board.Options) (e
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	r := &clubReplica{Node: n}
-	if r.store, err = r.openJournal(ctx); err != nil {
+	if r.store, err = ownJournal(ctx, n, n.Election.ID.String()); err != nil {
 		return err
 	}
 	if err := r.takeOver(ctx); err != nil {
@@ -78,9 +79,31 @@ func runClubReplica(ctx context.Context, n *node.Node, options board.Options) (e
 	return tasks.Wait()
 }
 
-// openJournal finds the log's journal, or begins it.
-func (r *clubReplica) openJournal(ctx context.Context) (*journal.Journal, error) {
-	secrets, err := journal.ReadLocator(filepath.Join(r.KeyDir, partykey.PinJournal))
+// keepRound implements meeting.Keeper, since no other replica could give a round's record back.
+func keepRound(ctx context.Context, n *node.Node, round *election.Election, dir string, export func() error) error {
+	if !n.Election.IsClub() {
+		return export()
+	}
+	j, err := ownJournal(ctx, n, round.ID.String()+" filed")
+	if err != nil {
+		return err
+	}
+	segments, err := j.Check(ctx, journal.Position{})
+	switch _, missing := os.Stat(filepath.Join(dir, record.CheckpointFile)); {
+	case err != nil || segments > 0 && missing == nil:
+		return err
+	case segments > 0:
+		return j.ReadTree(ctx, dir)
+	}
+	if err := export(); err != nil {
+		return err
+	}
+	return j.WriteTree(ctx, dir)
+}
+
+// ownJournal finds the replica's journal with a name, or begins it.
+func ownJournal(ctx context.Context, n *node.Node, name string) (*journal.Journal, error) {
+	secrets, err := journal.ReadLocator(filepath.Join(n.KeyDir, partykey.PinJournal))
 	if err != nil {
 		return nil, err
 	}
@@ -88,17 +111,17 @@ func (r *clubReplica) openJournal(ctx context.Context) (*journal.Journal, error)
 	if err != nil {
 		return nil, err
 	}
-	name := r.Election.ID.String() + logSuffix
+	name += logSuffix
 	if held[name] == nil {
 		j, err := journal.Create(ctx, secrets.Place, fmt.Sprintf("%s-log-%.8s", secrets.Name, strings.ToLower(rand.Text())))
 		if err != nil {
 			return nil, err
 		}
-		if held[name], err = partykey.OnceInJournal(ctx, secrets, name, j.Locator().Seal(logSealing(r.Key))); err != nil {
+		if held[name], err = partykey.OnceInJournal(ctx, secrets, name, j.Locator().Seal(logSealing(n.Key))); err != nil {
 			return nil, err
 		}
 	}
-	locator, err := journal.Unseal(held[name], logSealing(r.Key))
+	locator, err := journal.Unseal(held[name], logSealing(n.Key))
 	if err != nil {
 		return nil, err
 	}

@@ -152,13 +152,27 @@ func Files(name string, role election.Role) node.Files {
 func RunNode(ctx context.Context, name string, role election.Role, log *slog.Logger) error {
 	config := node.Config{Files: Files(name, role), DataDir: dataOf(".", name, role)}
 	config.Socket, config.PeerSocket = sockets(".", name, role)
-	return config.Run(ctx, role, func(ctx context.Context, n *node.Node) error {
+	// A meeting starts a round's node again after any error, but this server must hear of a club's.
+	ctx, halt := context.WithCancelCause(ctx)
+	defer halt(nil)
+	runRound := func(ctx context.Context, n *node.Node, options board.Options) error {
+		err := runRole(ctx, n, options)
+		if Blocked(err) != "" {
+			halt(err)
+		}
+		return err
+	}
+	err := config.Run(ctx, role, func(ctx context.Context, n *node.Node) error {
 		n.Log = log
 		if n.Election.IsMeeting() {
-			return meeting.Run(ctx, n, runRole)
+			return meeting.Run(ctx, n, runRound, keepRound)
 		}
 		return runRole(ctx, n, board.Options{})
 	})
+	if cause := context.Cause(ctx); Blocked(cause) != "" {
+		return cause
+	}
+	return err
 }
 
 // runRole implements meeting.Role.

@@ -15,6 +15,7 @@ import (
 	"hustings/internal/setup"
 	"hustings/internal/standing/groupapi"
 	"hustings/internal/standing/ledger"
+	"hustings/internal/util/journal"
 )
 
 // Publisher stands for a role in the process that calls Publish. A large record's check must not share the server's memory.
@@ -36,9 +37,12 @@ func (d *daemon) publish(ctx context.Context, c ledger.Case) (err error) {
 	if err != nil || !c.Charter.IsClub() || c.Record != nil {
 		return err
 	}
-	sealed, err := d.ledger.StoreFolder(ctx, c.Name+"-record", recordOf(d.ledger, c.Name))
+	j, sealed, err := d.ledger.NewJournal(ctx, c.Name+"-record")
 	if err != nil {
 		return err
+	}
+	if err := j.WriteTree(ctx, recordOf(d.ledger, c.Name)); err != nil {
+		return errors.Join(err, d.ledger.Erase(ctx, sealed))
 	}
 	return d.ledger.Update(ctx, c.Name, func(c *ledger.Case) error { c.Record = orElse(c.Record, sealed); return nil })
 }
@@ -47,11 +51,7 @@ func (d *daemon) publish(ctx context.Context, c ledger.Case) (err error) {
 func Publish(ctx context.Context, l *ledger.Ledger, name string, log *slog.Logger) error {
 	c, dir := l.State().Cases[name], recordOf(l, name)
 	if c.Record != nil {
-		if err := l.RestoreFolder(ctx, c.Record, dir); err != nil {
-			return err
-		}
-		_, _, err := check(ctx, l, c, record.Closing{})
-		return err
+		return restoreRecord(ctx, l, c)
 	}
 	if err := groupapi.CopyRecord(ctx, c.Called, dir); err != nil {
 		return err
@@ -65,6 +65,21 @@ func Publish(ctx context.Context, l *ledger.Ledger, name string, log *slog.Logge
 		return errors.Join(err, os.RemoveAll(dir))
 	}
 	return results.WriteIndex(dir, report)
+}
+
+func restoreRecord(ctx context.Context, l *ledger.Ledger, c ledger.Case) error {
+	locator, err := l.Locate(c.Record)
+	if err != nil {
+		return err
+	}
+	j, err := journal.Open(ctx, locator)
+	if err == nil {
+		err = j.ReadTree(ctx, recordOf(l, c.Name))
+	}
+	if err == nil {
+		_, _, err = check(ctx, l, c, record.Closing{})
+	}
+	return err
 }
 
 func countOf(l *ledger.Ledger, name string) string { return recordOf(l, name) + ".count" }

@@ -40,9 +40,13 @@ const (
 // A Role runs a node of the meeting or of a round until ctx ends. Only a replica heeds the options.
 type Role func(ctx context.Context, n *node.Node, options board.Options) error
 
+// A Keeper makes a replica's folder hold a round's record. export does that from the replicas, and can be repeated.
+type Keeper func(ctx context.Context, n *node.Node, round *election.Election, dir string, export func() error) error
+
 type host struct {
 	*node.Node
 	role Role
+	keep Keeper
 	log  wait.Value[meetingLog]
 	// routes has those of each round that this node serves.
 	routes wait.Value[map[int]node.Routes]
@@ -51,8 +55,8 @@ type host struct {
 }
 
 // Run serves a meeting's node and its rounds until ctx ends.
-func Run(ctx context.Context, n *node.Node, role Role) error {
-	h := &host{Node: n, role: role}
+func Run(ctx context.Context, n *node.Node, role Role, keep Keeper) error {
+	h := &host{Node: n, role: role, keep: keep}
 	n.Public.HandleFunc("/r/{round}/", n.Answer(h.serveRound(func(r node.Routes) http.Handler { return r.Public })))
 	n.Private.HandleFunc("/r/{round}/", n.Answer(h.serveRound(func(r node.Routes) http.Handler { return r.Private })))
 	if n.Self.Role == election.Issuer && n.Election.ServesMembers(n.Self) {

@@ -103,7 +103,7 @@ func (h *host) hasReissues(r *round) func(*election.State) bool {
 func (h *host) file(ctx context.Context, r *round, liveDir string) node.Routes {
 	dir := filepath.Join(h.DataDir, election.RoundPath(r.number()))
 	stored := storedRound{h.Node, dir}
-	h.persist(ctx, r, "storing its record", func() error {
+	write := func() error {
 		if _, err := os.Stat(filepath.Join(dir, record.CheckpointFile)); err == nil {
 			return nil
 		}
@@ -115,7 +115,8 @@ func (h *host) file(ctx context.Context, r *round, liveDir string) node.Routes {
 		servers = slices.Concat(servers[h.Self.Index:], servers[:h.Self.Index])
 		_, err = export.Write(ctx, r.Election, export.Source{Servers: servers, Folders: []string{liveDir, h.DataDir}, Reach: &last.Checkpoint}, dir)
 		return err
-	})
+	}
+	h.persist(ctx, r, "storing its record", func() error { return h.keep(ctx, h.Node, r.Election, dir, write) })
 	h.persist(ctx, r, "filing it", func() error {
 		if r.isFiled() {
 			return nil

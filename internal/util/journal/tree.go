@@ -1,4 +1,4 @@
-package ledger
+package journal
 
 import (
 	"archive/tar"
@@ -9,40 +9,27 @@ import (
 	"path/filepath"
 
 	"hustings/internal/util/durable"
-	"hustings/internal/util/journal"
 )
 
-// StoreFolder copies a folder into a further journal, whose name ends in a word.
-func (l *Ledger) StoreFolder(ctx context.Context, word, dir string) (Sealed, error) {
-	j, sealed, err := l.NewJournal(ctx, word)
-	if err != nil {
-		return nil, err
-	}
+// WriteTree makes a copy of a folder the base of a journal.
+func (j *Journal) WriteTree(ctx context.Context, dir string) error {
 	bulk, err := j.WriteBulk(ctx, func(w io.Writer) error {
 		archive := tar.NewWriter(w)
 		return errors.Join(archive.AddFS(os.DirFS(dir)), archive.Close())
 	})
 	if err == nil {
-		_, err = j.Append(ctx, journal.Position{}, []byte("hustings-folder 1\n"), bulk)
+		_, err = j.Append(ctx, Position{}, []byte("hustings-folder 1\n"), bulk)
 	}
-	if err != nil {
-		return nil, errors.Join(err, l.Erase(ctx, sealed))
-	}
-	return sealed, nil
+	return err
 }
 
-// RestoreFolder replaces a folder, all at once, with one that StoreFolder has stored.
-func (l *Ledger) RestoreFolder(ctx context.Context, sealed Sealed, dir string) error {
-	locator, err := l.Locate(sealed)
-	if err != nil {
-		return err
-	}
-	j, err := journal.Open(ctx, locator)
+// ReadTree replaces a folder, all at once, with the one that WriteTree has stored.
+func (j *Journal) ReadTree(ctx context.Context, dir string) error {
 	staged := dir + ".new"
-	if err = errors.Join(err, os.RemoveAll(staged), os.RemoveAll(dir)); err != nil {
+	if err := errors.Join(os.RemoveAll(staged), os.RemoveAll(dir)); err != nil {
 		return err
 	}
-	_, err = j.Read(ctx, journal.Position{}, func(s journal.Segment) error {
+	_, err := j.Read(ctx, Position{}, func(s Segment) error {
 		return j.ReadBulk(ctx, s.Bulk, func(r io.Reader) error { return unpack(tar.NewReader(r), staged) })
 	})
 	if err != nil {
