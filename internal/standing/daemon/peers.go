@@ -36,7 +36,7 @@ func (d *daemon) servePeers(ctx context.Context, listener net.Listener) error {
 			defer conn.Close()
 			name, hello := readHello(conn)
 			if found, ok := d.routes.Load(name); unrouted[i].CompareAndSwap(&conn, nil) && ok {
-				splice(conn, hello, found.(*route).peer)
+				handOver(conn, hello, found.(*route).peer)
 			}
 		}()
 	}
@@ -61,18 +61,4 @@ func readHello(conn net.Conn) (name string, hello []byte) {
 	defer time.AfterFunc(helloTime, func() { _ = conn.Close() }).Stop()               // The handshake then fails.
 	_ = tls.Server(eavesdropper{conn, io.TeeReader(conn, &read)}, config).Handshake() // It is made to fail.
 	return name, read.Bytes()
-}
-
-// splice joins a connection to a local socket until either side ends. The other party sees any failure, and dials again.
-func splice(conn net.Conn, hello []byte, socket string) {
-	local, err := net.Dial("unix", socket)
-	if err != nil {
-		return
-	}
-	defer local.Close()
-	go func() {
-		defer local.Close()
-		_, _ = io.Copy(local, io.MultiReader(bytes.NewReader(hello), conn))
-	}()
-	_, _ = io.Copy(conn, local)
 }

@@ -164,6 +164,9 @@ func RunNode(ctx context.Context, name string, role election.Role, log *slog.Log
 	}
 	err := config.Run(ctx, role, func(ctx context.Context, n *node.Node) error {
 		n.Log = log
+		if n.PeerListener != nil {
+			n.PeerListener = takingOver(n.PeerListener)
+		}
 		if n.Election.IsMeeting() {
 			return meeting.Run(ctx, n, runRound, keepRound)
 		}
