@@ -188,10 +188,11 @@ func TestAStandingClubsMeetingOutlastsItsMachine(t *testing.T) {
 	put("The motion")
 	c.run("voter", c.voteCommand("Annual meeting", 1, "for")+" --vote 1")
 	c.contains(c.run(chair, "hustings meeting close 1 --countdown 0s"), "The motion is carried")
-	c.await("the filing", func() bool { return c.get(c.url("club")+"/board/"+name+"/entries?kind=filed") != "[]" })
+	c.awaitText("/board/"+name+"/entries?kind=filed", "receipt")
 	c.crash()
 
 	c.startIn("second")
+	c.awaitText("/board/"+name+"/r/1/entries?kind=result", "receipt")
 	put("The amendment")
 	c.run("voter", c.voteCommand("Annual meeting", 1, "against")+" --vote 2")
 	c.run("", "until cp -a second copy; do rm -rf copy; done")
