@@ -72,7 +72,7 @@ export function Ballot({ vote }: { vote: Vote }) {
         )}
         <Countdown until={round.until} />
         <button class="button primary large" onClick={cast}>
-          <Icon name="ballot" /> {t("cast")}
+          {t("cast")}
         </button>
       </div>
     </div>

@@ -7,6 +7,7 @@ import { at, majority } from "../protocol/lists.ts";
 import type { Role } from "../protocol/manifest.ts";
 import { roundPath } from "../protocol/meeting.ts";
 import { pauseAfter, type News } from "./news.ts";
+import { readBallot } from "./record.ts";
 import type { Round } from "./round.ts";
 
 /** Repeats an attempt for as long as it throws NoAnswer. Unlike a poll's, its pauses stay short. */
@@ -54,6 +55,11 @@ export class RoundBoard extends Board {
     if (known) return known;
     await insist((signal) => this.news.find(number, signal, () => keys.has(own), own), signal);
     return this.keys(own, signal);
+  }
+
+  /** A page looks a ballot up only after the adjournment. Until then it sends the ballot again, which gives the same receipt. */
+  override ballot(credential: Uint8Array, signal: AbortSignal): ReturnType<Board["ballot"]> {
+    return insist((signal) => readBallot(this, credential, signal), signal);
   }
 
   /**

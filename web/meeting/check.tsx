@@ -24,7 +24,7 @@ export function RoundCheck({ board, member, onDone }: { board: Board; member?: M
       setFound(undefined);
       if (!asked) return;
       if (!(asked.number >= 1 && asked.number <= MOST_ROUNDS)) throw new RangeError("no round has that number");
-      setFound(new RoundBoard(news, await news.find(asked.number, signal, ({ wasPut }) => wasPut)));
+      setFound(new RoundBoard(news, await news.find(asked.number, signal, ({ hasBegun }) => hasBegun)));
     },
     () => setFound("none"),
     [asked],

@@ -2,8 +2,9 @@
 import { useLayoutEffect, useState } from "preact/hooks";
 import type { Board } from "../client/board.ts";
 import type { Link, Member } from "../client/link.ts";
-import { acrossLetters, meetingCodes } from "../client/memory.ts";
+import { acrossLetters, cameInLinks, meetingCodes } from "../client/memory.ts";
 import { lockOtherTabs, onLock } from "../client/tabs.ts";
+import { Wallet } from "../client/wallet.ts";
 import { spell } from "../protocol/code.ts";
 import type { Election } from "../protocol/manifest.ts";
 import type { TypedCode } from "../ui/code.ts";
@@ -22,9 +23,12 @@ type View =
   | { readonly is: "entering"; readonly typed: readonly string[]; readonly more?: boolean }
   | { readonly is: "present"; readonly codes: readonly TypedCode[] }
   | { readonly is: "checking"; readonly member?: Member }
-  | { readonly is: "left" | "mismatch" };
+  | { readonly is: "left"; readonly linked: boolean }
+  | { readonly is: "mismatch" };
 
 const NEWCOMER: View = { is: "entering", typed: [] };
+
+const linkNote = (election: Election, codes: readonly TypedCode[]) => cameInLinks(new Wallet(election, codes).tag());
 
 /** Returns the view for a link, or for the codes that this tab held before it was reloaded. */
 function arrive(election: Election, link: Link): View {
@@ -32,6 +36,7 @@ function arrive(election: Election, link: Link): View {
   const letters = joinLetters(election, link.codes);
   if (!letters) return { is: "mismatch" };
   const codes = completeSet(election, link.codes.length > 0 ? letters.typed : meetingCodes().read());
+  if (codes && link.codes.length > 0) linkNote(election, codes).write(["linked"]);
   return codes ? { is: "present", codes } : { is: "entering", typed: letters.typed, more: letters.some.length > 0 };
 }
 
@@ -46,12 +51,16 @@ export function Door({ board, link }: { board: Board; link: Link }) {
     meetingCodes().write([]);
     setView(next);
   }
+  const left = (codes: readonly TypedCode[]): View => ({
+    is: "left",
+    linked: linkNote(election, codes).read().length > 0,
+  });
   useListeners(
     (signal) => {
       if (view?.is !== "present") return;
       meetingCodes().write(view.codes.map(({ text }) => text));
       acrossLetters.write([]);
-      onLock(() => lock({ is: "left" }), signal);
+      onLock(() => lock(left(view.codes)), signal);
     },
     [view],
   );
@@ -60,7 +69,7 @@ export function Door({ board, link }: { board: Board; link: Link }) {
   if (view.is === "present") {
     const leave = () => {
       lockOtherTabs();
-      lock({ is: "left" });
+      lock(left(view.codes));
     };
     const key = view.codes.map(({ text }) => text).join();
     return <Hall key={key} board={board} codes={view.codes} onLeave={leave} onNewCode={() => lock(NEWCOMER)} />;
@@ -70,10 +79,10 @@ export function Door({ board, link }: { board: Board; link: Link }) {
     return <RoundCheck board={board} member={view.member} onDone={back} />;
   }
   if (view.is === "mismatch") return <Message tone="bad" title="mismatchTitle" text="mismatchText" />;
-  if (view.is !== "entering") {
+  if (view.is === "left") {
     return (
       <Message tone="info" icon="lock" title="leftTitle" text="leftText">
-        <Notice tone="warn">{t("leftLinked")}</Notice>
+        {view.linked && <Notice tone="warn">{t("leftLinked")}</Notice>}
         <div class="actions">
           <Action label="startAgain" primary onClick={() => setView(NEWCOMER)} />
         </div>

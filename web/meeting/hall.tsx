@@ -41,7 +41,13 @@ export function Hall({ board, codes, onLeave, onNewCode }: HallProps) {
   }, [outcome]);
 
   function screen() {
-    if (adjourned) return <Message tone="info" icon="ballot" title="adjournedTitle" text="adjournedText" />;
+    if (adjourned) {
+      return (
+        <Message tone="info" icon="ballot" title="adjournedTitle" text="adjournedText">
+          {seat.roundsCast.length > 0 && <p class="muted">{t("adjournedKeep")}</p>}
+        </Message>
+      );
+    }
     if (outcome === "opening" || connection === "coming") {
       return (
         <div class="stack narrow">

@@ -5,6 +5,7 @@ import { rank, sendForNews } from "../client/route.ts";
 import { onReturn } from "../client/tabs.ts";
 import { ANSWER_MS } from "../client/timings.ts";
 import { at, sum } from "../protocol/lists.ts";
+import { readNotices } from "./record.ts";
 import { authenticate, Round, type Word } from "./round.ts";
 
 const MAX_NEWS_SIZE = 2 ** 20;
@@ -51,6 +52,7 @@ export class News {
   spreadMs = 0;
   /** The issuers' URLs. The first is the one that is followed. */
   private readonly issuers: string[];
+  private notices?: ReturnType<typeof readNotices>;
   private readonly changes = new EventTarget();
 
   /** `own` is the index of the member's class. */
@@ -119,6 +121,19 @@ export class News {
     return first({ urls, ask, belief: Infinity }, signal).finally(() => this.announce());
   }
 
+  /** Learns from the record of an adjourned meeting how a round ended. It throws NoAnswer if no replica gives that. */
+  async recall(number: number, signal: AbortSignal): Promise<void> {
+    this.notices ??= readNotices(this.board, signal).catch((error: unknown) => {
+      this.notices = undefined;
+      throw error;
+    });
+    const { notice, isVoid } = at(await this.notices, number - 1);
+    const round = this.rounds.get(number) ?? new Round(this.board.election, notice);
+    round.file(isVoid);
+    this.rounds.set(number, round);
+    this.announce();
+  }
+
   /** Asks another issuer, whose turn it is. It follows that one from now on if it knows more, and tells whether it does. */
   private async compare(turn: number, signal: AbortSignal): Promise<boolean> {
     if (this.issuers.length === 1) return false;
@@ -154,7 +169,9 @@ export class News {
   /** Takes in a word on a round, unless it is on an unknown one and lacks the notice. */
   private hear(word: Word, own: number): Round | undefined {
     const known = this.rounds.get(word.number);
-    const round = known ?? (word.notice ? new Round(this.board.election, word.notice) : undefined);
+    const { election } = this.board;
+    const round =
+      known ?? (word.notice ? new Round(election, authenticate(election, ["notice"], word.notice)) : undefined);
     if (round && round.number !== word.number) throw new RangeError("the notice is another round's");
     round?.hear(word, own);
     if (round) this.rounds.set(round.number, round);

@@ -68,6 +68,7 @@ export function Outcome({ vote, onNewCode }: { vote: Vote; onNewCode: () => void
   const { t, list } = useText();
   const { outcome, round, saved, error } = vote;
   const needsCode = outcome === "taken" || (outcome === "stopped" && ["oldCode", "notOnRoll"].includes(cause(error)));
+  const mayRetry = outcome === "stopped" && !vote.isSettled;
   return (
     <Message {...messageOf(vote)}>
       {outcome === "casting" && vote.voter.overtaken && <Notice tone="warn">{t("castingOther")}</Notice>}
@@ -86,10 +87,10 @@ export function Outcome({ vote, onNewCode }: { vote: Vote; onNewCode: () => void
             <Keepsakes vote={vote} saved={saved} />
           </Disclosure>
         )}
-        {(needsCode || outcome === "stopped") && (
+        {(needsCode || mayRetry) && (
           <div class="actions">
             {needsCode && <Action label="newCode" onClick={onNewCode} />}
-            {outcome === "stopped" && <Action label="tryAgain" onClick={() => vote.retry()} />}
+            {mayRetry && <Action label="tryAgain" onClick={() => vote.retry()} />}
           </div>
         )}
       </section>

@@ -41,11 +41,10 @@ export class Round {
   /** The manifest is derived here from the notice, so the keys and the ballot bind the very words that the page shows. */
   constructor(
     private readonly meeting: Election,
-    notice: string,
+    notice: Entry<"notice">,
   ) {
-    const entry = authenticate(meeting, ["notice"], notice);
-    this.number = entry.number;
-    this.election = roundOf(meeting, entry);
+    this.number = notice.number;
+    this.election = roundOf(meeting, notice);
   }
 
   /** Takes in a word for the class with an index, and throws if it is false. */
@@ -64,6 +63,11 @@ export class Round {
     this.heard.add(countdown);
   }
 
+  /** Takes in how the record of an adjourned meeting says that the round ended. */
+  file(isVoid: boolean): void {
+    for (const kind of isVoid ? (["void"] as const) : (["close", "result"] as const)) this.steps.add(kind);
+  }
+
   /** The number of entries that it has taken in. */
   get known(): number {
     return this.heard.size;
@@ -73,8 +77,9 @@ export class Round {
     return this.election.manifest.round?.omitted ?? [];
   }
 
-  get wasPut(): boolean {
-    return this.steps.has("open");
+  /** Whether it has come beyond its set-up. Until then a member sees nothing of it. */
+  get hasBegun(): boolean {
+    return this.steps.has("open") || this.isFinal;
   }
 
   get isVoid(): boolean {

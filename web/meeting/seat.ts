@@ -101,14 +101,14 @@ export class Seat {
   }
 
   private catchUp(): void {
-    const { rounds, told } = this.news;
-    for (const round of rounds.values()) if (round.wasPut && !this.votes.has(round.number)) this.begin(round);
+    const { rounds, told, adjourned } = this.news;
+    for (const round of rounds.values()) if (round.hasBegun && !this.votes.has(round.number)) this.begin(round);
     for (const vote of this.latestFirst()) {
       const { number, isOver, isFinal } = vote.round;
       this.note(vote);
       // A phone that has slept may have missed the end of a round, of which the news no longer tells.
       const awaited = !isOver || (!isFinal && this.pressed.get(number) === "pending");
-      if (awaited && !told.includes(number)) this.ask(number);
+      if (awaited && (adjourned || !told.includes(number))) this.ask(number);
     }
     this.shown = this.current?.round.number ?? this.shown;
     this.onChange();
@@ -125,7 +125,10 @@ export class Seat {
   private ask(number: number): void {
     if (this.asking.has(number)) return;
     this.asking.add(number);
-    insist((signal) => this.news.find(number, signal, ({ wasPut }) => wasPut), this.signal)
+    const { news } = this;
+    const attempt = (signal: AbortSignal): Promise<unknown> =>
+      news.adjourned ? news.recall(number, signal) : news.find(number, signal, ({ hasBegun }) => hasBegun);
+    insist(attempt, this.signal)
       .catch(console.warn)
       .finally(() => this.asking.delete(number));
   }
@@ -135,14 +138,14 @@ export class Seat {
     const { outcome, round } = vote;
     const { number } = round;
     if (outcome === "taken" && !this.taken.has(number)) this.setYielding(!!this.taken.add(number));
-    const busy = ["opening", "marking", "casting", "doubt", "stopped"].includes(outcome);
+    const busy = !vote.isSettled;
     const progress = outcome === "late" ? outcome : busy || !round.isFinal ? "pending" : "settled";
     const pressed = this.pressed.has(number) || ["casting", "doubt", "saved"].includes(outcome);
     if (pressed && this.pressed.get(number) !== progress && outcome !== "opening") {
       const lines = [...this.readPressed().set(number, progress)].map((line) => line.join());
       roundsCast(this.tag).write(lines);
     }
-    if (!busy && round.isOver) vote.end();
+    if (!busy) vote.conclude();
     this.onChange();
   }
 

@@ -1,12 +1,12 @@
 /**
  * A member's part in one round, which the voting page's `Voter` carries out.
  *  1. A ballot is called saved only with a checked receipt.
- *  2. It is called late only once the close is proved, and the ballot never left or the intake nodes refuse it.
+ *  2. It is called late only once the close is proved, and the ballot never left, the intake nodes refuse it or the record lacks it.
  *  3. Between the close and either of those, it is in doubt, and the page goes on asking.
  */
 import { Used, type TermsSource } from "../client/claiming.ts";
 import { encrypt } from "../client/encryption.ts";
-import { chance, NoAnswer, Refusal, sleep } from "../client/nodes.ts";
+import { chance, NoAnswer, Refusal, scoped, sleep } from "../client/nodes.ts";
 import { onChange, onReturn } from "../client/tabs.ts";
 import { isFinal, Voter, type Saved } from "../client/voter.ts";
 import type { Code } from "../protocol/code.ts";
@@ -45,6 +45,7 @@ export class Vote {
   /** What has stopped the vote. */
   error?: unknown;
   private stage: "opening" | "marking" | "casting" = "opening";
+  private concluding = false;
   private readonly life = new AbortController();
 
   /** `late` says that an earlier page has found this browser's ballot to be late. */
@@ -67,12 +68,38 @@ export class Vote {
     return stage === "marking" && round.isOver ? "missed" : stage;
   }
 
+  /** Whether the round is over, and nothing more can become of this browser's ballot but a void. */
+  get isSettled(): boolean {
+    const { outcome } = this;
+    const unsure = outcome === "opening" || outcome === "doubt" || (outcome === "stopped" && this.voter.unconfirmed);
+    return this.round.isOver && !unsure;
+  }
+
   /** Goes on from what the browser holds, and claims at a random moment. */
   begin(): void {
     if (this.voter.class.contests.length === 0) return;
     onChange(() => this.resume(), this.life.signal);
     this.resume();
     this.claimUnasked().catch((error: unknown) => this.stop(error));
+  }
+
+  /** Ends a vote that is settled, and erases what it has no receipt for. A tab that was frozen first hears of the others. */
+  conclude(): void {
+    const { voter, round } = this;
+    const tidy = async () => {
+      await voter.load();
+      if (voter.unconfirmed && !round.isVoid) {
+        this.concluding = false;
+        this.send();
+        return;
+      }
+      if (!this.saved) this.settle(voter.saved());
+      this.end();
+      if (!this.saved) await voter.forget();
+    };
+    if (this.concluding || voter.class.contests.length === 0) return;
+    this.concluding = true;
+    tidy().catch(console.warn);
   }
 
   /** Ends all that the vote does. */
@@ -152,7 +179,19 @@ export class Vote {
       }
     }
     const unheard = () => undefined;
-    return voter.cast(TERMS, "grace", unheard, unheard);
+    return scoped(voter.signal, ({ signal }) =>
+      Promise.race([voter.cast(TERMS, "grace", unheard, unheard), this.findInRecord(signal)]),
+    );
+  }
+
+  /** After the adjournment no intake node is left to answer, so the record decides. */
+  private async findInRecord(signal: AbortSignal): Promise<Saved> {
+    const { news } = this.host;
+    await news.until(() => news.adjourned && this.round.isOver, signal);
+    const saved = await this.voter.findBallot();
+    if (saved) return saved;
+    await this.voter.forget();
+    throw new Refusal("too-late");
   }
 
   private settle(saved?: Saved): void {

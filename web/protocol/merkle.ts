@@ -21,6 +21,16 @@ export function treeRoot(leaves: readonly Uint8Array[]): Uint8Array {
   return nodeHash(treeRoot(leaves.slice(0, left)), treeRoot(leaves.slice(left)));
 }
 
+/** Returns the hashes that prove the leaf at an index, from its sibling up. */
+export function inclusionProof(leaves: readonly Uint8Array[], index: number): Uint8Array[] {
+  if (leaves.length < 2) return [];
+  const size = leftSize(leaves.length);
+  const [left, right] = [leaves.slice(0, size), leaves.slice(size)];
+  return index < size
+    ? [...inclusionProof(left, index), treeRoot(right)]
+    : [...inclusionProof(right, index - size), treeRoot(left)];
+}
+
 /** Returns the root to which an inclusion proof leads, or undefined if the proof has the wrong length. */
 export function inclusionRoot(
   leaf: Uint8Array,

@@ -2,7 +2,7 @@ import type { MeetingMessages } from "./en.ts";
 
 export const ar: MeetingMessages = {
   enterTitle: "انضم إلى الاجتماع",
-  enterOnce: "تفعل ذلك مرة واحدة. يحتفظ هذا التبويب برمزك لكل تصويت، فأغلقه عند مغادرتك إن كان الجهاز مشتركًا.",
+  enterOnce: "يحتفظ هذا التبويب برمزك لكل تصويت. إن كان الجهاز مشتركًا، فاضغط «القفل والخروج» عند مغادرتك.",
   presentTitle: "أنت في الاجتماع",
   presentText: "أبقِ هذه الصفحة مفتوحة. سيظهر هنا كل تصويت حين يفتحه رئيس الجلسة.",
   awaitingNext: "في انتظار التصويت التالي",
@@ -12,7 +12,7 @@ export const ar: MeetingMessages = {
   alsoOpen: "التصويت {n} مفتوح أيضًا. انتقل إليه",
   roundClosing: "يوشك التصويت أن ينتهي",
   roundSending: "أبقِ هذه الصفحة مفتوحة حتى يصلك الإيصال.",
-  roundSaved: "وصلت في الوقت المحدد، وستُحتسب.",
+  roundSaved: "وصلت في الوقت المحدد. شكرًا لتصويتك.",
   roundLateTitle: "وصلت ورقتك بعد فوات الوقت",
   roundDoubtTitle: "لم تتأكد ورقتك بعد",
   roundDoubtText:
@@ -30,6 +30,7 @@ export const ar: MeetingMessages = {
     "يجري هذا التصويت من دون خوادم هذه الجهات: {names}. ويبقى سريًا ما لم تتواطأ كل الجهات الأخرى التي تخلط الأوراق.",
   adjournedTitle: "انتهى الاجتماع",
   adjournedText: "لن يجري أي تصويت آخر. شكرًا لمشاركتك.",
+  adjournedKeep: "إن أردت إيصالاتك فنزّلها الآن. لن يمكن فتح هذه الصفحة مرة أخرى.",
   pastTitle: "أوراقك السابقة",
   pastSaved: "حُفظت في الوقت المحدد",
   pastLate: "تأخرت، ولم تُحتسب",

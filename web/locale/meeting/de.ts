@@ -3,7 +3,7 @@ import type { MeetingMessages } from "./en.ts";
 export const de: MeetingMessages = {
   enterTitle: "An der Versammlung teilnehmen",
   enterOnce:
-    "Das ist nur einmal nötig. Dieser Tab behält Ihren Code für alle Abstimmungen. Schließen Sie ihn daher auf einem geteilten Gerät, wenn Sie gehen.",
+    "Dieser Tab behält Ihren Code für alle Abstimmungen. Drücken Sie auf einem geteilten Gerät „Sperren und verlassen“, wenn Sie gehen.",
   presentTitle: "Sie nehmen an der Versammlung teil",
   presentText:
     "Lassen Sie diese Seite offen. Jede Abstimmung erscheint hier, sobald die Versammlungsleitung sie eröffnet.",
@@ -15,7 +15,7 @@ export const de: MeetingMessages = {
   alsoOpen: "Abstimmung {n} läuft ebenfalls. Dorthin wechseln",
   roundClosing: "Die Abstimmung endet gleich",
   roundSending: "Lassen Sie diese Seite bis zum Beleg offen.",
-  roundSaved: "Er kam rechtzeitig an und wird gezählt.",
+  roundSaved: "Er kam rechtzeitig an. Danke für Ihre Stimme.",
   roundLateTitle: "Ihr Stimmzettel kam zu spät",
   roundDoubtTitle: "Ihr Stimmzettel ist noch nicht bestätigt",
   roundDoubtText:
@@ -35,6 +35,8 @@ export const de: MeetingMessages = {
     "Diese Abstimmung läuft ohne die Server dieser Organisationen: {names}. Sie bleibt geheim, solange sich nicht alle übrigen, die die Stimmzettel mischen, absprechen.",
   adjournedTitle: "Die Versammlung ist beendet",
   adjournedText: "Es gibt keine weiteren Abstimmungen. Danke für Ihre Teilnahme.",
+  adjournedKeep:
+    "Wenn Sie Ihre Belege möchten, laden Sie sie jetzt herunter. Diese Seite lässt sich nicht wieder öffnen.",
   pastTitle: "Ihre früheren Stimmzettel",
   pastSaved: "Rechtzeitig gespeichert",
   pastLate: "Zu spät, nicht gezählt",

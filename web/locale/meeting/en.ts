@@ -1,8 +1,7 @@
 /** The text that the meeting page has beyond the voting page's. */
 export const en = {
   enterTitle: "Join the meeting",
-  enterOnce:
-    "You do this once. This tab then keeps your code for every vote, so on a shared device, close it when you leave.",
+  enterOnce: "This tab keeps your code for every vote. On a shared device, press “Lock and leave” when you go.",
   presentTitle: "You are in the meeting",
   presentText: "Keep this page open. Each vote will appear here when the chair opens it.",
   awaitingNext: "Waiting for the next vote",
@@ -12,7 +11,7 @@ export const en = {
   alsoOpen: "Vote {n} is open too. Go to it",
   roundClosing: "Voting is about to close",
   roundSending: "Keep this page open for your receipt.",
-  roundSaved: "It arrived in time, and will be counted.",
+  roundSaved: "It arrived in time. Thank you for voting.",
   roundLateTitle: "Your ballot came too late",
   roundDoubtTitle: "Your ballot is not confirmed yet",
   roundDoubtText:
@@ -31,6 +30,7 @@ export const en = {
     "This vote goes on without these organisations’ servers: {names}. It stays secret unless all the others that shuffle the ballots work together.",
   adjournedTitle: "The meeting has ended",
   adjournedText: "There will be no more votes. Thank you for taking part.",
+  adjournedKeep: "If you want your receipts, download them now. This page cannot be opened again.",
   pastTitle: "Your earlier ballots",
   pastSaved: "Saved in time",
   pastLate: "Too late, and not counted",

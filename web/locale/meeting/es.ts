@@ -3,7 +3,7 @@ import type { MeetingMessages } from "./en.ts";
 export const es: MeetingMessages = {
   enterTitle: "Únase a la asamblea",
   enterOnce:
-    "Solo tiene que hacerlo una vez. Esta pestaña conserva su código para todas las votaciones, así que, en un dispositivo compartido, ciérrela al irse.",
+    "Esta pestaña conserva su código para todas las votaciones. En un dispositivo compartido, pulse «Bloquear y salir» al irse.",
   presentTitle: "Ya está en la asamblea",
   presentText: "Mantenga esta página abierta. Cada votación aparecerá aquí cuando la presidencia la abra.",
   awaitingNext: "Esperando la próxima votación",
@@ -13,7 +13,7 @@ export const es: MeetingMessages = {
   alsoOpen: "La votación {n} también está abierta. Ir a ella",
   roundClosing: "La votación está a punto de cerrarse",
   roundSending: "Mantenga esta página abierta hasta tener su recibo.",
-  roundSaved: "Llegó a tiempo y se contará.",
+  roundSaved: "Llegó a tiempo. Gracias por votar.",
   roundLateTitle: "Su papeleta llegó tarde",
   roundDoubtTitle: "Su papeleta aún no está confirmada",
   roundDoubtText:
@@ -33,6 +33,7 @@ export const es: MeetingMessages = {
     "Esta votación sigue sin los servidores de estas organizaciones: {names}. Sigue siendo secreta, salvo que se pongan de acuerdo todas las demás que mezclan las papeletas.",
   adjournedTitle: "La asamblea ha terminado",
   adjournedText: "No habrá más votaciones. Gracias por participar.",
+  adjournedKeep: "Si quiere sus recibos, descárguelos ahora. Esta página no se podrá volver a abrir.",
   pastTitle: "Sus papeletas anteriores",
   pastSaved: "Guardada a tiempo",
   pastLate: "Llegó tarde y no se cuenta",

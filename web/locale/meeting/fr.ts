@@ -3,7 +3,7 @@ import type { MeetingMessages } from "./en.ts";
 export const fr: MeetingMessages = {
   enterTitle: "Rejoindre l’assemblée",
   enterOnce:
-    "Une seule fois suffit. Cet onglet garde ensuite votre code pour tous les votes : sur un appareil partagé, fermez-le en partant.",
+    "Cet onglet garde votre code pour tous les votes. Sur un appareil partagé, appuyez sur « Verrouiller et quitter » en partant.",
   presentTitle: "Vous êtes dans l’assemblée",
   presentText: "Gardez cette page ouverte. Chaque vote apparaîtra ici quand la présidence l’ouvrira.",
   awaitingNext: "En attente du prochain vote",
@@ -13,7 +13,7 @@ export const fr: MeetingMessages = {
   alsoOpen: "Le vote nº {n} est ouvert aussi. Y aller",
   roundClosing: "Le vote va être clos",
   roundSending: "Gardez cette page ouverte jusqu’au reçu.",
-  roundSaved: "Il est arrivé à temps, et sera compté.",
+  roundSaved: "Il est arrivé à temps. Merci d’avoir voté.",
   roundLateTitle: "Votre bulletin est arrivé trop tard",
   roundDoubtTitle: "Votre bulletin n’est pas encore confirmé",
   roundDoubtText:
@@ -33,6 +33,7 @@ export const fr: MeetingMessages = {
     "Ce vote a lieu sans les serveurs de ces organisations : {names}. Il reste secret, sauf si toutes les autres qui mélangent les bulletins s’entendent.",
   adjournedTitle: "L’assemblée est terminée",
   adjournedText: "Il n’y aura plus de vote. Merci de votre participation.",
+  adjournedKeep: "Si vous voulez vos reçus, téléchargez-les maintenant. Cette page ne pourra pas être rouverte.",
   pastTitle: "Vos bulletins précédents",
   pastSaved: "Enregistré à temps",
   pastLate: "Trop tard, non compté",

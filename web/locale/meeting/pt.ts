@@ -3,7 +3,7 @@ import type { MeetingMessages } from "./en.ts";
 export const pt: MeetingMessages = {
   enterTitle: "Entrar na assembleia",
   enterOnce:
-    "Basta fazer isso uma vez. Esta aba guarda o seu código para todas as votações. Por isso, num aparelho compartilhado, feche-a ao sair.",
+    "Esta aba guarda o seu código para todas as votações. Num aparelho compartilhado, toque em “Bloquear e sair” ao ir embora.",
   presentTitle: "Você está na assembleia",
   presentText: "Mantenha esta página aberta. Cada votação aparecerá aqui quando a presidência a abrir.",
   awaitingNext: "Aguardando a próxima votação",
@@ -13,7 +13,7 @@ export const pt: MeetingMessages = {
   alsoOpen: "A votação {n} também está aberta. Ir para ela",
   roundClosing: "A votação está prestes a se encerrar",
   roundSending: "Mantenha esta página aberta até o comprovante.",
-  roundSaved: "Ela chegou a tempo e será contada.",
+  roundSaved: "Ela chegou a tempo. Agradecemos o seu voto.",
   roundLateTitle: "A sua cédula chegou tarde demais",
   roundDoubtTitle: "A sua cédula ainda não está confirmada",
   roundDoubtText:
@@ -33,6 +33,7 @@ export const pt: MeetingMessages = {
     "Esta votação segue sem os servidores destas organizações: {names}. Ela continua secreta, a menos que todas as outras que embaralham as cédulas ajam em conjunto.",
   adjournedTitle: "A assembleia terminou",
   adjournedText: "Não haverá mais votações. Agradecemos a sua participação.",
+  adjournedKeep: "Se quiser os seus comprovantes, baixe-os agora. Esta página não poderá ser aberta de novo.",
   pastTitle: "As suas cédulas anteriores",
   pastSaved: "Guardada a tempo",
   pastLate: "Chegou tarde e não é contada",
