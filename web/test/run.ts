@@ -39,6 +39,7 @@ const SLOW = [
   "test/paper.test.ts",
   "test/hosting.test.ts",
   "test/codepages.test.ts",
+  "test/meeting.test.ts",
   "checker/walks.test.ts",
   "checker/http.test.ts",
 ];
