@@ -188,11 +188,11 @@ func TestAStandingClubsMeetingOutlastsItsMachine(t *testing.T) {
 	put("The motion")
 	c.run("voter", c.voteCommand("Annual meeting", 1, "for")+" --vote 1")
 	c.contains(c.run(chair, "hustings meeting close 1 --countdown 0s"), "The motion is carried")
-	c.awaitText("/board/"+name+"/entries?kind=filed", "receipt")
+	c.awaitText("/board/"+name+"/entries?kind=filed", "tlog-proof")
 	c.crash()
 
 	c.startIn("second")
-	c.awaitText("/board/"+name+"/r/1/entries?kind=result", "receipt")
+	c.awaitText("/board/"+name+"/r/1/entries?kind=result", "tlog-proof")
 	put("The amendment")
 	c.run("voter", c.voteCommand("Annual meeting", 1, "against")+" --vote 2")
 	c.run("", "until cp -a second copy; do rm -rf copy; done")
