@@ -1,6 +1,7 @@
 package meeting
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -60,7 +61,7 @@ func (h *host) follow(ctx context.Context) error {
 		if err == nil {
 			err = reader.Read(ctx, c, size, func(_ int64, entries [][]byte) (err error) {
 				for _, raw := range entries {
-					err = errors.Join(err, log.add(h.Election, raw))
+					err = errors.Join(err, log.add(h.Election, bytes.Clone(raw))) // What is kept must not hold a whole bundle.
 				}
 				return err
 			})
