@@ -181,7 +181,9 @@ func (is *issuer) post(ctx context.Context, entry election.Entry) error {
 	if is.hasPosted(entry) {
 		return nil
 	}
-	if _, err := is.Board.Post(ctx, is.Sign(entry)); err != nil && !errors.As(err, new(*boardapi.TakenError)) {
+	_, err := is.Board.Post(ctx, is.Sign(entry))
+	voided := is.Election.IsRound() && boardapi.ProblemOf(err).Code == election.TooLate
+	if err != nil && !voided && !errors.As(err, new(*boardapi.TakenError)) {
 		return fmt.Errorf("post the %s entry: %w", entry.Kind(), err)
 	}
 	return nil

@@ -171,7 +171,10 @@ func (m *mixer) mix(ctx context.Context) error {
 		}
 	}
 	clear(tables)
-	return g.Wait()
+	if err := g.Wait(); !m.State.Summary().Void { // A void ends the mix wherever it is, and the board still needs its witness.
+		return err
+	}
+	return nil
 }
 
 // alone reports whether the poll has only this stack.

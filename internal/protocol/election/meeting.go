@@ -55,8 +55,11 @@ func (m *Manifest) IsMeeting() bool { return m.Meeting != nil }
 // IsRound reports whether the manifest is that of one round of a meeting.
 func (m *Manifest) IsRound() bool { return m.Round != nil }
 
-// RoundPath is what a round adds to each of the meeting's URLs.
-func RoundPath(number int) string { return "/r/" + strconv.Itoa(number) }
+// RoundsFolder is in a meeting's record, and holds its rounds' records.
+const RoundsFolder = "r"
+
+// RoundPath is what a round adds to each of the meeting's URLs, and to the folder of its record.
+func RoundPath(number int) string { return "/" + RoundsFolder + "/" + strconv.Itoa(number) }
 
 // rollID is the identity that voting codes and the registrars' entries bind. All of a meeting's rounds share it.
 func (e *Election) rollID() Hash {

@@ -128,7 +128,10 @@ func (d *daemon) prepareRoll(ctx context.Context, c ledger.Case, dir string, id 
 // clear destroys the secrets and data of an ended election's nodes.
 func (d *daemon) clear(ctx context.Context, name string) error {
 	c := d.caseOf(name)
-	var err error
+	err := d.keepRounds(c)
+	if err != nil {
+		return err
+	}
 	for _, role := range charter.Roles[1:] {
 		dir := Folder(d.ledger.Dir, name, role)
 		public, peer := sockets(d.ledger.Dir, name, role)
@@ -150,6 +153,16 @@ func (d *daemon) clear(ctx context.Context, name string) error {
 		return err
 	}
 	return d.ledger.Update(ctx, name, func(c *ledger.Case) error { c.Cleared = true; return nil })
+}
+
+// keepRounds saves the records of the rounds of a meeting that was abandoned. Their results stand, though no record of the whole will hold them.
+func (d *daemon) keepRounds(c ledger.Case) error {
+	from, to := filepath.Join(dataOf(d.ledger.Dir, c.Name, election.Board), election.RoundsFolder), recordOf(d.ledger, c.Name)+"-rounds"
+	_, missing := os.Stat(from)
+	if _, unsaved := os.Stat(to); c.Phase == election.Final || unsaved == nil || errors.Is(missing, fs.ErrNotExist) {
+		return nil
+	}
+	return errors.Join(durable.MkdirAll(filepath.Dir(to), 0o755), os.Rename(from, to), durable.SyncDir(filepath.Dir(to)))
 }
 
 // erase destroys the registrar's book, which is all that is left of an ended election but its record.

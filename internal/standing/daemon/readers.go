@@ -63,7 +63,7 @@ func (d *daemon) serveFinished(life context.Context, n *node.Node, w http.Respon
 	case c.Election.IsMeeting() && first == "board":
 		http.Redirect(w, r, d.recordURL(c), http.StatusSeeOther)
 		return nil
-	case c.Election.IsMeeting() && first == "r":
+	case c.Election.IsMeeting() && first == election.RoundsFolder:
 		return meeting.ServeRecord(n, recordOf(d.ledger, name), w, r)
 	case first == "board":
 		return site.ServeBoardPage(w, r)

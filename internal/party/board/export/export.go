@@ -132,7 +132,7 @@ func isExport(e *election.Election, dir string, held []os.DirEntry) bool {
 	manifest, err := durable.ReadFile(filepath.Join(dir, record.ManifestFile), election.MaxManifestSize)
 	cutShort := len(held) == 1 && bytes.HasPrefix(e.Bytes, manifest) // It is written first, and a full disk can end that.
 	return err == nil && (cutShort || bytes.Equal(manifest, e.Bytes)) && !slices.ContainsFunc(held, func(file os.DirEntry) bool {
-		return !slices.Contains([]string{record.ManifestFile, record.CheckpointFile, record.IndexFile, "tile", "chunk", "r"}, file.Name()) && !durable.IsTemp(file.Name())
+		return !slices.Contains([]string{record.ManifestFile, record.CheckpointFile, record.IndexFile, "tile", "chunk", election.RoundsFolder}, file.Name()) && !durable.IsTemp(file.Name())
 	})
 }
 
