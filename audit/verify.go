@@ -46,7 +46,7 @@ var ErrUnavailable = record.ErrUnavailable
 
 // Verify checks the record in a folder or at a URL. The report is never nil, and
 // is OK exactly when the error is nil. A failed check is a *Finding. A failed
-// download is not, and matches ErrUnavailable.
+// download is not, and matches ErrUnavailable. A meeting's report has Rounds in place of a Result, and a void round's has Void.
 func Verify(ctx context.Context, location string, o Options) (*Report, error) {
 	open := func(scratch *chunk.Store) (checker.Copy, error) {
 		switch {

@@ -31,6 +31,7 @@ Each area has a folder, whose page leads to the decisions that still stand. Its 
 | [The registrar](registrar/README.md) | A registrar reads the member list, publishes the roll, and sends each member a code. |
 | [Paper ballots](paper/README.md) | Members may return a paper, which counts only if they did not vote online. |
 | [A club](club/README.md) | A club holds a whole election on one machine. |
+| [Meetings](meetings/README.md) | A chair puts one vote after another, under one set of codes. |
 | [Contests and the count](counting/README.md) | The count is a pure function of the decrypted papers and the manifest. |
 | [Checking a record](checking/README.md) | Anyone can check a record again, with either of two programs. |
 | [Setting up and operating](operating/README.md) | Groups join an election, run its nodes, and watch them. |

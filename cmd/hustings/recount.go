@@ -36,6 +36,8 @@ func newRecountCommand() *cobra.Command {
 			report, err := runChecker(cmd, args[0], options)
 			if err != nil {
 				return err
+			} else if report.Result == nil {
+				return errors.New("a meeting or a void round has no result of its own: give the folder r/NUMBER of a round that was counted")
 			}
 			index, err := officer.ContestIndex(report.Contests, args[1])
 			if err != nil {

@@ -74,7 +74,3 @@ Elections share a disk. A group refuses a call unless the disk holds all that ar
 A desk is a `caller.Officer` behind a web page. It holds one key, and has the secretary appoint that to each office. `officer.ParseDraft` reads the editor's text. `Prepare` signs and stores a call, and shows it to a function for the preview. `Hold` takes it to an open poll, and tells `Waiting` what to show meanwhile. Both can be repeated after a crash, and a `*caller.Refused` carries the words for the officer. `Gather` returns the `node.Identity` that today's `officer.Extension`, `Withdrawal`, `Stop` and `Status` take. `groupapi.List` feeds the overview and the public page, and `groupapi.CopyRecord` with `results.Write` gives the declaration. The desk's folder has no journal, but each group gives a call back at `/calls/NAME`.
 
 A club is the rehearsal's `join` for one group: `founding.Seal`, `ledger.Begin`, `ledger.Adopt`, `enrol.Store` and `daemon.Run`. It also needs the club's journal of ballots, which a called election does not have, and `charter.New` has not been tried on a single group.
-
-## For meetings
-
-A meeting is one call, so everything up to `daemon.supervise` stays: one name, one set of routes and one registrar's mailing. `Charter.Open` needs a manifest without contests, and `Office` a setting that allows meetings and omission, which `Allow` checks. `daemon.RunNode` is where a process for several rounds takes the place of a single election's, and the proxy passes any path below the name on unchanged. `Key.Secret` takes a round's identity, so one fresh secret and one journal of pins serve all rounds. `groupapi.Result` decides when a call has ended and `daemon.Publish` what is served, so both must look for the adjournment instead. `VerifyArchive` would check each round below the call's folder. `enrol.Run` ends after its mailing, and a help desk would have to keep it running.

@@ -1,0 +1,8 @@
+# Meetings
+
+A chair puts one vote after another, and the hall waits for each result.
+
+- [A meeting is a log of notices, and each round is an ordinary election](design.md).
+- [A void, and leaving a group out](void-and-omission.md), are the two powers that a chair could abuse.
+
+Each bug has a file in [bugs](bugs), which is named for how it showed.
