@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"fmt"
 	"net/http"
 	"path/filepath"
@@ -8,6 +9,11 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"hustings/internal/protocol/count"
+	"hustings/internal/protocol/election"
+	"hustings/internal/setup"
+	"hustings/internal/standing/chair"
 )
 
 // TestMeeting follows docs/meetings.md from a terminal. Each command is a new process, and so a chair that knows only what the logs hold.
@@ -82,7 +88,44 @@ func TestAClubHoldsAMeeting(t *testing.T) {
 	if answer.StatusCode != http.StatusUnauthorized {
 		t.Errorf("an order from someone who has not signed in gets %s", answer.Status)
 	}
-	c.run(folder, "hustings meeting close 1 --countdown 0s && hustings meeting adjourn")
+	c.run(folder, "hustings meeting close 1 --countdown 0s")
+	c.putOutOfOrder(folder)
+	c.run(folder, "hustings meeting adjourn")
 	c.awaitText(pages+"/state", `"adjourned":true`)
+	c.awaitText(pages+"/minutes", "Never put.")
 	c.awaitText(pages+"/minutes", "The motion is carried")
+}
+
+// putOutOfOrder prepares two votes, and puts an amendment from the floor before the first of them.
+func (c *chartered) putOutOfOrder(folder string) {
+	id, err := setup.FilesIn(c.path(folder)).Load(election.Officer)
+	c.check(err)
+	meeting, err := chair.New(id)
+	c.check(err)
+	ctx, stop := context.WithTimeout(c.Context(), patience)
+	done := make(chan error, 1)
+	go func() { done <- meeting.Run(ctx) }()
+	defer func() { stop(); c.check(<-done) }()
+	step := func(do func(context.Context, []election.Contest) (int, error), title string, want int) {
+		c.Helper()
+		if number, err := do(ctx, []election.Contest{{ID: "motion", Rule: count.Motion, Title: title}}); number != want || (err == nil) != (want > 0) {
+			c.Fatalf("%s is vote %d, and not %d: %v", title, number, want, err)
+		}
+	}
+	step(meeting.Prepare, "Main", 2)
+	step(meeting.Prepare, "Spare", 3)
+	step(meeting.Prepare, "One too many", 0)
+	step(meeting.Put, "Amendment", 4)
+	until := time.Now().Add(time.Hour)
+	for range 2 {
+		c.check(meeting.CountDown(ctx, 4, time.Until(until)))
+		begun := meeting.State.Load().Round(4).ClosesAt
+		c.check(meeting.KeepOpen(ctx, 4))
+		if ended := meeting.State.Load().Round(4).ClosesAt; begun.IsZero() || !ended.IsZero() {
+			c.Errorf("the countdown is to %v, and once it is called off to %v", begun, ended)
+		}
+	}
+	c.check(meeting.Close(ctx, 4, 0))
+	step(meeting.Put, "Main", 2)
+	c.check(meeting.Close(ctx, 2, 0))
 }

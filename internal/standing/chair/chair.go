@@ -181,7 +181,7 @@ func (c *Chair) await(ctx context.Context, number int, done func(State, Round) b
 	s, ok := c.State.Until(ctx, func(s State) bool { return s.Round(number).Stage.Ended() || done(s, s.Round(number)) })
 	r := s.Round(number)
 	if !ok {
-		return r, fmt.Errorf("vote %d is still waiting for the servers (%w). %s", number, context.Cause(ctx), r.Waiting)
+		return r, fmt.Errorf("vote %d is held up: %w. %s", number, context.Cause(ctx), r.Waiting)
 	}
 	return r, nil
 }

@@ -8,6 +8,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net/http"
 	"slices"
@@ -26,6 +27,8 @@ const (
 	// patience is how long an order waits for the groups. Each can be given again.
 	patience = 30 * time.Second
 )
+
+var errSlow = errors.New("the servers have not answered in time, and it is safe to try again")
 
 // IsPublic reports whether a request is one of the hall's screen, or for the minutes.
 func IsPublic(r *http.Request) bool {
@@ -120,7 +123,7 @@ func order(obey func(context.Context, orders) error) http.HandlerFunc {
 			return
 		}
 		// A reload of the page must not leave an order half done.
-		ctx, cancel := context.WithTimeout(context.WithoutCancel(r.Context()), patience)
+		ctx, cancel := context.WithTimeoutCause(context.WithoutCancel(r.Context()), patience, errSlow)
 		defer cancel()
 		if err := obey(ctx, o); err != nil {
 			http.Error(w, err.Error(), http.StatusUnprocessableEntity)
