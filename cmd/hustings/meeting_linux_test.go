@@ -42,7 +42,11 @@ func TestMeeting(t *testing.T) {
 	c.run("voter", c.voteCommand("Annual meeting", 1, "for")+" --vote 1")
 	lost := c.voteCommand("Annual meeting", 3, "against")
 	c.contains(c.mail.Messages()[0].Body, "The meeting begins")
-	c.run("society/elections/"+name+"/registrar", "hustings roll reissue --yes 3 && hustings roll send --from vote@society.example --smtp "+c.mail.URL)
+	registrar, mail := "society/elections/"+name+"/registrar", " --from vote@society.example --smtp "+c.mail.URL
+	c.run(registrar, "hustings roll reissue --yes 3 && hustings roll send"+mail)
+	c.refused(registrar, "hustings roll strike 5 --yes", "a meeting takes no strike")
+	c.refused(registrar, "hustings roll remind --yes"+mail, "no reminders")
+	c.refused(desk, "hustings officer stop --yes", "meeting adjourn")
 	c.contains(c.run(desk, "hustings meeting close 1 --countdown 1s"), "The motion is carried", "Verified")
 
 	put("amendment.toml", "2")

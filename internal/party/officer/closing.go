@@ -90,7 +90,9 @@ func afterEnd(e *election.Election) string {
 
 // Stop ends the poll now, where the manifest allows it.
 func Stop(ctx context.Context, id *node.Identity) error {
-	if !id.Election.ClosesByHand {
+	if id.Election.IsMeeting() {
+		return errors.New("a meeting ends with 'hustings meeting adjourn'")
+	} else if !id.Election.ClosesByHand {
 		return errors.New("the manifest does not let the officer end the poll early: it closes by itself at its closing time")
 	}
 	if status, err := Status(ctx, id); err == nil && status.Joined && status.Phase < election.Voting {

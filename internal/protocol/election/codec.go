@@ -211,6 +211,8 @@ func (e *Election) parse(raw []byte) (Entry, []byte, *Refusal) {
 		return nil, nil, refuse(TooLarge, "an entry has at most %d bytes", MaxEntrySize)
 	case len(raw) == 0:
 		return nil, nil, refuse(Malformed, "the entry is empty")
+	case e.IsMeeting() && !e.Has(Kind(raw[0])):
+		return nil, nil, refuse(Malformed, "a meeting takes no %s entry: once it is called, only a member's code can change", Kind(raw[0]))
 	case !e.Has(Kind(raw[0])):
 		return nil, nil, refuse(Malformed, "there is no entry of %s", Kind(raw[0]))
 	}

@@ -150,9 +150,6 @@ func (c *call) state(ctx context.Context, _ person, _ struct{}) (state, error) {
 	if n := c.read(); n.Refusal == "" && n.Result == nil {
 		if status, err := c.ask(ctx); err == nil && status.Joined {
 			s.Waiting, s.HeldOpen, s.Warnings = status.Waiting, status.HeldOpen, election.ThinWarnings(status.ThinBoxes)
-			if e.IsMeeting() && status.CanVote {
-				s.Waiting = "The meeting is open until the chair adjourns it."
-			}
 			for i, sent := range status.Codes[:min(len(status.Codes), len(e.Registrars))] {
 				s.Mailings = append(s.Mailings, mailing{e.Registrars[i].Name, sent.Sent, sent.Unsent})
 			}

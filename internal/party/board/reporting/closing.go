@@ -34,6 +34,9 @@ func (r *Reporter) troubleWaits(casting bool) (string, []election.Owed) {
 }
 
 func (r *Reporter) votingWords(s election.Summary) string {
+	if r.Election.IsMeeting() {
+		return "The meeting is open until the chair adjourns it."
+	}
 	closing := r.Keeper.Schedule().Closing
 	words := "Members may vote until " + utc(closing)
 	if postponements := r.Keeper.Postponements(); closing > s.Deadline || len(postponements) > 0 && postponements[len(postponements)-1].Deadline == closing {

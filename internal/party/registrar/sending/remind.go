@@ -2,6 +2,7 @@ package sending
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math"
 
@@ -18,6 +19,8 @@ import (
 func (b *Sender) Remind(ctx context.Context, server *mailer.Server, round int, o letter.Options) (Tally, error) {
 	if round < 1 || round > math.MaxUint8 {
 		return Tally{}, fmt.Errorf("the round must be from 1 to %d", math.MaxUint8)
+	} else if b.Election().IsMeeting() {
+		return Tally{}, errors.New("a meeting has no reminders, since members vote only once it has begun")
 	}
 	return b.remind(ctx, server, round, o, func(m registrar.Member) bool { return int(m.Sent.Round) < round })
 }
