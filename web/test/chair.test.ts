@@ -57,7 +57,9 @@ test("the hall's screen fits 1280 by 720, and says so if it has left anything ou
     const { page } = await open(screenPage, rounds);
     await page.getByText(words).waitFor();
     const spilling = await page.$$eval("html, main, aside, .fitted", (all) =>
-      all.filter((e) => e.scrollHeight > e.clientHeight || e.scrollWidth > e.clientWidth).map((e) => e.className),
+      all
+        .filter((e) => e.scrollHeight > e.clientHeight || e.scrollWidth > e.clientWidth)
+        .map((e) => e.getAttribute("class")),
     );
     assert.deepEqual(spilling, isCut ? ["fitted"] : [], words);
     assert.equal(await page.locator("img, b").count(), 0);
