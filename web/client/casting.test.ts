@@ -2,13 +2,13 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { at, generate } from "../protocol/lists.ts";
-import { drawGap, LONGEST_GAP_MS } from "./casting.ts";
+import { CROWDED_GAP_MS, drawGap, LONGEST_GAP_MS } from "./casting.ts";
 import { chance } from "./nodes.ts";
 
 const VOTERS = 50_000;
 
 /** Each returns, for every cast in the order of time, the claim that it guesses. */
-type Matching = (claims: readonly number[], casts: readonly number[]) => number[];
+type Matching = (claims: readonly number[], casts: readonly number[], longestGap: number) => number[];
 
 /** The record gives anyone the two orders. */
 const byOrder: Matching = (_, casts) => casts.map((_, place) => place);
@@ -17,10 +17,10 @@ const byOrder: Matching = (_, casts) => casts.map((_, place) => place);
  * Servers also see the times. Every pairing whose gaps are all possible is equally likely, so this weighs the claims
  * until each is expected to be used once (Sinkhorn's scaling), and picks the heaviest that a cast could belong to.
  */
-const byTime: Matching = (claims, casts) => {
+const byTime: Matching = (claims, casts, longestGap) => {
   let [from, to] = [0, 0];
   const windows = casts.map((time) => {
-    while (at(claims, from) < time - LONGEST_GAP_MS) from++;
+    while (at(claims, from) < time - longestGap) from++;
     while ((claims[to] ?? Infinity) <= time) to++;
     return { from, to };
   });
@@ -41,17 +41,18 @@ const byTime: Matching = (claims, casts) => {
 };
 
 test("matching casts to claims succeeds no more often than the voter's guide says", (t) => {
-  for (const [perSecond, mostByOrder, mostByTime] of [
+  for (const [perSecond, mostByOrder, mostByTime, crowded] of [
     [1, 1 / 12, 1 / 9],
     [15, 1 / 150, 1 / 140],
     [100, 1 / 500, 1 / 500],
+    [70, 1 / 150, 1 / 140, true], // Issuers call no smaller class crowded.
   ] as const) {
     // These voters are the easiest to match: none claims early, and the servers add no delay of their own.
     const claims = generate(VOTERS, () => (chance() * VOTERS * 1000) / perSecond).sort((a, b) => a - b);
-    const casts = claims.map((time, voter) => ({ voter, time: time + drawGap(600) })).sort((a, b) => a.time - b.time);
+    const casts = claims.map((time, voter) => ({ voter, time: time + drawGap(600, crowded) })).sort((a, b) => a.time - b.time);
     const times = casts.map(({ time }) => time);
     const share = (match: Matching) =>
-      match(claims, times).filter((claim, place) => claim === at(casts, place).voter).length / VOTERS;
+      match(claims, times, crowded ? CROWDED_GAP_MS : LONGEST_GAP_MS).filter((claim, place) => claim === at(casts, place).voter).length / VOTERS;
     const [ordered, timed] = [share(byOrder), share(byTime)];
     t.diagnostic(
       `${perSecond} a second: ${(100 * ordered).toFixed(2)}% by order, ${(100 * timed).toFixed(2)}% by time`,
@@ -62,6 +63,6 @@ test("matching casts to claims succeeds no more often than the voter's guide say
 });
 
 test("the wait takes at most a quarter of the grace period", () => {
-  const gaps = generate(1000, () => drawGap(8));
+  const gaps = generate(1000, (i) => drawGap(8, i % 2 === 0));
   assert.ok(Math.min(...gaps) >= 0 && Math.max(...gaps) > 1900 && Math.max(...gaps) < 2000);
 });

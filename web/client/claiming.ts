@@ -9,7 +9,7 @@ import type { Election } from "../protocol/manifest.ts";
 import type { Stamp } from "../protocol/stamp.ts";
 import { prove, type Board, type Proved } from "./board.ts";
 import { call, earlierReceipt, gather, MAX_RECEIPT_SIZE, persist, Proven, Refusal, within } from "./nodes.ts";
-import { frameReady, leaveHome } from "./route.ts";
+import { frameReady, leaveHome, send as sendFromPage } from "./route.ts";
 import { ANSWER_MS, claimHedge } from "./timings.ts";
 
 const SHARE_SIZE = 48;
@@ -81,13 +81,18 @@ export async function obtainSignature(
   if (board.restored) await persist((signal) => source.ask(signal), signal);
   const since = board.queuedSince ?? performance.now();
   let late = false;
+  const way: typeof sendFromPage = async (request, life) => {
+    const answer = await sendFromPage(request, life);
+    board.crowd = answer.crowd;
+    return answer;
+  };
   const send = async (url: string, signal: AbortSignal): Promise<Uint8Array> => {
     const terms = { ...source.now(), stamp: late || source.isClosing?.() ? stamp : undefined };
     const entry = makeClaim(election, keys, codes, blinding.blinded, terms);
     const waited = Math.round(performance.now() - since);
     const query = waited < ANSWER_MS ? "" : `?waited=${waited}`;
     try {
-      return await call(`${url}/claim${query}`, MAX_RECEIPT_SIZE, signal, entry);
+      return await call(`${url}/claim${query}`, MAX_RECEIPT_SIZE, signal, entry, way);
     } catch (error) {
       if (isTooLate(error) && terms.stamp !== stamp) late = true;
       else if (asksForNewTerms(error)) await source.renew(terms, url, signal);

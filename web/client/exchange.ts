@@ -20,6 +20,8 @@ export interface Answer {
   readonly changes?: number;
   /** A front's word on the slot, as JSON. */
   readonly slot?: string | null;
+  /** The issuers' words on the crowd, in base64. */
+  readonly crowd?: string | null;
 }
 
 export const ANONYMOUS: RequestInit = {
@@ -53,7 +55,8 @@ export async function exchange(
       clearTimeout(timer);
       timer = watch();
     }
-    return { status, parts, changes: Number(headers.get("Hustings-Changes")), slot: headers.get("Hustings-Slot") };
+    const [changes, slot, crowd] = ["Changes", "Slot", "Crowd"].map((name) => headers.get(`Hustings-${name}`));
+    return { status, parts, changes: Number(changes), slot, crowd };
   } finally {
     clearTimeout(timer);
     life.abort();

@@ -49,8 +49,9 @@ type follower struct {
 	// state has applied every entry but the ballots, so its indexes are not the log's.
 	state *election.State
 
-	// stamped hears of each claim.
+	// stamped and crowds hear of each claim.
 	stamped stampedSlots
+	crowds  crowds
 
 	// head is the latest checkpoint whose entries have all been read, and which is stored.
 	// wanted is the largest checkpoint that any request is waiting for.
@@ -248,6 +249,8 @@ func (f *follower) apply(ctx context.Context, entries [][]byte) error {
 				d = f.digestOf(claim{entry, c.Raw})
 				f.recordFirst(entry.Slot, d)
 				f.stamped.claimed(entry.Slot)
+				// Counted at the start of their read, old claims fill one second at most, however long it takes to catch up with them.
+				f.crowds.note(entry.Class, f.readStarted.Load())
 			}
 			f.saved.Add(c, d[:]...)
 			return nil

@@ -14,6 +14,7 @@ import (
 	"hustings/internal/crypto/blindsig"
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
+	"hustings/internal/transport/frontapi"
 	"hustings/internal/transport/hedge"
 	"hustings/internal/transport/remote"
 )
@@ -60,6 +61,12 @@ func (is *issuer) answerBatch(requests []request) []answer {
 	others, othersErr := is.gather(ctx, latest, claims, own)
 	mine, err := own()
 
+	signers := slices.Sorted(maps.Keys(others))
+	var words []byte
+	// A device needs every signer's word.
+	if err == nil && othersErr == nil && !slices.ContainsFunc(signers, func(other int) bool { return len(others[other]) == len(claims)*shareSize }) {
+		words = is.words(claims, mine)
+	}
 	answers := make([]answer, len(requests))
 	for i := range answers {
 		switch a := &answers[i]; {
@@ -71,15 +78,21 @@ func (is *issuer) answerBatch(requests []request) []answer {
 			a.err = othersErr
 		default:
 			a.body = append(append(make([]byte, 0, (1+len(others))*(1+shareSize)), byte(is.Self.Index)), mine[i].share[:]...)
-			for _, other := range slices.Sorted(maps.Keys(others)) {
+			for _, other := range signers {
 				a.body = append(append(a.body, byte(other)), others[other][i*shareSize:][:shareSize]...)
+			}
+			if place := i / frontapi.WordSlots * frontapi.WordSize; words != nil {
+				a.body = append(append(a.body, byte(is.Self.Index)), words[place:][:frontapi.WordSize]...)
+				for _, other := range signers {
+					a.body = append(append(a.body, byte(other)), others[other][len(claims)*shareSize+place:][:frontapi.WordSize]...)
+				}
 			}
 		}
 	}
 	return answers
 }
 
-// gather returns enough other issuers' shares, by issuer, to make a threshold with this
+// gather returns enough other issuers' shares, with any words on the crowd, by issuer, to make a threshold with this
 // issuer's own. Another issuer counts only if it signs every claim that this one signs.
 func (is *issuer) gather(ctx context.Context, c record.Checkpoint, claims []claim, own func() ([]signResult, error)) (map[int][]byte, error) {
 	need := is.Election.IssuerThreshold - 1
@@ -90,15 +103,17 @@ func (is *issuer) gather(ctx context.Context, c record.Checkpoint, claims []clai
 	for _, claim := range claims {
 		message = record.AppendBundle(message, claim.raw)
 	}
+	size := len(claims) * shareSize
+	withWords := size + wordsSize(len(claims))
 	plan := is.gatherPlan()
 	plan.Choosy = true
 	shares, failures := hedge.Gather(ctx, is.others, plan, func(other int) ([]byte, error) {
 		// A call is not cancelled when a faster issuer has answered, since that may close its connection.
-		shares, err := is.ask(context.Background(), other, "/shares", message, len(claims)*shareSize, gatherTimeout)
+		shares, err := is.ask(context.Background(), other, "/shares", message, withWords, gatherTimeout)
 		if err != nil {
 			return nil, err
-		} else if len(shares) != len(claims)*shareSize {
-			return nil, fmt.Errorf("it gave %d bytes of shares, not %d", len(shares), len(claims)*shareSize)
+		} else if len(shares) != size && len(shares) != withWords {
+			return nil, fmt.Errorf("it gave %d bytes of shares, not %d", len(shares), size)
 		}
 		mine, _ := own() // If this issuer could not sign, the caller fails the whole batch.
 		for i, s := range mine {
@@ -152,7 +167,7 @@ func (is *issuer) giveShares(ctx context.Context, message []byte) ([]byte, error
 	for _, s := range results {
 		shares = append(shares, s.share[:]...)
 	}
-	return shares, nil
+	return append(shares, is.words(claims, results)...), nil
 }
 
 // parseRequest reads another issuer's message: the size and note of a checkpoint, and claims.

@@ -92,6 +92,8 @@ type Rules struct {
 	OwnTests bool
 	// LoggedTests: replicas log their test votes, which fix the timetable, and stamped members may claim after the last call.
 	LoggedTests bool
+	// Crowds: issuers say when a class is voting in a crowd, in which a device pauses for less time.
+	Crowds bool
 	// ChangesEndWithPoll: withdrawals and corrections end at the closing time or the stop.
 	ChangesEndWithPoll bool
 	// FixedMotions: the log refuses to reword a motion once it holds a claim or a ballot.
@@ -200,6 +202,7 @@ func newRules(version int) Rules {
 
 		OwnTests:           version == 6,
 		LoggedTests:        version >= 7,
+		Crowds:             version >= 7,
 		ChangesEndWithPoll: version >= 7,
 		FixedMotions:       version >= 7,
 		TimeLimits:         version >= 7,

@@ -62,6 +62,9 @@ type Work[E election.Entry] func(ctx context.Context, entry E, raw []byte) ([]by
 
 // Handler is the handler for entries of the type E.
 type Handler[E election.Entry] struct {
+	// Split, if set, moves a part of an answer into the header, and returns the body.
+	Split func(header http.Header, answer []byte) []byte
+
 	node        *node.Node
 	kind        election.Kind
 	size        int
@@ -137,6 +140,9 @@ func (h *Handler[E]) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 	header := w.Header()
 	header["Content-Type"], header["Cache-Control"] = h.contentType, noStore
+	if h.Split != nil {
+		answer = h.Split(header, answer)
+	}
 	_, _ = w.Write(answer) // A voter who has gone will ask again.
 }
 

@@ -20,7 +20,7 @@ import (
 // A Backend is a group's issuer as a front sees it. It is safe for concurrent use.
 // Its errors go to the device as node.Node.Refuse spells them.
 type Backend interface {
-	// Claim returns the shares for a claim entry.
+	// Claim returns the shares for a claim entry, and after them any words for frontapi.CrowdHeader.
 	Claim(ctx context.Context, raw []byte) ([]byte, error)
 	// Stamp returns the stamp for a member who has opened their ballot. It waits for neither the board nor a disk.
 	Stamp(ctx context.Context, arrival election.Arrival) ([]byte, error)

@@ -3,11 +3,13 @@ package front
 import (
 	"bytes"
 	"context"
+	"encoding/base64"
 	"net/http"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"hustings/internal/crypto/blindsig"
 	"hustings/internal/protocol/election"
 	"hustings/internal/server/admission"
 	"hustings/internal/server/identity"
@@ -61,6 +63,7 @@ func New(n *node.Node, backend Backend) *Front {
 	f.claims = admission.New(n, election.KindClaim, claimSize, node.BinaryType, func(ctx context.Context, _ *election.Claim, raw []byte) ([]byte, error) {
 		return backend.Claim(ctx, raw)
 	})
+	f.claims.Split = f.splitWords
 	f.room = f.claims.NewRoom(f.window)
 	n.Crowd = func() identity.Crowd { return f.room.With(f.claims.Crowd()) }
 	n.HoldHandshakes(f.room.Full)
@@ -80,6 +83,17 @@ func New(n *node.Node, backend Backend) *Front {
 		f.handle("GET /"+path, func(w http.ResponseWriter, r *http.Request) error { return f.files.Load().serve(w, r) })
 	}
 	return f
+}
+
+// splitWords moves the issuers' words on the crowd, which follow the shares, into a header.
+func (f *Front) splitWords(header http.Header, answer []byte) []byte {
+	end := f.e.IssuerThreshold * (1 + len(blindsig.Share{}))
+	if len(answer) <= end {
+		return answer
+	}
+	header.Set(frontapi.CrowdHeader, base64.StdEncoding.EncodeToString(answer[end:]))
+	header.Set("Access-Control-Expose-Headers", frontapi.CrowdHeader)
+	return answer[:end]
 }
 
 func (f *Front) handle(pattern string, serve node.Handler) {

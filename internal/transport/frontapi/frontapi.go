@@ -12,6 +12,15 @@ import (
 // It is all that differs between the visitors of one class, so the body can be compressed once.
 const SlotHeader = "Hustings-Slot"
 
+// CrowdHeader holds, in base64, the signers' words on the crowd in the answer to a claim. Each follows its issuer's index.
+const CrowdHeader = "Hustings-Crowd"
+
+// A word names WordSlots slots, and ends with its issuer's signature.
+const (
+	WordSlots = 16
+	WordSize  = 4*WordSlots + 64
+)
+
 const (
 	// MaxPartSize is the size of the longest part that a Start carries.
 	MaxPartSize = 256 << 10
