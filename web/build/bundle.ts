@@ -29,9 +29,22 @@ async function compile(entry: string, options: BuildOptions = {}): Promise<strin
   return outputFiles.map((file) => file.text).join("");
 }
 
+/** Names of a few common letters compress better than names of all letters, though more of them are long. */
+const LETTERS = "etnrisoacludhpfmgbywvk";
+const SYMBOLS = `${LETTERS}0123456789`;
+
+function nthName(n: number, alphabet = LETTERS): string {
+  const rest = Math.floor(n / alphabet.length);
+  return alphabet.charAt(n % alphabet.length) + (rest > 0 ? nthName(rest - 1, SYMBOLS) : "");
+}
+
 /** Terser only renames variables here. Its names compress 3% better than esbuild's. */
 async function renamed(script: string): Promise<string> {
-  const { code = "" } = await minify(script, { compress: false, ecma: 2020 });
+  const { code = "" } = await minify(script, {
+    compress: false,
+    ecma: 2020,
+    mangle: { nth_identifier: { get: (n) => nthName(n) } },
+  });
   return code;
 }
 

@@ -49,10 +49,14 @@ test("matching casts to claims succeeds no more often than the voter's guide say
   ] as const) {
     // These voters are the easiest to match: none claims early, and the servers add no delay of their own.
     const claims = generate(VOTERS, () => (chance() * VOTERS * 1000) / perSecond).sort((a, b) => a - b);
-    const casts = claims.map((time, voter) => ({ voter, time: time + drawGap(600, crowded) })).sort((a, b) => a.time - b.time);
+    const casts = claims
+      .map((time, voter) => ({ voter, time: time + drawGap(600, crowded) }))
+      .sort((a, b) => a.time - b.time);
     const times = casts.map(({ time }) => time);
     const share = (match: Matching) =>
-      match(claims, times, crowded ? CROWDED_GAP_MS : LONGEST_GAP_MS).filter((claim, place) => claim === at(casts, place).voter).length / VOTERS;
+      match(claims, times, crowded ? CROWDED_GAP_MS : LONGEST_GAP_MS).filter(
+        (claim, place) => claim === at(casts, place).voter,
+      ).length / VOTERS;
     const [ordered, timed] = [share(byOrder), share(byTime)];
     t.diagnostic(
       `${perSecond} a second: ${(100 * ordered).toFixed(2)}% by order, ${(100 * timed).toFixed(2)}% by time`,

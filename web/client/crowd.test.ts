@@ -20,7 +20,11 @@ function word(index: number, named = [7, SLOT], signer = index, id = loaded.id):
 }
 
 function judge(words: Uint8Array[], issuer_threshold = 3): boolean {
-  const election = { ...loaded, cards: { ...loaded.cards, issuer }, manifest: { ...loaded.manifest, issuer_threshold } };
+  const election = {
+    ...loaded,
+    cards: { ...loaded.cards, issuer },
+    manifest: { ...loaded.manifest, issuer_threshold },
+  };
   return isCrowded(election, SLOT, Buffer.from(join(words)).toString("base64"));
 }
 
