@@ -101,7 +101,9 @@ func TestACrowdHidesAsWellAsTheLongPauseAt15ASecond(t *testing.T) {
 	withhold := func(m *traced) { m.pause = longPause }
 	delay := func(m *traced) { m.answered += wordLife }
 	limit := matched(trace(random, 1500, steady(15), nil))
-	t.Logf("15 a second: %.2f%% are matched", 100*limit)
+	if limit > 1.0/180 {
+		t.Fatalf("at 15 a second, %.2f%% are matched", 100*limit)
+	}
 	for _, c := range []struct {
 		name     string
 		rate     func(float64) float64

@@ -57,6 +57,8 @@ const (
 // first. A voter's request ends long before it reaches the front.
 type Limiter struct {
 	maxMemory, maxConnections int
+	// fit is nil unless the process has a limit of its own.
+	fit *fit
 	// window is how far the bodies on one HTTP/2 connection may be ahead of their handlers.
 	window int
 	// fileMemory is the charge for a request that keeps a chunk's file open. It is so
@@ -242,6 +244,7 @@ func (l *Limiter) Connections() int {
 func (l *Limiter) change(edit func()) {
 	l.mu.Lock()
 	edit()
+	l.refit()
 	var victims []*connection
 	for oldest := l.surplus(); oldest != nil; oldest = l.surplus() {
 		if c := oldest.conn; !c.dropped {

@@ -279,6 +279,27 @@ func TestMembersRoomFollowsTheMachine(t *testing.T) {
 	}
 }
 
+// Each connection holds three times what it is counted at. The oldest give way before the process's own memory is full.
+func TestAFloodStaysWithinTheProcessesOwnMemory(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const room, held = 1 << 30, 3 * connectionMemory
+		l, collections := newLimiter(room, 1), uint64(0)
+		l.maxConnections = math.MaxInt
+		l.fit = &fit{most: room, room: room, measure: func() (int, uint64) { return held * len(l.connections), collections }}
+		for i := range 30_000 {
+			conn, _ := net.Pipe()
+			l.accept(t.Context(), conn)
+			if i%500 == 0 {
+				collections++
+				time.Sleep(refitEvery)
+			}
+			if live := held * len(l.connections); live > room+500*held {
+				t.Fatalf("%d MiB are live", live>>20)
+			}
+		}
+	})
+}
+
 // An issuer's window is far above a connection's charge, so each request pays for the body that it may leave unread.
 func TestUnreadBodiesAreCounted(t *testing.T) {
 	l := newLimiter(publicMemory, 1)

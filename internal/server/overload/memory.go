@@ -4,6 +4,8 @@ import (
 	"log/slog"
 	"math"
 	"runtime/debug"
+	"runtime/metrics"
+	"time"
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
 )
@@ -15,6 +17,10 @@ const (
 	memberParts = 32
 	// Under GOMEMLIMIT, which bounds the garbage, they may be counted at ownShare of that.
 	ownShare = 0.6
+	// A flood can make them hold more than they are counted at. So the bound also keeps what is live within liveShare of it.
+	liveShare = 0.85
+	// refitEvery is the least time between two looks at that.
+	refitEvery = 20 * time.Millisecond
 )
 
 // memberMemory returns the bound on a listener that takes members, who keep their connections while they think. own is the
@@ -33,5 +39,39 @@ func newMemberLimiter(files float64, log *slog.Logger) *Limiter {
 	if err != nil {
 		log.Warn("cannot tell how much memory it has, and keeps few connections", "error", err)
 	}
-	return newLimiter(memberMemory(machine, debug.SetMemoryLimit(-1), share(files)), files)
+	own := debug.SetMemoryLimit(-1)
+	l := newLimiter(memberMemory(machine, own, share(files)), files)
+	if own != math.MaxInt64 {
+		l.fit = &fit{most: l.maxMemory, room: int(liveShare * float64(own)), measure: liveMemory}
+	}
+	return l
+}
+
+// A fit lowers a limiter's bound while the process is short of its own memory.
+type fit struct {
+	// most is the highest bound, and room the most that may be live.
+	most, room int
+	measure    func() (live int, collections uint64)
+
+	looked      time.Time
+	collections uint64
+}
+
+func liveMemory() (live int, collections uint64) {
+	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/stacks:bytes"}, {Name: "/gc/cycles/total:gc-cycles"}}
+	metrics.Read(samples)
+	return int(samples[0].Value.Uint64() + samples[1].Value.Uint64()), samples[2].Value.Uint64()
+}
+
+// refit acts once for each collection, since only the next one shows what it has freed. The caller holds the lock.
+func (l *Limiter) refit() {
+	f := l.fit
+	if f == nil || time.Since(f.looked) < refitEvery {
+		return
+	}
+	f.looked = time.Now()
+	if live, collections := f.measure(); collections != f.collections {
+		f.collections = collections
+		l.maxMemory = min(max(l.memory+f.room-live, publicMemory), f.most)
+	}
 }
