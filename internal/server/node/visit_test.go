@@ -124,7 +124,10 @@ func BenchmarkWaiting(b *testing.B) {
 		if waiting.Add(1) == int64(b.N) {
 			close(all)
 		}
-		<-all
+		select {
+		case <-all:
+		case <-r.Context().Done():
+		}
 	})
 	runDevices(b, url)
 	status := must(must(procfs.Self()).NewStatus())
