@@ -54,7 +54,7 @@ func TestEachSignerNamesACrowdedSlot(t *testing.T) {
 
 func (b *lyingBoard) sharesAndWords(claim []byte) (shares, words []byte) {
 	for try := 0; ; try++ {
-		answer := must(http.Post(b.Network.URLs(b.Election, election.Issuer)[0]+"/claim", "", bytes.NewReader(claim))) //nolint:noctx // The issuer bounds its work.
+		answer := must(http.Post(b.Network.URLs(b.Election, election.Issuer)[0]+"/claim", "", bytes.NewReader(claim))) //nolint:noctx,bodyclose // The issuer bounds its work, and the body is closed below.
 		shares = must(io.ReadAll(answer.Body))
 		if answer.Body.Close() == nil && answer.StatusCode == http.StatusOK || hedge.Pause(b.Ctx, try) != nil {
 			return shares, must(base64.StdEncoding.DecodeString(answer.Header.Get(frontapi.CrowdHeader)))
