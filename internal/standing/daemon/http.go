@@ -32,6 +32,15 @@ type route struct {
 	public, peer string
 	transport    *http.Transport
 	proxy        *httputil.ReverseProxy
+	news         sharedNews
+}
+
+func (r *route) ServeHTTP(w http.ResponseWriter, request *http.Request) {
+	if request.Method == http.MethodGet && request.URL.Path == meetingapi.Path {
+		r.news.ServeHTTP(w, request)
+		return
+	}
+	r.proxy.ServeHTTP(w, request)
 }
 
 var errNoCall = remote.Problemf(remote.NotFound, "this group has no such call")
@@ -46,6 +55,7 @@ func newRoute(public, peer string) *route {
 		},
 		MaxIdleConnsPerHost: 1024, IdleConnTimeout: time.Minute, DisableCompression: true,
 	}}
+	r.news.issuer, r.news.asked = r.transport, map[string]*question{}
 	r.proxy = &httputil.ReverseProxy{
 		// No member's address is passed on.
 		Rewrite:    func(p *httputil.ProxyRequest) { p.Out.URL.Scheme, p.Out.URL.Host = "http", "node" },
@@ -82,7 +92,7 @@ func (d *daemon) serveRole(life context.Context, n *node.Node, role election.Rol
 			to = election.Board
 		}
 		if found, ok := d.routes.Load(groupapi.ServerName(name, to)); ok {
-			http.StripPrefix(path+name, found.(*route).proxy).ServeHTTP(w, r)
+			http.StripPrefix(path+name, found.(*route)).ServeHTTP(w, r)
 			return nil
 		}
 		c, found := d.ledger.State().Cases[name]
