@@ -26,7 +26,8 @@ func trace(random *rand.Rand, seconds float64, rate func(at float64) float64, li
 	const fronts, highest = 5, 300
 	for at := 0.0; at < seconds; at += random.ExpFloat64() / highest {
 		now := time.Unix(100, int64(at*1e9))
-		if c.note(1, now); random.Float64()*highest >= rate(at) {
+		c.note(1, now)
+		if random.Float64()*highest >= rate(at) {
 			continue
 		}
 		c.note(0, now)
