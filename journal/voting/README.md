@@ -6,6 +6,7 @@ A device claims a credential from the issuers, and casts its ballot at an intake
 - [No group serves both sides](two-sides.md) of a vote, and [a claim names the changes](claims-name-changes.md) that its device has seen. Among many classes, a device loads only [its own sheet](class-sheets.md).
 - A visit is [five requests](five-requests.md), which [fronts](fronts.md) can take off the parties. In a rush, [a waiting room](waiting-room.md) holds [a crowd at a bounded cost](a-crowd-at-bounded-cost.md). Devices [hedge without feeding an overload](overload.md), and nodes [outlast floods](floods.md). [The sag under a crowd](the-sag-under-a-crowd.md) was partly the host's.
 - The costs were followed for [a voter](cost-per-voter.md), [a new device](what-a-device-costs.md), [a waiting one](what-a-waiting-device-costs.md) and [its handshakes](handshakes-for-nobody.md), with [generated devices](new-devices.md) that [cost little](cheap-devices.md).
+- Devices get [HTTP/1.1](one-request-at-a-time.md), servers' [threads follow their load](threads-follow-the-load.md), and [the page pauses for less time in a crowd](a-shorter-pause-in-a-crowd.md).
 - Four limits remain: [matching by time](matching-by-time.md), [unused claims](unused-claims.md), [a lost secret](lost-secret.md), and [a fork with a lying issuer](fork-and-lying-issuer.md).
 
 ## Measurements and trials
