@@ -47,7 +47,7 @@ func (h *host) copyEntries(ctx context.Context, r *round) {
 	if r.isFiled() {
 		return
 	}
-	client := h.RoundBoard(r.Election)
+	client := boardapi.NewClient(r.Election, h.RoundReplicas(r.Election)[h.Self.Index:][:1]) // Other replicas could refuse falsely.
 	post := func(raw []byte) (struct{}, error) {
 		_, err := client.Post(ctx, raw)
 		// A reissue comes too late for a round in which its slot is claimed, and then so does that slot's next.
@@ -77,18 +77,16 @@ func (h *host) copyEntries(ctx context.Context, r *round) {
 // maxPosting is how many entries a replica has on their way to a round at once.
 const maxPosting = 64
 
-// inWaves sorts the registrars' entries so that none depends on another in its own wave or a later one. Each roll is a wave
-// of its own, since the approval hashes them in the meeting's order. The reissues follow, by version.
-func inWaves(e *election.Election, entries [][]byte) (waves [][][]byte) {
-	var reissues [election.MaxCodeVersion + 1][][]byte
+// inWaves sorts the registrars' entries so that none depends on another in its own wave or a later one: the rolls, and then the reissues by version.
+func inWaves(e *election.Election, entries [][]byte) (waves [election.MaxCodeVersion + 1][][]byte) {
 	for _, raw := range entries {
+		version := 0
 		if reissue, ok := e.Vouch(raw).Entry.(*election.Reissue); ok {
-			reissues[reissue.Version] = append(reissues[reissue.Version], raw)
-		} else {
-			waves = append(waves, [][]byte{raw})
+			version = reissue.Version
 		}
+		waves[version] = append(waves[version], raw)
 	}
-	return append(waves, reissues[:]...)
+	return waves
 }
 
 // hasReissues returns a replica's test of whether a round may open. Otherwise a lost code could claim in it before its reissue came.
