@@ -24,7 +24,7 @@ func newBoardCommand() *cobra.Command {
 	)
 	consent := consent{log: func(n *node.Node) tlog.Tree { return board.StoredLog(n.DataDir, n.Election) }}
 	kind, risk, started := election.RiskUnvouched, board.UnvouchedRisk, false
-	cmd := cli.NodeCommand(election.Board, "Run a replica of the public board", func(ctx context.Context, n *node.Node) (err error) {
+	cmd := cli.NodeCommand(election.Board, "Run a replica of the bulletin board, which keeps the public record", func(ctx context.Context, n *node.Node) (err error) {
 		options.ReadRate = readMiB << 20
 		// A replica comes here again in a new epoch. It must then still leave out the same replicas, and ask for no further one.
 		accepted := len(without) > 0
@@ -43,7 +43,7 @@ func newBoardCommand() *cobra.Command {
 		started = true
 		return consent.run(n, func() error { return board.Run(ctx, n, options) })
 	})
-	cmd.Long = "Run a replica of the public board. A replica with an empty, old or damaged data folder\n" +
+	cmd.Long = "Run a replica of the bulletin board. A replica with an empty, old or damaged data folder\n" +
 		"fetches what it lacks from the others, so a new machine needs only the key folder. If damage\n" +
 		"makes its log look like one of another version or election, it stops until you move that aside.\n\n" +
 		"When most replicas start at once, they wait until the mixers and issuers have shown that no\n" +

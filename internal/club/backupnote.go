@@ -201,7 +201,7 @@ func (k *noteKeeper) update(ctx context.Context) error {
 				return nil, err
 			}
 		}
-		return nil, writeJSON(filepath.Join(folder, noteFile), next)
+		return nil, durable.WriteJSON(filepath.Join(folder, noteFile), next)
 	})
 	if err == nil {
 		k.written = next

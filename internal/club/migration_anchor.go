@@ -85,11 +85,11 @@ func (c *club) markMigrated() error {
 	}
 	raised := custody{Version: migratedVersion}
 	if anchor, _ := c.findAnchor(mark); anchor != "" {
-		if err := writeJSON(anchor, raised); err != nil {
+		if err := durable.WriteJSON(anchor, raised); err != nil {
 			return err
 		}
 	}
-	return writeJSON(c.path(markFile), raised)
+	return durable.WriteJSON(c.path(markFile), raised)
 }
 
 // findAnchor returns nothing if there is none. isChosen says that it is where the operator once put it.

@@ -35,7 +35,7 @@ func (c *club) end(ctx context.Context, why string) error {
 	defer c.noting.Unlock()
 	c.noted.Ended = why // The folder remembers too, in case the journal is then lost.
 	c.noted.Version = logjournal.Version
-	return errors.Join(c.errEnded(why), writeJSON(c.path(headFile), c.noted))
+	return errors.Join(c.errEnded(why), durable.WriteJSON(c.path(headFile), c.noted))
 }
 
 func (c *club) errEnded(why string) error {

@@ -2,7 +2,6 @@ package club
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -26,14 +25,6 @@ const (
 type Halt struct{ error }
 
 func (h Halt) Unwrap() error { return h.error }
-
-func writeJSON(path string, value any) error {
-	data, err := json.Marshal(value)
-	if err != nil {
-		return err
-	}
-	return durable.WriteFile(path, data, 0o600)
-}
 
 // takeOver makes this the one copy of the club that can confirm anything, and brings its folder up to date.
 func (c *club) takeOver(ctx context.Context) (err error) {
@@ -146,7 +137,7 @@ func (c *club) state() logjournal.State {
 func (c *club) amend(ctx context.Context, change func(*logjournal.State)) error {
 	if c.journal == nil {
 		change(&c.noted.State)
-		return writeJSON(c.path(headFile), c.noted)
+		return durable.WriteJSON(c.path(headFile), c.noted)
 	}
 	if err := c.journal.Amend(ctx, change); err != nil {
 		return err
@@ -161,7 +152,7 @@ func (c *club) noteHead() error {
 	if head.At == c.noted.At {
 		return nil
 	}
-	if err := writeJSON(c.path(headFile), head); err != nil {
+	if err := durable.WriteJSON(c.path(headFile), head); err != nil {
 		return err
 	}
 	c.noted = head

@@ -6,7 +6,7 @@ A code that had gone to a wrong address still voted after the correction. Review
 **The cause.** A list could be the whole membership or only the joiners, so a missing id meant nothing. The import had to guess who was who from names and addresses, in about 840 lines. Each review found a case that the guesses missed, and four known issues said that no guess could find the rest.
 
 **The decision.** A list is the whole membership, and the import guesses nothing. Striking a missing id is right whether the member left or was renumbered. Replacing a code is right whether the member moved or the id changed hands.
-`internal/party/registrar/import.go` gives the four rules. A cut-off file would strike many members, so a person types the number, and `--yes` never gives it.
+`internal/party/registrar/importing/import.go` gives the four rules. A cut-off file would strike many members, so a person types the number, and `--yes` never gives it.
 
 ## What the rules alone missed
 

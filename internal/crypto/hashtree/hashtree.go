@@ -13,8 +13,7 @@ import (
 type Tree struct {
 	Root [tlog.HashSize]byte
 
-	size   int64
-	stored []tlog.Hash
+	hashes Hashes
 }
 
 // New hashes some leaves, which it asks for on all cores.
@@ -26,12 +25,46 @@ func New(size int, leaf func(index int) []byte) *Tree {
 			hashes[i] = tlog.RecordHash(leaf(i))
 		}
 	})
-	t := &Tree{size: int64(size)}
-	for i, hash := range hashes {
-		t.stored = append(t.stored, inMemory(tlog.StoredHashesForRecordHash(int64(i), hash, t))...)
+	t := new(Tree)
+	for _, hash := range hashes {
+		t.hashes.addHash(hash)
 	}
-	t.Root = inMemory(tlog.TreeHash(t.size, t))
+	t.Root = t.hashes.Root(int64(size))
 	return t
+}
+
+// Hashes holds those of a tree that grows, as a log's does. The zero value has no leaves.
+type Hashes struct {
+	size   int64
+	stored []tlog.Hash
+}
+
+// Add appends leaves.
+func (h *Hashes) Add(leaves ...[]byte) {
+	for _, leaf := range leaves {
+		h.addHash(tlog.RecordHash(leaf))
+	}
+}
+
+func (h *Hashes) addHash(leaf tlog.Hash) {
+	h.stored = append(h.stored, inMemory(tlog.StoredHashesForRecordHash(h.size, leaf, h))...)
+	h.size++
+}
+
+// Root returns that of the first leaves.
+func (h *Hashes) Root(size int64) tlog.Hash { return inMemory(tlog.TreeHash(size, h)) }
+
+// Prove shows that a leaf is among the first.
+func (h *Hashes) Prove(size, index int64) tlog.RecordProof {
+	return inMemory(tlog.ProveRecord(size, index, h))
+}
+
+// ReadHashes implements tlog.HashReader.
+func (h *Hashes) ReadHashes(indexes []int64) (hashes []tlog.Hash, _ error) {
+	for _, i := range indexes {
+		hashes = append(hashes, h.stored[i])
+	}
+	return hashes, nil
 }
 
 // inMemory drops an error that only a failed read, or an index outside the tree, could cause.
@@ -42,17 +75,9 @@ func inMemory[T any](v T, err error) T {
 	return v
 }
 
-// ReadHashes implements tlog.HashReader.
-func (t *Tree) ReadHashes(indexes []int64) (hashes []tlog.Hash, _ error) {
-	for _, i := range indexes {
-		hashes = append(hashes, t.stored[i])
-	}
-	return hashes, nil
-}
-
 // Path returns the hashes that prove a leaf, joined.
 func (t *Tree) Path(index int) (path []byte) {
-	for _, h := range inMemory(tlog.ProveRecord(t.size, int64(index), t)) {
+	for _, h := range t.hashes.Prove(t.hashes.size, int64(index)) {
 		path = append(path, h[:]...)
 	}
 	return path

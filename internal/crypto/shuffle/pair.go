@@ -43,6 +43,3 @@ func Agree(first, second *Obligation) error {
 	}
 	return nil
 }
-
-// Digest returns the prover's digest, which its partner takes as its salt.
-func (c *Obligation) Digest() [64]byte { return c.digest }

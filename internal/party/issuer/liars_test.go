@@ -17,6 +17,7 @@ import (
 	"golang.org/x/mod/sumdb/tlog"
 
 	"hustings/internal/crypto/blindsig"
+	"hustings/internal/crypto/hashtree"
 	"hustings/internal/party/issuer"
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
@@ -86,22 +87,14 @@ func (br *branch) serve(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	tree := tlog.Tree{N: int64(len(br.entries))}
-	var stored []tlog.Hash
-	hashes := tlog.HashReaderFunc(func(indexes []int64) (out []tlog.Hash, _ error) {
-		for _, i := range indexes {
-			out = append(out, stored[i])
-		}
-		return out, nil
-	})
-	for i, raw := range br.entries {
-		stored = append(stored, must(tlog.StoredHashes(int64(i), raw, hashes))...)
-	}
+	var hashes hashtree.Hashes
+	hashes.Add(br.entries...)
 	body, _ := io.ReadAll(r.Body)
 	raws, _ := record.SplitBundle(body, boardapi.MaxSubmissionEntries)
 	answers := make([]boardapi.Answer, len(raws))
 	for i, raw := range raws {
 		if index := int64(slices.IndexFunc(br.entries, func(e []byte) bool { return bytes.Equal(e, raw) })); index >= 0 {
-			answers[i] = boardapi.Answer{Index: index, Proof: must(tlog.ProveRecord(tree.N, index, hashes))}
+			answers[i] = boardapi.Answer{Index: index, Proof: hashes.Prove(tree.N, index)}
 		} else {
 			answers[i].Refusal = &election.Refusal{Reason: election.TooLate}
 		}

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 
+	"hustings/internal/protocol/count"
 	"hustings/internal/protocol/election"
 )
 
@@ -175,7 +176,7 @@ func (c *Census) MakeClasses() error {
 		return d.errorAt("constituencies", err)
 	}
 	for _, box := range e.SmallBoxes(d.members) {
-		small := fmt.Sprintf("has %s, and fewer than %d cannot vote in secret", plural(box.Members(d.members), "member"), election.MinBoxMembers)
+		small := fmt.Sprintf("has %s, and fewer than %d cannot vote in secret", count.Plural(box.Members(d.members), "member"), election.MinBoxMembers)
 		switch last := box.Contests[len(box.Contests)-1]; {
 		case d.openVotes:
 			for _, class := range box.Classes {

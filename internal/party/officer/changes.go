@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/text/unicode/norm"
 
+	"hustings/internal/protocol/count"
 	"hustings/internal/protocol/election"
 	"hustings/internal/server/node"
 )
@@ -90,7 +91,7 @@ func Withdrawal(ctx context.Context, id *node.Identity, at election.Place) (Chan
 		c.Entry = &election.Withdraw{Contest: at.Contest, Candidate: at.Candidate}
 		c.Hash = id.Election.ChangeHash(c.Entry, nil)
 		if left := len(contest.Candidates) - len(earlier) - 1; left < contest.Seats {
-			c.Effect += fmt.Sprintf(" That leaves %s for %s.", plural(left, "candidate"), plural(contest.Seats, "seat"))
+			c.Effect += fmt.Sprintf(" That leaves %s for %s.", count.Plural(left, "candidate"), count.Plural(contest.Seats, "seat"))
 		}
 		if err := contest.ToCount(append(slices.Clone(earlier), at.Candidate)).CheckReachable(); err != nil {
 			c.Effect += fmt.Sprintf(" Then, %v. The count will meet the limits as nearly as it can.", err)
@@ -180,12 +181,12 @@ func Amendment(ctx context.Context, id *node.Identity) (Change, error) {
 	// The proposal is the later reading, so a list that comes in between is not taken for a dispute.
 	disputed := ""
 	if n := listed - p.Total() - p.Struck - p.Dropped; n > 0 {
-		disputed = fmt.Sprintf(" The registrars disagree on the class of %s, who cannot vote until every registrar imports a list with the same class, and readmits them, unless that has been done. A registrar's 'hustings roll list --state struck' names them.", plural(n, "member"))
+		disputed = fmt.Sprintf(" The registrars disagree on the class of %s, who cannot vote until every registrar imports a list with the same class, and readmits them, unless that has been done. A registrar's 'hustings roll list --state struck' names them.", count.Plural(n, "member"))
 	}
 	if p.Added+p.Struck == 0 {
-		return Change{Effect: fmt.Sprintf("The roll has %s, and no change to it has the agreement of every registrar.", plural(p.Total(), "member")) + disputed}, nil
+		return Change{Effect: fmt.Sprintf("The roll has %s, and no change to it has the agreement of every registrar.", count.Plural(p.Total(), "member")) + disputed}, nil
 	}
-	c := Change{Entry: p.Amend(), Effect: fmt.Sprintf("The roll gains %s and loses %d, so that it has %d.", plural(p.Added, "member"), p.Struck, p.Total()) + disputed}
+	c := Change{Entry: p.Amend(), Effect: fmt.Sprintf("The roll gains %s and loses %d, so that it has %d.", count.Plural(p.Added, "member"), p.Struck, p.Total()) + disputed}
 	if small := id.Election.CheckBoxSizes(p.Members); small != nil {
 		c.Effect += fmt.Sprintf(" Beware: %v.", small)
 	}

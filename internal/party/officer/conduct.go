@@ -12,6 +12,7 @@ import (
 	"sync"
 	"time"
 
+	"hustings/internal/protocol/count"
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
 	"hustings/internal/server/node"
@@ -97,7 +98,7 @@ func Open(ctx context.Context, id *node.Identity, members int) (int, error) {
 	}
 	if members == 0 && status.Disputed > 0 {
 		return 0, fmt.Errorf("the registrars disagree on the class of %s, who are therefore not on the roll: have them added again, "+
-			"and then approve with --members and the number that you expect", plural(status.Disputed, "member"))
+			"and then approve with --members and the number that you expect", count.Plural(status.Disputed, "member"))
 	}
 	if refusal := id.Election.CheckBoxSizes(roll.Members); refusal != nil {
 		return 0, fmt.Errorf("%w: add members, or make a new manifest that merges classes or gives them open_votes = true", refusal)

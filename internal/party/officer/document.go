@@ -246,11 +246,3 @@ func (d *document) err() error {
 	}
 	return errors.Join(errs...)
 }
-
-// plural gives a number with its noun.
-func plural(n int, noun string) string {
-	if n == 1 {
-		return "1 " + noun
-	}
-	return fmt.Sprintf("%d %ss", n, noun)
-}

@@ -117,7 +117,7 @@ func (p Preview) writeClasses(out io.Writer, e *election.Election) {
 		for _, i := range class.Contests {
 			ids = append(ids, e.Contests[i].ID)
 		}
-		fmt.Fprintf(out, "%s (%s): %s each, in %s\n", p.translate(class.Title), class.ID, plural(class.Weight, "vote"),
+		fmt.Fprintf(out, "%s (%s): %s each, in %s\n", p.translate(class.Title), class.ID, count.Plural(class.Weight, "vote"),
 			cmp.Or(strings.Join(ids, ", "), "the votes to which the chair admits them"))
 		for _, cells := range class.ListedAs {
 			fmt.Fprintf(out, "  Listed as %q.\n", cells)
@@ -151,16 +151,16 @@ func (p Preview) writeContest(out io.Writer, c election.Contest) {
 		fmt.Fprintln(out, count.MotionRule(c.Majority, c.Quorum, c.ChairDecides))
 		fmt.Fprintln(out, "Mark one.\n  [ ]", strings.Join(c.OptionNames(), "\n  [ ] "))
 	case count.Approval:
-		fmt.Fprintf(out, "%s. Mark %s.\n", plural(c.Seats, prize), c.Counting().MarksRule(0))
+		fmt.Fprintf(out, "%s. Mark %s.\n", count.Plural(c.Seats, prize), c.Counting().MarksRule(0))
 	default:
-		fmt.Fprintf(out, "%s, by %s. Rank %s.\n", plural(c.Seats, prize), c.Rule.Title(), c.Counting().MarksRule(0))
+		fmt.Fprintf(out, "%s, by %s. Rank %s.\n", count.Plural(c.Seats, prize), c.Rule.Title(), c.Counting().MarksRule(0))
 	}
 	for _, rule := range c.OwnRules(p.Manifest.Contests, p.Manifest.Rules().OlderCount) {
 		fmt.Fprintln(out, rule)
 	}
 	p.writeLinks(out, c)
 	if unfilled := c.Seats - len(c.Candidates); unfilled > 0 && !c.Reopen {
-		fmt.Fprintf(out, "There are FEWER CANDIDATES THAN SEATS: all will be elected, and %s will stay unfilled.\n", plural(unfilled, "seat"))
+		fmt.Fprintf(out, "There are FEWER CANDIDATES THAN SEATS: all will be elected, and %s will stay unfilled.\n", count.Plural(unfilled, "seat"))
 	}
 	if c.Shuffle {
 		fmt.Fprintln(out, "Each voter sees the candidates in an order of their own.")
@@ -256,10 +256,10 @@ func Trust(m *election.Manifest) string {
 	}
 	var b strings.Builder
 	fmt.Fprintf(&b, "Voting needs %d of %s, %d of %s and one intake node to be up.\n",
-		m.ReceiptQuorum, plural(len(m.Replicas), "replica"), m.IssuerThreshold, plural(len(m.Issuers), "issuer"))
+		m.ReceiptQuorum, count.Plural(len(m.Replicas), "replica"), m.IssuerThreshold, count.Plural(len(m.Issuers), "issuer"))
 	b.WriteString(describeQuorum(m))
 	fmt.Fprintf(&b, "It takes %s to vote for members who do not, and %s to forge credentials.\n",
-		all(len(m.Registrars), "registrar"), plural(m.IssuerThreshold, "issuer"))
+		all(len(m.Registrars), "registrar"), count.Plural(m.IssuerThreshold, "issuer"))
 	fmt.Fprintf(&b, "It takes %s to open ballots that have not been shuffled:\n  %s.\n", all(len(m.Mixers), "mixer"), names(m.Mixers))
 	if len(m.Custodians) == 0 {
 		b.WriteString("There are no custodians: a mixer can see the result and refuse to count. If it does, or loses its key and its backup, there is no result.\n")
@@ -289,7 +289,7 @@ func describeQuorum(m *election.Manifest) (text string) {
 	q := record.NewQuorum(len(m.Replicas), m.ReceiptQuorum, len(m.Mixers))
 	alone := q.VotersAlone(m.StrictQuorum())
 	if alone > q.Signers {
-		text = fmt.Sprintf("With fewer than %d replicas, it also needs %d of %s.\n", alone, q.Cosigners, plural(q.Witnesses, "mixer"))
+		text = fmt.Sprintf("With fewer than %d replicas, it also needs %d of %s.\n", alone, q.Cosigners, count.Plural(q.Witnesses, "mixer"))
 	}
 	name := election.PlainQuorum
 	if m.StrictQuorum() {
@@ -297,5 +297,5 @@ func describeQuorum(m *election.Manifest) (text string) {
 	}
 	// Two quorums must share an honest replica, and most replicas must be honest.
 	liars := min(alone+q.Signers-q.Replicas-1, (q.Replicas-1)/2)
-	return text + fmt.Sprintf("The board's quorum is %s: it keeps one log if at most %s of %d should lie.\n", name, plural(liars, "replica"), q.Replicas)
+	return text + fmt.Sprintf("The board's quorum is %s: it keeps one log if at most %s of %d should lie.\n", name, count.Plural(liars, "replica"), q.Replicas)
 }

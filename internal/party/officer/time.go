@@ -6,6 +6,8 @@ import (
 	"strings"
 	"time"
 	_ "time/tzdata" // Windows has no table of zones.
+
+	"hustings/internal/protocol/count"
 )
 
 const wallLayout = "2006-01-02 15:04:05"
@@ -95,7 +97,7 @@ func formatLength(seconds int64) string {
 		size int64
 	}{{"day", 86400}, {"hour", 3600}, {"minute", 60}, {"second", 1}} {
 		if n := seconds / unit.size; n > 0 || unit.size == 1 && parts == nil {
-			parts = append(parts, plural(int(n), unit.name))
+			parts = append(parts, count.Plural(int(n), unit.name))
 			seconds = seconds % unit.size
 		}
 	}

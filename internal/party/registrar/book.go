@@ -173,17 +173,17 @@ func (b *Book) hasFile(name string) bool {
 }
 
 // Facts opens the database if need be, and notes its size. Without one, the error is ErrEmpty.
-func (b *Book) Facts() (Facts store.Facts, err error) {
+func (b *Book) Facts() (facts store.Facts, err error) {
 	if b.DB == nil {
 		if err := b.openDatabase(); err != nil {
-			return Facts, err
+			return facts, err
 		}
 	}
-	if Facts, err = b.DB.Facts(); err == nil {
-		b.size.Store(int64(Facts.Size))
-		b.owned.Store(int64(Facts.Owned))
+	if facts, err = b.DB.Facts(); err == nil {
+		b.size.Store(int64(facts.Size))
+		b.owned.Store(int64(facts.Owned))
 	}
-	return Facts, err
+	return facts, err
 }
 
 // Close closes the book.

@@ -215,14 +215,6 @@ func (b *Book) Locator() (l journal.Locator, found bool) {
 	return b.journal.Locator(), true
 }
 
-// Position returns how much of its journal the book has.
-func (b *Book) Position() (journal.Position, error) {
-	if b.DB == nil {
-		return journal.Position{}, nil
-	}
-	return b.DB.Position()
-}
-
 // CatchUp gives the book every change that any copy of it has confirmed so far.
 func (b *Book) CatchUp() error {
 	if b.DB == nil {

@@ -205,7 +205,7 @@ func TestAMailingDoesNotWaitForEachOutcome(t *testing.T) {
 	const members = 100
 	o, bucket := bucketOffice(t, members)
 	wantTally(t, o.send(only("m0")), 1, 0)
-	before, writes := must(o.Position()).Segments, 0
+	before, writes := must(o.DB.Position()).Segments, 0
 	bucket.Set(func(op journaltest.Op) journaltest.Fault {
 		if op.Method == "Create" {
 			writes++
@@ -216,7 +216,7 @@ func TestAMailingDoesNotWaitForEachOutcome(t *testing.T) {
 		return journaltest.None
 	})
 	wantTally(t, o.send(everyone), members-1, 0)
-	if got := must(o.Position()).Segments - before; got > 3 {
+	if got := must(o.DB.Position()).Segments - before; got > 3 {
 		t.Errorf("the mailing took %d segments", got)
 	}
 }

@@ -15,18 +15,3 @@ func (*Restart) Kind() Kind { return KindRestart }
 func (x *Restart) fields(c *codec) { number(c, &x.Epoch, 6) }
 
 func (x *Restart) key() uniqueKey { return uniqueKey{kind: KindRestart, subject: x.Epoch} }
-
-func (x *Restart) apply(s *State) { s.lastEpoch = max(s.lastEpoch, x.Epoch) }
-
-// A LastRestart is the highest epoch that a log's restart entries name, and the log's size just after that entry.
-type LastRestart struct{ Epoch, Size int64 }
-
-// LastRestart returns the log's, which is zero if it has no restart entry.
-func (s *State) LastRestart() LastRestart {
-	s.mu.RLock()
-	defer s.mu.RUnlock()
-	if s.lastEpoch == 0 {
-		return LastRestart{}
-	}
-	return LastRestart{s.lastEpoch, s.taken[(&Restart{s.lastEpoch}).key()] + 1}
-}

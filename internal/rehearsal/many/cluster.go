@@ -14,7 +14,6 @@ import (
 	"strconv"
 	"strings"
 	"sync"
-	"sync/atomic"
 
 	"github.com/emersion/go-smtp"
 	"golang.org/x/sync/errgroup"
@@ -27,6 +26,7 @@ import (
 	"hustings/internal/rehearsal/host"
 	"hustings/internal/rehearsal/workload"
 	"hustings/internal/server/node"
+	"hustings/internal/server/partykey"
 	"hustings/internal/setup"
 	"hustings/internal/standing/daemon"
 	"hustings/internal/standing/enrol"
@@ -43,7 +43,7 @@ const loopback = "127.0.0.1"
 func (r *run) startServers(ctx context.Context, injector *fault.Injector) (err error) {
 	var mail string
 	if r.Checker {
-		mail, err = r.serveMail()
+		mail, err = ServeMail(&r.held, r.countMail)
 		if err = errors.Join(err, newList(r.workload).write(r.path(listFile))); err != nil {
 			return err
 		}
@@ -98,32 +98,41 @@ func (r *run) folderOf(who election.Party) string {
 	return r.path(groupsFolder, rehearsal.FolderName(who))
 }
 
-// join does what 'hustings group join' and 'hustings group import' do once the fingerprint is compared.
 func (r *run) join(ctx context.Context, who election.Party) error {
-	dir, key := r.folderOf(who), r.keys[who]
+	dir := r.folderOf(who)
+	if err := Join(ctx, dir, r.keys[who], r.charter, r.path(journalsFolder)); err != nil || who.Role != election.Registrar {
+		return err
+	}
+	if len(r.workload.Classes) > 0 {
+		return Import(ctx, dir, r.path(listFile))
+	}
+	return Import(ctx, dir, r.path(listFile), members.Answer{Heading: "branch"})
+}
+
+// Join does what 'hustings group join' does once the fingerprint is compared.
+func Join(ctx context.Context, dir string, key *partykey.Key, c *charter.Charter, journals string) error {
 	if err := key.Save(setup.FilesIn(dir).KeyDir); err != nil {
 		return err
 	}
-	if err := ledger.Begin(ctx, dir, key, journal.Place{Folder: r.path(journalsFolder)}, filepath.Join(dir, "backup")); err != nil {
+	if err := ledger.Begin(ctx, dir, key, journal.Place{Folder: journals}, filepath.Join(dir, "backup")); err != nil {
 		return err
 	}
-	if err := ledger.Adopt(ctx, dir, r.charter); err != nil || who.Role != election.Registrar {
-		return err
-	}
+	return ledger.Adopt(ctx, dir, c)
+}
+
+// Import does what 'hustings group import' does.
+func Import(ctx context.Context, dir, file string, answers ...members.Answer) error {
 	l, err := ledger.Open(ctx, dir)
 	if err != nil {
 		return err
 	}
-	reading := members.Options{Scratch: dir}
-	if len(r.workload.Classes) == 0 {
-		reading.Answers = []members.Answer{{Heading: "branch"}}
-	}
-	list, err := members.ReadFile(r.path(listFile), reading)
+	reading := members.Options{Scratch: dir, Answers: answers}
+	list, err := members.ReadFile(file, reading)
 	if err != nil {
 		return err
 	}
 	defer list.Drop()
-	return enrol.Store(ctx, l, r.path(listFile), list, reading)
+	return enrol.Store(ctx, l, file, list, reading)
 }
 
 // ProxiedCommand is the subcommand of "hustings rehearse" that calls RunProxied.
@@ -208,26 +217,28 @@ func RunProxied(ctx context.Context, front node.Front, program, peerListen strin
 	return daemon.Run(ctx, l, config)
 }
 
-// serveMail starts a mail server that counts what it takes, and returns its address.
-func (r *run) serveMail() (string, error) {
+func (r *run) countMail(mail io.Reader) error {
+	r.mails.Add(1)
+	_, err := io.Copy(io.Discard, mail)
+	return err
+}
+
+// ServeMail starts a mail server that gives each mail to take, and returns its address. It adds the server to held.
+func ServeMail(held *[]io.Closer, take func(mail io.Reader) error) (string, error) {
 	listener, err := net.Listen("tcp", net.JoinHostPort(loopback, "0"))
 	if err != nil {
 		return "", err
 	}
-	server := smtp.NewServer(smtp.BackendFunc(func(*smtp.Conn) (smtp.Session, error) { return mailbox{&r.mails}, nil }))
-	r.held = append(r.held, server)
+	server := smtp.NewServer(smtp.BackendFunc(func(*smtp.Conn) (smtp.Session, error) { return mailbox(take), nil }))
+	*held = append(*held, server)
 	go func() { _ = server.Serve(listener) }() // It ends when it is closed.
 	return listener.Addr().String(), nil
 }
 
-type mailbox struct{ taken *atomic.Int64 }
+type mailbox func(io.Reader) error
 
 func (mailbox) Reset()                               {}
 func (mailbox) Logout() error                        { return nil }
 func (mailbox) Mail(string, *smtp.MailOptions) error { return nil }
 func (mailbox) Rcpt(string, *smtp.RcptOptions) error { return nil }
-func (m mailbox) Data(mail io.Reader) error {
-	m.taken.Add(1)
-	_, err := io.Copy(io.Discard, mail)
-	return err
-}
+func (take mailbox) Data(mail io.Reader) error       { return take(mail) }

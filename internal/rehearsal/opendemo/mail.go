@@ -5,12 +5,9 @@ import (
 	"io"
 	"mime"
 	"mime/quotedprintable"
-	"net"
 	"net/mail"
 	"regexp"
 	"sync"
-
-	"github.com/emersion/go-smtp"
 )
 
 // shownLinks is how many members' links are printed for each election.
@@ -18,19 +15,7 @@ const shownLinks = 3
 
 var votingLink = regexp.MustCompile(`http:\S+#e=(\w+)&c=\S+`)
 
-// serveMail starts a mail server that delivers nothing, and returns its address.
-func (d *demo) serveMail(out io.Writer) (string, error) {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	if err != nil {
-		return "", err
-	}
-	box := &mailbox{out: out, mails: map[string]int{}}
-	server := smtp.NewServer(smtp.BackendFunc(func(*smtp.Conn) (smtp.Session, error) { return box, nil }))
-	d.held = append(d.held, server)
-	go func() { _ = server.Serve(listener) }() // It ends when it is closed.
-	return listener.Addr().String(), nil
-}
-
+// A mailbox delivers nothing, and prints the first links.
 type mailbox struct {
 	mu  sync.Mutex
 	out io.Writer
@@ -38,12 +23,7 @@ type mailbox struct {
 	mails map[string]int
 }
 
-func (*mailbox) Reset()                               {}
-func (*mailbox) Logout() error                        { return nil }
-func (*mailbox) Mail(string, *smtp.MailOptions) error { return nil }
-func (*mailbox) Rcpt(string, *smtp.RcptOptions) error { return nil }
-
-func (b *mailbox) Data(r io.Reader) error {
+func (b *mailbox) take(r io.Reader) error {
 	message, err := mail.ReadMessage(r)
 	if err != nil {
 		return err

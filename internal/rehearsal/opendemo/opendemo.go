@@ -20,15 +20,14 @@ import (
 	"hustings/internal/protocol/charter"
 	"hustings/internal/protocol/election"
 	"hustings/internal/rehearsal/host"
+	"hustings/internal/rehearsal/many"
 	"hustings/internal/server/partykey"
 	"hustings/internal/setup"
 	"hustings/internal/standing/caller"
 	"hustings/internal/standing/desk"
-	"hustings/internal/standing/enrol"
 	"hustings/internal/standing/founding"
 	"hustings/internal/standing/ledger"
 	"hustings/internal/util/durable"
-	"hustings/internal/util/journal"
 	"hustings/web"
 )
 
@@ -75,7 +74,8 @@ func Run(ctx context.Context, program, dir string, out io.Writer) (err error) {
 }
 
 func (d *demo) start(ctx context.Context, out io.Writer) error {
-	mail, err := d.serveMail(out)
+	box := &mailbox{out: out, mails: map[string]int{}}
+	mail, err := many.ServeMail(&d.held, box.take)
 	if err != nil {
 		return err
 	}
@@ -150,30 +150,17 @@ const listFile = "members.csv"
 
 // join does what 'hustings group join' and 'hustings group import' do.
 func (d *demo) join(ctx context.Context, dir string, key *partykey.Key, c *charter.Charter, g charter.Group) error {
-	if err := key.Save(setup.FilesIn(dir).KeyDir); err != nil {
-		return err
-	}
-	if err := ledger.Begin(ctx, dir, key, journal.Place{Folder: d.path("journals")}, filepath.Join(dir, "backup")); err != nil {
-		return err
-	}
-	if err := ledger.Adopt(ctx, dir, c); err != nil || !g.Has(election.Registrar) {
+	if err := many.Join(ctx, dir, key, c, d.path("journals")); err != nil || !g.Has(election.Registrar) {
 		return err
 	}
 	text := []byte("id,name,email,harbour\n")
 	for i := 1; i <= memberCount; i++ {
 		text = fmt.Appendf(text, "%d,Member %[1]d,member%[1]d@harbourline.example,%s\n", i, []string{"North", "South"}[i%2])
 	}
-	l, err := ledger.Open(ctx, dir)
-	if err = errors.Join(err, durable.WriteFile(d.path(listFile), text, 0o600)); err != nil {
+	if err := durable.WriteFile(d.path(listFile), text, 0o600); err != nil {
 		return err
 	}
-	reading := members.Options{Scratch: dir, Answers: []members.Answer{{Heading: "harbour"}}}
-	list, err := members.ReadFile(d.path(listFile), reading)
-	if err != nil {
-		return err
-	}
-	defer list.Drop()
-	return enrol.Store(ctx, l, d.path(listFile), list, reading)
+	return many.Import(ctx, dir, d.path(listFile), members.Answer{Heading: "harbour"})
 }
 
 func (d *demo) serve(dir string, args ...string) error {

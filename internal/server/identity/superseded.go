@@ -13,7 +13,7 @@ import (
 	"hustings/internal/util/durable"
 )
 
-// A machine that hears that its party has moved elsewhere stops, and leaves a mark in its key folder.
+// This file fences off an old machine. One that hears that its party has moved elsewhere stops, and leaves a mark in its key folder.
 // So a supervisor that starts it again cannot make two nodes run with one key.
 
 const supersededVersion, maxSupersededSize = 1, 1 << 10
@@ -65,11 +65,7 @@ func (id *Identity) markSuperseded(moved int64) error {
 	if id.book.keyDir == "" {
 		return nil
 	}
-	mark, err := json.Marshal(supersededMark{supersededVersion, moved})
-	if err != nil {
-		return err
-	}
-	return durable.WriteFile(id.supersededPath(), mark, 0o600)
+	return durable.WriteJSON(id.supersededPath(), supersededMark{supersededVersion, moved})
 }
 
 // checkSuperseded refuses to start a node at addresses that its party is known to have left. stored is the number of its last move

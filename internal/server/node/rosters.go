@@ -53,11 +53,7 @@ func (n *Node) storeRosters(ctx context.Context) error {
 	if heard == n.rostersStored {
 		return nil
 	}
-	data, err := json.Marshal(n.AllRosters())
-	if err != nil {
-		return err
-	}
-	if err := durable.WriteFile(filepath.Join(n.DataDir, heardRostersFile), data, 0o600); err != nil {
+	if err := durable.WriteJSON(filepath.Join(n.DataDir, heardRostersFile), n.AllRosters()); err != nil {
 		return err
 	}
 	n.rostersStored = heard

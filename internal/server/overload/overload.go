@@ -1,9 +1,10 @@
-// Package overload keeps a listener answering when more clients come than its machine can serve. It has three stages,
-// each of which costs more than the one before:
+// Package overload sheds load, so that a listener keeps answering when more clients come than its machine can serve.
+// It has three stages, each of which costs more than the one before:
 //
 //  1. Under a standing crowd, the kernel's backlog is shortened, so that the kernel ignores the surplus (backlog.go).
-//  2. A new connection waits at a gate before its handshake, while the processors, the link or the role have a queue (gate.go).
-//  3. Connections and requests hold bounded memory and files, and the oldest gives way (limits.go).
+//  2. A new connection waits at a gate before its handshake, while the processors, the link or the role have a queue.
+//     That is backpressure (gate.go).
+//  3. Connections and requests hold bounded memory and files, and the oldest is evicted (limits.go).
 //
 // It knows nothing of what a request is for. Package admission decides which of the requests that get this far are served.
 package overload

@@ -23,9 +23,6 @@ const (
 	maxWorkFactor = 20
 )
 
-// Backup is that of a ring with this key alone.
-func (k *Key) Backup(passphrase string) ([]byte, error) { return Ring{AnyRole: k}.Backup(passphrase) }
-
 // Backup returns the keys encrypted under a passphrase, as an armoured age
 // file. It can be printed on paper, and `age -d` opens it too.
 func (r Ring) Backup(passphrase string) ([]byte, error) {

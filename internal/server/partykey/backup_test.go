@@ -15,10 +15,10 @@ func TestBackupRestoresOnlyWithItsPassphrase(t *testing.T) {
 	if err := key.Save(live); err != nil {
 		t.Fatal(err)
 	}
-	if _, err := key.Backup("too short"); err == nil {
+	if _, err := (Ring{AnyRole: key}).Backup("too short"); err == nil {
 		t.Error("a short passphrase was accepted")
 	}
-	backup, err := key.Backup("caf\u00e9 horse battery")
+	backup, err := Ring{AnyRole: key}.Backup("caf\u00e9 horse battery")
 	if err != nil || bytes.Contains(backup, []byte(key.stored.Seed.String())) {
 		t.Fatalf("%v: %s", err, backup)
 	}

@@ -8,7 +8,7 @@ import (
 // A party makes its backup and reads it, and may then wait for days at a question.
 func TestBackupsKeepNoMemory(t *testing.T) {
 	const passphrase = "correct horse battery staple"
-	backup, err := Generate("North").Backup(passphrase)
+	backup, err := Ring{AnyRole: Generate("North")}.Backup(passphrase)
 	if err == nil {
 		_, err = parseBackup(backup, func() (string, error) { return passphrase, nil })
 	}

@@ -68,14 +68,6 @@ func (l Ledger) read() (stored, error) {
 	return s, nil
 }
 
-func (l Ledger) write(s stored) error {
-	data, err := json.Marshal(s)
-	if err != nil {
-		return err
-	}
-	return durable.WriteFile(l.path, data, 0o600)
-}
-
 func (s stored) name(log tlog.Tree) string {
 	sum := sha256.Sum256(append(log.Hash[:], s.Offer...))
 	return fmt.Sprintf("%d-%x", log.N, sum[:4])
@@ -86,7 +78,7 @@ func (l Ledger) Name(log tlog.Tree) (string, error) {
 	s, err := l.read()
 	if err == nil && s.Offer == "" {
 		s.Offer = rand.Text()
-		err = l.write(s)
+		err = durable.WriteJSON(l.path, s)
 	}
 	return s.name(log), err
 }
@@ -122,7 +114,7 @@ func (l Ledger) Note(log tlog.Tree, by election.Party, cause election.RiskCause)
 		use.At++
 	}
 	s.Uses = append(s.Uses, use)
-	return l.write(s)
+	return durable.WriteJSON(l.path, s)
 }
 
 // Recall adds the uses that were noted elsewhere, and that the ledger lacks since it is an older copy.
@@ -139,7 +131,7 @@ func (l Ledger) Recall(uses []election.Risk) error {
 		return nil
 	}
 	s.Uses = append(s.Uses, lacking...)
-	return l.write(s)
+	return durable.WriteJSON(l.path, s)
 }
 
 // Uses lists the consents that were used, oldest first.

@@ -5,8 +5,7 @@ import (
 	"net/http"
 	"strconv"
 
-	"golang.org/x/mod/sumdb/tlog"
-
+	"hustings/internal/crypto/hashtree"
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
 	"hustings/internal/server/node"
@@ -15,25 +14,13 @@ import (
 // StartListing runs, in place of the replicas, servers that list the entries of the poll in
 // memory. The first lies: it shows only the last few of each answer. Other requests go to rest.
 func (c *Cluster) StartListing(shown int, rest http.HandlerFunc) {
-	var stored []tlog.Hash
-	hashes := tlog.HashReaderFunc(func(indexes []int64) (out []tlog.Hash, _ error) {
-		for _, i := range indexes {
-			out = append(out, stored[i])
-		}
-		return out, nil
-	})
-	for i, raw := range c.Entries {
-		more, err := tlog.StoredHashes(int64(i), raw, hashes)
-		c.Check(err)
-		stored = append(stored, more...)
-	}
+	var hashes hashtree.Hashes
+	hashes.Add(c.Entries...)
 	checkpoint, err := record.OpenCheckpoint(c.Election, c.Files()[record.CheckpointFile])
 	c.Check(err)
 	receipts := make([]*record.Receipt, len(c.Entries))
 	for i, raw := range c.Entries {
-		proof, err := tlog.ProveRecord(checkpoint.N, int64(i), hashes)
-		c.Check(err)
-		receipts[i] = &record.Receipt{Entry: raw, Index: int64(i), Proof: proof, Checkpoint: checkpoint}
+		receipts[i] = &record.Receipt{Entry: raw, Index: int64(i), Proof: hashes.Prove(checkpoint.N, int64(i)), Checkpoint: checkpoint}
 	}
 	for replica := range c.Replicas {
 		c.StartNode(election.Party{Role: election.Board, Index: replica}, func(ctx context.Context, n *node.Node) error {

@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/mod/sumdb/tlog"
 
+	"hustings/internal/crypto/hashtree"
 	"hustings/internal/protocol/chunk"
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
@@ -26,31 +27,22 @@ func (p *Poll) Files() Files { return p.FilesOf(p.Entries) }
 func (p *Poll) FilesOf(entries [][]byte) Files {
 	p.t.Helper()
 	files, size := Files{record.ManifestFile: p.Bytes}, int64(len(entries))
-	var stored []tlog.Hash
-	hashes := tlog.HashReaderFunc(func(indexes []int64) (out []tlog.Hash, _ error) {
-		for _, i := range indexes {
-			out = append(out, stored[i])
-		}
-		return out, nil
-	})
-	for i, raw := range entries {
-		more, err := tlog.StoredHashes(int64(i), raw, hashes)
-		p.check(err)
-		stored = append(stored, more...)
+	var hashes hashtree.Hashes
+	hashes.Add(entries...)
+	for _, raw := range entries {
 		if entry, err := p.Parse(raw); err == nil {
 			p.addChunks(files, election.Blobs(entry))
 		}
 	}
-	root, err := tlog.TreeHash(size, hashes)
-	p.check(err)
-	files[record.CheckpointFile] = p.Checkpoint(tlog.Tree{N: size, Hash: root}).Note
+	files[record.CheckpointFile] = p.Checkpoint(tlog.Tree{N: size, Hash: hashes.Root(size)}).Note
 	for _, tile := range record.Tiles(size) {
 		if tile.L < 0 {
 			files[record.TilePath(tile)] = record.AppendBundle(nil, entries[tile.N*record.TileWidth:][:tile.W]...)
 			continue
 		}
-		files[record.TilePath(tile)], err = tlog.ReadTileData(tile, hashes)
+		data, err := tlog.ReadTileData(tile, &hashes)
 		p.check(err)
+		files[record.TilePath(tile)] = data
 	}
 	return files
 }

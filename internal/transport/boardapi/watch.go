@@ -37,7 +37,7 @@ type Outlook struct {
 	FewBallots map[int]int `json:"few_ballots"`
 	// Fewest takes its place in an election that has sheets. It has a byte for each class, which is at most election.EnoughBallots.
 	Fewest []byte `json:"fewest,omitempty"`
-	// Cutback is the percentage by which claims should slow down, while the intake nodes cannot keep up with their ballots.
+	// Cutback is backpressure: the percentage by which claims should slow down, while the intake nodes cannot keep up with their ballots.
 	Cutback int `json:"cutback"`
 	// Slow lists the replicas that it finds much slower than most.
 	Slow []int `json:"slow,omitempty"`

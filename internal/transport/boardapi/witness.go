@@ -2,7 +2,6 @@ package boardapi
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 
 	"golang.org/x/mod/sumdb/tlog"
@@ -27,11 +26,7 @@ type Witnessed struct {
 // AskWitness returns a mixer's own word, which nothing proves.
 func AskWitness(ctx context.Context, mixer remote.Peer) (w Witnessed, err error) {
 	const maxSize = 1 << 10
-	text, err := remote.Call(ctx, mixer.Client, mixer.URL+WitnessStatePath, nil, maxSize, remote.ReadTimeout)
-	if err != nil {
-		return w, err
-	}
-	err = json.Unmarshal(text, &w)
+	err = remote.CallJSON(ctx, mixer, WitnessStatePath, maxSize, remote.ReadTimeout, &w)
 	if err == nil && w.Head.N < 0 {
 		err = errors.New("a witness's head has a negative size")
 	}

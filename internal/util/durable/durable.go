@@ -9,6 +9,7 @@ package durable
 
 import (
 	"bytes"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -23,6 +24,15 @@ const tempPrefix = ".tmp-"
 // WriteFile creates or replaces the file at path. Its folder must exist.
 func WriteFile(path string, data []byte, perm fs.FileMode) error {
 	return WriteStream(path, perm, writeAll(data))
+}
+
+// WriteJSON is WriteFile for a value, which only the file's owner may read.
+func WriteJSON(path string, value any) error {
+	data, err := json.Marshal(value)
+	if err != nil {
+		return err
+	}
+	return WriteFile(path, data, 0o600)
 }
 
 // WriteStream is WriteFile for content too large to hold in memory. The writer

@@ -40,11 +40,7 @@ const countVersion = 1
 // Write stores a count.
 func (c Count) Write(path string) error {
 	c.Version = countVersion
-	data, err := json.Marshal(c)
-	if err != nil {
-		return err
-	}
-	return durable.WriteFile(path, data, 0o600)
+	return durable.WriteJSON(path, c)
 }
 
 // ReadCount reports false unless a file has a count of this release's. Another check of the record gives it again.

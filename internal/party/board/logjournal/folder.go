@@ -117,9 +117,5 @@ func ReadNote(path string) (head Head, err error) {
 
 // WriteNote writes what ReadNote reads.
 func WriteNote(path string, head Head) error {
-	data, err := json.Marshal(head)
-	if err != nil {
-		return err
-	}
-	return durable.WriteFile(path, data, 0o600)
+	return durable.WriteJSON(path, head)
 }

@@ -67,11 +67,7 @@ func (c *Chart) save() error {
 		return err
 	}
 	chart := turnoutChart{Version: turnoutVersion, Points: text, CRC: crc32.ChecksumIEEE(text), Closing: c.Closing.Load()}
-	data, err := json.Marshal(chart)
-	if err != nil {
-		return err
-	}
-	return durable.WriteFile(c.path, data, 0o600)
+	return durable.WriteJSON(c.path, chart)
 }
 
 // Run notes the turnout from the opening to the close. A replica that is not healthy may be out of date.

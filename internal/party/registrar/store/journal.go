@@ -196,7 +196,7 @@ func appendEverything(c *sqlite3.Conn, j *journal.Journal) error {
 	return err
 }
 
-// A guard is held during work that reads and then writes under a lock of the folder. Another copy does not see that lock.
+// A guard is a fencing token. It is held during work that reads and then writes under a lock of the folder. Another copy does not see that lock.
 // For example, a command that has checked the envelopes must not attest once a desk beside it has caught up with one more.
 type guard struct {
 	db      *DB

@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/mod/sumdb/tlog"
 
+	"hustings/internal/crypto/hashtree"
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
 	"hustings/internal/testkit/electiontest"
@@ -20,8 +21,8 @@ import (
 // Board is a log in memory that a poll's replicas sign.
 type Board struct {
 	*electiontest.Poll
-	Log    [][]byte
-	stored []tlog.Hash
+	Log [][]byte
+	hashtree.Hashes
 }
 
 // NewBoard holds n entries that begin with prefix.
@@ -35,22 +36,13 @@ func NewBoard(p *electiontest.Poll, prefix string, n int) *Board {
 
 // Add appends an entry.
 func (b *Board) Add(entry []byte) {
-	b.stored = append(b.stored, must(tlog.StoredHashes(int64(len(b.Log)), entry, b))...)
+	b.Hashes.Add(entry)
 	b.Log = append(b.Log, entry)
-}
-
-// ReadHashes implements tlog.HashReader.
-func (b *Board) ReadHashes(indexes []int64) ([]tlog.Hash, error) {
-	hashes := make([]tlog.Hash, len(indexes))
-	for i, index := range indexes {
-		hashes[i] = b.stored[index]
-	}
-	return hashes, nil
 }
 
 // Signed returns a checkpoint of the first entries that some replicas have signed.
 func (b *Board) Signed(size int, replicas ...int) record.Checkpoint {
-	tree := tlog.Tree{N: int64(size), Hash: must(tlog.TreeHash(int64(size), b))}
+	tree := tlog.Tree{N: int64(size), Hash: b.Root(int64(size))}
 	signatures := make([][]byte, len(b.Replicas))
 	for _, i := range replicas {
 		signatures[i] = ed25519.Sign(b.Key(election.Board, i).Signing(), record.Head{Tree: tree}.Body(b.Election))
@@ -70,7 +62,7 @@ func (b *Board) Standing(size int) record.Checkpoint {
 // Receipt proves an entry.
 func (b *Board) Receipt(index int) *record.Receipt {
 	c := b.Checkpoint()
-	return &record.Receipt{Entry: b.Log[index], Index: int64(index), Proof: must(tlog.ProveRecord(c.N, int64(index), b)), Checkpoint: c}
+	return &record.Receipt{Entry: b.Log[index], Index: int64(index), Proof: b.Prove(c.N, int64(index)), Checkpoint: c}
 }
 
 // Files returns the checkpoint and the tiles, by path.
