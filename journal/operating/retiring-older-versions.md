@@ -27,6 +27,6 @@ A replica no longer serves the voting page at its root. It still keeps the pinne
 
 Release 6 listed the replicas among the watched hosts in `hosts.json`. Left there, each would have been reported for serving another page, so they are dropped when that file is read.
 
-## The migrations are not yet in one package
+## The migrations are not in one package
 
-They are in files named for the job: `migration*.go` in the club, and `migrate*.go` in the registrar and its store, about 1,700 lines in all. Nearly all of it is methods of the club, the book and the database, which use their private fields and locks. One package would have to export those, and half of the registrar's part also runs when a lost journal is replaced on the operator's word. The move is better made when the registrar is split by job.
+They are in files named for the job: `migration*.go` in the club, and `migrate*.go` in the registrar and its store, about 1,300 lines in all. Nearly all of it is methods of the club, the book and the database, which use their private fields and locks. One package would have to export those, and half of the registrar's part also runs when a lost journal is replaced on the operator's word. [Splitting the registrar](../registrar/split-by-job.md) did not change that: `Open` calls the migration, so a package above the book cannot hold it, and the database's steps also build each new one.

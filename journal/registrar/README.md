@@ -6,6 +6,7 @@ A registrar reads the member list, publishes the roll, and sends each member a c
 - [A member list](member-lists.md) raises [questions about the columns](questions-about-columns.md) that are not read, and [the roll is the latest list](the-roll-is-the-latest-list.md).
 - Mail is [tried again](mail-retries.md), [bounces lead to letters](bounces.md), and both use [plain words](letters-in-plain-words.md).
 - Members can [fetch their own codes](code-pages.md), and [the help desk](help-desk.md) [searches](desk-search.md) for the rest.
+- The code is [split by job](split-by-job.md).
 - Three limits remain: [what no list shows](what-no-list-shows.md), [all registrars together](registrars-vote-for-members.md), and [one who shuts a member out](one-registrar-shuts-out.md).
 
 ## Measurements and trials
