@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"flag"
 	"strings"
+	"slices"
 	"testing"
 
 	"hustings/internal/crypto/group"
@@ -154,3 +155,20 @@ func TestMeetingVectors(t *testing.T) {
 
 func FuzzMeetingEntry(f *testing.F) { fuzzEntry(f, "v7/meeting.json") }
 func FuzzRoundEntry(f *testing.F)   { fuzzEntry(f, "v7/round.json") }
+
+func TestARoundMayOmitOneMixerAndTheSpareIssuers(t *testing.T) {
+	for _, c := range []struct {
+		mixers, lostMixers, lostIssuers int
+		allowed                         bool
+	}{{7, 1, 2, true}, {7, 2, 0, false}, {7, 0, 3, false}, {3, 1, 0, true}, {2, 1, 0, false}} {
+		meeting := electiontest.New(t, electiontest.Config{Issuers: 5, Mixers: c.mixers, Edit: electiontest.AsMeeting})
+		agenda := election.Agenda{Rolls: meeting.State.Rolls(), Contests: motionOf()}
+		for _, card := range slices.Concat(meeting.Mixers[:c.lostMixers], meeting.Issuers[:c.lostIssuers]) {
+			agenda.Omitted = append(agenda.Omitted, card.Name)
+		}
+		round, err := meeting.NewRound(1, agenda)
+		if (err == nil) != c.allowed || err == nil && round.IssuerThreshold != meeting.IssuerThreshold {
+			t.Errorf("%+v gave %v", c, err)
+		}
+	}
+}

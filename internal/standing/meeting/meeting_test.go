@@ -83,7 +83,12 @@ func TestAMeetingCountsEachRoundUnderOneSetOfCodes(t *testing.T) {
 	h.prepare(motion("Never put")).post(&election.Void{Reason: "Withdrawn"})
 	h.adjourn()
 
-	// These nodes have no round left to run.
+	for i := range h.Replicas { // Each then answers from its stored record.
+		_, data := h.Folders(party(election.Board, i))
+		for _, err := os.Stat(filepath.Join(data, "live", "2")); err == nil; _, err = os.Stat(filepath.Join(data, "live", "2")) {
+			h.Check(hedge.Pause(h.Ctx, 0))
+		}
+	}
 	h.wipe(party(election.Board, 0))
 	h.restart(party(election.Intake, 0))
 	again, err := hedge.Retry(h.Ctx, func() ([]byte, error) { return amendment.castAtIntake(first.Entry) })
