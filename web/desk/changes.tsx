@@ -43,12 +43,13 @@ function Withdraw({ state, give }: Props) {
     [state.history?.length],
   );
   const [chosen, choose] = useState("");
-  const [contest = "", candidate] = chosen.split(" ");
+  function submit(event: SubmitEvent) {
+    const [contest = "", candidate] = chosen.split(" ");
+    event.preventDefault();
+    give({ do: "withdraw", contest, candidate: Number(candidate) });
+  }
   return (
-    <form
-      class="stack"
-      onSubmit={(event) => (event.preventDefault(), give({ do: "withdraw", contest, candidate: Number(candidate) }))}
-    >
+    <form class="stack" onSubmit={submit}>
       <Failure error={error} />
       <div class="field">
         <label for="candidate">Candidate</label>
@@ -80,7 +81,10 @@ export function Changes({ state }: { state: State }) {
   if (!["setup", "approved", "voting", "closing"].includes(stage) || closes === 0) return null;
   const send = async (order: Order, agreed?: string) =>
     setAsked({ order, reply: await askCall(state.name)("change", { ...order, agreed }) });
-  const give = (order: Order) => (setAsked(undefined), run(() => send(order)));
+  function give(order: Order) {
+    setAsked(undefined);
+    run(() => send(order));
+  }
   const button = (order: Order, label: string) => (
     <button class="button" onClick={() => give(order)}>
       {label}
