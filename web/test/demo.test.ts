@@ -7,7 +7,7 @@ import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { test } from "node:test";
 import type { Page } from "playwright-core";
-import { cast, device, heading, launch, press } from "./browser.ts";
+import { cast, device, heading, launch, press, shows } from "./browser.ts";
 import { PROGRAM } from "./cluster.ts";
 import { startDemo } from "./demo.ts";
 import { freePort, until } from "./engines.ts";
@@ -198,7 +198,7 @@ test("an officer holds two overlapping elections, from the call to the declarati
     ),
   );
   await member.goto(late);
-  await member.getByText("The public record of").waitFor();
+  await shows(member, "resultSigned");
 
   await follow(secretary, "People");
   await click(secretary, "Revoke the link of Bo");

@@ -171,6 +171,34 @@ test("the form reserves seats, and turns paper ballots on and off", async (t) =>
   assert.doesNotMatch(stored(), /^\[paper]/m);
 });
 
+test("the form takes constituencies from a spreadsheet, translations and the wording of mail", async (t) => {
+  const page = await open(t);
+  const sheet = (text: string) => ({ name: "list.csv", mimeType: "text/csv", buffer: Buffer.from(text) });
+  await page.getByText("Constituencies", { exact: true }).click();
+  await page
+    .getByLabel("Spreadsheet of candidates")
+    .setInputFiles(sheet("constituency,rule\nNorth,motion\nSouth,motion\n"));
+  await page.getByLabel("Member list", { exact: true }).setInputFiles(sheet(`Branch\n${"North\nSouth\n".repeat(20)}`));
+  await page.getByLabel("Columns of the member list").fill("Branch\n");
+  await page.getByLabel("Title of the election").fill('Yes/no: "a.b"');
+  await page.getByText("Translations and mail").click();
+  await page.getByLabel("Another language").fill("pt-BR");
+  await page.keyboard.press("Enter");
+  const portuguese = page.getByRole("group", { name: /^português/i });
+  await portuguese.getByLabel('Yes/no: "a.b"').fill("Sim/não");
+  await portuguese.getByText("Wording of members’ mail").click();
+  await page.locator('[id="mail/pt-BR/subject"]').fill("Vote: {title}");
+  await page
+    .getByRole("group", { name: /^español/i })
+    .getByLabel("Board of directors")
+    .fill("");
+  await save(page);
+  const added = '[translations.pt-BR]\n"Yes/no: \\"a.b\\"" = "Sim/não"\n\n[mail.pt-BR]\nsubject = "Vote: {title}"\n';
+  assert.ok(stored().endsWith(added) && !/^\[translations.es/m.test(stored()), stored().slice(-500));
+  await click(page, "Ballot");
+  await page.getByLabel("Class of member").selectOption("South");
+});
+
 test("the checklist finds a club that runs beside the file", async (t) => {
   const election = `version = 5\ntitle = "Club"\nopens = "${day(0)}"\ncloses = "${day(3)}"\n[[contest]]\nid = "a"\nrule = "motion"\ntitle = "A"\n`;
   const club = await startClub({ "election.toml": election, "members.csv": "id,name\nm1,Ann\nm2,Bo\nm3,Cy\n" });

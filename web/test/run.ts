@@ -40,6 +40,7 @@ const SLOW = [
   "test/hosting.test.ts",
   "test/codepages.test.ts",
   "test/meeting.test.ts",
+  "test/demo.test.ts",
   "checker/walks.test.ts",
   "checker/http.test.ts",
 ];

@@ -76,7 +76,7 @@ func (d *daemon) currentCalendar() ([]byte, error) {
 	for _, c := range state.Cases {
 		switch {
 		case c.Acceptances == nil:
-		case c.Phase == election.Final || c.Verdict == charter.Refused && c.Phase >= election.Approved:
+		case c.Phase == election.Final || c.Ended != 0 && c.Phase >= election.Approved:
 			past = append(past, d.pastEntry(c))
 		case c.Phase >= election.Voting:
 			open = append(open, d.openEntry(c))

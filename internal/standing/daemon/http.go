@@ -111,6 +111,9 @@ func (d *daemon) serveRole(life context.Context, n *node.Node, role election.Rol
 			return nil
 		case c.Phase == election.Final && role == election.Intake && isLookUp(strings.TrimPrefix(r.URL.Path, path+name)):
 			return relayLookUp(w, r, c, strings.TrimPrefix(r.URL.Path, path+name))
+		case c.Ended != 0 && c.Phase != election.Final && role == election.Issuer && r.URL.Path == path+name+"/":
+			http.Redirect(w, r, "/#", http.StatusSeeOther) // The page of elections says why.
+			return nil
 		case c.Ended != 0 && c.Phase != election.Final:
 			return remote.Problemf(remote.NotFound, "this group has called the election off")
 		case c.Phase == election.Final && role != election.Board:
