@@ -69,9 +69,7 @@ One guess was wrong: a machine that is lost between making a roll's journal and 
 
 Elections share a disk. A group refuses a call unless the disk holds all that are under way at their `max_members`, but nothing enforces a quota. A group's journal cannot be moved, since its further journals would have to move with it. After a result the live pages go with the nodes, so a receipt is checked with `hustings verify --seen`. The systemd unit was not run under systemd, nor the image under an engine.
 
-## For the officer's desk
-
-A desk is a `caller.Officer` behind a web page. It holds one key, and has the secretary appoint that to each office. `officer.ParseDraft` reads the editor's text. `Prepare` signs and stores a call, and shows it to a function for the preview. `Hold` takes it to an open poll, and tells `Waiting` what to show meanwhile. Both can be repeated after a crash, and a `*caller.Refused` carries the words for the officer. `Gather` returns the `node.Identity` that today's `officer.Extension`, `Withdrawal`, `Stop` and `Status` take. `groupapi.List` feeds the overview and the public page, and `groupapi.CopyRecord` with `results.Write` gives the declaration. The desk's folder has no journal, but each group gives a call back at `/calls/NAME`.
+## For a club
 
 A club is the rehearsal's `join` for one group: `founding.Seal`, `ledger.Begin`, `ledger.Adopt`, `enrol.Store` and `daemon.Run`. It also needs the club's journal of ballots, which a called election does not have, and `charter.New` has not been tried on a single group.
 

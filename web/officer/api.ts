@@ -54,6 +54,7 @@ export interface Calls {
   save: [Content, Content];
   picture: [string, string];
   sheet: [string, string];
+  members: [string, string];
   image: [string, string];
   phrases: [string, Readonly<Record<string, string>>];
   progress: [null, Progress];

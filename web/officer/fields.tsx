@@ -129,7 +129,7 @@ const LARGEST_FILE = 32 * 2 ** 20;
 function Upload(props: ControlProps) {
   const { editor, setting, path, ties } = props;
   const name = textOf(props.value);
-  const kind = setting.kind === "sheet" ? "sheet" : "picture";
+  const kind = setting.kind === "sheet" || setting.kind === "members" ? setting.kind : "picture";
   async function keep(file: File): Promise<Edit[]> {
     if (file.size > LARGEST_FILE) throw new Error(`${file.name} has more than 32 MiB`);
     return [{ do: "set", path, value: await editor.ask(kind, await inBase64(file)) }];
@@ -144,13 +144,13 @@ function Upload(props: ControlProps) {
       <input
         {...ties}
         type="file"
-        accept={kind === "sheet" ? ".csv,.tsv,.txt" : "image/png,image/jpeg"}
+        accept={kind === "picture" ? "image/png,image/jpeg" : ".csv,.tsv,.txt"}
         onChange={choose}
       />
       {props.value !== undefined && (
         <>
           <span class="success">
-            <Icon name="good" /> {/^(pictures|sheets)\/\w{16}\./.test(name) ? "One is in use." : name}
+            <Icon name="good" /> {/^(pictures|sheets|members)\/\w{16}\./.test(name) ? "One is in use." : name}
           </span>
           <button class="link" onClick={() => void set(props)}>
             Leave it out
@@ -172,6 +172,7 @@ const CONTROLS = {
   some: Some,
   picture: Upload,
   sheet: Upload,
+  members: Upload,
 };
 
 const problemsAt = (editor: Editor, path: string) => editor.problems?.filter((each) => each.path === path) ?? [];

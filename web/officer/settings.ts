@@ -7,7 +7,8 @@ export type Choices = Readonly<Record<string, string>>;
 export interface Setting {
   readonly name: string;
   readonly label: string;
-  readonly kind: "line" | "text" | "lines" | "number" | "time" | "yes" | "one" | "some" | "picture" | "sheet";
+  readonly kind:
+    "line" | "text" | "lines" | "number" | "time" | "yes" | "one" | "some" | "picture" | "sheet" | "members";
   readonly hint?: string;
   readonly choices?: Choices;
 }
@@ -213,7 +214,7 @@ const CONSTITUENCIES = {
     {
       name: "constituencies/members",
       label: "Member list",
-      kind: "sheet",
+      kind: "members",
       hint: "It needs a row for each member who can vote, and only those columns. Leave out names and addresses.",
     },
   ],

@@ -116,7 +116,9 @@ func (d *Draft) countListedMembers() error {
 		census = d.newCensus(s.document)
 		return s.rows(columns, census.Add)
 	})
-	if errors.Is(err, fs.ErrNotExist) {
+	if errors.Is(err, fs.ErrNotExist) && d.confined {
+		return d.errorAt("constituencies/file", errors.New("the constituencies need their member list: choose that file too"))
+	} else if errors.Is(err, fs.ErrNotExist) {
 		return d.errorAt("constituencies/members", fmt.Errorf(`the classes follow from the member list, so name it, as in members = "members.csv" (%s)`, err.Error())) // It is not the election file that is missing.
 	} else if err != nil {
 		return err

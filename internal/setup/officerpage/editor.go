@@ -46,7 +46,8 @@ func NewEditor(file string, read Reader) *Editor {
 	routes.Handle("POST /edit", Answer(e.edit))
 	routes.Handle("POST /save", Answer(e.save))
 	routes.Handle("POST /picture", Answer(e.keepPicture))
-	routes.Handle("POST /sheet", Answer(e.keepSheet))
+	routes.Handle("POST /sheet", e.keepSheet(sheetsFolder))
+	routes.Handle("POST /members", e.keepSheet(MembersFolder))
 	routes.Handle("POST /image", Answer(e.image))
 	routes.Handle("POST /phrases", Answer(func(_ context.Context, language string) (wording.Phrases, error) {
 		return wording.In(language, "en", nil), nil

@@ -22,7 +22,8 @@ import (
 // These folders stand beside the election file, and hold the files that were chosen on the page.
 const (
 	picturesFolder = "pictures"
-	SheetsFolder   = "sheets"
+	sheetsFolder   = "sheets"
+	MembersFolder  = "members"
 	// maxChosenSize bounds each.
 	maxChosenSize = 512 << 20
 )
@@ -98,9 +99,9 @@ func (e *Editor) keepPicture(_ context.Context, data []byte) (string, error) {
 	return e.keep(picturesFolder, strings.TrimPrefix(http.DetectContentType(data), "image/"), data)
 }
 
-// keepSheet takes any spreadsheet, since its mistakes are those of the draft that names it.
-func (e *Editor) keepSheet(_ context.Context, data []byte) (string, error) {
-	return e.keep(SheetsFolder, "csv", data)
+// keepSheet takes any spreadsheet into a folder, since its mistakes are those of the draft that names it.
+func (e *Editor) keepSheet(folder string) http.Handler {
+	return Answer(func(_ context.Context, data []byte) (string, error) { return e.keep(folder, "csv", data) })
 }
 
 // keep stores a file under its hash, so that it replaces no other. It returns the name for the election file.

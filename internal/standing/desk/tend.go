@@ -61,7 +61,7 @@ func (c *call) hold(ctx context.Context) (time.Duration, error) {
 		return 0, err
 	}
 	// A constituencies' member list may have names, which only registrars keep.
-	if err := os.RemoveAll(c.desk.path(draftsFolder, c.read().Draft, officerpage.SheetsFolder)); err != nil {
+	if err := os.RemoveAll(c.desk.path(draftsFolder, c.read().Draft, officerpage.MembersFolder)); err != nil {
 		return 0, err
 	}
 	return 0, c.note(func(n *notes) { n.Approved = true })
