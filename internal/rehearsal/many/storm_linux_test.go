@@ -2,6 +2,7 @@ package many
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/base64"
 	"errors"
@@ -214,7 +215,7 @@ func (s *storm) vote(ctx context.Context, title string, trouble trouble) (err er
 	if err := errors.Join(s.replay(ctx, round), s.tryOldCode(ctx, number, replaced)); err != nil {
 		return err
 	}
-	early, racing := order[:6+s.draw.IntN(6)], order[12:12+s.draw.IntN(10)]
+	early, racing := order[:6+s.draw.IntN(6)], order[12:14+s.draw.IntN(10)]
 	if err := s.cast(ctx, number, early, nil); err != nil {
 		return err
 	}
@@ -336,11 +337,12 @@ func (s *storm) tryOldCode(ctx context.Context, number int, p *phone) error {
 	return nil
 }
 
-// cast has some phones claim, and then cast at once. If end is set, it ends the round just then, and their ballots may be late.
+// cast has some phones claim, and then cast at once. If end is set, it ends the round just then, and their ballots may be late. The first one's is.
 func (s *storm) cast(ctx context.Context, number int, slots []int, end func() error) error {
 	var voting errgroup.Group
 	var claiming sync.WaitGroup
 	claiming.Add(len(slots))
+	ended := make(chan struct{})
 	for _, slot := range slots {
 		option, delay := 1+s.draw.IntN(3), time.Duration(s.draw.IntN(60))*time.Millisecond
 		voting.Go(func() error {
@@ -356,11 +358,12 @@ func (s *storm) cast(ctx context.Context, number int, slots []int, end func() er
 			ballot := client.Seal(credential, marked)
 			s.keep(s.chair.State.Load().Round(number).Election().Encode(ballot))
 			claiming.Wait()
+			isLate := end != nil && slot == slots[0] && wait.For(ctx, ended)
 			wait.Sleep(ctx, delay)
 			if _, err := client.Cast(ctx, ballot, voter.AnyNode); end != nil && refusedAs(err, voter.TooLate) {
 				return nil
-			} else if err != nil {
-				return err
+			} else if err != nil || isLate {
+				return cmp.Or(err, errors.New("a ballot has a receipt, though it was cast after the round's end"))
 			}
 			s.mu.Lock()
 			defer s.mu.Unlock()
@@ -374,7 +377,10 @@ func (s *storm) cast(ctx context.Context, number int, slots []int, end func() er
 	}
 	if end != nil {
 		claiming.Wait()
-		voting.Go(end)
+		voting.Go(func() error {
+			defer close(ended)
+			return end()
+		})
 	}
 	return voting.Wait()
 }

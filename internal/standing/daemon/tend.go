@@ -186,7 +186,7 @@ func (d *daemon) look(ctx context.Context, c ledger.Case, own *replica) (due tim
 	switch {
 	case err != nil || status.Phase == election.Final:
 		return due, d.finish(ctx, c)
-	case status.Phase == election.Mixing || c.Election.ClosesByHand: // That can end at any moment.
+	case status.Phase == election.Mixing || c.Election.ClosesByHand || c.Election.IsMeeting(): // Those can end at any moment.
 		due = time.Now().Add(soonest)
 	case status.Deadline != 0:
 		due = time.Unix(status.Deadline, 0)
