@@ -107,15 +107,20 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 		t.Skip("needs -planted")
 	}
 	const rules = "../../protocol/election/"
-	for name, bug := range map[string]planttest.Bug{
-		"the chair's entries fit any round": {File: rules + "signature.go", Right: "Author() == Registrar {", Wrong: "Author() == Registrar || Kind(encoded[0]) == KindStop {"},
-		"a claim fits any round":            {File: rules + "claim.go", Right: "k.claimTranscript.Clone()", Wrong: `(&Election{}).transcript("claim")`},
-		"a ballot follows the close":        {File: rules + "kinds.go", Right: `"ballot", 1, "", Voting, Closing,`, Wrong: `"ballot", 1, "", Voting, Mixing,`},
-		"a reissue stays in the meeting":    {File: "../../standing/meeting/follow.go", Right: "Reissue:\n\t\tlog.copied = append(log.copied, raw)", Wrong: "Reissue:"},
-		"a void round counts":               {File: "../../protocol/checker/meeting.go", Right: "if report.Void == nil {", Wrong: "if true {"},
-		"a round is left out":               {File: "../../protocol/checker/meeting.go", Right: "range state.Rounds() {", Wrong: "range state.Rounds()[1:] {"},
+	// Each bug is listed under the words with which the test must fail.
+	for words, bug := range map[string]planttest.Bug{
+		"a replayed stop is accepted":  {File: rules + "signature.go", Right: "Author() == Registrar {", Wrong: "Author() == Registrar || Kind(encoded[0]) == KindStop {"},
+		"a replayed claim is accepted": {File: rules + "claim.go", Right: "k.claimTranscript.Clone()", Wrong: `(&Election{}).transcript("claim")`},
+		"cast after the round's end":   {File: rules + "kinds.go", Right: `"ballot", 1, "", Voting, Closing,`, Wrong: `"ballot", 1, "", Voting, Mixing,`},
+		"is not refused as old":        {File: "../../standing/meeting/follow.go", Right: "Reissue:\n\t\tlog.copied = append(log.copied, raw)", Wrong: "Reissue:"},
+		"ballots in all":               {File: "../../protocol/checker/meeting.go", Right: "if report.Void == nil {", Wrong: "if true {"},
+		"the record has":               {File: "../../protocol/checker/meeting.go", Right: "range state.Rounds() {", Wrong: "range state.Rounds()[1:] {"},
 	} {
-		t.Run(name, func(t *testing.T) { bug.Fails(t, "-run", "^TestEveryRoundIsVoid", "-failfast", ".") })
+		t.Run(words, func(t *testing.T) {
+			if output := bug.Fails(t, "-run", "^TestEveryRoundIsVoid", "-failfast", "."); !bytes.Contains(output, []byte(words)) {
+				t.Errorf("it fails for another reason:\n%s", output)
+			}
+		})
 	}
 }
 
