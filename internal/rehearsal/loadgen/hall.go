@@ -120,7 +120,7 @@ func (v *visit) attend(s *seat) time.Time {
 	}
 	seen := shown[slices.IndexFunc(shown, isThis)]
 	if seen.Client.Election().ID != v.Election.ID {
-		v.stop(fmt.Errorf("voter %d was shown another round %d than the chair put", v.Arrival.Number, seen.Number))
+		v.stop(fmt.Errorf("voter %d was shown another round %d than the chair put", v.Number, seen.Number))
 		return seen.at
 	}
 	v.Client, v.Issuer = seen.Client, seen.Issuer
