@@ -25,7 +25,7 @@ A split costs file headers, imports, and a comment on each name that it exports.
 | cut | why not |
 | --- | --- |
 | The client of `go-smtp` in the mailer | Its source was read at v0.26.0, and nothing was built. It does not pipeline. It greets as `localhost` before STARTTLS. Its LOGIN accepts only one spelling of the prompt. Tests of the mailer demand the first two, and it would save about 100 lines. |
-| SQLite's full-text search for the help desk | The store's own index [replaced it](../registrar/desk-search.md). |
+| SQLite's full-text search for the help desk | The store's own index [replaced it](../registrar/a-registrar-of-sixty-million.md). |
 | `bench mix`, and `service` | The guides name both. |
 | One package for the migrations | [They use their owners' locks and files](../operating/retiring-older-versions.md#the-migrations-are-not-in-one-package). |
 
