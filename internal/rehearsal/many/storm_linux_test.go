@@ -2,6 +2,7 @@ package many
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/base64"
 	"errors"
@@ -106,15 +107,20 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 		t.Skip("needs -planted")
 	}
 	const rules = "../../protocol/election/"
-	for name, bug := range map[string]planttest.Bug{
-		"the chair's entries fit any round": {File: rules + "signature.go", Right: "Author() == Registrar {", Wrong: "Author() == Registrar || Kind(encoded[0]) == KindStop {"},
-		"a claim fits any round":            {File: rules + "claim.go", Right: "k.claimTranscript.Clone()", Wrong: `(&Election{}).transcript("claim")`},
-		"a ballot follows the close":        {File: rules + "kinds.go", Right: `"ballot", 1, "", Voting, Closing,`, Wrong: `"ballot", 1, "", Voting, Mixing,`},
-		"a reissue stays in the meeting":    {File: "../../standing/meeting/follow.go", Right: "Reissue:\n\t\tlog.copied = append(log.copied, raw)", Wrong: "Reissue:"},
-		"a void round counts":               {File: "../../protocol/checker/meeting.go", Right: "if report.Void == nil {", Wrong: "if true {"},
-		"a round is left out":               {File: "../../protocol/checker/meeting.go", Right: "range state.Rounds() {", Wrong: "range state.Rounds()[1:] {"},
+	// Each bug is listed under the words with which the test must fail.
+	for words, bug := range map[string]planttest.Bug{
+		"a replayed stop is accepted":  {File: rules + "signature.go", Right: "Author() == Registrar {", Wrong: "Author() == Registrar || Kind(encoded[0]) == KindStop {"},
+		"a replayed claim is accepted": {File: rules + "claim.go", Right: "k.claimTranscript.Clone()", Wrong: `(&Election{}).transcript("claim")`},
+		"cast after the round's end":   {File: rules + "kinds.go", Right: `"ballot", 1, "", Voting, Closing,`, Wrong: `"ballot", 1, "", Voting, Mixing,`},
+		"is not refused as old":        {File: "../../standing/meeting/follow.go", Right: "Reissue:\n\t\tlog.copied = append(log.copied, raw)", Wrong: "Reissue:"},
+		"ballots in all":               {File: "../../protocol/checker/meeting.go", Right: "if report.Void == nil {", Wrong: "if true {"},
+		"the record has":               {File: "../../protocol/checker/meeting.go", Right: "range state.Rounds() {", Wrong: "range state.Rounds()[1:] {"},
 	} {
-		t.Run(name, func(t *testing.T) { bug.Fails(t, "-run", "^TestEveryRoundIsVoid", "-failfast", ".") })
+		t.Run(words, func(t *testing.T) {
+			if output := bug.Fails(t, "-run", "^TestEveryRoundIsVoid", "-failfast", "."); !bytes.Contains(output, []byte(words)) {
+				t.Errorf("it fails for another reason:\n%s", output)
+			}
+		})
 	}
 }
 
@@ -214,7 +220,7 @@ func (s *storm) vote(ctx context.Context, title string, trouble trouble) (err er
 	if err := errors.Join(s.replay(ctx, round), s.tryOldCode(ctx, number, replaced)); err != nil {
 		return err
 	}
-	early, racing := order[:6+s.draw.IntN(6)], order[12:12+s.draw.IntN(10)]
+	early, racing := order[:6+s.draw.IntN(6)], order[12:14+s.draw.IntN(10)]
 	if err := s.cast(ctx, number, early, nil); err != nil {
 		return err
 	}
@@ -336,11 +342,12 @@ func (s *storm) tryOldCode(ctx context.Context, number int, p *phone) error {
 	return nil
 }
 
-// cast has some phones claim, and then cast at once. If end is set, it ends the round just then, and their ballots may be late.
+// cast has some phones claim, and then cast at once. If end is set, it ends the round just then, and their ballots may be late. The first one's is.
 func (s *storm) cast(ctx context.Context, number int, slots []int, end func() error) error {
 	var voting errgroup.Group
 	var claiming sync.WaitGroup
 	claiming.Add(len(slots))
+	ended := make(chan struct{})
 	for _, slot := range slots {
 		option, delay := 1+s.draw.IntN(3), time.Duration(s.draw.IntN(60))*time.Millisecond
 		voting.Go(func() error {
@@ -356,11 +363,12 @@ func (s *storm) cast(ctx context.Context, number int, slots []int, end func() er
 			ballot := client.Seal(credential, marked)
 			s.keep(s.chair.State.Load().Round(number).Election().Encode(ballot))
 			claiming.Wait()
+			isLate := end != nil && slot == slots[0] && wait.For(ctx, ended)
 			wait.Sleep(ctx, delay)
 			if _, err := client.Cast(ctx, ballot, voter.AnyNode); end != nil && refusedAs(err, voter.TooLate) {
 				return nil
-			} else if err != nil {
-				return err
+			} else if err != nil || isLate {
+				return cmp.Or(err, errors.New("a ballot has a receipt, though it was cast after the round's end"))
 			}
 			s.mu.Lock()
 			defer s.mu.Unlock()
@@ -374,7 +382,10 @@ func (s *storm) cast(ctx context.Context, number int, slots []int, end func() er
 	}
 	if end != nil {
 		claiming.Wait()
-		voting.Go(end)
+		voting.Go(func() error {
+			defer close(ended)
+			return end()
+		})
 	}
 	return voting.Wait()
 }
