@@ -28,7 +28,11 @@ The answer is a charter above ordinary elections. Nothing inside an election cha
 
 **Routing.** The public port is a node's own listener, with its gate, limits and certificates, and proxies by path to local sockets. When a node is down, the first version answered 503. That would replace a browser's stored voting page, and looks like overload, so it now gives no answer, as the shipped proxies do. Peers are passed on by the server name in their handshake, and the server never holds their TLS.
 
-Handing the peer's socket itself to the node would save the copying, which is most of a replica's and a mixer's router. It was not built, since Windows cannot do it and a club will run this server there.
+At first it copied each peer's bytes to the node and back. A profile of 2,400 voters on three replicas, issuers and mixers showed the servers at 17.1 processor seconds, most of it in waking up for the agreement's small messages. The guess had been the proxy for members' requests, which took under 2. The server now hands the socket itself to the node, with the handshake's first bytes, and the same profile gives 8.4. Windows cannot do that, and still copies. MEASURED
+
+**A finished election's pages.** Members' links first led to a static page, so a receipt could be checked only in a terminal. Keeping the nodes running would cost processes for every election ever held. Waking the real nodes would need a quorum of groups to wake together, with data that a restored group lacks. So a keyless reader replays the record when someone opens the board page, and ends after a minute or two without a request. Eight run at most. Devices look a ballot up at an intake node, so that group's server asks the replicas' groups for them. It had answered "not found", which a page takes for a lost ballot.
+
+**A full disk.** A quota of the file system needs root, and differs on every system. The server instead compares the free space with what the elections under way may still need, every two seconds. Only if that is short does it stop an election that holds more than its estimate. A process that writes over 256 MiB between two looks can still fill the disk.
 
 ## Measurements
 
@@ -67,8 +71,6 @@ One guess was wrong: a machine that is lost between making a roll's journal and 
 
 ## Left out
 
-Elections share a disk. A group refuses a call unless the disk holds all that are under way at their `max_members`, but nothing enforces a quota. A group's journal cannot be moved, since its further journals would have to move with it. After a result the live pages go with the nodes, so a receipt is checked with `hustings verify --seen`. The systemd unit was not run under systemd, nor the image under an engine.
+A group's journal cannot be moved, since its further journals would have to move with it.
 
-## For a club
-
-A club is the rehearsal's `join` for one group: `founding.Seal`, `ledger.Begin`, `ledger.Adopt`, `enrol.Store` and `daemon.Run`. It also needs the club's journal of ballots, which a called election does not have, and `charter.New` has not been tried on a single group.
+A club's server held an election and was restored twice behind the shipped nginx and Caddy, and with its journal in SeaweedFS. Three groups were upgraded one at a time during a poll, to a build with another voting page. Each could take votes again within about 2 s, and served the poll's own page. A call in between was refused under H11. The image held a club's election as its own user on a read-only root, and made no system call that the unit forbids. No container engine and no running systemd were at hand. The one fault found, by reading, was that nginx would refuse an officer's picture of over 6 MiB.
