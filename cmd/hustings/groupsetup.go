@@ -1,7 +1,6 @@
 package main
 
 import (
-	"errors"
 	"fmt"
 	"strings"
 
@@ -9,10 +8,8 @@ import (
 
 	"hustings/cmd/cli"
 	"hustings/cmd/hustings/prompt"
-	"hustings/internal/party/officer"
 	"hustings/internal/party/registrar"
 	"hustings/internal/party/registrar/members"
-	"hustings/internal/protocol/charter"
 	"hustings/internal/protocol/election"
 	"hustings/internal/server/partykey"
 	"hustings/internal/setup"
@@ -35,28 +32,9 @@ func newGroupJoinCommand() *cobra.Command {
 	backup.add(cmd)
 	place := cmd.Flags().String("journal", "", journal.PlaceUsage+"; no election can be counted if a mixer's is lost with its machine")
 	cli.Require(cmd, "journal")
-	fingerprint := cmd.Flags().String("fingerprint", "", "the `fingerprint` that you have heard from the others, in place of being asked for it")
-	confirm, messages := yesFlag(cmd), cmd.ErrOrStderr()
 	j := founding.Joiner{Key: func(name string) (*partykey.Key, error) { return backup.keyWithBackup(cmd, name) }}
-	j.Waiting = func(why error) { fmt.Fprintf(messages, "Waiting, since %v.\n", why) }
-	j.Compare = func(c *charter.Charter, namesakes []string) (err error) {
-		if err := officer.WriteCharter(cmd.OutOrStdout(), c); err != nil {
-			return err
-		}
-		for _, other := range namesakes {
-			if err := confirm(fmt.Sprintf("This card also bears your group's name: %s. Is that server your group's own?", other)); err != nil {
-				return fmt.Errorf("%w. If it is not, someone else holds a key under your name: tell the other groups, and do not take part", err)
-			}
-		}
-		fmt.Fprintf(cmd.OutOrStdout(), "Fingerprint %s\n", c.Fingerprint())
-		if *fingerprint == "" {
-			fmt.Fprint(messages, "Compare it with the secretary AND the other groups, in person or by phone.\nThe fingerprint that they read out: ")
-			if *fingerprint, err = prompt.Lines(cmd.InOrStdin())(cmd.Context()); err != nil {
-				return errors.New("no fingerprint was confirmed: once you have compared it, give the same command with --fingerprint")
-			}
-		}
-		return c.CheckIdentity(*fingerprint)
-	}
+	cmd.Flags().StringVar(&j.Fingerprint, "fingerprint", "", "the `fingerprint` that you have heard from the others, in place of being asked for it")
+	j.Confirm = yesFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
 		if j.Invitations, err = setup.ParseInvitation(strings.Join(args, "")); err != nil {
 			return err
@@ -68,14 +46,15 @@ func newGroupJoinCommand() *cobra.Command {
 			warner(cmd)(fmt.Errorf("the journal in %s would be lost with this machine, and cannot be moved later: if other storage should be mounted there, mount it and join in an empty folder", j.Place))
 		}
 		j.Backup = backup.path
+		j.Out, j.Messages, j.ReadLine = cmd.OutOrStdout(), cmd.ErrOrStderr(), prompt.Lines(cmd.InOrStdin())
 		if err := j.Run(cmd.Context()); err != nil {
 			return err
 		}
-		fmt.Fprintf(messages, "The group has joined. Keep %s and %s together, off this machine.\n", backup.path, backup.path+ledger.BackupSuffix)
+		fmt.Fprintf(j.Messages, "The group has joined. Keep %s and %s together, off this machine.\n", backup.path, backup.path+ledger.BackupSuffix)
 		if j.Invitations[0].Role == election.Registrar {
-			fmt.Fprintln(messages, "A registrar needs its member list, from 'hustings group import'.")
+			fmt.Fprintln(j.Messages, "A registrar needs its member list, from 'hustings group import'.")
 		}
-		fmt.Fprintln(messages, "Leave 'hustings group' running in this folder.")
+		fmt.Fprintln(j.Messages, "Leave 'hustings group' running in this folder.")
 		return nil
 	}
 	return cmd

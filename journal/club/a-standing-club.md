@@ -22,4 +22,6 @@ A club held one election for each installation, from a terminal. Federations had
 
 ## Why the single election's club remains
 
-The plan was to delete it. It has paper ballots, sign-in, reminders and held results, which no call can have yet, and it opens the folders of six releases. The same holds for `hustings join`, with its custodians, fronts and mixers on machines of their own. The three ways share the log's journal, the invitations and the steps of each party. Little else in them is the same work done twice.
+The plan was to delete it. It has paper ballots, sign-in, reminders and held results, which no call can have yet, and it opens the folders of six releases. The same holds for `hustings join`, with its custodians, fronts and mixers on machines of their own. The three ways share the log's journal, the invitations and the steps of each party. Little else in them is the same work done twice. One comparison of the fingerprint for both kinds of joining saved no lines, and one host for the officer and the secretary would have added some.
+
+Fixed units in place of `hustings service` would remove about 700 lines. But `--service` is in the guides of the sixth release, and moves a key without leaving a copy, which a unit cannot do.

@@ -28,7 +28,7 @@ The answer is a charter above ordinary elections. Nothing inside an election cha
 
 **Routing.** The public port is a node's own listener, with its gate, limits and certificates, and proxies by path to local sockets. When a node is down, the first version answered 503. That would replace a browser's stored voting page, and looks like overload, so it now gives no answer, as the shipped proxies do. Peers are passed on by the server name in their handshake, and the server never holds their TLS.
 
-At first it copied each peer's bytes to the node and back. A profile of 2,400 voters on three replicas, issuers and mixers showed the servers at 17.1 processor seconds, most of it in waking up for the agreement's small messages. The guess had been the proxy for members' requests, which took under 2. The server now hands the socket itself to the node, with the handshake's first bytes, and the same profile gives 8.4. Windows cannot do that, and still copies. MEASURED
+At first it copied each peer's bytes to the node and back. A profile of 2,400 voters on three replicas, issuers and mixers showed the servers at 17.1 processor seconds, most of it in waking up for the agreement's small messages. The guess had been the proxy for members' requests, which took under 2. The server now hands the socket itself to the node, with the handshake's first bytes, and the same profile gives 8.4. Windows cannot do that, and still copies. Without the profiler, and leaving out the registrar's mail, the nodes and servers together took 57.7 processor seconds before, and 49.4 and 51.6 after. The same voters took 46.5 and 47.8 without a charter. The p99 of their wait was 233 ms before, 131 and 187 after, and 133 and 141 without a charter. These are single runs on four cores of a busy machine.
 
 **A finished election's pages.** Members' links first led to a static page, so a receipt could be checked only in a terminal. Keeping the nodes running would cost processes for every election ever held. Waking the real nodes would need a quorum of groups to wake together, with data that a restored group lacks. So a keyless reader replays the record when someone opens the board page, and ends after a minute or two without a request. Eight run at most. Devices look a ballot up at an intake node, so that group's server asks the replicas' groups for them. It had answered "not found", which a page takes for a lost ballot.
 

@@ -35,7 +35,7 @@ func (c *Config) conduct(ctx context.Context, seats []*joining, take part) error
 		if i == 0 {
 			c.checkDisk(id.Election, seats)
 		}
-		c.say("You are %s in the election %s.", id.Self, id.Election.Fingerprint())
+		c.Say("You are %s in the election %s.", id.Self, id.Election.Fingerprint())
 		// The folder is free as soon as the part is over, for a service or for the role's other commands.
 		own := func(ctx context.Context, s *stages) error {
 			return errors.Join(take(j, ctx, id, s), j.progress.Close())
@@ -109,9 +109,9 @@ func (c *Config) serve(ctx context.Context, nodes, steps []task) error {
 	case err != nil:
 		c.Warn(err)
 	case len(nodes) > 1:
-		c.say("These nodes are set up. Leave them running, or stop them and run 'sudo hustings service' here.")
+		c.Say("These nodes are set up. Leave them running, or stop them and run 'sudo hustings service' here.")
 	default:
-		c.say("This node is set up. Leave it running, or stop it and run 'sudo hustings service' here.")
+		c.Say("This node is set up. Leave it running, or stop it and run 'sudo hustings service' here.")
 	}
 	running.isSetUp.Store(true)
 	failed := takeSteps(ctx, steps)

@@ -63,13 +63,13 @@ func (c *Config) enter(ctx context.Context, seats []*joining) error {
 	var refusals []error
 	for _, j := range seats {
 		card := j.card()
-		c.say("This is the %s of %s. Its key begins %.16s.", card.Role, card.Name, election.Hash(card.SigningKey))
+		c.Say("This is the %s of %s. Its key begins %.16s.", card.Role, card.Name, election.Hash(card.SigningKey))
 		refusals = append(refusals, j.client.HandIn(ctx, card))
 	}
 	if err := errors.Join(refusals...); err != nil {
 		return err
 	}
-	c.say("The officer has your card for each role.")
+	c.Say("The officer has your card for each role.")
 	e, network, err := fetchElection(ctx, seats)
 	if err != nil {
 		return err
@@ -77,10 +77,7 @@ func (c *Config) enter(ctx context.Context, seats []*joining) error {
 	if err := c.show(e, network); err != nil {
 		return err
 	}
-	if err := c.checkCards(e, seats); err != nil {
-		return err
-	}
-	if err := c.compare(ctx, e); err != nil {
+	if err := c.compare(ctx, e, seats); err != nil {
 		return err
 	}
 	for _, j := range seats {
@@ -162,46 +159,15 @@ func (c *Config) show(e *election.Election, network *addressbook.Network) error 
 	return err
 }
 
-// checkCards asks the operator about each other card that bears their group's name.
-func (c *Config) checkCards(e *election.Election, seats []*joining) error {
+// compare returns nil once the operator has checked the names, and has given the election's fingerprint.
+func (c *Config) compare(ctx context.Context, e *election.Election, seats []*joining) error {
 	fmt.Fprintf(c.Out, "\n== Names\nSomeone whom you know must answer for each of these lines when the fingerprint is read out.\n%s\n", strings.Join(officer.GroupsOf(&e.Manifest), "\n"))
 	var own []election.Party
 	for _, j := range seats {
 		self, _ := e.Find(j.restored.Card().SigningKey)
 		own = append(own, self)
 	}
-	for _, other := range officer.Namesakes(&e.Manifest, own...) {
-		c.say("This card also bears your group's name: %s. If your group has no such key, do not take part.", other)
-		if err := c.Confirm("Did 'hustings join' show that key on one of your group's own machines?"); err != nil {
-			return fmt.Errorf("%w. If that key is not your group's, someone else holds one under your name: tell the other groups, and do not take part", err)
-		}
-	}
-	return nil
-}
-
-// compare returns nil once the operator has given the election's fingerprint.
-func (c *Config) compare(ctx context.Context, e *election.Election) error {
-	const differs = "do not take part until every group reads out the same fingerprint"
-	fmt.Fprintf(c.Out, "\nFingerprint %s\n", e.Fingerprint())
-	if c.Fingerprint != "" {
-		if err := e.CheckIdentity(c.Fingerprint); err != nil {
-			return fmt.Errorf("%w: %s", err, differs)
-		}
-		return nil
-	}
-	c.say("Check the election above. Then compare the fingerprint with the officer AND the other groups, in person or by phone.")
-	for {
-		fmt.Fprint(c.Messages, "The fingerprint that they read out: ")
-		typed, err := c.ReadLine(ctx)
-		if err != nil {
-			c.say("")
-			return errors.New("no fingerprint was confirmed: once you have compared it, give the same command with --fingerprint")
-		}
-		if err = e.CheckIdentity(typed); err == nil {
-			return nil
-		}
-		c.say("That does not match (%v). If it was typed right, %s.", err, differs)
-	}
+	return c.Compare(ctx, e, officer.Namesakes(&e.Manifest, own...))
 }
 
 // store keeps an election whose fingerprint is confirmed.

@@ -10,7 +10,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -18,7 +17,6 @@ import (
 	"hustings/internal/party/registrar"
 	"hustings/internal/party/registrar/importing"
 	"hustings/internal/protocol/election"
-	"hustings/internal/protocol/record"
 	"hustings/internal/server/identity"
 	"hustings/internal/server/node"
 	"hustings/internal/server/partykey"
@@ -38,8 +36,8 @@ type Config struct {
 	Backup string
 	// Journal, if set, is the place of a registrar's journal. Without it, a new journal is local, and a restored one is where it last was.
 	Journal string
-	// Fingerprint, if set, takes the place of asking for it with ReadLine. Restore needs it.
-	Fingerprint string
+	// Restore needs the Fingerprint of Comparison.
+	setup.Comparison
 	// AsItStands goes on with an open poll that this release takes no votes for.
 	AsItStands bool
 
@@ -47,13 +45,9 @@ type Config struct {
 	Key func(name string, role election.Role) (*partykey.Key, error)
 	// Import imports a registrar's member list, if one was given, with the slot file and the approval that the options give.
 	// Slots is the slot file that the operator has named, if any.
-	Import   func(context.Context, *registrar.Book, importing.ImportOptions) error
-	Slots    importing.SlotFile
-	Confirm  func(question string) error
-	ReadLine func(context.Context) (string, error)
-	Warn     func(error)
-	// Out takes the preview and the fingerprint.
-	Out, Messages io.Writer
+	Import func(context.Context, *registrar.Book, importing.ImportOptions) error
+	Slots  importing.SlotFile
+	Warn   func(error)
 }
 
 // joining is one seat in one run.
@@ -178,18 +172,14 @@ func (j *joining) leave() error {
 	if err := errors.Join(errElection, errNetwork, durable.Shred(filepath.Join(j.files().KeyDir, partykey.KeyFile))); err != nil {
 		return err
 	}
-	j.say("Your %s's key is in the backup, and not on this machine. Unless you have done so, take the backup to the %[1]s's machine, and run there:\n"+
+	j.Say("Your %s's key is in the backup, and not on this machine. Unless you have done so, take the backup to the %[1]s's machine, and run there:\n"+
 		"  hustings restore %s --fingerprint %s --backup %s --roles %[1]s --service", j.Role, network.URLs(e, election.Board)[0], e.Fingerprint(), j.Backup)
 	return nil
 }
 
-func (c *Config) say(format string, args ...any) {
-	fmt.Fprintln(c.Messages, record.Printable(fmt.Sprintf(format, args...)))
-}
-
 func (j *joining) connect(key *partykey.Key) (err error) {
 	if j.client, err = setup.NewClient(j.Invitation, key); err == nil {
-		j.client.Waiting = func(why error) { j.say("Waiting, since %v.", why) }
+		j.client.Waiting = func(why error) { j.Say("Waiting, since %v.", why) }
 	}
 	return err
 }

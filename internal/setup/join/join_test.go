@@ -60,7 +60,7 @@ func TestAGroupLeavesAnotherPartysElectionInItsFolderAlone(t *testing.T) {
 func TestAGroupGoesOnWithoutAMixerThatIsErased(t *testing.T) {
 	t.Chdir(t.TempDir())
 	var warned error
-	c := &Config{Seats: []Seat{joined(t, election.Mixer)}, Messages: io.Discard, Warn: func(err error) { warned = err }}
+	c := &Config{Seats: []Seat{joined(t, election.Mixer)}, Comparison: setup.Comparison{Messages: io.Discard}, Warn: func(err error) { warned = err }}
 	if err := c.Run(t.Context()); err != nil || warned == nil {
 		t.Errorf("got %v, and the warning %v", err, warned)
 	}

@@ -214,17 +214,17 @@ func (j *joining) restoreRoll(ctx context.Context, id *node.Identity) (err error
 		return err
 	}
 	if j.Import != nil {
-		j.say("The member list is not needed for a restore, and was not imported.")
+		j.Say("The member list is not needed for a restore, and was not imported.")
 	}
 	if book.Len() == 0 {
-		j.say("The journal has no members yet. If a roll was published, give this command again with --members and the list that you last imported, and otherwise run 'hustings join' here. "+
+		j.Say("The journal has no members yet. If a roll was published, give this command again with --members and the list that you last imported, and otherwise run 'hustings join' here. "+
 			"If it has replaced one that you gave up for lost and have now found, rename %s%s to %[1]s, and restore into an empty folder.", locatorBeside(j.Backup, id), earlierSuffix)
 		return nil
 	}
 	if err := book.Check(ctx); err != nil {
 		return err
 	}
-	j.say("The roll of %d slots is restored from its journal, with all that this registrar and its clerks had done.", book.Len())
+	j.Say("The roll of %d slots is restored from its journal, with all that this registrar and its clerks had done.", book.Len())
 	return j.noteSlots(book)
 }
 

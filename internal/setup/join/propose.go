@@ -34,7 +34,7 @@ func (r *rolling) propose(ctx context.Context, order importing.Order) error {
 func (r *rolling) acceptSent(ctx context.Context, slots importing.SlotFile) (accepted bool, err error) {
 	err = r.compareWith(ctx, slots, func(importing.Order) error { return r.awaitStored(ctx, slots) })
 	if errors.Is(err, setup.ErrOtherList) {
-		r.say("Nothing is imported yet, since the first registrar now has another list.")
+		r.Say("Nothing is imported yet, since the first registrar now has another list.")
 		return false, nil
 	}
 	return true, err
@@ -47,7 +47,7 @@ func (r *rolling) awaitStored(ctx context.Context, slots importing.SlotFile) err
 		return err
 	}
 	tell := sync.OnceFunc(func() {
-		r.say("Waiting for every registrar to accept this list, before anything is imported. The first one's 'hustings join' must be running.")
+		r.Say("Waiting for every registrar to accept this list, before anything is imported. The first one's 'hustings join' must be running.")
 	})
 	for {
 		if stored, err := r.client.AnswerOnList(ctx, r.id, list); err != nil || stored {

@@ -149,12 +149,12 @@ func (j *joining) takeOver(ctx context.Context, id *node.Identity, stages *stage
 	case j.Role == election.Registrar:
 		return j.restoreRoll(ctx, id)
 	case j.Role == election.Chair:
-		j.say("%s", chairsStep)
+		j.Say("%s", chairsStep)
 		return nil
 	case j.Role == election.Custodian:
 		return j.once(ctx, id, custodian.Confirm)
 	}
-	j.say("The officer's commands work here again. If parties have yet to join or to publish the roll, run 'hustings officer setup' too.\n" +
+	j.Say("The officer's commands work here again. If parties have yet to join or to publish the roll, run 'hustings officer setup' too.\n" +
 		"This machine does not know whether an invitation was used twice. Before you approve the opening, have every party confirm the fingerprint by phone.")
 	return setup.RestoreOfficer(id)
 }
@@ -183,7 +183,7 @@ func (c *Config) restoreFront(ctx context.Context, r *recovered) (err error) {
 		roster := id.Roster(id.Self)
 		at := slices.Index(roster.Names(), c.Front.Name)
 		if at >= 0 {
-			c.say("This is the front %s of %s.", c.Front.Name, id.Self)
+			c.Say("This is the front %s of %s.", c.Front.Name, id.Self)
 			return errors.Join(id.RestoreFront(roster.Fronts[at], setup.FilesIn(FrontFolder)), progress.Save())
 		}
 		others = append(others, roster.Names()...)

@@ -54,7 +54,7 @@ func (j *joining) publishRoll(ctx context.Context, id *node.Identity) (err error
 		err = r.follow(ctx)
 	}
 	if err == nil {
-		j.say("The board has this registrar's keys for all %d slots. Once every registrar has published, run %s.", book.Len(), book.NextCommands())
+		j.Say("The board has this registrar's keys for all %d slots. Once every registrar has published, run %s.", book.Len(), book.NextCommands())
 	}
 	return err
 }
@@ -178,7 +178,7 @@ func (r *rolling) offerOf(order importing.Order) (roll setup.Offer, err error) {
 // leadWithoutAdding ends the first registrar's part if every registrar has published all the slots.
 func (r *rolling) leadWithoutAdding(ctx context.Context, roll setup.Offer) error {
 	if roll.List == r.progress.OwnList && len(r.id.Election.Registrars) > 1 {
-		defer r.say("This list is unchanged since the registrars last agreed on it. If another now has a different one, its 'hustings join' waits until you run yours again.")
+		defer r.Say("This list is unchanged since the registrars last agreed on it. If another now has a different one, its 'hustings join' waits until you run yours again.")
 	}
 	if r.mustCompare(ctx, roll) {
 		if err := r.client.AgreeOnList(ctx, r.id, roll); err != nil {
@@ -222,7 +222,7 @@ func (r *rolling) follow(ctx context.Context) error {
 	if needsSlots && r.book.Owned() < r.book.Len() {
 		// The server no longer has the slot file that this book took, so its differences from the list are shown from the book.
 		if err := r.importList(ctx, importing.New(r.book).WriteSlots, nil); err != nil {
-			r.say("This list does not fit the slots that the first registrar sent before, so it must join again with the same members: %v", err)
+			r.Say("This list does not fit the slots that the first registrar sent before, so it must join again with the same members: %v", err)
 		}
 	}
 	for err == nil || needsSlots {
@@ -239,7 +239,7 @@ func (r *rolling) follow(ctx context.Context) error {
 		}
 		needsSlots = errors.Is(err, setup.ErrOtherSlots)
 		if needsSlots {
-			r.say("The first registrar now has other slots than it gave you.")
+			r.Say("The first registrar now has other slots than it gave you.")
 		}
 	}
 	return err
@@ -248,7 +248,7 @@ func (r *rolling) follow(ctx context.Context) error {
 // awaitComparison asks for the first registrar's slot file, and imports the list with it.
 func (r *rolling) awaitComparison(ctx context.Context) error {
 	tell := sync.OnceFunc(func() {
-		r.say("Waiting to compare this list with the first registrar's, before anything is imported. Its 'hustings join' must be running.")
+		r.Say("Waiting to compare this list with the first registrar's, before anything is imported. Its 'hustings join' must be running.")
 	})
 	for {
 		if err := r.client.AskForSlots(ctx, r.id); err != nil {
@@ -317,7 +317,7 @@ func (r *rolling) awaitFirst(ctx context.Context) error {
 		}
 		if told != why {
 			told = why
-			r.say("Waiting, since %s. Its 'hustings join' must be running.", why)
+			r.Say("Waiting, since %s. Its 'hustings join' must be running.", why)
 		}
 		if !wait.Sleep(ctx, askEvery) {
 			return context.Cause(ctx)

@@ -113,7 +113,7 @@ func (j *joining) rebuildRoll(ctx context.Context, book *registrar.Book, o impor
 	if err := book.Publish(ctx); err != nil {
 		return err
 	}
-	j.say("The roll of %d slots is rebuilt from the list, with the same codes. Its history is lost, so 'hustings roll send' would mail everyone again. "+
+	j.Say("The roll of %d slots is rebuilt from the list, with the same codes. Its history is lost, so 'hustings roll send' would mail everyone again. "+
 		"Make again each correction that the list lacks, and then send with --vouch.", book.Len())
 	return j.noteSlots(book)
 }

@@ -76,12 +76,12 @@ func (j *joining) takePart(ctx context.Context, id *node.Identity, stages *stage
 		return j.publishRoll(ctx, id)
 	case election.Chair:
 		beside.Wait() // A chair has no further step, during which the confirmation could go.
-		j.say("%s", chairsStep)
+		j.Say("%s", chairsStep)
 		return nil
 	case election.Custodian:
 		err := j.once(ctx, id, custodian.Confirm)
 		if err == nil {
-			j.say("This custodian holds a good share of every mixer's key. Keep this folder offline.")
+			j.Say("This custodian holds a good share of every mixer's key. Keep this folder offline.")
 		}
 		return err
 	}
@@ -98,7 +98,7 @@ func (j *joining) confirmAndHandIn(ctx context.Context, client *setup.Client, id
 
 // askForAnotherManifest hands in the card of a node that cannot run at its new URL, and always fails.
 func (j *joining) askForAnotherManifest(ctx context.Context, id *node.Identity, refusal error) error {
-	j.say("This node cannot run, since %v. If the manifest's URL is a mistake, the officer needs your new card, which is handed in now.", refusal)
+	j.Say("This node cannot run, since %v. If the manifest's URL is a mistake, the officer needs your new card, which is handed in now.", refusal)
 	ctx, cancel := context.WithTimeout(ctx, confirmPatience)
 	defer cancel()
 	// An officer who has already deleted the manifest takes the card, and no confirmation.
@@ -155,7 +155,7 @@ func (j *joining) runNode(ctx context.Context, id *node.Identity, stages *stages
 
 // finishNode shows a mixer's backup. If that fails the node goes on, since it also witnesses the log.
 func (j *joining) finishNode(ctx context.Context, n *node.Node, stages *stages) {
-	j.say("The %s node is running, and its log is %s.", j.Role, filepath.Join(j.Dir, logFile))
+	j.Say("The %s node is running, and its log is %s.", j.Role, filepath.Join(j.Dir, logFile))
 	// The next node must not ask the authority for the same certificate at the same time.
 	if j.Listeners.ACME {
 		if err := n.CheckCertificate(ctx); err != nil && ctx.Err() == nil {
@@ -195,7 +195,7 @@ func (j *joining) once(ctx context.Context, id *node.Identity, step func(context
 			return err
 		}
 		if !told {
-			j.say("Waiting, since %v.", err)
+			j.Say("Waiting, since %v.", err)
 		}
 		wait.Sleep(ctx, askEvery)
 	}
@@ -209,7 +209,7 @@ func (j *joining) awaitStart(ctx context.Context, id *node.Identity) (election.P
 			return status.Phase, nil
 		}
 		if !told {
-			j.say("Waiting for the replicas to run, and for the officer to start the election.")
+			j.Say("Waiting for the replicas to run, and for the officer to start the election.")
 		}
 		if !wait.Sleep(ctx, askEvery) {
 			return 0, context.Cause(ctx)

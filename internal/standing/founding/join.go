@@ -27,10 +27,7 @@ type Joiner struct {
 	Backup string
 	// Key makes the group's key and its backup if need be.
 	Key func(name string) (*partykey.Key, error)
-	// Compare shows the charter, and fails unless the operator has heard its fingerprint from the others.
-	// The namesakes are other parties with a name like this group's, which no other group could know to be false.
-	Compare func(c *charter.Charter, namesakes []string) error
-	Waiting func(error)
+	setup.Comparison
 }
 
 // Run can be repeated.
@@ -88,13 +85,16 @@ func (j *Joiner) Run(ctx context.Context) error {
 	if err := officer.CheckCharter(c); err != nil {
 		return err
 	}
+	if err := officer.WriteCharter(j.Out, c); err != nil {
+		return err
+	}
 	m := c.Sample()
 	var selves []election.Party
 	for _, card := range seat.Cards {
 		self, _ := m.Find(card.SigningKey)
 		selves = append(selves, self)
 	}
-	if err := j.Compare(c, officer.Namesakes(&m, selves...)); err != nil {
+	if err := j.Compare(ctx, c, officer.Namesakes(&m, selves...)); err != nil {
 		return err
 	}
 	return ledger.Adopt(ctx, ".", c)
@@ -102,7 +102,7 @@ func (j *Joiner) Run(ctx context.Context) error {
 
 func (j *Joiner) client(v setup.Invitation, key *partykey.Key) (*setup.Client, error) {
 	client, err := setup.NewClient(v, key)
-	client.Waiting = j.Waiting
+	client.Waiting = func(why error) { j.Say("Waiting, since %v.", why) }
 	return client, err
 }
 
