@@ -20,6 +20,10 @@ A club held one election for each installation, from a terminal. Federations had
 
 **The desk's people are in the journal,** since an old copy of the folder would otherwise bring a revoked link back. They are copied within a second of a change, and not before it is confirmed. Drafts are lost with the machine.
 
+## A trial
+
+Sixty members voted while the server or one of its processes was killed, the journal's share went away, and the club was started from copies that had been taken while it ran, or from nothing. After the stop it lost its folder once more. In both runs every receipt was in the record, each member counted once, and each got one mail.
+
 ## Why the single election's club remains
 
 The plan was to delete it. It has paper ballots, sign-in, reminders and held results, which no call can have yet, and it opens the folders of six releases. The same holds for `hustings join`, with its custodians, fronts and mixers on machines of their own. The three ways share the log's journal, the invitations and the steps of each party. Little else in them is the same work done twice. One comparison of the fingerprint for both kinds of joining saved no lines, and one host for the officer and the secretary would have added some.
