@@ -6,7 +6,7 @@ import { join } from "node:path";
 import { test } from "node:test";
 import { fileURLToPath } from "node:url";
 import { brotliCompressSync } from "node:zlib";
-import { votingPage } from "./bundle.ts";
+import { meetingPage, votingPage } from "./bundle.ts";
 
 const web = fileURLToPath(new URL("..", import.meta.url));
 const page = await votingPage();
@@ -18,8 +18,16 @@ test("the voting page has at most 100 KB compressed", (t) => {
   assert.ok(length <= 100_000);
 });
 
+const UNUSED = /Math\.random|\.cookie|<script [^>]*src|<link rel="(?!icon" href="data:)|url\(|@import/;
+
 test("the voting page has no use for weak randomness, cookies or another file", () => {
-  assert.doesNotMatch(page, /Math\.random|\.cookie|<script [^>]*src|<link rel="(?!icon" href="data:)|url\(|@import/);
+  assert.doesNotMatch(page, UNUSED);
+});
+
+test("the meeting page keeps to the same two rules", async () => {
+  const own = await meetingPage();
+  assert.ok(brotliCompressSync(own).length <= 100_000);
+  assert.doesNotMatch(own, UNUSED);
 });
 
 test("a build in another folder, time zone and locale gives the same bytes", (t) => {

@@ -13,7 +13,7 @@ import { Action, Code, Fact, Heading, Notice } from "../ui/parts.tsx";
 import { Own, useText } from "../ui/text.tsx";
 import { useListeners } from "../ui/watch.ts";
 import { CodePageLinks } from "../vote/codepages.tsx";
-import { joinLetters } from "../vote/letters.ts";
+import { goodCodes, joinLetters } from "../vote/letters.ts";
 import { Message } from "../vote/screen.tsx";
 import { CodeForm, completeSet } from "../vote/welcome.tsx";
 import { RoundCheck } from "./check.tsx";
@@ -35,7 +35,12 @@ function arrive(election: Election, link: Link): View {
   if (link.check) return { is: "checking", member: link.check.member };
   const letters = joinLetters(election, link.codes);
   if (!letters) return { is: "mismatch" };
-  const codes = completeSet(election, link.codes.length > 0 ? letters.typed : meetingCodes().read());
+  // The link may be one that the member has opened before, or may replace one registrar's code.
+  const given = goodCodes(election, letters.typed);
+  const held = goodCodes(election, meetingCodes().read()).filter((own) =>
+    given.every(({ slot, registrar }) => slot === own.slot && registrar !== own.registrar),
+  );
+  const codes = completeSet(election, [...held.map(({ text }) => text), ...letters.typed]);
   if (codes && link.codes.length > 0) linkNote(election, codes).write(["linked"]);
   return codes ? { is: "present", codes } : { is: "entering", typed: letters.typed, more: letters.some.length > 0 };
 }

@@ -104,11 +104,11 @@ export class Seat {
     const { rounds, told, adjourned } = this.news;
     for (const round of rounds.values()) if (round.hasBegun && !this.votes.has(round.number)) this.begin(round);
     for (const vote of this.latestFirst()) {
-      const { number, isOver, isFinal } = vote.round;
+      const { number, isFinal } = vote.round;
       this.note(vote);
-      // A phone that has slept may have missed the end of a round, of which the news no longer tells.
-      const awaited = !isOver || (!isFinal && this.pressed.get(number) === "pending");
-      if (awaited && (adjourned || !told.includes(number))) this.ask(number);
+      // A phone that has slept may have missed the end of a round, of which the news no longer tells. It asks
+      // whether or not its member voted, which the issuer must not learn.
+      if (!isFinal && (adjourned || !told.includes(number))) this.ask(number);
     }
     this.shown = this.current?.round.number ?? this.shown;
     this.onChange();
