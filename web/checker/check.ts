@@ -1,5 +1,5 @@
 /**
- * The second checker: the procedure of docs/specification/checker.md, written from the specification alone.
+ * The second checker: the procedure of docs/specification/checker.md, written from the specification.
  *
  * It shares no code with the Go checker, and uses nothing of Node's or of the DOM. It keeps the record in memory and
  * computes for seconds at a time, so a page must run it in a worker.

@@ -1,5 +1,5 @@
 /** The screen of an open round. One tap chooses, and a second casts. */
-import { useState } from "preact/hooks";
+import { useLayoutEffect, useState } from "preact/hooks";
 import { Changes } from "../protocol/changes.ts";
 import type { Marks } from "../protocol/marks.ts";
 import { Heading, Icon, Notice } from "../ui/parts.tsx";
@@ -38,6 +38,10 @@ export function Ballot({ vote }: { vote: Vote }) {
   const [doubt, setDoubt] = useState<"blank" | "confirmed" | "short">();
   const short = questions.some(hasTooFew);
   const blank = questions.some(({ marked }) => marked.length === 0);
+  // If another tab casts other choices first, this one must say so.
+  useLayoutEffect(() => {
+    if (marks.flat().length > 0) voter.show(marks);
+  });
   function mark(marks: Marks) {
     setDoubt(undefined);
     vote.mark(marks);

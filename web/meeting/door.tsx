@@ -62,6 +62,7 @@ export function Door({ board, link }: { board: Board; link: Link }) {
   });
   useListeners(
     (signal) => {
+      if (view?.is === "entering") meetingCodes().write([]); // A reload must not give one member another's place.
       if (view?.is !== "present") return;
       meetingCodes().write(view.codes.map(({ text }) => text));
       acrossLetters.write([]);

@@ -32,9 +32,8 @@ export function Hall({ board, codes, onLeave, onNewCode }: HallProps) {
   const vote = adjourned ? undefined : seat.current;
   const outcome = vote?.outcome;
   const [cutOff, yields] = [connection === "lost" && !adjourned, seat.yields && !adjourned];
-  const others = seat.awaiting.filter((other) => other !== vote);
   // The ballot below has moved.
-  useLayoutEffect(() => guardTaps(), [cutOff, others.length]);
+  useLayoutEffect(() => guardTaps(), [cutOff]);
   // To cast here is to choose this device.
   useLayoutEffect(() => {
     if (outcome === "casting") seat.setYielding(false);
@@ -75,11 +74,6 @@ export function Hall({ board, codes, onLeave, onNewCode }: HallProps) {
     <div class="stack narrow hall">
       <div role="status">{cutOff && <Notice tone="warn">{t("cutOff")}</Notice>}</div>
       <Setbacks seat={seat} shown={vote} />
-      {others.map((other) => (
-        <button key={other.round.number} class="news link info" onClick={() => seat.show(other)}>
-          <Icon name="info" /> {t("alsoOpen", { n: other.round.number })}
-        </button>
-      ))}
       {screen()}
       {yields && (
         <Notice tone="info">

@@ -57,16 +57,6 @@ export class Seat {
     return vote?.round.isOver === false ? vote : (this.latestFirst().find(({ round }) => !round.isOver) ?? vote);
   }
 
-  /** The votes that the member can still cast. The chair may have several rounds open. */
-  get awaiting(): Vote[] {
-    return this.latestFirst().filter(({ outcome }) => outcome === "marking");
-  }
-
-  show({ round }: Vote): void {
-    this.shown = round.number;
-    this.onChange();
-  }
-
   /** The votes in which the member pressed Cast, the latest first. A new page has only some until `recallAll`. */
   get ballots(): Vote[] {
     return this.latestFirst().filter(({ round }) => this.pressed.has(round.number));

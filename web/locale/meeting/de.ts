@@ -12,7 +12,6 @@ export const de: MeetingMessages = {
   cutOff:
     "Diese Seite hat die Verbindung verloren und ist vielleicht nicht auf dem neuesten Stand. Sie versucht es weiter.",
   roundNumber: "Abstimmung {n}",
-  alsoOpen: "Abstimmung {n} läuft ebenfalls. Dorthin wechseln",
   roundClosing: "Die Abstimmung endet gleich",
   roundSending: "Lassen Sie diese Seite bis zum Beleg offen.",
   roundSaved: "Er kam rechtzeitig an. Danke für Ihre Stimme.",

@@ -8,7 +8,6 @@ export const en = {
   connecting: "Connecting to the meeting…",
   cutOff: "This page has lost its connection, so it may be behind the meeting. It keeps trying.",
   roundNumber: "Vote {n}",
-  alsoOpen: "Vote {n} is open too. Go to it",
   roundClosing: "Voting is about to close",
   roundSending: "Keep this page open for your receipt.",
   roundSaved: "It arrived in time. Thank you for voting.",

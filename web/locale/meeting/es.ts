@@ -10,7 +10,6 @@ export const es: MeetingMessages = {
   connecting: "Conectando con la asamblea…",
   cutOff: "Esta página ha perdido la conexión y puede ir por detrás de la asamblea. Sigue intentándolo.",
   roundNumber: "Votación {n}",
-  alsoOpen: "La votación {n} también está abierta. Ir a ella",
   roundClosing: "La votación está a punto de cerrarse",
   roundSending: "Mantenga esta página abierta hasta tener su recibo.",
   roundSaved: "Llegó a tiempo. Gracias por votar.",

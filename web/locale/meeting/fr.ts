@@ -10,7 +10,6 @@ export const fr: MeetingMessages = {
   connecting: "Connexion à l’assemblée…",
   cutOff: "Cette page a perdu la connexion, et peut être en retard sur l’assemblée. Elle continue d’essayer.",
   roundNumber: "Vote nº {n}",
-  alsoOpen: "Le vote nº {n} est ouvert aussi. Y aller",
   roundClosing: "Le vote va être clos",
   roundSending: "Gardez cette page ouverte jusqu’au reçu.",
   roundSaved: "Il est arrivé à temps. Merci d’avoir voté.",

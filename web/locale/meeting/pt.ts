@@ -10,7 +10,6 @@ export const pt: MeetingMessages = {
   connecting: "Conectando à assembleia…",
   cutOff: "Esta página perdeu a conexão e pode estar atrasada em relação à assembleia. Ela continua tentando.",
   roundNumber: "Votação {n}",
-  alsoOpen: "A votação {n} também está aberta. Ir para ela",
   roundClosing: "A votação está prestes a se encerrar",
   roundSending: "Mantenha esta página aberta até o comprovante.",
   roundSaved: "Ela chegou a tempo. Agradecemos o seu voto.",
