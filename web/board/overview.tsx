@@ -65,6 +65,8 @@ export function Overview({ board, live }: { board: Board; live: LivePoll }) {
   );
   const checking = useChecking(board);
   const failed = !!error;
+  // A meeting's own log has no ballots, so only what concerns its servers is shown.
+  const meeting = !!election.manifest.meeting;
   const replaced = isReplaced(error);
   const final = status?.phase === "final";
   // Replicas that wait for one another to start have no status yet, but do have a checklist.
@@ -96,6 +98,7 @@ export function Overview({ board, live }: { board: Board; live: LivePoll }) {
           {t("forgedReportText")}
         </Notice>
       )}
+      {meeting && <Notice tone="info">{t("meetingResults")}</Notice>}
       <Risks board={board} final={final} />
       {status ? (
         <PhasePanel election={election} status={status} poll={poll} stale={failed} />
@@ -103,7 +106,7 @@ export function Overview({ board, live }: { board: Board; live: LivePoll }) {
         <Busy label="loading" />
       )}
       {settingUp && <Checklist board={board} />}
-      {status && (
+      {status && !meeting && (
         <>
           {final && poll && <ResultPanels board={board} checking={checking} />}
           {poll && <ChangesPanel manifest={election.manifest} poll={poll} />}
@@ -115,7 +118,7 @@ export function Overview({ board, live }: { board: Board; live: LivePoll }) {
           )}
         </>
       )}
-      <MemberChecks board={board} poll={poll} />
+      {!meeting && <MemberChecks board={board} poll={poll} />}
       {status && (
         <>
           <div class="columns">
@@ -126,7 +129,7 @@ export function Overview({ board, live }: { board: Board; live: LivePoll }) {
           {!settingUp && <Checklist board={board} />}
         </>
       )}
-      {!replaced && <Verify board={board} final={final} agreement={agreement} checking={checking} />}
+      {!replaced && !meeting && <Verify board={board} final={final} agreement={agreement} checking={checking} />}
     </div>
   );
 }

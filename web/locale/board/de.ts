@@ -47,6 +47,8 @@ export const de: BoardMessages = {
   changeRoll:
     "Das Wählerverzeichnis wurde nach seiner Freigabe geändert. Alle, die es führen, haben zugestimmt. Aufgenommene Mitglieder: {added}. Gestrichene Mitglieder: {struck}.",
   waitingFor: "Es wird gewartet auf: {names}",
+  meetingResults:
+    "Dies ist eine Versammlung. Die Versammlungsleitung verkündet jedes Ergebnis, und die Niederschrift nennt sie alle. Danach lässt sich jede Abstimmung und jeder Beleg mit dem Befehl „hustings verify“ prüfen.",
   goVote: "Zur Stimmabgabe",
   turnout: "Beteiligung",
   members: "Mitglieder",

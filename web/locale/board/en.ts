@@ -43,6 +43,8 @@ export const en = {
   changeRoll:
     "The list of voters changed after it was approved, and all who keep it agreed. Members added: {added}. Members struck out: {struck}.",
   waitingFor: "Waiting for: {names}",
+  meetingResults:
+    "This is a meeting. The chair announces each vote’s result, and the minutes list them all. Afterwards, anyone can check every vote and any receipt with the command “hustings verify”.",
   goVote: "Go to the voting page",
   turnout: "Turnout",
   members: "Members",

@@ -46,6 +46,8 @@ export const es: BoardMessages = {
   changeRoll:
     "La lista de votantes cambió después de aprobarse, con el acuerdo de todos los que la llevan. Altas: {added}. Bajas: {struck}.",
   waitingFor: "A la espera de: {names}",
+  meetingResults:
+    "Esto es una asamblea. La presidencia anuncia el resultado de cada votación, y el acta los recoge todos. Después, cualquiera puede comprobar cada votación y cualquier recibo con el comando «hustings verify».",
   goVote: "Ir a la página de votación",
   turnout: "Participación",
   members: "Miembros",

@@ -47,6 +47,8 @@ export const fr: BoardMessages = {
   changeRoll:
     "La liste électorale a changé après son approbation, avec l’accord de tous ceux qui la tiennent. Membres ajoutés : {added}. Membres radiés : {struck}.",
   waitingFor: "En attente de : {names}",
+  meetingResults:
+    "Ceci est une assemblée. La présidence annonce le résultat de chaque vote, et le procès-verbal les reprend tous. Ensuite, chacun peut vérifier tous les votes et n’importe quel reçu avec la commande « hustings verify ».",
   goVote: "Aller à la page de vote",
   turnout: "Participation",
   members: "Membres",

@@ -45,6 +45,8 @@ export const pt: BoardMessages = {
   changeRoll:
     "A lista de votantes mudou depois de aprovada, com o acordo de todos os que a mantêm. Membros incluídos: {added}. Membros excluídos: {struck}.",
   waitingFor: "Aguardando: {names}",
+  meetingResults:
+    "Esta é uma assembleia. A presidência anuncia o resultado de cada votação, e a ata traz todos eles. Depois, qualquer pessoa pode verificar cada votação e qualquer comprovante com o comando “hustings verify”.",
   goVote: "Ir para a página de votação",
   turnout: "Participação",
   members: "Membros",
