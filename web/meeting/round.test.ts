@@ -26,7 +26,11 @@ function entriesOf(files: Files, folder: string, ...kinds: Kind[]): Uint8Array[]
 const STEPS: Kind[] = ["open", "stop", "close", "void", "result"];
 const notices = entriesOf(good, "", "notice");
 const logs = [entriesOf(good, "r/1/", ...STEPS), entriesOf(good, "r/2/", ...STEPS)];
-const foreign = [...entriesOf(reworded, "r/1/", ...STEPS), ...entriesOf(good, "", "open", "adjourn")];
+const foreign = [
+  ...entriesOf(good, "r/2/", "stop", "start", "approve"),
+  ...entriesOf(reworded, "r/1/", ...STEPS),
+  ...entriesOf(good, "", "open", "adjourn"),
+];
 
 const roundOf = (notice: Uint8Array) => new Round(meeting, authenticate(meeting, ["notice"], base64(notice)));
 const isRefusal = (error: unknown) => error instanceof Failure || error instanceof RangeError;
