@@ -2,7 +2,8 @@
 import { useLayoutEffect, useMemo, useState } from "preact/hooks";
 import type { Board } from "../client/board.ts";
 import type { Code } from "../protocol/code.ts";
-import { Action, Busy, Icon, Notice } from "../ui/parts.tsx";
+import { Action, Busy, Fact, Icon, Notice } from "../ui/parts.tsx";
+import { secondsUntil } from "../ui/poll.ts";
 import { guardTaps } from "../ui/taps.ts";
 import { useText } from "../ui/text.tsx";
 import { useTask } from "../ui/watch.ts";
@@ -22,7 +23,8 @@ interface HallProps {
 }
 
 export function Hall({ board, codes, onLeave, onNewCode }: HallProps) {
-  const { t } = useText();
+  const { t, time } = useText();
+  const { opens } = board.election.manifest;
   const [, setChanges] = useState(0);
   const life = useMemo(() => new AbortController(), []);
   useLayoutEffect(() => () => life.abort(), []);
@@ -58,6 +60,11 @@ export function Hall({ board, codes, onLeave, onNewCode }: HallProps) {
     if (!vote) {
       return (
         <Message tone="good" title="presentTitle" text="presentText">
+          {secondsUntil(opens) > 0 && (
+            <dl class="facts">
+              <Fact label="opens">{time(opens)}</Fact>
+            </dl>
+          )}
           <p class="muted">{t("enterOnce")}</p>
         </Message>
       );
