@@ -3,8 +3,8 @@ package election_test
 import (
 	"bytes"
 	"flag"
-	"strings"
 	"slices"
+	"strings"
 	"testing"
 
 	"hustings/internal/crypto/group"
