@@ -8,7 +8,6 @@ import (
 	"hustings/internal/protocol/election"
 	"hustings/internal/rehearsal/loadgen"
 	"hustings/internal/server/partykey"
-	"hustings/internal/server/site"
 	"hustings/internal/transport/addressbook"
 )
 
@@ -42,14 +41,6 @@ type Cluster struct {
 	Codes [][]string
 
 	runner *runner
-}
-
-// Page returns the URL of the first replica, which serves the web pages.
-func (v Cluster) Page() string { return v.Network.Nodes[replica(0)].Public }
-
-// Link returns the link with which a guest votes.
-func (v Cluster) Link(guest int) string {
-	return site.NewHosts(v.Election, v.Network).Links(0, "", v.Codes[guest]...).Own.URL
 }
 
 // Trace has a generated device vote in a guest's place, and returns its requests.

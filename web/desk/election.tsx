@@ -151,7 +151,10 @@ export function ElectionScreen({ name, overview }: { name: string; overview: Ove
         (state.stuck ? (
           <Notice tone="bad">{waiting}</Notice>
         ) : (
-          <p class={isResting ? "muted" : "busy prose"}>{capital(waiting) || "Giving the call to every group…"}</p>
+          <p class={isResting ? "muted" : "busy prose"}>
+            {capital(waiting) ||
+              (stage === "called" ? "Giving the call to every group…" : "Asking the election’s servers…")}
+          </p>
         ))}
       {!isOver && <Consent {...state} />}
       {state.meeting && <MeetingLinks {...state} />}

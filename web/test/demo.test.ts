@@ -62,7 +62,6 @@ test("an officer holds two overlapping elections, from the call to the declarati
   });
   const demoLink = await demo.printed(/http:\S+#key=\S+/);
   const calendar = await demo.printed(/http:\S+\/$/);
-  await (await open(demoLink)).getByRole("link", { name: "The annual election" }).waitFor();
   for (const name of ["keys", "charter.json"])
     cpSync(join(dir, "demo/secretary", name), join(folder, name), { recursive: true });
   desk = serve();
@@ -200,6 +199,7 @@ test("an officer holds two overlapping elections, from the call to the declarati
   await member.goto(late);
   await shows(member, "resultSigned");
 
+  await (await open(demoLink)).getByRole("link", { name: "The annual election" }).waitFor();
   await follow(secretary, "People");
   await click(secretary, "Revoke the link of Bo");
   await click(secretary, "Revoke it");

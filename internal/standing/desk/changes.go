@@ -1,6 +1,7 @@
 package desk
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -88,7 +89,8 @@ func (c *call) change(ctx context.Context, p person, o order) (reply, error) {
 	} else if err != nil {
 		return reply{}, err
 	}
-	return reply{Effect: change.Effect}, c.record(p, change.Effect)
+	deeds := map[string]string{"stop": "Stopped the poll.", "end": "Ended the poll in an outage."}
+	return reply{Effect: change.Effect}, c.record(p, cmp.Or(deeds[o.Do], change.Effect))
 }
 
 func (c *call) make(ctx context.Context, id *node.Identity, change officer.Change) error {
