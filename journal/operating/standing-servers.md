@@ -47,7 +47,7 @@ All are single runs of `hustings rehearse` on four cores of a machine whose othe
 
 An election of 10,000 members opened 4.6 s after its call when alone, and 6.4 s after it beside three open ones. All four were then verified within 3.7 s of their closes, although a mixer's folder had been wiped. Seven calls within 22 s overloaded the four cores, and took up to 51 s to open. That was before the second row's change, and showed that the servers' questions to one another were half of the cost.
 
-With three replicas, issuers and mixers, 1,500 voters of whom 600 came in the last 2.5 s cost 50 processor seconds under a charter, and 40 without. Their median wait was 80 ms against 55, and the p99 680 ms against 125, with the registrars' 6,000 mails on the same cores. Fifty elections on 32 cores have not been measured. By these figures they fit while they are idle, and not if all are in their last minute at once. An election of the standard cluster held about 1.2 GiB, counting shared pages once for each process.
+With three replicas, issuers and mixers, 1,500 voters of whom 600 came in the last 2.5 s cost 50 processor seconds under a charter, and 40 without. Their median wait was 80 ms against 55, and the p99 680 ms against 125, with the registrars' 6,000 mails on the same cores. [Fifty elections on 32 cores](trials/fifty-elections.md) have a trial of their own. An election of the standard cluster held about 1.2 GiB, counting shared pages once for each process.
 
 ## What went wrong
 

@@ -1,0 +1,33 @@
+# Fifty elections on one machine
+
+The target was fifty elections at once on 32 cores, with 1,000 voters a second in one and 20 a second among the rest. The large one's voters should wait at most 1.5 times as long as alone, and each small one should be verified within 10 s of its close.
+
+Each run was `hustings rehearse` with `elections`, on a 32-core AMD EPYC that ran every group, the voters and a checker for each election. Runs of the large election alone alternated with runs of all fifty, three of each. One line of the workload's code was changed, so that voters came at an even rate, and not 40% of them in the last twelfth.
+
+## The standard cluster of 22 groups misses it
+
+Forty-eight elections of 50 to 400 members were called within 42 s, one of 10,000 members at 45 s, and the large one of 40,000 at 55 s. The small ones were to close between 125 and 185 s. A replica's group had its server killed for 5 s during the large poll, and another's was wiped before the small ones closed.
+
+| | the large one alone | all fifty |
+| --- | --- | --- |
+| opened | 2.8, 2.9 and 4.1 s after its call | only 31, 34 and 34 elections |
+| wait at about 900 voters a second, median | 116, 122 and 177 ms | no report |
+| the same, p99 | 196, 194 and 909 ms | no report |
+| from the close to verified | 3.1, 3.2 and 4.7 s | 26, 32 and 29 were verified when the run was cut off at 290 s, the last about 2 minutes after its closing time |
+| processor seconds | 767, 797 and 938 | 8,700 to 8,770 |
+
+The worst run alone lost up to a quarter of its processor time to other tenants. Alone, all 40,000 ballots were saved and counted each time. With fifty, the cores were full from the first half minute to the end, and 40% of their time was the kernel's. Those runs were cut off before their histories were checked, so they show nothing about lost ballots.
+
+## Why
+
+These are the cores that one election takes, over all its nodes and the groups' servers. Each is one run of two small elections on four cores of a busy machine.
+
+| | 22 groups | 12 groups |
+| --- | --- | --- |
+| processor seconds from the call to the open poll | 13 | 4.5 |
+| cores while it [rests](../../board/an-idle-election-rests.md) | 0.09 | |
+| cores in the last two minutes, with the test votes | 0.47 | 0.21 |
+
+The guess had been that the small polls would rest. But a board rests only after 5 s without work, and 20 voters a second give each of 49 polls one every 2.5 s. Polls of three minutes also spend most of their time under test votes. So 49 of them need 23 cores, the large one 11, and the calls 15 more while they last. No tuning of the groups' servers closes that gap, since they take only a sixth of it. It needs a board that is cheap while it is awake, or rests sooner.
+
+A real federation spreads those cores over its groups' machines. A replica's group pays about 0.05 cores for each poll that is awake.
