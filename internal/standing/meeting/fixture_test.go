@@ -43,9 +43,9 @@ type round struct {
 	hall *hall
 }
 
-func newHall(t *testing.T, classes ...election.ClassSpec) *hall {
+func newHall(t *testing.T, replicas, mixers int, classes ...election.ClassSpec) *hall {
 	h := &hall{t: t, Cluster: clustertest.New(t, electiontest.Config{
-		Members: members, Registrars: 1, Replicas: 5, Issuers: 3, Intakes: 1, Mixers: 4, Classes: classes,
+		Members: members, Registrars: 1, Replicas: replicas, Issuers: 3, Intakes: 1, Mixers: mixers, Classes: classes,
 		Edit: func(m *election.Manifest) {
 			m.Meeting, m.Contests, m.ClosesByHand, m.GraceSeconds = &election.MeetingTerms{Omission: true}, nil, false, 0
 		},
@@ -95,7 +95,9 @@ func (h *hall) start(p election.Party) {
 				return intake.Run(ctx, n)
 			}
 			return mixer.Run(ctx, n)
-		}, func(_ context.Context, _ *node.Node, _ *election.Election, _ string, export func() error) error { return export() })
+		}, func(_ context.Context, _ *node.Node, _ *election.Election, _ string, export func() error) error {
+			return export()
+		})
 	})
 }
 

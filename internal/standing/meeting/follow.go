@@ -18,6 +18,8 @@ type meetingLog struct {
 	// copied holds the registrars' entries that each round needs.
 	copied [][]byte
 	rounds []*round
+	// filed holds the numbers of those that are, in that order.
+	filed []int
 	// countdowns has each round's latest. announced counts all of them, and the adjournment.
 	countdowns  map[int][]byte
 	announced   int
@@ -105,6 +107,7 @@ func (log *meetingLog) add(e *election.Election, raw []byte) error {
 		r.named[x.Ending]++
 		if r.named[x.Ending] == election.Majority(len(e.Replicas)) {
 			close(r.filed)
+			log.filed = append(log.filed, x.Number)
 		}
 	case *election.Adjourn:
 		log.adjournment = raw

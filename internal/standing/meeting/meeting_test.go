@@ -46,7 +46,7 @@ func (h *hall) export() string {
 
 func TestAMeetingCountsEachRoundUnderOneSetOfCodes(t *testing.T) {
 	t.Parallel()
-	h := newHall(t, election.ClassSpec{ID: "full", Title: "Full", Weight: 1}, election.ClassSpec{ID: "associate", Title: "Associate", Weight: 1})
+	h := newHall(t, 3, 2, election.ClassSpec{ID: "full", Title: "Full", Weight: 1}, election.ClassSpec{ID: "associate", Title: "Associate", Weight: 1})
 	main := h.prepare(motion("The motion"))
 	amendment := h.prepare(motion("An amendment from the floor", "full")).put()
 
@@ -139,7 +139,7 @@ func TestAMeetingCountsEachRoundUnderOneSetOfCodes(t *testing.T) {
 
 func TestAMeetingGoesOnWithoutALostGroup(t *testing.T) {
 	t.Parallel()
-	h := newHall(t)
+	h := newHall(t, 5, 4) // With three mixers, the board could not lose both a replica and a mixer.
 	blocked := h.prepare(motion("The motion")).put()
 	blocked.vote(h.code(0, 0), yes)
 	lost := []election.Party{party(election.Board, 1), party(election.Issuer, 1), party(election.Mixer, 1)}

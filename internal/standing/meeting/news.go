@@ -19,8 +19,8 @@ import (
 )
 
 const (
-	// lastEnded is how many rounds that are no longer open stay in the news.
-	lastEnded = 4
+	// lastFiled is how many filed rounds stay in the news. They go by the order of filing, since a low number can be put late.
+	lastFiled = 2
 	// Devices spread their claims so that the whole roll would make claimsPerSecond, but over no more than longestSpreadMS.
 	claimsPerSecond, longestSpreadMS = 5000, 20_000
 )
@@ -138,19 +138,17 @@ func makeNews(log meetingLog, seen map[int]seenRound, class int) meetingapi.News
 	news := meetingapi.News{
 		Serial: log.announced, Rounds: []meetingapi.Round{}, Adjournment: log.adjournment, SpreadMS: min(1000*log.members/claimsPerSecond, longestSpreadMS),
 	}
-	ended := 0
-	for _, r := range slices.Backward(log.rounds) {
+	old := log.filed[:max(0, len(log.filed)-lastFiled)]
+	for _, r := range log.rounds {
 		s := seen[r.number()]
 		news.Serial += serialOf[s.state]
 		switch {
 		case s.state == meetingapi.Open:
 			news.Rounds = append(news.Rounds, describe(log, r, s, class))
-		case s.state > meetingapi.Open && ended < lastEnded:
+		case s.state > meetingapi.Open && !slices.Contains(old, r.number()):
 			news.Rounds = append(news.Rounds, meetingapi.Round{Number: r.number(), Entries: s.entries})
-			ended++
 		}
 	}
-	slices.Reverse(news.Rounds)
 	return news
 }
 
