@@ -31,7 +31,9 @@ interface NextProps {
 function NextVote({ meeting, draft, setDraft, onKeep, onSent }: NextProps) {
   const { run, outcome } = useOrder();
   const given = { questions: draft.map(tidy) };
-  const clear = () => setDraft([{ ...BLANK, quorum: draft[0]?.quorum }]);
+  // A meeting's motions usually share one quorum, so the form keeps the last one's.
+  const asked = [...draft, ...putRounds(meeting).flatMap(({ contests }) => contests)];
+  const clear = () => setDraft([{ ...BLANK, quorum: asked.find(({ rule }) => rule === "motion")?.quorum }]);
   function submit(event: SubmitEvent) {
     event.preventDefault();
     const { value } = event.submitter as HTMLButtonElement;

@@ -35,6 +35,8 @@ export interface Outcome {
 }
 
 export interface Contest extends Question {
+  /** The titles of its `classes`. */
+  readonly voters?: readonly string[];
   /** How many of its electorate are present, and how many its quorum needs. */
   readonly present: number;
   readonly needed?: number;
@@ -160,9 +162,12 @@ export const STAGES: Readonly<Record<Stage, string>> = {
   wrong: "Failed its check",
 };
 
-/** Says how a contest is marked and decided. */
-export function describe({ rule, majority, seats = 1 }: Question): string {
+function kindOf({ rule, majority, seats = 1 }: Question): string {
   if (rule === "motion") return majority ? `A motion that needs a majority of ${majority}` : "A motion";
   const places = seats === 1 ? "one place" : `${seats} places`;
   return rule === "approval" ? `An election to ${places}, by most marks` : `An election to ${places}, by ranking`;
 }
+
+/** Says how a contest is decided, and by whom. */
+export const describe = (contest: Contest) =>
+  kindOf(contest) + (contest.voters ? `, for ${listed(contest.voters)} only` : "");

@@ -46,7 +46,7 @@ func (c *Chair) Close(ctx context.Context, number int, countdown time.Duration) 
 
 // CountDown tells the hall when an open round will close. Run closes it then, unless members cannot vote at that moment.
 func (c *Chair) CountDown(ctx context.Context, number int, left time.Duration) error {
-	return c.postCountdown(ctx, number, time.Now().Add(left).Round(time.Second).Unix())
+	return c.postCountdown(ctx, number, time.Now().Add(left).Unix())
 }
 
 // KeepOpen calls a countdown off.

@@ -134,7 +134,7 @@ func (c *Chair) check(ctx context.Context, r Round) error {
 	running, stop := context.WithCancel(ctx)
 	defer stop()
 	go c.closeWhenDue(running, r.Number)
-	urls := r.id.Network.URLs(r.id.Election, election.Board)
+	urls := r.recordURLs(c.State.Load().Lost)
 	o := audit.Options{
 		Election: r.id.Election.ID.String(), Follow: true, Mirrors: urls[1:], AllowInsecure: true, // The charter fixes the suite.
 		Client:  client,
@@ -153,6 +153,19 @@ func (c *Chair) check(ctx context.Context, r Round) error {
 			return err
 		}
 	}
+}
+
+// recordURLs puts the lost groups last, since a check waits for the first server before it asks the next.
+func (r Round) recordURLs(lost []string) []string {
+	var working, others []string
+	for i, url := range r.id.Network.URLs(r.id.Election, election.Board) {
+		if slices.Contains(lost, r.id.Election.Replicas[i].Name) {
+			others = append(others, url)
+		} else {
+			working = append(working, url)
+		}
+	}
+	return append(working, others...)
 }
 
 // client lets all rounds share the connections to a group's server.

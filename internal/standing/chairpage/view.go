@@ -38,6 +38,8 @@ type round struct {
 
 type contest struct {
 	question
+	// Voters holds the titles of the classes that may vote, unless all may.
+	Voters  []string `json:"voters,omitempty"`
 	Present int      `json:"present"`
 	Needed  int      `json:"needed,omitempty"`
 	Outcome *outcome `json:"outcome,omitempty"`
@@ -76,6 +78,11 @@ func viewOf(e *election.Election, s chair.State) view {
 		for i, listed := range r.Contests {
 			electorate := r.Electorate(listed)
 			c := contest{question: questionOf(listed), Present: electorate.Claims, Needed: listed.Quorum.Members(electorate.Members)}
+			for _, class := range e.ClassList {
+				if slices.Contains(listed.Classes, class.ID) {
+					c.Voters = append(c.Voters, class.Title)
+				}
+			}
 			if r.Stage == chair.Verified {
 				c.Outcome = outcomeOf(r.Report, i)
 			}
@@ -95,6 +102,9 @@ func outcomeOf(r *audit.Report, index int) *outcome {
 	}
 	if len(result.Stages) > 1 {
 		o.Caption = "The highest total that each reached in the " + count.Plural(len(result.Stages), "stage") + " of the count."
+	}
+	if result.ValidVotes != result.Valid {
+		o.Caption = strings.TrimSpace(o.Caption + " Votes are weighted by class.")
 	}
 	for _, option := range result.Entered() {
 		best := slices.MaxFunc(result.Stages, func(a, b count.Stage) int { return a.Total(option).Compare(b.Total(option)) }).Total(option)
