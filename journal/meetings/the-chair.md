@@ -36,6 +36,7 @@ That did not pay for a second reader. Only the groups' health is asked for on a 
 - A countdown that was called off and begun again within one second had the same time as the first. The log took it for a repeat, and the vote never closed. Only a real browser was quick enough to show it.
 - With a countdown, an outage and six-figure numbers at once, the screen's side panel overflowed at 1280 by 720.
 - Enter in the title field would have put a half-written motion, since a browser presses a form's first button. A disabled button now comes first.
+- With one of five groups frozen and omitted, an unprepared Put took 3.9 to 4.4 s, against 1.5 s. The guess was the checker, which waits a second for its first server, twice. It now asks lost groups last, and that gained nothing: 2.5 to 3.2 s pass while the round's nodes make their keys.
 
 ## Left out
 
