@@ -62,7 +62,7 @@ func (c *standingClub) startIn(folder string, open ...string) {
 
 // crash kills the server, and waits for its processes, which end with it.
 func (c *standingClub) crash() {
-	c.run("", `children=$(cat /proc/$(cat pid)/task/*/children); kill -9 $(cat pid)
+	c.run("", `kill -STOP $(cat pid); children=$(cat /proc/$(cat pid)/task/*/children || true); kill -9 $(cat pid)
 		for child in $children; do while grep -qs '^State:.[^Z]' /proc/$child/status; do sleep 0.05; done; done`)
 	_ = c.server.wait()
 }

@@ -152,7 +152,7 @@ var ErrTwin = errors.New("another copy of this server is running: go on with onl
 
 // CheckNoTwin fails if a server answers at a group's URL already. So an old machine that reboots does not stop the one that members reach.
 func CheckNoTwin(ctx context.Context, url string) error {
-	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
+	ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
 	defer cancel()
 	if _, silence := groupapi.Charter(ctx, url, election.Hash{}, true); silence == nil {
 		return fmt.Errorf("%s answers, so %w", url, ErrTwin)
