@@ -95,7 +95,9 @@ func (h *hall) start(p election.Party) {
 				return intake.Run(ctx, n)
 			}
 			return mixer.Run(ctx, n)
-		}, func(_ context.Context, _ *node.Node, _ *election.Election, _ string, export func() error) error { return export() })
+		}, func(_ context.Context, _ *node.Node, _ *election.Election, _ string, export func() error) error {
+			return export()
+		})
 	})
 }
 
