@@ -167,7 +167,7 @@ func TestAStandingClubCallsOffWhatASnapshotHasLost(t *testing.T) {
 	c.check(errors.Join(err, answer.Body.Close()))
 	c.contains(string(said), "the election has ended")
 	c.awaitText("/calls", "receipt shows that the club has lost a ballot")
-	c.contains(c.get(c.url("club")+"/vote/"+noted+"/"), "the backup shows that the election had gone further")
+	c.awaitText("/vote/"+noted+"/", "the backup shows that the election had gone further")
 }
 
 // The machine is lost once between two votes, and an old copy takes over during one.

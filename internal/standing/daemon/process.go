@@ -94,8 +94,8 @@ func (d *daemon) supervise(ctx context.Context, name string, role election.Role,
 		case blocked && said == stale:
 			rebuild()
 			return nil
-		case blocked:
-			return d.callOff(ctx, name, said)
+		case blocked: // Members may have codes, although a journal that has gone back shows no approval. So the page of elections must list it.
+			return errors.Join(d.reach(ctx, name, election.Approved), d.callOff(ctx, name, said))
 		}
 		d.metrics.restarts.WithLabelValues(string(role)).Inc()
 		return errors.Join(errors.New("its process has ended, and is started again"), err)
