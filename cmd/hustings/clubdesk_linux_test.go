@@ -62,7 +62,7 @@ func (c *standingClub) startIn(folder string, open ...string) {
 
 // crash kills the server, and waits for its processes, which end with it.
 func (c *standingClub) crash() {
-	c.run("", `children=$(cat /proc/$(cat pid)/task/*/children); kill -9 $(cat pid)
+	c.run("", `kill -STOP $(cat pid); children=$(cat /proc/$(cat pid)/task/*/children || true); kill -9 $(cat pid)
 		for child in $children; do while grep -qs '^State:.[^Z]' /proc/$child/status; do sleep 0.05; done; done`)
 	_ = c.server.wait()
 }
@@ -167,9 +167,7 @@ func TestAStandingClubCallsOffWhatASnapshotHasLost(t *testing.T) {
 	c.check(errors.Join(err, answer.Body.Close()))
 	c.contains(string(said), "the election has ended")
 	c.awaitText("/calls", "receipt shows that the club has lost a ballot")
-	if page := c.get(c.url("club") + "/vote/" + noted + "/"); page != "" {
-		t.Error("an election that has lost a ballot still serves its page")
-	}
+	c.awaitText("/vote/"+noted+"/", "the backup shows that the election had gone further")
 }
 
 // The machine is lost once between two votes, and an old copy takes over during one.
