@@ -239,8 +239,11 @@ func (h *Handler[E]) noteOutcome(j *job, took time.Duration) {
 		return
 	}
 	h.answered = now
-	h.pace.count()
-	h.usual += (took - h.usual) / 16
+	// A latecomer is refused at once. A crowd of them would widen the window, and have devices send their claims twice, just as the poll closes.
+	if j.err == nil || boardapi.ProblemOf(j.err).Code != election.TooLate {
+		h.pace.count()
+		h.usual += (took - h.usual) / 16
+	}
 	if took > hedge.AnswerTime {
 		h.failed = now
 	}

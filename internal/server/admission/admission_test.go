@@ -288,3 +288,25 @@ func FuzzVoterRequest(f *testing.F) {
 		}
 	})
 }
+
+// Latecomers are refused at once, which says nothing of how many members the node can serve, or how soon.
+func TestLatecomersLeaveTheWindowAsItIs(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var refusal error
+		d := newHandler(t, func(context.Context) error {
+			if refusal == nil {
+				time.Sleep(time.Second)
+			}
+			return refusal
+		})
+		d.sendClaim(0)
+		before := d.Window()
+		refusal = &election.Refusal{Reason: election.TooLate}
+		for slot := range 100 {
+			d.sendClaim(1 + slot)
+		}
+		if after := d.Window(); after != before {
+			t.Errorf("the window went from %+v to %+v", before, after)
+		}
+	})
+}
