@@ -27,9 +27,6 @@ const (
 
 // TuneServer suits the process to a node's work, until ctx ends.
 func TuneServer(ctx context.Context) {
-	if err := spareWakings(); err != nil {
-		slog.Debug("cannot lengthen the timers' slack, and will wake more often", "error", err)
-	}
 	go TuneCollector(ctx)
 	go func() {
 		if err := followLoad(ctx); err != nil {

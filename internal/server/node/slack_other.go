@@ -2,5 +2,7 @@
 
 package node
 
+import "time"
+
 // spareWakings does something only on Linux.
-func spareWakings() error { return nil }
+func spareWakings(time.Duration) error { return nil }

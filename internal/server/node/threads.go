@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"log/slog"
 	"math"
 	"slices"
 	"time"
@@ -23,6 +24,8 @@ const (
 	fullShare = 0.85
 	// With longQueue goroutines for each thread at two ticks in a row, the threads count as full. The host may be taking much of their time.
 	longQueue = 8
+	// The kernel may end a thread's sleep this late, where its default is 50 µs. A steady load that leaves cores spare can bear more than the gate's ticks or a burst.
+	usualSlack, steadySlack = 400 * time.Microsecond, 1200 * time.Microsecond
 )
 
 // followLoad keeps a server's threads to those that its load needs, until ctx ends or parallel.StayResponsive is called.
@@ -32,6 +35,18 @@ const (
 func followLoad(ctx context.Context) error {
 	f := threadCount{cores: parallel.Cores()}
 	defer parallel.SetThreads(f.cores)
+	var slack time.Duration
+	setSlack := func(wanted time.Duration) {
+		if wanted == slack {
+			return
+		}
+		slack = wanted
+		if err := spareWakings(slack); err != nil {
+			slog.Debug("cannot lengthen the timers' slack, and will wake more often", "error", err)
+		}
+	}
+	setSlack(usualSlack)
+	defer setSlack(usualSlack)
 	threads, tick := f.cores, loadTick
 	var before time.Duration
 	for began := time.Now(); wait.ForBeat(ctx, tick); began = time.Now() {
@@ -44,6 +59,11 @@ func followLoad(ctx context.Context) error {
 		threads, tick = f.next(threads, load, parallel.Busy() > longQueue*threads)
 		if !parallel.SetThreads(threads) {
 			break
+		}
+		if threads < f.cores {
+			setSlack(steadySlack)
+		} else {
+			setSlack(usualSlack)
 		}
 	}
 	return nil

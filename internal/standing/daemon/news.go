@@ -61,7 +61,7 @@ func (s *sharedNews) join(query string) *question {
 		q = &question{cancel: cancel, done: make(chan struct{})}
 		s.asked[query] = q
 		go func() {
-			answer, body, err := s.ask(ctx, query)
+			answer, body, err := s.ask(ctx, query) //nolint:bodyclose // ask has closed it.
 			if err == nil { // The devices of an issuer that fails turn to another.
 				q.answer, q.body = answer, body
 			}
