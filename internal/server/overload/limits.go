@@ -159,6 +159,7 @@ func (l *Limiter) Limit(server *http.Server) {
 			l.forget(conn)
 		}
 	}
+	closeIdle(server)
 	server.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		request := &queueItem{limiter: l, conn: r.Context().Value(connectionKey{}).(*connection), memory: requestMemory + l.unread(r)}
 		if strings.HasPrefix(r.URL.Path, "/chunk/") {

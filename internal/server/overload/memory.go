@@ -34,13 +34,13 @@ func memberMemory(machine uint64, own int64, connections int) int {
 	return int(max(min(allowed, needed), publicMemory))
 }
 
-func newMemberLimiter(files float64, log *slog.Logger) *Limiter {
+func newMemberLimiter(log *slog.Logger) *Limiter {
 	machine, err := memlimit.ApplyFallback(memlimit.FromCgroup, memlimit.FromSystem)()
 	if err != nil {
 		log.Warn("cannot tell how much memory it has, and keeps few connections", "error", err)
 	}
 	own := debug.SetMemoryLimit(-1)
-	l := newLimiter(memberMemory(machine, own, share(files)), files)
+	l := newLimiter(memberMemory(machine, own, share(memberFiles)), memberFiles)
 	if own != math.MaxInt64 {
 		l.fit = &fit{most: l.maxMemory, room: int(liveShare * float64(own)), measure: liveMemory}
 	}

@@ -27,15 +27,12 @@ func NewSmall() *Limiter { return newLimiter(handshakeMemory, publicFiles) }
 
 // ForMembers returns a limiter for a role that serves members.
 func ForMembers(role election.Role, log *slog.Logger) *Limiter {
-	l := newMemberLimiter(memberFiles, log)
+	l := newMemberLimiter(log)
 	if role == election.Issuer {
 		l.window = issuerWindow
 	}
 	return l
 }
-
-// ForRouter returns a limiter for a server that passes members' requests on, and needs a second file for each.
-func ForRouter(log *slog.Logger) *Limiter { return newMemberLimiter(publicFiles, log) }
 
 // LimitPeers bounds the connections to a peer listener, before and after they prove a key. holder gives the key under which one is counted.
 func LimitPeers(server *http.Server, holder func(*tls.ConnectionState) election.PublicKey) {

@@ -165,7 +165,7 @@ func (d *daemon) listen(front node.Front, url string) (*node.Node, error) {
 	standIn := &election.Election{ID: d.ledger.State().Charter().ID}
 	n, err := front.OpenKeyless(standIn, election.Party{Role: "group"}, url, setup.FilesIn(d.ledger.Dir).KeyDir)
 	if err == nil {
-		n.Log, n.Health, n.Limiter = d.Log, d.health, overload.ForRouter(d.Log)
+		n.Log, n.Health, n.Limiter = d.Log, d.health, overload.ForMembers(n.Self.Role, d.Log)
 		n.Limiter.PreferSerial(func() bool { return d.sideBySide.Load() == 0 })
 	}
 	return n, err
