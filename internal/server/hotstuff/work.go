@@ -42,7 +42,7 @@ type Board interface {
 
 	// Hold fetches a log that may be adopted, and keeps it apart if it is valid. It does nothing with one that is not.
 	Hold(ctx context.Context, log tlog.Tree) error
-	// IsFinal fetches a log's last entry, and reports whether that is the result.
+	// IsFinal fetches a log's last entry, and reports whether that is the result, or a meeting's adjournment.
 	IsFinal(ctx context.Context, log tlog.Tree) (bool, error)
 }
 

@@ -121,6 +121,9 @@ func TestAMeetingCountsEachRoundUnderOneSetOfCodes(t *testing.T) {
 	_, data := h.Folders(party(election.Board, 0))
 	_, err = hedge.Retry(h.Ctx, func() (os.FileInfo, error) { return os.Stat(filepath.Join(data, "r", "2", record.CheckpointFile)) })
 	h.Check(err) // The replica that was wiped has the round again.
+	wiped := boardapi.NewClient(h.Election, h.Officer.Peers(election.Board)[:1])
+	_, err = wiped.AwaitEnd(h.Ctx)
+	h.Check(err) // It has the meeting's own log too, though the others no longer vote.
 
 	wantFinding := func(what, check string) {
 		t.Helper()

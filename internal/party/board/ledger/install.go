@@ -158,7 +158,7 @@ func (l *Ledger) openNext(ctx context.Context, peers catchup.Peers, log tlog.Tre
 // IsFinal implements hotstuff.Board.
 func (l *Ledger) IsFinal(ctx context.Context, log tlog.Tree) (final bool, err error) {
 	err = l.cfg.Peers.Fetch(ctx, log, max(log.N-1, 0), func(last [][]byte) error {
-		final = len(last[0]) > 0 && election.Kind(last[0][0]) == election.KindResult
+		final = len(last[0]) > 0 && (election.Kind(last[0][0]) == election.KindResult || election.Kind(last[0][0]) == election.KindAdjourn)
 		return nil
 	})
 	return final, err
