@@ -56,6 +56,7 @@ Requests with long heads hold far more than they are counted at, which a thirty-
 ## Behind a group's server
 
 Each phone's long poll used to be passed on by itself, at the price of a second connection and its goroutines in both processes. The server now asks once for all who wait for the same news.
+At first they were all answered when the shared question timed out, which put the whole hall in step. Each now waits out its own time.
 The question ends when its last device leaves. If it outlived them, a flood could ask and leave, and hold files that nothing counts.
 
 ## Not built

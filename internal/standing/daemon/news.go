@@ -1,13 +1,16 @@
 package daemon
 
 import (
+	"cmp"
 	"context"
 	"io"
 	"net/http"
 	"sync"
+	"time"
 
 	"hustings/internal/server/overload"
 	"hustings/internal/transport/meetingapi"
+	"hustings/internal/util/wait"
 )
 
 // sharedNews asks an issuer once for all the devices that wait for the same news of a meeting.
@@ -28,28 +31,41 @@ type question struct {
 	done   chan struct{}
 	answer *http.Response
 	body   []byte
+	// answered counts the devices that were waiting then, and timedOut says that the issuer had no news within its time.
+	answered int
+	timedOut bool
 }
 
 func (s *sharedNews) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	q := s.join(r.URL.RawQuery)
-	defer s.leave(r.URL.RawQuery, q)
-	select {
-	case <-r.Context().Done():
+	held, cancel := context.WithTimeout(r.Context(), meetingapi.Hold)
+	defer cancel()
+	q := s.await(r.Context(), r.URL.RawQuery)
+	// With nothing new, a device waits out its own time. Otherwise the whole hall would come back at one moment, and turn to a second issuer at one moment.
+	if q != nil && q.timedOut {
+		q = cmp.Or(s.await(held, r.URL.RawQuery), q)
+	}
+	if q == nil {
 		return
-	case <-q.done:
 	}
 	if q.answer == nil {
 		giveNoAnswer(w, r, nil)
 	}
-	s.mu.Lock()
-	share := len(q.body) / q.devices
-	s.mu.Unlock()
-	overload.Charge(r.Context(), share)
 	for name, values := range q.answer.Header {
 		w.Header()[name] = values
 	}
 	w.WriteHeader(q.answer.StatusCode)
 	_, _ = w.Write(q.body) // A device that has gone will ask again.
+}
+
+// await returns a question that has ended, or nil if ctx ends first. The request is charged for its share of the answer.
+func (s *sharedNews) await(ctx context.Context, query string) *question {
+	q := s.join(query)
+	defer s.leave(query, q)
+	if !wait.For(ctx, q.done) {
+		return nil
+	}
+	overload.Charge(ctx, len(q.body)/q.answered)
+	return q
 }
 
 func (s *sharedNews) join(query string) *question {
@@ -61,13 +77,15 @@ func (s *sharedNews) join(query string) *question {
 		q = &question{cancel: cancel, done: make(chan struct{})}
 		s.asked[query] = q
 		go func() {
+			began := time.Now()
 			answer, body, err := s.ask(ctx, query) //nolint:bodyclose // ask has closed it.
-			if err == nil { // The devices of an issuer that fails turn to another.
-				q.answer, q.body = answer, body
+			if err == nil {                        // The devices of an issuer that fails turn to another.
+				q.answer, q.body, q.timedOut = answer, body, time.Since(began) >= meetingapi.Hold
 			}
 			s.mu.Lock()
 			defer s.mu.Unlock()
 			s.forget(query, q)
+			q.answered = max(q.devices, 1)
 			close(q.done)
 		}()
 	}

@@ -11,6 +11,9 @@ import (
 	"sync"
 	"testing"
 	"testing/synctest"
+	"time"
+
+	"hustings/internal/transport/meetingapi"
 )
 
 // heldIssuer answers each question with its own query, when the test says so.
@@ -74,5 +77,30 @@ func TestWaitingDevicesShareOneQuestion(t *testing.T) {
 				}
 			}
 		}
+	})
+}
+
+// A device that joins late is not sent away when the question times out, and still hears of news at once.
+func TestEachDeviceWaitsOutItsOwnTime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		issuer := &heldIssuer{open: map[string]int{}, news: make(chan struct{})}
+		s, began := &sharedNews{issuer: issuer, asked: map[string]*question{}}, time.Now()
+		var devices sync.WaitGroup
+		const news = meetingapi.Hold + 5*time.Second
+		for comes, leaves := range map[time.Duration]time.Duration{0: meetingapi.Hold, 3 * time.Second: meetingapi.Hold + 3*time.Second, 8 * time.Second: news} {
+			devices.Go(func() {
+				time.Sleep(comes)
+				w := httptest.NewRecorder()
+				s.ServeHTTP(w, httptest.NewRequestWithContext(t.Context(), http.MethodGet, "/?1", nil))
+				if time.Since(began) != leaves || w.Body.String() != "1" {
+					t.Errorf("a device that came at %v got %q at %v", comes, w.Body, time.Since(began))
+				}
+			})
+		}
+		for _, at := range []time.Duration{meetingapi.Hold, news} {
+			time.Sleep(time.Until(began.Add(at)))
+			issuer.news <- struct{}{}
+		}
+		devices.Wait()
 	})
 }
