@@ -64,11 +64,12 @@ func (r *rhythm) entriesIn(beat time.Duration) float64 { return r.growth * beat.
 // it grows while every answer is slower than the board can be, as when cores are short.
 // A quiet board that answers promptly has time to spare, and gets the shortest.
 func (r *rhythm) beat() time.Duration {
-	if r.entriesIn(usualBeat/2) >= roundEntries {
+	const ampleEntries = 6 * roundEntries
+	beat, queued := usualBeat, slices.Min(r.answers[:])-max(r.quickest, entryTrips*r.roundTrip)
+	if r.entriesIn(usualBeat/2) >= roundEntries && (2*queued < usualBeat || r.entriesIn(busyBeat) >= ampleEntries) {
 		return busyBeat
 	}
-	beat, queued := usualBeat, slices.Min(r.answers[:])-max(r.quickest, entryTrips*r.roundTrip)
-	for beat < min(2*queued, longestBeat) && r.entriesIn(beat) < roundEntries {
+	for beat < min(2*queued, longestBeat) && r.entriesIn(beat) < ampleEntries {
 		beat *= 2
 	}
 	if beat == usualBeat && r.entriesIn(usualBeat) < quietEntries {
@@ -91,7 +92,7 @@ func (r *rhythm) untilBeat() time.Duration {
 func (r *rhythm) busy() bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return r.beat() == busyBeat
+	return r.entriesIn(usualBeat/2) >= roundEntries
 }
 
 // active reports whether the log has lately been seen to grow.
