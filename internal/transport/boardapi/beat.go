@@ -64,12 +64,11 @@ func (r *rhythm) entriesIn(beat time.Duration) float64 { return r.growth * beat.
 // it grows while every answer is slower than the board can be, as when cores are short.
 // A quiet board that answers promptly has time to spare, and gets the shortest.
 func (r *rhythm) beat() time.Duration {
-	const ampleEntries = 6 * roundEntries
-	beat, queued := usualBeat, slices.Min(r.answers[:])-max(r.quickest, entryTrips*r.roundTrip)
-	if r.entriesIn(usualBeat/2) >= roundEntries && (2*queued < usualBeat || r.entriesIn(busyBeat) >= ampleEntries) {
+	if r.entriesIn(usualBeat/2) >= roundEntries {
 		return busyBeat
 	}
-	for beat < min(2*queued, longestBeat) && r.entriesIn(beat) < ampleEntries {
+	beat, queued := usualBeat, slices.Min(r.answers[:])-max(r.quickest, entryTrips*r.roundTrip)
+	for beat < min(2*queued, longestBeat) && r.entriesIn(beat) < roundEntries {
 		beat *= 2
 	}
 	if beat == usualBeat && r.entriesIn(usualBeat) < quietEntries {
@@ -92,7 +91,7 @@ func (r *rhythm) untilBeat() time.Duration {
 func (r *rhythm) busy() bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return r.entriesIn(usualBeat/2) >= roundEntries
+	return r.beat() == busyBeat
 }
 
 // active reports whether the log has lately been seen to grow.

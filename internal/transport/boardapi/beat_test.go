@@ -19,7 +19,7 @@ func TestBeat(t *testing.T) {
 		"usual":                            {800, 20 * ms, 50 * ms},
 		"short of cores":                   {800, 45 * ms, 100 * ms},
 		"starved":                          {800, 150 * ms, 200 * ms},
-		"slow, since its rounds are large": {13000, 45 * ms, 50 * ms},
+		"slow, since its rounds are large": {3000, 45 * ms, 50 * ms},
 		"busy":                             {6000, 15 * ms, 20 * ms},
 	} {
 		synctest.Test(t, func(t *testing.T) {
