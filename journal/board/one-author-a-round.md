@@ -29,3 +29,21 @@ At 1,000 a second the issuers take 4.5 cores and the intake nodes 1.7, mostly fo
 | One stream for each client | The review put it at 5% to 8%. I did not measure it. |
 
 A lying author gains nothing new. It can refuse or delay what it is sent, as a client's home could, and the client then asks another replica. More clients meet it at once, for a fifth of the time.
+
+## A longer beat on a busy board
+
+From 2,000 voters a second the beat is 20 ms, however slow the answers. "Lengthen a busy board's beat while its answers are slow" let it grow to 200 ms there too, and "Keep a busy board's short beat, since a longer one served no more" took that out.
+Each cell is one run on 32 cores, with the replicas' cores and the median wait. The host was busy during the first row.
+
+| load | as it is | a longer beat | that, with one author |
+| --- | --- | --- | --- |
+| 2,500 new devices a second | 4.1, 935 ms | 3.1, 1,520 ms | 2.6, 1,338 ms |
+| 3,000 a second on shared connections | 6.3, 131 ms | 6.0, 135 ms | 4.0, 260 ms |
+| 8,000 a second on shared connections, which none of them held | 5.1, 3.7 s | 4.9, 3.6 s | 4.2, 3.6 s |
+
+The replicas save a core or two, but on a full machine the issuers and the generated devices take 18, so no rate was held that had not been held before.
+
+## Many constituencies
+
+With 1,500 classes, a profile at 400 voters a second on four cores put about 15% of three replicas' time into work for each class of a batch: a Miller loop, and weighing and clearing that class's hashes.
+A batch has almost as many classes as ballots, so none of that is shared. One key for each class makes the loop unavoidable, and I changed nothing.

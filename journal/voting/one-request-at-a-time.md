@@ -7,11 +7,11 @@
 | who | why |
 | --- | --- |
 | Nodes, and programs that offer `hustings-shared` or only HTTP/2 | They would need a connection for each request under way. |
-| Members of an election with sheets | The page asks for two things at once. |
-| All members of a group that holds a meeting, or an election with sheets | A phone claims while it waits for news, and the handshake does not say which election it is for. |
+| Members of an election with sheets, a logo or photographs | The page asks for two things at once, and a second handshake would cost what HTTP/1.1 saves. |
+| All members of a group that holds a meeting, or such an election | A phone claims while it waits for news, and the handshake does not say which election it is for. |
 
 The gate, the bounds and the waiting room already served HTTP/1.1, so no guard is new. A device that gives a request up closes its connection, which the room notices as it did a reset.
-A logo or photograph that overlaps another request costs one more handshake. I did not measure that.
+So most real elections, which have a logo, do not gain yet. They would if the page asked for it only after the stamp.
 
 ## What it gained
 
@@ -66,5 +66,5 @@ The question ends when its last device leaves. If it outlived them, a flood coul
 | A loop of our own in place of Go's server | It would save about 190 µs more of a visit, and need its own guards. |
 | Square roots that travel with entries | The check of entries is about a quarter of the whole, and they would cut a third of that in large batches, and less in small ones. They change the bytes of claims and ballots, or need a second channel beside the log, and the page has no room to compute them. |
 | Telling browsers from programs by their handshakes | That is a guess which some browser will break. A program can say what it wants. |
-| A timer slack of 2 ms | It saved 6% with three threads. It would also slow the gate's ticks, on which the bounds on floods rest. |
+| A timer slack of 2 ms at all times | It saved 6% with three threads, but would slow the gate's ticks. A steady load now gets 1.2 ms. |
 | A beat of 100 ms at all times | It saved 11% at 1,000 a second, and added 40 ms to the wait, on cores that were spare. |

@@ -60,3 +60,17 @@ From then on each claim carries its stamp, which every replica and mixer checks,
 What is left is a slow swing. An issuer works on 16 more claims than it answers in a second, so five serve 80 / (*L* − 1) a second if a claim takes *L* seconds. On one core *L* is 4 to 8, and those who are refused keep it there.
 
 `crowded-close` held in its one whole run, before the last change, with the last call 22 s after the closing time.
+
+## The sag at the cutoff, again
+
+Two runs of `crowded-close` were cut off after 108 s. These are ballots a second, in the 30 s before the cutoff and the 30 s after it.
+
+| | before | after |
+| --- | --: | --: |
+| with HTTP/1.1 for devices, and threads that follow the load | 91 | 63 |
+| and latecomers' refusals left out of the window | 127 | 46 |
+
+A latecomer's claim is refused at once, and counted as service. A hundred of them took a window from 18 to 218, and the usual time of a claim to nothing, at which pages send theirs twice. That is mended, but **the sag is not.**
+
+In a profile of the first run, no role's share of the one core moved by more than a tenth across the cutoff. Stamps on claims took 5% of it. But the issuers refused up to 390 stamps and 170 claims a second, where they had given 90 stamps.
+Claims then took 6 to 9 s, and about as many were given up as were answered. My guess is that the work on those is what is lost. I did not show it.

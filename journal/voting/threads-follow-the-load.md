@@ -17,6 +17,8 @@ These are processor milliseconds for a new device over all nodes, and the median
 
 **My wrong guess** was that waits would grow, as they had on eight busy cores. They did not. A round's check is only a few pieces at these rates.
 
+While the threads are fewer than the cores, the kernel may also end a sleep 1.2 ms late, in place of 0.4. Go's monitor thread then wakes less often. With that slack in every node, one run took 6.5 ms a device, beside 7.3 without it.
+
 **What needed care.** A host that takes half of a virtual core's time makes full threads look half idle, and they would never grow. So a long queue of goroutines at two ticks in a row also counts as full.
 The gate and the loops go on sizing themselves by the cores, so no bound on a flood has changed.
 
