@@ -22,7 +22,7 @@ The answer is a charter above ordinary elections. Nothing inside an election cha
 
 **Who passes a call on.** Each group asks every other for its decision, and posts the call if that has none. An officer who dies half way therefore leaves no group behind. A refusal under a rule is signed but not stored, or a revoked officer could fill the journal.
 
-**When a group may stop its nodes.** A first thought was "at any group's refusal". But a group with only a replica could then refuse after the opening, and have the honest mixers destroy their secrets. The second design had a group stop once most replicas had refused or said that the poll had not opened, and at once at its own operator's word. That could lose an election: if the refusing server, or most of the others, were down until the opening time, the poll opened without a mixer's secret. A status is also only true of the moment at which it was given. So refusing and ending are now two steps. A refusal is signed, and stops that group's replica for good. Secrets are destroyed only once most replicas' groups have refused, since no receipt can then be signed. A group that follows another's refusal first stops its replica and reads its log, and goes on if the opening is there. Letting a replica rejoin a poll that opened after all was rejected, since another group may already have counted its refusal. No clock ever erases a mixer's secret.
+**When a group may stop its nodes.** A first thought was "at any group's refusal". But a group with only a replica could then refuse after the opening, and have the honest mixers destroy their secrets. The second design had a group stop once most replicas had refused or said that the poll had not opened, and at once at its own operator's word. That could lose an election: if the refusing server, or most of the others, were down until the opening time, the poll opened without a mixer's secret. A status is also only true of the moment at which it was given. So refusing and ending are now two steps. A refusal is signed, and stops that group's replica for good. Secrets are destroyed only once most replicas' groups have refused, since no receipt can then be signed. A group that follows another's refusal first stops its replica and reads its log, and goes on if the opening is there. Letting a replica rejoin a poll that opened after all was rejected, since another group may already have counted its refusal. No clock ever erases a mixer's secret. In a trial of three groups, one refused while the others could not reach its URL. The poll opened, was counted, and was then erased everywhere.
 
 **A process for each election and role,** as against one process for all. Nodes size their limits, collector and cores by the process, and a panic must stay in one election. A process ends when its standard input does, which needs nothing special from any system. A finished record is also checked in a process of its own.
 
