@@ -25,7 +25,10 @@ These are cores at 1,000 new devices a second, on one machine of 32. Each row is
 | and no cork, twice | 2.34 | 3.38 | 1.14 | 1.05 | 7.91, 7.88 | 161, 159 |
 | and [two threads](threads-follow-the-load.md) | 2.03 | 2.89 | 0.87 | 0.98 | 6.77 | 161 |
 
-A third run of 6a4adab5, on a busy host, took 12.5. The generated devices offer both versions, as browsers do, and their own cost hardly changed.
+With the threads following the load, a second sitting gave 7.1, 8.0, 7.8 and 7.3 ms against 12.0 and 10.1 for 6a4adab5. The host was busy for all but the last of each, and the last three had [trial beats](../board/one-author-a-round.md#a-longer-beat-on-a-busy-board).
+In those two, 6a4adab5 had a p99 of 1.6 s at 2,500 a second, and the new code 2.7 s at 3,500, where the generated devices take ten cores. So neither half the cost nor twice the rate is reached.
+
+A third run of 6a4adab5 in the first sitting, on a busy host, took 12.5. The generated devices offer both versions, as browsers do, and their own cost hardly changed.
 
 ## Where the time goes
 

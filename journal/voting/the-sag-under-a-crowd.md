@@ -63,12 +63,14 @@ What is left is a slow swing. An issuer works on 16 more claims than it answers 
 
 ## The sag at the cutoff, again
 
-Two runs of `crowded-close` were cut off after 108 s. These are ballots a second, in the 30 s before the cutoff and the 30 s after it.
+Four runs of `crowded-close`, two of each build, were cut off after 108 s. These are ballots a second, in the 30 s before the cutoff and the 30 s after it.
 
 | | before | after |
 | --- | --: | --: |
-| with HTTP/1.1 for devices, and threads that follow the load | 91 | 63 |
-| and latecomers' refusals left out of the window | 127 | 46 |
+| with HTTP/1.1 for devices, and threads that follow the load | 91, 107 | 63, 40 |
+| and latecomers' refusals left out of the window | 127, 130 | 46, 86 |
+
+The run that gave 130 opened late, so that figure covers 18 s.
 
 A latecomer's claim is refused at once, and counted as service. A hundred of them took a window from 18 to 218, and the usual time of a claim to nothing, at which pages send theirs twice. That is mended, but **the sag is not.**
 
