@@ -7,6 +7,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"io"
+	"math/bits"
 
 	"github.com/andybalholm/brotli"
 )
@@ -18,7 +19,9 @@ func Brotli(data []byte, hardest bool) []byte {
 		level = brotli.BestCompression
 	}
 	var out bytes.Buffer
-	pour(brotli.NewWriterLevel(&out, level), data)
+	// The encoder takes 8 bytes for each of its window, however short the data, and the usual window has 22 bits.
+	window := min(max(bits.Len(uint(2*len(data))), 18), 22)
+	pour(brotli.NewWriterOptions(&out, brotli.WriterOptions{Quality: level, LGWin: window}), data)
 	return out.Bytes()
 }
 
