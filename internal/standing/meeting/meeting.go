@@ -13,6 +13,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"runtime/debug"
 	"strconv"
 	"sync"
 	"time"
@@ -139,6 +140,9 @@ func (h *host) hold(ctx context.Context, r *round) {
 	stop()
 	running.Wait()
 	h.persist(ctx, r, "deleting its data", func() error { return os.RemoveAll(dir) })
+	if runs {
+		debug.FreeOSMemory() // Otherwise the process keeps the most that any round has needed.
+	}
 }
 
 // runNode returns nil once ctx has ended.
