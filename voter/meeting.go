@@ -243,8 +243,7 @@ func (m *Meeting) checkOpen(word meetingapi.Round) (*checkedRound, error) {
 
 // connect is Connect with the keys that came in the news.
 func (m *Meeting) connect(e *election.Election, word meetingapi.Round) (*Client, error) {
-	config := m.config
-	config.Election, config.Network = newElection(e), config.Network.ForRound(config.Election.checked, e)
+	config := m.configOf(e)
 	keys, err := e.ClassKeysFrom(word.Keys, config.Class, word.Row)
 	if err != nil {
 		return nil, err
@@ -255,6 +254,12 @@ func (m *Meeting) connect(e *election.Election, word meetingapi.Round) (*Client,
 	}
 	c = c.withKeys(keys, config.Class)
 	return c, c.prepare(config.Voters)
+}
+
+func (m *Meeting) configOf(round *election.Election) Config {
+	config := m.config
+	config.Election, config.Network = newElection(round), config.Network.ForRound(config.Election.checked, round)
+	return config
 }
 
 // checkOver notes that a round has closed or is void, once its entries prove that.

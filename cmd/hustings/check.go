@@ -73,7 +73,10 @@ func (o *checkOptions) run(cmd *cobra.Command, args []string) error {
 		}
 		link = site.CheckLink{Slot: code.Slot, Class: code.Class}
 	}
-	checkCode, err := dialogue.CheckCode(o.checkCode)
+	if e, err = o.source.recall(cmd, e, link.Class); err != nil {
+		return err
+	}
+	checkCode, err := dialogue.CheckCode(e, o.checkCode)
 	if err != nil {
 		return cli.WithHint(fmt.Errorf("your vote is not checked: %w", err),
 			"if your device gave no check code, or one that is wrong however you copy it, report this to the election officer")

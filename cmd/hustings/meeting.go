@@ -48,12 +48,16 @@ func newMeetingCommand() *cobra.Command {
 func newPutCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "put FILE", Short: "Open a vote on the [[contest]] tables in a file, and print its number", Args: cobra.ExactArgs(1)}
 	omitted := cmd.Flags().StringArray("omit", nil, "leave this `group` out of the vote, and of those that follow")
+	included := cmd.Flags().StringArray("include", nil, "take back this `group`, which an earlier vote left out")
 	return inChair(cmd, func(ctx context.Context, c *chair.Chair, args []string) error {
 		text, err := record.ReadFile(args[0], election.MaxManifestSize)
 		if err != nil {
 			return err
 		}
 		contests, err := officer.ParseRound(args[0], text, &c.Meeting().Manifest)
+		for _, group := range *included {
+			err = errors.Join(err, c.Include(ctx, group))
+		}
 		for _, group := range *omitted {
 			err = errors.Join(err, c.Omit(ctx, group))
 		}

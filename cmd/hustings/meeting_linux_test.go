@@ -39,7 +39,9 @@ func TestMeeting(t *testing.T) {
 	put("motion.toml", "1")
 	c.refused(desk, "hustings meeting put amendment.toml", "vote 1 is still open")
 	c.refused(desk, "hustings meeting adjourn", "vote 1 is still open")
-	c.run("voter", c.voteCommand("Annual meeting", 1, "for")+" --vote 1")
+	first := c.voteCommand("Annual meeting", 1, "for") + " --vote 1"
+	saved := c.run("voter", first)
+	unheard := c.voteUnheard(2)
 	lost := c.voteCommand("Annual meeting", 3, "against")
 	c.contains(c.mail.Messages()[0].Body, "The meeting begins")
 	registrar, mail := "society/elections/"+name+"/registrar", " --from vote@society.example --smtp "+c.mail.URL
@@ -48,18 +50,25 @@ func TestMeeting(t *testing.T) {
 	c.refused(registrar, "hustings roll remind --yes"+mail, "no reminders")
 	c.refused(desk, "hustings officer stop --yes", "meeting adjourn")
 	c.contains(c.run(desk, "hustings meeting close 1 --countdown 1s"), "The motion is carried", "Verified")
+	c.refused("voter", first, "you have already voted")
+	c.refused("voter", lost+" --vote 1", "vote 1 has closed, and has no ballot from this device")
+	c.contains(c.run("voter", unheard), "Your ballot is saved")
 
 	put("amendment.toml", "2")
 	c.refused("voter", lost+" --vote 2", "replaced this code")
 	c.run("voter", c.voteCommand("Annual meeting", 3, "for")+" --vote 2")
 	c.run(desk, "hustings meeting void 2 'It was misread.'")
 	c.refused(desk, "hustings meeting close 2", "It was misread.")
+	c.refused("voter", c.voteCommand("Annual meeting", 3, "for")+" --vote 2", "vote 2 is void")
 	c.refused(desk, "hustings meeting void 1 'Too late'", "is verified")
 
 	c.refused(desk, "hustings meeting put amendment.toml --omit 'The Outsider' --omit 'The Society'", "only one mixer")
 	put("amendment.toml --omit 'The Outsider'", "3")
 	c.run("voter", c.voteCommand("Annual meeting", 3, "against")+" --vote 3")
 	c.contains(c.run(desk, "hustings meeting close 3 --countdown 0s"), "The motion is not carried")
+	c.refused(desk, "hustings meeting put motion.toml --include Nobody", "has no issuer or mixer")
+	put("motion.toml --include 'The Outsider' --omit 'The Society'", "4")
+	c.run(desk, "hustings meeting void 4 'It was put before.'")
 
 	c.run(desk, "hustings meeting adjourn && hustings meeting adjourn")
 	c.refused(desk, "hustings meeting put motion.toml", "adjourned")
@@ -67,6 +76,22 @@ func TestMeeting(t *testing.T) {
 	minutes := c.run(desk, "hustings meeting minutes")
 	c.contains(minutes, "The motion is carried", "It was misread.", "left out <bdi>The Outsider", "The motion is not carried")
 	c.contains(c.run("auditor", regexp.MustCompile(`hustings verify [^<]+`).FindString(minutes)), "The amendment", "It was misread.")
+
+	field := func(name string) string { return regexp.MustCompile(name + `: +(\S+)`).FindStringSubmatch(saved)[1] }
+	record := " --manifest manifest.json --board " + c.url("society") + "/board/" + name
+	c.refused("voter", "hustings receipt "+field("Receipt")+record, "give the number of the vote")
+	c.contains(c.run("voter", "hustings receipt --vote 1 "+field("Receipt")+record), "Your ballot is saved")
+	code := regexp.MustCompile(` --code \S+`).FindString(first)
+	c.contains(c.run("voter", "hustings check --vote 1 --check-code "+field("Check code")+code+record), "The motion", "For")
+}
+
+// voteUnheard casts a member's ballot in vote 1, and leaves the wallet as if no answer had come. It returns the command.
+func (c *chartered) voteUnheard(member int) string {
+	vote := strings.Replace(c.voteCommand("Annual meeting", member, "for"), "--dir wallets", "--dir unheard", 1) + " --vote 1"
+	c.run("voter", strings.Replace(vote, "--mark motion=for", "--claim-only", 1))
+	// The receipt cannot be stored where a folder has its name.
+	c.run("voter", "for wallet in unheard/*/*; do mkdir -p $wallet/receipt/in-the-way; done; "+vote+"; rm -r unheard/*/*/receipt; ls unheard/*/*/pending")
+	return vote
 }
 
 func (c *chartered) writeMeeting(folder string) {

@@ -30,6 +30,9 @@ If you have lost the receipt, --recovery-code fetches it into FILE.`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			e, err := source.election(cmd)
+			if err == nil {
+				e, err = source.recall(cmd, e, 0)
+			}
 			if err != nil {
 				return err
 			}

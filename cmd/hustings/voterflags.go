@@ -31,6 +31,9 @@ type voterSource struct {
 	patience time.Duration
 	// started is what the host that gave the election also said.
 	started voter.Config
+	// round is the number of a meeting's vote, and recalled is its client once recall has returned.
+	round    int
+	recalled *voter.Client
 }
 
 func (s *voterSource) addFlags(cmd *cobra.Command) {
@@ -39,6 +42,7 @@ func (s *voterSource) addFlags(cmd *cobra.Command) {
 	flags.StringVar(&s.identity, "election", "", "the election's `reference` from your letter, or its whole hash")
 	flags.StringVar(&s.manifest, "manifest", "", "the election's manifest `file`, in place of --election")
 	flags.StringVar(&s.network, "network", "", "the address book `file`, in place of --board")
+	flags.IntVar(&s.round, "vote", 0, "in a meeting, the `number` of the vote")
 	cli.InsecureFlag(cmd, &s.allowInsecure)
 }
 
@@ -103,7 +107,44 @@ func (s *voterSource) locate(cmd *cobra.Command, e *voter.Election) (config vote
 	return config, err
 }
 
+func (s *voterSource) enter(cmd *cobra.Command, e *voter.Election, class int) (*voter.Meeting, error) {
+	config, err := s.locate(cmd, e)
+	if err != nil {
+		return nil, err
+	}
+	config.Class = class
+	return voter.Enter(config)
+}
+
+// recall returns the election in which a ballot was cast. In a meeting, that is one of its votes, to which connect then leads.
+func (s *voterSource) recall(cmd *cobra.Command, e *voter.Election, class int) (*voter.Election, error) {
+	if !e.IsMeeting() {
+		return e, nil
+	} else if s.round == 0 {
+		return nil, cli.Usagef("this is a meeting, so give the number of the vote with --vote")
+	}
+	meeting, err := s.enter(cmd, e, class)
+	if err != nil {
+		return nil, err
+	}
+	round, err := persist(cmd, s.patience, func(ctx context.Context) (voter.Recalled, error) { return meeting.Recall(ctx, s.round) })
+	if err != nil {
+		return nil, err
+	} else if round.Void {
+		fmt.Fprintln(cmd.ErrOrStderr(), "warning:", voidError(s.round))
+	}
+	s.recalled = round.Client
+	return round.Client.Election(), nil
+}
+
+func voidError(round int) error {
+	return fmt.Errorf("vote %d is void, and none of its ballots counts", round)
+}
+
 func (s *voterSource) connect(cmd *cobra.Command, e *voter.Election, class int) (*voter.Client, error) {
+	if s.recalled != nil {
+		return s.recalled, nil
+	}
 	config, err := s.locate(cmd, e)
 	if err != nil {
 		return nil, err

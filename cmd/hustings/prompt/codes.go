@@ -28,9 +28,9 @@ func (d *Dialogue) OneCode(given string) (code voter.Code, err error) {
 }
 
 // CheckCode reads the given check code, or asks for it a few times.
-func (d *Dialogue) CheckCode(given string) (voter.CheckCode, error) {
+func (d *Dialogue) CheckCode(e *voter.Election, given string) (voter.CheckCode, error) {
 	if given != "" {
-		return voter.ParseCheckCode(d.e, given)
+		return voter.ParseCheckCode(e, given)
 	}
 	for try := 1; ; try++ {
 		fmt.Fprint(d.out, "The check code that came with your receipt: ")
@@ -39,7 +39,7 @@ func (d *Dialogue) CheckCode(given string) (voter.CheckCode, error) {
 			fmt.Fprintln(d.out)
 			return voter.CheckCode{}, err
 		}
-		code, err := voter.ParseCheckCode(d.e, typed)
+		code, err := voter.ParseCheckCode(e, typed)
 		if err == nil || try == checkCodeTries {
 			return code, err
 		}

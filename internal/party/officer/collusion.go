@@ -135,7 +135,7 @@ func (l limits) forks(h holdings) bool {
 
 func (l limits) opens(h holdings) bool {
 	byEscrow := len(l.Custodians) > 0 && h[mixers] >= l.HolderThreshold(election.Mixer) && h[custodians] >= l.HolderThreshold(election.Custodian)
-	return h[mixers] == l.total[mixers] || byEscrow
+	return h[mixers] >= l.FewestMixers() || byEscrow
 }
 
 // halts reports whether the others could not serve a member.
@@ -184,7 +184,8 @@ func (l limits) aims() []aim {
 		{"leave the result without a winner, by not signing for the paper ballots", []asset{registrars}, func(h holdings) bool {
 			return l.PapersLimit() != 0 && h[registrars] > 0
 		}},
-		atLeast(1, officers, "put off the result, by extending the poll in public"),
+		{"put off the result, by extending the poll in public", []asset{officers}, func(h holdings) bool { return !l.IsMeeting() && h[officers] > 0 }},
+		{"close a vote at any moment, or make it void in public", []asset{officers}, func(h holdings) bool { return l.IsMeeting() && h[officers] > 0 }},
 	}}}
 }
 

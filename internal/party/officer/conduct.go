@@ -100,7 +100,13 @@ func Open(ctx context.Context, id *node.Identity, members int) (int, error) {
 		return 0, fmt.Errorf("the registrars disagree on the class of %s, who are therefore not on the roll: have them added again, "+
 			"and then approve with --members and the number that you expect", count.Plural(status.Disputed, "member"))
 	}
-	if refusal := id.Election.CheckBoxSizes(roll.Members); refusal != nil {
+	boxed := id.Election
+	if boxed.IsMeeting() { // It has no box itself, and the hall is too late to learn that a class can never vote.
+		if boxed, err = boxed.SampleRound(nil); err != nil {
+			return 0, err
+		}
+	}
+	if refusal := boxed.CheckBoxSizes(roll.Members); refusal != nil {
 		return 0, fmt.Errorf("%w: add members, or make a new manifest that merges classes or gives them open_votes = true", refusal)
 	}
 	AwaitIssuers(ctx, id, status)

@@ -32,3 +32,17 @@ func TestAMeetingsFileHasNoBallotOrTimetable(t *testing.T) {
 		t.Errorf("a meeting without standing servers: %v", err)
 	}
 }
+
+func TestThePreviewCountsTheMixerThatAChairMayLeaveOut(t *testing.T) {
+	cards := []election.Card{{Name: "A"}, {Name: "B"}, {Name: "C"}}
+	for omission, want := range map[bool]string{false: `"A", "B" and "C" together`, true: `any 2 of "A", "B" and "C"`} {
+		m := &election.Manifest{
+			Version: 7, Meeting: &election.MeetingTerms{Omission: omission}, IssuerThreshold: 2, ReceiptQuorum: 2,
+			Registrars: cards[:1], Replicas: cards, Issuers: cards, Intakes: cards[2:], Mixers: cards,
+		}
+		text := Collusion(m)
+		if !strings.Contains(text, "could match to a member, it takes\n      "+want) || strings.Contains(text, "extending") || strings.Contains(Trust(m), "only the other 2") != omission {
+			t.Errorf("with omission %v:\n%s%s", omission, text, Trust(m))
+		}
+	}
+}

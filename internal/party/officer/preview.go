@@ -261,6 +261,9 @@ func Trust(m *election.Manifest) string {
 	fmt.Fprintf(&b, "It takes %s to vote for members who do not, and %s to forge credentials.\n",
 		all(len(m.Registrars), "registrar"), count.Plural(m.IssuerThreshold, "issuer"))
 	fmt.Fprintf(&b, "It takes %s to open ballots that have not been shuffled:\n  %s.\n", all(len(m.Mixers), "mixer"), names(m.Mixers))
+	if m.FewestMixers() < len(m.Mixers) {
+		fmt.Fprintf(&b, "In a vote that leaves one of them out, it takes only the other %d.\n", m.FewestMixers())
+	}
 	if len(m.Custodians) == 0 {
 		b.WriteString("There are no custodians: a mixer can see the result and refuse to count. If it does, or loses its key and its backup, there is no result.\n")
 	} else {

@@ -8,6 +8,8 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
+
+	"hustings/internal/protocol/count"
 )
 
 // A meeting is a manifest without contests. Its log holds the roll, and a notice for each round, and takes no claim or ballot.
@@ -95,6 +97,20 @@ func (m *Manifest) validateMeeting() error {
 	return nil
 }
 
+// FewestMixers is how many mixers at least hold the key of any ballot. That is all of them, unless a meeting allows omission.
+func (m *Manifest) FewestMixers() int {
+	if m.Meeting == nil || !m.Meeting.Omission {
+		return len(m.Mixers)
+	}
+	return max(len(m.Mixers)-1, Majority(len(m.Mixers)))
+}
+
+// SampleRound returns a round with one motion for every class. No round has larger boxes, so what it cannot do, none can.
+func (e *Election) SampleRound(omitted []string) (*Election, error) {
+	motion := Contest{ID: "any", Rule: count.Motion, Title: "A motion"}
+	return e.NewRound(1, Agenda{Rolls: make([]Hash, len(e.Registrars)), Omitted: omitted, Contests: []Contest{motion}})
+}
+
 // NewRound returns the election of one round of a meeting. The chair chooses nothing of it but the agenda.
 func (e *Election) NewRound(number int, a Agenda) (*Election, error) {
 	if !e.IsMeeting() {
@@ -119,7 +135,7 @@ func (e *Election) NewRound(number int, a Agenda) (*Election, error) {
 	switch {
 	case len(a.Omitted) > 0 && !e.Meeting.Omission:
 		return nil, errors.New("this meeting may omit no group")
-	case len(m.Mixers) < max(len(e.Mixers)-1, Majority(len(e.Mixers))):
+	case len(m.Mixers) < e.FewestMixers():
 		return nil, errors.New("a round may omit only one mixer, and only from three or more")
 	case len(m.Issuers) < e.IssuerThreshold:
 		return nil, fmt.Errorf("a round needs %d issuers", e.IssuerThreshold)

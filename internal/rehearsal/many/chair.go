@@ -103,7 +103,7 @@ func (m *meeting) prepare(ctx context.Context, index int) {
 	if index == len(m.motions) {
 		return
 	}
-	m.includeReturned()
+	m.includeReturned(ctx)
 	began := time.Now()
 	if _, err := m.chair.Prepare(ctx, m.motions[index].contests); err == nil {
 		m.motions[index].prepared = time.Since(began)
@@ -280,7 +280,7 @@ func (m *meeting) watchLosses(ctx context.Context) {
 			if !omissible || time.Since(lost[name]) < omitAfter || slices.Contains(s.Omitted, name) {
 				continue
 			}
-			m.includeReturned()
+			m.includeReturned(ctx)
 			if m.chair.Omit(ctx, name) == nil { // Otherwise too many are lost, and the meeting must wait.
 				m.Logf("the chair omits %s", name)
 			}
@@ -288,11 +288,13 @@ func (m *meeting) watchLosses(ctx context.Context) {
 	}
 }
 
-func (m *meeting) includeReturned() {
+func (m *meeting) includeReturned(ctx context.Context) {
 	s := m.chair.State.Load()
 	for _, name := range s.Omitted {
-		if !slices.Contains(s.Lost, name) {
-			m.chair.Include(name)
+		if slices.Contains(s.Lost, name) {
+			continue
+		} else if err := m.chair.Include(ctx, name); err != nil {
+			m.Logf("the chair cannot take %s back: %v", name, err)
 		}
 	}
 }

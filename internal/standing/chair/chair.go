@@ -14,7 +14,6 @@ import (
 	"time"
 
 	"hustings/internal/party/officer"
-	"hustings/internal/protocol/count"
 	"hustings/internal/protocol/election"
 	"hustings/internal/server/node"
 	"hustings/internal/transport/boardapi"
@@ -190,8 +189,6 @@ func (r Round) endedError() error {
 	return fmt.Errorf("vote %d has ended, and is %s. %s", r.Number, r.Stage, r.Reason)
 }
 
-var anyMotion = []election.Contest{{ID: "motion", Rule: count.Motion, Title: "A motion"}}
-
 // Omit leaves a group's issuer and mixer out of the rounds that follow, if the charter allows that.
 func (c *Chair) Omit(ctx context.Context, group string) error {
 	if _, err := c.caughtUp(ctx); err != nil {
@@ -202,9 +199,9 @@ func (c *Chair) Omit(ctx context.Context, group string) error {
 		if slices.Contains(s.Omitted, group) {
 			return s
 		}
-		sample := election.Agenda{Rolls: s.rolls, Omitted: append(slices.Clip(s.Omitted), group), Contests: anyMotion}
-		if _, err = c.id.Election.NewRound(1, sample); err == nil {
-			s.Omitted = sample.Omitted
+		omitted := append(slices.Clip(s.Omitted), group)
+		if _, err = c.id.Election.SampleRound(omitted); err == nil {
+			s.Omitted = omitted
 		}
 		return s
 	})
@@ -212,11 +209,17 @@ func (c *Chair) Omit(ctx context.Context, group string) error {
 }
 
 // Include takes a group back into the rounds that follow.
-func (c *Chair) Include(group string) {
+func (c *Chair) Include(ctx context.Context, group string) error {
+	if _, err := c.caughtUp(ctx); err != nil {
+		return err
+	} else if !slices.ContainsFunc(slices.Concat(c.Meeting().Issuers, c.Meeting().Mixers), func(card election.Card) bool { return card.Name == group }) {
+		return fmt.Errorf("%.80q has no issuer or mixer", group)
+	}
 	c.State.Update(func(s State) State {
 		s.Omitted = slices.DeleteFunc(slices.Clone(s.Omitted), func(name string) bool { return name == group })
 		return s
 	})
+	return nil
 }
 
 // Adjourn ends the meeting. It makes a prepared round void, and waits for any count. A round that is open must be closed first.

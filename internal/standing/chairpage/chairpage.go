@@ -63,7 +63,7 @@ func New(c *chair.Chair) http.Handler {
 	routes.Handle("POST /keep-open", order(func(ctx context.Context, o orders) error { return c.KeepOpen(ctx, o.Number) }))
 	routes.Handle("POST /void", order(func(ctx context.Context, o orders) error { return c.Void(ctx, o.Number, o.Reason) }))
 	routes.Handle("POST /omit", order(func(ctx context.Context, o orders) error { return c.Omit(ctx, o.Group) }))
-	routes.Handle("POST /include", order(func(_ context.Context, o orders) error { c.Include(o.Group); return nil }))
+	routes.Handle("POST /include", order(func(ctx context.Context, o orders) error { return c.Include(ctx, o.Group) }))
 	routes.Handle("POST /adjourn", order(func(ctx context.Context, _ orders) error { return c.Adjourn(ctx) }))
 	return routes
 }

@@ -65,6 +65,12 @@ func (d *daemon) serveFinished(life context.Context, n *node.Node, w http.Respon
 		return nil
 	case c.Election.IsMeeting() && first == election.RoundsFolder:
 		return meeting.ServeRecord(n, recordOf(d.ledger, name), w, r)
+	case c.Election.IsMeeting() && first == site.NetworkPath:
+		network, err := groupapi.Network(c.Called, c.Acceptances)
+		if err != nil {
+			return err
+		}
+		return node.Reply(w, node.JSONType, network.Public().Bytes())
 	case first == "board":
 		return site.ServeBoardPage(w, r)
 	case slices.Contains(readerPaths, first) && !c.Election.IsMeeting():

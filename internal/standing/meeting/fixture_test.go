@@ -44,6 +44,13 @@ type round struct {
 }
 
 func newHall(t *testing.T, replicas, mixers int, classes ...election.ClassSpec) *hall {
+	h := newEmptyHall(t, replicas, mixers, classes...)
+	h.Submit(h.Sign(h.approval))
+	return h
+}
+
+// newEmptyHall returns a meeting that lacks only the officer's approval.
+func newEmptyHall(t *testing.T, replicas, mixers int, classes ...election.ClassSpec) *hall {
 	h := &hall{t: t, Cluster: clustertest.New(t, electiontest.Config{
 		Members: members, Registrars: 1, Replicas: replicas, Issuers: 3, Intakes: 1, Mixers: mixers, Classes: classes,
 		Edit: func(m *election.Manifest) {
@@ -72,7 +79,6 @@ func newHall(t *testing.T, replicas, mixers int, classes ...election.ClassSpec) 
 	})
 	h.Check(err)
 	h.approval = proposal.Approve()
-	h.Submit(h.Sign(h.approval))
 	return h
 }
 

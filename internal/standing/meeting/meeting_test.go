@@ -3,6 +3,7 @@ package meeting_test
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -12,6 +13,7 @@ import (
 
 	"hustings/audit"
 	"hustings/internal/party/board/export"
+	"hustings/internal/party/officer"
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
 	"hustings/internal/transport/boardapi"
@@ -169,10 +171,25 @@ func TestAMeetingGoesOnWithoutALostGroup(t *testing.T) {
 	whole := h.prepare(motion("With everyone again")).put()
 	whole.post(&election.Stop{})
 	h.adjourn()
+	for i := range h.Replicas { // The record must outlast a restart of them all, before any has been published.
+		h.restart(party(election.Board, i))
+	}
 	report, err := h.verify(h.export())
 	h.Check(err)
 	void, counted := report.Rounds[0], report.Rounds[1]
 	if void.Void == nil || void.Void.SharesMayHaveLeft || void.Result != nil || len(counted.Omitted) != 2 || len(counted.Chain) != 3 || report.Ballots != 1 {
 		t.Errorf("the report has %+v and %+v", void, counted)
+	}
+}
+
+func TestAMeetingIsNotOpenedIfAClassCouldNeverVote(t *testing.T) {
+	t.Parallel()
+	var classes []election.ClassSpec // Each weight has a box, and these share the members so that each has too few.
+	for weight := 1; weight <= members/election.MinBoxMembers+1; weight++ {
+		classes = append(classes, election.ClassSpec{ID: fmt.Sprint("class-", weight), Title: fmt.Sprint("Class ", weight), Weight: weight})
+	}
+	h := newEmptyHall(t, 3, 2, classes...)
+	if _, err := officer.Open(h.Ctx, h.Officer, 0); err == nil || !strings.Contains(err.Error(), "cannot vote in secret") {
+		t.Errorf("the approval gave %v", err)
 	}
 }

@@ -166,7 +166,7 @@ func (r *Reporter) electionWaits(s election.Summary, mix verifier.Status, castin
 		}
 		return "The poll is due to open.", r.unendorsed("sign the opening")
 	case election.Voting:
-		if now < r.Keeper.Schedule().Closing && s.Deadline != 0 {
+		if r.Election.IsMeeting() || now < r.Keeper.Schedule().Closing && s.Deadline != 0 {
 			return r.votingWords(s), amendment
 		}
 		return "The closing time has passed, and the last call follows.", r.unendorsed("sign the last call")
