@@ -41,7 +41,7 @@ func TestMeeting(t *testing.T) {
 	c.refused(desk, "hustings meeting adjourn", "vote 1 is still open")
 	first := c.voteCommand("Annual meeting", 1, "for") + " --vote 1"
 	saved := c.run("voter", first)
-	unheard := c.voteUnheard(2)
+	unheard := c.voteUnheard(5)
 	lost := c.voteCommand("Annual meeting", 3, "against")
 	c.contains(c.mail.Messages()[0].Body, "The meeting begins")
 	registrar, mail := "society/elections/"+name+"/registrar", " --from vote@society.example --smtp "+c.mail.URL
