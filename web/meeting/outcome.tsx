@@ -25,6 +25,7 @@ const MESSAGES = {
   void: { tone: "warn", title: "roundVoidTitle", text: "roundVoidText" },
   others: { tone: "info", title: "roundOthersTitle", text: "roundOthersText" },
   taken: { tone: "warn", title: "roundTakenTitle", text: "roundTakenText" },
+  earlier: { tone: "info", title: "roundEarlierTitle", text: "roundEarlierText" },
 } as const;
 
 function messageOf({ outcome, saved, error }: Vote) {

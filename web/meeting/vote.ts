@@ -10,14 +10,29 @@ import { chance, NoAnswer, Refusal, scoped, sleep } from "../client/nodes.ts";
 import { onChange, onReturn } from "../client/tabs.ts";
 import { isFinal, Voter, type Saved } from "../client/voter.ts";
 import type { Code } from "../protocol/code.ts";
+import { at } from "../protocol/lists.ts";
 import type { Marks } from "../protocol/marks.ts";
 import { RoundBoard } from "./board.ts";
 import type { News } from "./news.ts";
 import type { Round } from "./round.ts";
 
-/** How the vote stands. A round that was `missed` has closed with no ballot from this browser. */
+/**
+ * How the vote stands. A round that was `missed` has closed with no ballot from this browser. One is `taken` by another
+ * device with the same codes, and `earlier` if codes that have since been replaced were used in it, here or elsewhere.
+ */
 export type Outcome =
-  "opening" | "marking" | "casting" | "doubt" | "saved" | "late" | "missed" | "void" | "others" | "taken" | "stopped";
+  | "opening"
+  | "marking"
+  | "casting"
+  | "doubt"
+  | "saved"
+  | "late"
+  | "missed"
+  | "void"
+  | "others"
+  | "taken"
+  | "earlier"
+  | "stopped";
 
 /** A round has no withdrawals, corrections or extensions. */
 const TERMS: TermsSource = {
@@ -27,6 +42,9 @@ const TERMS: TermsSource = {
 };
 
 const isLate = (error: unknown) => error instanceof Refusal && error.reason === "too-late";
+
+const isEarlier = ({ claim }: Used, codes: readonly Code[]) =>
+  codes.some(({ registrar, version }) => at([...claim.entry.versions], registrar) < version);
 
 /** What a vote needs of its member's whole visit. */
 export interface Host {
@@ -64,7 +82,8 @@ export class Vote {
     if (this.saved) return "saved";
     if (stage === "casting") return round.isOver ? "doubt" : stage;
     if (this.late) return "late";
-    if (this.error) return this.error instanceof Used ? "taken" : "stopped";
+    if (this.error instanceof Used) return isEarlier(this.error, this.host.codes) ? "earlier" : "taken";
+    if (this.error) return "stopped";
     return stage === "marking" && round.isOver ? "missed" : stage;
   }
 

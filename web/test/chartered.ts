@@ -1,7 +1,10 @@
 /** A secretary and five groups' standing servers, set up with the commands of docs/charter.md. */
 import assert from "node:assert/strict";
+import { execFile } from "node:child_process";
 import { mkdirSync } from "node:fs";
 import { join } from "node:path";
+import { promisify } from "node:util";
+import { PROGRAM } from "./cluster.ts";
 import { until } from "./engines.ts";
 import { BACKUP, Folders, freeAddress } from "./folders.ts";
 import { startMail } from "./mail.ts";
@@ -61,6 +64,20 @@ export class Chartered extends Folders<Group | "secretary"> {
     const links = () => this.mail?.linksTo(address) ?? [];
     await until(`the letters to ${address}`, () => Promise.resolve(links().length >= REGISTRARS.length));
     return links();
+  }
+
+  /** Has the first registrar replace a member's code in an election, and returns the link in the new letter. */
+  async reissue(election: string, member: number): Promise<string> {
+    const [address, cwd] = [
+      `member${member}@members.example`,
+      join(this.dir, "Society/elections", election, "registrar"),
+    ];
+    for (const step of [
+      ["reissue", "--yes", `${member}`],
+      ["send", ...(this.mail?.flags ?? [])],
+    ])
+      await promisify(execFile)(PROGRAM, ["roll", ...step], { cwd });
+    return (await this.linksTo(address)).at(-1) ?? "";
   }
 
   /** Ends a group's server as a crash would. Its processes end with it. */

@@ -182,6 +182,17 @@ test("a chair and three members hold a meeting with an amendment, a run-off and 
   const claims: string[] = [];
   tablet.on("request", (request) => request.url().includes("/claim") && claims.push(request.url()));
 
+  // Dan has lost a phone that had claimed, so the one with his new code waits for the next vote, and does not yield.
+  const dan = await enter(3, "Society");
+  await until("Dan's claim", async () => {
+    const { rounds } = (await (await fetch(new URL("state", chair.url()))).json()) as { rounds: { claims: number }[] };
+    return rounds[1]?.claims === 4;
+  });
+  await dan.goto(dan.url().replace(/#.*|$/, new URL(await groups.reissue(name, 3)).hash));
+  await heading(dan, en.roundEarlierTitle);
+  assert.equal(await dan.getByText(en.yieldingText).count(), 0);
+  await dan.close();
+
   await close(2, /is carried/);
   await heading(cleo, en.roundDoubtTitle);
   await cleo.reload();

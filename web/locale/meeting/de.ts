@@ -27,6 +27,9 @@ export const de: MeetingMessages = {
   roundTakenTitle: "Ein anderes Gerät hat Ihren Stimmzettel",
   roundTakenText:
     "Ihr Code wurde für diese Abstimmung auf einem anderen Gerät oder in einem anderen Browser verwendet. Stimmen Sie dort ab. Waren Sie das nicht, oder haben Sie das Gerät verloren, bitten Sie an der Auskunft um einen neuen Code.",
+  roundEarlierTitle: "Ihr neuer Code gilt ab der nächsten Abstimmung",
+  roundEarlierText:
+    "Ihr früherer Code wurde für diese Abstimmung schon verwendet. Wurde damit ein Stimmzettel abgegeben, so zählt er. Waren Sie das nicht, sagen Sie es der Versammlungsleitung.",
   yieldingText:
     "Diese Seite überlässt Ihre Stimmzettel nun Ihrem anderen Gerät. Um hier abzustimmen, schließen Sie zuerst die Seite dort.",
   yieldingEnd: "Ab jetzt dieses Gerät verwenden",

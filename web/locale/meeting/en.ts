@@ -22,6 +22,9 @@ export const en = {
   roundTakenTitle: "Another device has your ballot",
   roundTakenText:
     "Your code was used for this vote on another device, or in another browser, so vote there. If that was not you, or you have lost that device, ask the help desk for a new code.",
+  roundEarlierTitle: "Your new code works from the next vote",
+  roundEarlierText:
+    "Your earlier code was already used for this vote. If a ballot was cast with it, that ballot counts. If that was not you, tell the chair.",
   yieldingText:
     "This page now leaves your ballots to your other device. To vote here instead, first close the page there.",
   yieldingEnd: "Use this device from now on",

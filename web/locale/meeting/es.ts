@@ -25,6 +25,9 @@ export const es: MeetingMessages = {
   roundTakenTitle: "Otro dispositivo tiene su papeleta",
   roundTakenText:
     "Su código se usó para esta votación en otro dispositivo o navegador, así que vote allí. Si no fue usted, o ha perdido ese dispositivo, pida un código nuevo en la mesa de ayuda.",
+  roundEarlierTitle: "Su código nuevo vale desde la próxima votación",
+  roundEarlierText:
+    "Su código anterior ya se usó para esta votación. Si con él se emitió una papeleta, esa papeleta cuenta. Si no fue usted, avise a la presidencia.",
   yieldingText:
     "Esta página deja ahora sus papeletas al otro dispositivo. Para votar aquí, cierre antes la página allí.",
   yieldingEnd: "Usar este dispositivo desde ahora",

@@ -25,6 +25,9 @@ export const fr: MeetingMessages = {
   roundTakenTitle: "Un autre appareil a votre bulletin",
   roundTakenText:
     "Votre code a servi pour ce vote sur un autre appareil ou dans un autre navigateur : votez là-bas. Si ce n’était pas vous, ou si vous avez perdu cet appareil, demandez un nouveau code à l’accueil.",
+  roundEarlierTitle: "Votre nouveau code vaut à partir du prochain vote",
+  roundEarlierText:
+    "Votre ancien code a déjà servi pour ce vote. Si un bulletin a été déposé avec lui, il compte. Si ce n’était pas vous, prévenez la présidence de séance.",
   yieldingText:
     "Cette page laisse désormais vos bulletins à votre autre appareil. Pour voter ici, fermez d’abord la page là-bas.",
   yieldingEnd: "Utiliser cet appareil désormais",

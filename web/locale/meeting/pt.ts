@@ -25,6 +25,9 @@ export const pt: MeetingMessages = {
   roundTakenTitle: "Outro aparelho está com a sua cédula",
   roundTakenText:
     "O seu código foi usado nesta votação em outro aparelho ou navegador, então vote lá. Se não foi você, ou se perdeu esse aparelho, peça um novo código no balcão de ajuda.",
+  roundEarlierTitle: "O seu novo código vale a partir da próxima votação",
+  roundEarlierText:
+    "O seu código anterior já foi usado nesta votação. Se uma cédula foi enviada com ele, ela conta. Se não foi você, avise a presidência.",
   yieldingText:
     "Esta página agora deixa as suas cédulas para o outro aparelho. Para votar aqui, feche antes a página lá.",
   yieldingEnd: "Usar este aparelho a partir de agora",
