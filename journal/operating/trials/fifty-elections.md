@@ -18,13 +18,30 @@ Forty-eight elections of 50 to 400 members were called within 42 s, one of 10,00
 
 The worst run alone lost up to a quarter of its processor time to other tenants. Alone, all 40,000 ballots were saved and counted each time. With fifty, the cores were full from the first half minute to the end, and 40% of their time was the kernel's. Those runs were cut off before their histories were checked, so they show nothing about lost ballots.
 
-## Why
+## Twelve groups meet all but the wait
+
+The second trial had three replicas, issuers and mixers, one intake node and two registrars. The large election had 25,000 voters in about 25 s. The others had 22 a second in all, and closed between 100 and 130 s. One replica's group had its server killed for 5 s during the large poll, and none was wiped. Every run passed the check of its history, and all 27,075 ballots were saved and counted.
+
+| | the large one alone | all fifty |
+| --- | --- | --- |
+| the large one's median wait | 165, 168 and 163 ms | 10,016, 410 and 390 ms |
+| its p99 | 229, 244 and 347 ms | 22,856, 3,139 and 11,846 ms |
+| its time from the close to verified | 2.0 s | 2.6 to 2.8 s |
+| from the call to the opening, for 10,000 members | | 2.8 to 4.1 s |
+| the slowest small one, from its close to verified | | 0.51 to 0.55 s |
+| the same, from its closing time, with 10 s of grace | | 12.7 to 14.4 s |
+| processor seconds | 271 to 287 | 2,636 to 2,781 |
+| seconds that the cores waited for other tenants | about 1 | 337, 105 and 24 |
+
+So the large one's median wait was 2.4 times as long at best, and its p99 13 times. The cores were about 80% busy in its poll. The likely cause of the tail is that the server came back and started fifty replicas at once, but no run without the kill was made to show that.
+
+## Why the standard cluster misses it
 
 These are the cores that one election takes, over all its nodes and the groups' servers. Each is one run of two small elections on four cores of a busy machine.
 
 | | 22 groups | 12 groups |
 | --- | --- | --- |
-| processor seconds from the call to the open poll | 13 | 4.5 |
+| processor seconds from the servers' start to the open poll | 13 | 5 |
 | cores while it [rests](../../board/an-idle-election-rests.md) | 0.09 | |
 | cores in the last two minutes, with the test votes | 0.47 | 0.21 |
 
