@@ -8,8 +8,8 @@ import (
 	"slices"
 )
 
-// The index of the motion among the contests, and its option "The chair decides".
-const motionContest, leftToChair = 2, 4
+// leftToChair is the motion's option "The chair decides".
+const leftToChair = 4
 
 const motion = `[[contest]]
 id = "accounts"

@@ -29,7 +29,7 @@ type hall struct {
 }
 
 func enter(c *cluster) *hall {
-	c.call("meeting", 3600, "meeting = true\n"+classTables)
+	c.call("meeting", now()+3600, "meeting = true\n"+classTables)
 	h := &hall{cluster: c, meeting: called(c.bin, c.path("meeting"), c.scenario)}
 	c.write("meeting/officer/vote.toml", []byte(contestTables()))
 	all := newLoad(h.meeting.dir)

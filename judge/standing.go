@@ -93,9 +93,7 @@ func (c *cluster) found() {
 	c.up(groups...)
 	must(0, setup.Wait())
 	if c.wired {
-		near, middle, far := names("b1 b2 t1"), names("b3 b4"), names("b5 t2")
-		c.delay(0.04, near, middle)
-		c.delay(0.08, slices.Concat(near, middle), far)
+		c.threeSites(names("b1 b2 t1"), names("b3 b4"), names("b5 t2"))
 	}
 }
 
@@ -126,11 +124,11 @@ func (c *cluster) link(folder string, pairs ...string) {
 	}
 }
 
-// call calls an election that closes in some seconds, and gives its folder the officer's files and the members' codes.
-func (c *cluster) call(folder string, seconds float64, rest string) {
+// call calls an election and gives its folder the officer's files and the members' codes.
+func (c *cluster) call(folder string, closes float64, rest string) {
 	const layout = "2006-01-02 15:04:05 UTC"
 	c.write("secretary/election.toml", fmt.Appendf(nil, "version = 6\ntitle = %q\nopens = %q\ncloses = %q\n%s",
-		folder, time.Now().UTC().Format(layout), time.Unix(int64(now()+seconds), 0).UTC().Format(layout), rest))
+		folder, time.Now().UTC().Format(layout), time.Unix(int64(closes), 0).UTC().Format(layout), rest))
 	out := names(c.h("secretary", "call", "all", "--yes"))
 	name := filepath.Base(out[len(out)-1])
 	c.link(folder, "officer", "secretary/calls/"+name, "history-groups.jsonl", "history.jsonl")
@@ -164,12 +162,14 @@ func holdCalled(c *cluster) {
 }
 
 // elect calls an election and has it held. The group is done once it has a result.
-func (c *cluster) elect(held *sync.WaitGroup, number int, seconds float64) {
+func (c *cluster) elect(held *sync.WaitGroup, number int, seconds float64) (closes float64) {
+	closes = now() + seconds
 	folder := fmt.Sprint("part-", number)
-	c.call(folder, seconds, fmt.Sprintf("grace = \"%.0fs\"\n%s%s", grace, classTables, contestTables()))
+	c.call(folder, closes, fmt.Sprintf("grace = \"%.0fs\"\n%s%s", grace, classTables, contestTables()))
 	voters := c.spawn(folder, must(os.Executable()), "-bin", filepath.Dir(c.bin), "-dir", ".", "called", c.name)
 	held.Go(func() { c.expect(voters.Wait() == nil, "set-up each election's voters stay to the end") })
 	sleep(5)
+	return closes
 }
 
 // lose destroys the machines of some groups, and restore brings them back from their backups and journals.
@@ -213,12 +213,13 @@ func (c *cluster) away(title string, do, undo func(...string), names ...string) 
 
 func overlapping(c *cluster) {
 	var held sync.WaitGroup
-	c.elect(&held, 1, 50)
-	c.elect(&held, 2, 100)
+	first, second := c.elect(&held, 1, 80), c.elect(&held, 2, 120)
 	c.away("lost and restored:", c.lose, c.restore, "b3")
 	c.elect(&held, 3, 110)
+	until(first - 6)
 	c.away("killed across the first deadline:", c.kill, c.up, "b1", "t1")
 	c.away("lost and restored:", c.lose, c.restore, "t2")
+	until(second - 6)
 	c.away("killed across the second deadline:", c.kill, c.up, "b4", "b5")
 	held.Wait()
 }

@@ -5,6 +5,7 @@ package main
 import (
 	"net"
 	"os"
+	"slices"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -90,4 +91,10 @@ func (c *cluster) delay(roundTrip float64, some, others []string) {
 			lag[end(b)][end(a)].Store(int64(roundTrip / 2 * 1e9))
 		}
 	}
+}
+
+// threeSites puts two sites a round trip of 40 ms apart, and a third 80 ms from both.
+func (c *cluster) threeSites(first, second, far []string) {
+	c.delay(0.04, first, second)
+	c.delay(0.08, slices.Concat(first, second), far)
 }
