@@ -20,6 +20,7 @@ import (
 	"hustings/internal/transport/hedge"
 	"hustings/internal/transport/meetingapi"
 	"hustings/internal/transport/remote"
+	"hustings/voter"
 )
 
 const yes, no = 1, 2
@@ -192,4 +193,32 @@ func TestAMeetingIsNotOpenedIfAClassCouldNeverVote(t *testing.T) {
 	if _, err := officer.Open(h.Ctx, h.Officer, 0); err == nil || !strings.Contains(err.Error(), "cannot vote in secret") {
 		t.Errorf("the approval gave %v", err)
 	}
+}
+
+func TestAClaimEndsWithItsRoundThoughNoIssuerRefusesIt(t *testing.T) {
+	t.Parallel()
+	h := newHall(t, 1, 1)
+	e, err := voter.LoadElection(h.Election.Bytes, true)
+	h.Check(err)
+	entered, err := voter.Enter(voter.Config{Election: e, Network: h.Network.Public()})
+	h.Check(err)
+	shown, adjourned := make(chan voter.Round, 1), make(chan struct{})
+	go func() {
+		defer close(adjourned)
+		for round := range entered.Follow(h.Ctx, nil, voter.AnyNode) {
+			shown <- round
+		}
+	}()
+	r := h.prepare(motion("The motion")).put()
+	client := (<-shown).Client
+	r.post(&election.Stop{})
+	h.adjourn()
+	<-adjourned
+	for i := range h.Issuers {
+		h.StopNode(party(election.Issuer, i))
+	}
+	claim, err := client.NewClaim(h.Ctx, voter.NewSecret(), []voter.Code{h.code(0, 0)})
+	h.Check(err)
+	_, err = client.Obtain(h.Ctx, claim, voter.AnyNode)
+	wantRefusal(t, "a claim after the end", err, election.TooLate)
 }
