@@ -14,6 +14,7 @@ import (
 	"net/http/httputil"
 	"net/url"
 	"slices"
+	"strings"
 	"sync/atomic"
 )
 
@@ -78,7 +79,9 @@ func (c *cluster) front(name string, current *atomic.Pointer[falsehood], toPage 
 		if lie == nil || lie.path != answer.Request.URL.Path || answer.StatusCode != http.StatusOK {
 			return nil
 		}
-		told.Add(1)
+		if strings.HasPrefix(answer.Request.UserAgent(), "Mozilla/") { // The Go voters are told it too.
+			told.Add(1)
+		}
 		return lie.change(answer)
 	}
 	var last atomic.Pointer[[]byte]
