@@ -198,7 +198,7 @@ func TestAMeetingIsNotOpenedIfAClassCouldNeverVote(t *testing.T) {
 func TestAClaimEndsWithItsRoundThoughNoIssuerRefusesIt(t *testing.T) {
 	t.Parallel()
 	h := newHall(t, 1, 1)
-	e, err := voter.LoadElection(h.Election.Bytes, true)
+	e, err := voter.LoadElection(h.Bytes, true)
 	h.Check(err)
 	entered, err := voter.Enter(voter.Config{Election: e, Network: h.Network.Public()})
 	h.Check(err)
