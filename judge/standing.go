@@ -175,7 +175,6 @@ func (c *cluster) elect(held *sync.WaitGroup, number int, seconds float64) (clos
 // lose destroys the machines of some groups, and restore brings them back from their backups and journals.
 func (c *cluster) lose(names ...string) {
 	c.kill(names...)
-	sleep(0.5) // A server's processes end just after it.
 	for _, name := range names {
 		c.sh("", "find", name, "-mindepth", "1", "-delete")
 	}
@@ -192,7 +191,6 @@ func (c *cluster) restore(names ...string) {
 func (c *cluster) allGoBack(meanwhile func()) {
 	restart := func(script string) {
 		c.kill(groups...)
-		sleep(0.5)
 		c.sh("", "sh", "-c", script, "sh", strings.Join(groups, " ")+" journals")
 		c.up(groups...)
 	}
