@@ -56,3 +56,11 @@ The claim is this: no one group, with its front, issuer, replica, intake node an
 | A pause that falls smoothly with the rate | It would also help between 30 and 70 a second. Two lengths are easier to argue about, and the page has no room. |
 
 The feature took 242 bytes of the page, which had 62 to spare. Variables are now named from 22 small letters, which compresses 250 bytes better. Private names with `#` would save 200 more, for 300 changed lines.
+
+## A second reading
+
+Someone who did not build this attacked it on paper, and did not break it.
+
+- A front can hold its own members' claims and release them together. Devices turn to another front within seconds, so it can gather only a few seconds of its share, and cannot fill five seconds with them.
+- When a crowd begins, all its earlier members have the long pause, so their ballots come thinly at first. The first few with the short pause have perhaps half the usual cover. The rows with bursts include them, and stay under the limit.
+- The last call ends a crowd at once, at a time that a front knows. But a front that delays a last member could do so under the long pause too, if for longer.
