@@ -14,6 +14,7 @@ import (
 	"hustings/internal/party/officer"
 	"hustings/internal/party/registrar"
 	"hustings/internal/standing/desk"
+	"hustings/internal/standing/enrol"
 	"hustings/internal/standing/founding"
 	"hustings/internal/standing/ledger"
 	"hustings/internal/util/journal"
@@ -74,7 +75,7 @@ func serveClub(cmd *cobra.Command, server *groupServer, l *ledger.Ledger, list *
 		if err := list.replaceStanding(cmd, l, members, columnAsker(cmd)); err != nil {
 			return err
 		}
-	} else if err := list.replaceStanding(cmd, l, members, nil); err != nil {
+	} else if err := list.renewStanding(cmd, l, members); err != nil {
 		warner(cmd)(fmt.Errorf("the standing list stays as it was, until you give 'hustings group import': %w", err))
 	}
 	server.Beside = func(routes *http.ServeMux) (func(context.Context) error, error) {
@@ -92,4 +93,12 @@ func serveClub(cmd *cobra.Command, server *groupServer, l *ledger.Ledger, list *
 		return d.Run, nil
 	}
 	return server.run(cmd.Context(), cmd, l)
+}
+
+// renewStanding takes in the file that a club is started with, unless a reboot or an old folder would thereby undo a later import.
+func (im *importer) renewStanding(cmd *cobra.Command, l *ledger.Ledger, path string) error {
+	if err := enrol.CheckNotReplaced(l, path); err != nil {
+		return err
+	}
+	return im.replaceStanding(cmd, l, path, nil)
 }

@@ -121,21 +121,33 @@ func TestAStandingClubOutlastsItsMachine(t *testing.T) {
 	receipt := c.vote("Spring Motion", 4, "for")
 	_, key, _ := strings.Cut(strings.TrimSpace(c.read("first/said")), "#key=")
 	c.contains(c.atDesk("/sign-in", key), "{}")
+	_, revoked, _ := strings.Cut(strings.Trim(c.atDesk("/people/add", map[string]any{"name": "Bo", "secretary": true}), `"`), "#key=")
+	c.contains(c.atDesk("/sign-in", revoked)+c.atDesk("/sign-in", key), "{}{}")
 	c.order(name, map[string]any{"do": "withdraw", "contest": "chair", "candidate": 3})
 	c.order(name, map[string]any{"do": "stop"})
 	c.awaitText("/board/"+name+"/", "The motion is carried")
 	c.await("the erasure of the log's journal", func() bool { return c.run("share", "ls *-log-*/*segment* 2>/dev/null || true") == "" })
+	c.contains(c.atDesk("/people/remove", "Bo"), "{}")
 	c.crash()
 	c.refused("first", c.command("first"), "restored in another folder")
 
+	c.write("later.csv", "id,name,email\n1,Member 1,member1@members.example\n7,Member 7,member7@members.example\n8,Member 8,member8@members.example\n")
+	c.run("second", "hustings group import ../later.csv")
 	c.startIn("third")
 	c.awaitText("/board/"+name+"/", "The motion is carried")
 	c.awaitText("/", "The motion is carried")
+	if c.atDesk("/sign-in", revoked) != "" {
+		t.Error("a link that was revoked just before the machine was lost works again")
+	}
 	c.checkReceipt(c.url("club"), name, receipt)
 	c.contains(c.run("voter", "hustings verify --seen "+receipt+" "+c.url("club")+"/board/"+name), "Ballots      4", "withdrew", "Verified")
 	if sent := len(c.mail.Messages()); sent != 5 {
 		t.Errorf("%d mails went to 5 members", sent)
 	}
+	// The file that the command names is older than the list that was imported.
+	c.contains(c.read("club.log"), "members.csv is an earlier list")
+	c.call("third", "Autumn Motion")
+	c.vote("Autumn Motion", 7, "for")
 }
 
 // The journal goes back with the machine. The backup proves that of one election, and a member's receipt of another.

@@ -34,6 +34,7 @@ type Desk struct {
 func OpenDesk(l *ledger.Ledger, config desk.Config, routes *http.ServeMux) (d *Desk, err error) {
 	d = &Desk{ledger: l}
 	config.Dir, config.URL, config.Consent = l.Dir, l.State().Charter().Groups[0].URL+deskPath, d.consent
+	config.KeepPeople = func(ctx context.Context) error { return l.StorePeople(ctx, desk.PeopleFile(l.Dir)) }
 	if err := l.RecallPeople(desk.PeopleFile(l.Dir)); err != nil {
 		return nil, err
 	}
@@ -60,13 +61,13 @@ func (d *Desk) consent(ctx context.Context, called *charter.Called, change offic
 	return change.Agree(ctx, registrar)
 }
 
-// Run also copies each change of the desk's people to the journal, within a second.
+// Run also copies to the journal, within a second, any change that a command makes to the desk's people.
 func (d *Desk) Run(ctx context.Context) error {
 	tasks, ctx := errgroup.WithContext(ctx)
 	tasks.Go(func() error { return d.Desk.Run(ctx) })
 	tasks.Go(func() error {
 		for warned := false; ctx.Err() == nil; wait.Sleep(ctx, time.Second) {
-			err := d.ledger.StorePeople(ctx, desk.PeopleFile(d.Dir))
+			err := d.KeepPeople(ctx)
 			if err != nil && !warned && ctx.Err() == nil {
 				d.Log.Warn("the journal lacks the last change of the desk's people", "error", err)
 			}

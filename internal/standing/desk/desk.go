@@ -47,6 +47,8 @@ type Config struct {
 	Log  *slog.Logger
 	// Consent, if not nil, gives every registrar's consent to a withdrawal. It is for a machine that has their keys anyway.
 	Consent func(context.Context, *charter.Called, officer.Change) error
+	// KeepPeople, if not nil, stores the PeopleFile elsewhere before a change to it is confirmed.
+	KeepPeople func(context.Context) error
 }
 
 // A Desk serves its page below any path. It takes calls no further unless Run is running.
@@ -63,7 +65,7 @@ type Desk struct {
 
 	// drafting is held while a draft is made, deleted or called, so that no two calls get one number.
 	drafting sync.Mutex
-	// editors has an *officerpage.Editor by a draft's id, and calls a *call by its name.
+	// editors has an *officerpage.Editor by a draft's id, and calls a *call by its key.
 	editors, calls sync.Map
 }
 

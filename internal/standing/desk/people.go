@@ -112,7 +112,7 @@ func (d *Desk) listPeople(context.Context, person, struct{}) ([]person, error) {
 // errSelf keeps the last secretary from locking everyone out.
 var errSelf = errors.New("that is you: only another secretary, or 'hustings desk link', can change your own link")
 
-func (d *Desk) addPerson(_ context.Context, by, p person) (string, error) {
+func (d *Desk) addPerson(ctx context.Context, by, p person) (string, error) {
 	switch {
 	case strings.EqualFold(strings.Join(strings.Fields(p.Name), " "), by.Name):
 		return "", errSelf
@@ -125,16 +125,27 @@ func (d *Desk) addPerson(_ context.Context, by, p person) (string, error) {
 	link, err := give(d.Dir, d.URL, p)
 	if err == nil {
 		d.Log.Info("gave a link", "by", by.Name, "person", p.Name, "secretary", p.Secretary, "offices", p.Offices)
+		err = d.keepPeople(ctx)
 	}
 	return link, err
 }
 
-func (d *Desk) removePerson(_ context.Context, by person, name string) (none struct{}, err error) {
+func (d *Desk) removePerson(ctx context.Context, by person, name string) (none struct{}, err error) {
 	if strings.EqualFold(name, by.Name) {
 		return none, errSelf
 	}
 	if err = replacePerson(d.Dir, name); err == nil {
 		d.Log.Info("revoked a link", "by", by.Name, "person", name)
+		err = d.keepPeople(ctx)
 	}
 	return none, err
+}
+
+func (d *Desk) keepPeople(ctx context.Context) error {
+	if d.KeepPeople == nil {
+		return nil
+	} else if err := d.KeepPeople(ctx); err != nil {
+		return fmt.Errorf("any earlier link of that name has stopped working, but a restart could bring it back, since the journal cannot be written: %w", err)
+	}
+	return nil
 }

@@ -4,6 +4,7 @@ package enrol
 
 import (
 	"context"
+	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -73,6 +74,10 @@ func Store(ctx context.Context, l *ledger.Ledger, path string, list *members.Lis
 	} else if err := list.Refusal(o.Lenient); err != nil {
 		return err
 	}
+	source, err := hashFile(path)
+	if err != nil {
+		return err
+	}
 	j, sealed, err := l.NewJournal(ctx, "list")
 	if err != nil {
 		return err
@@ -98,7 +103,7 @@ func Store(ctx context.Context, l *ledger.Ledger, path string, list *members.Lis
 		}
 		part.Drop()
 	}
-	if err := l.Change(ctx, func(*ledger.State) (*ledger.Fact, error) { return &ledger.Fact{List: &sealed}, nil }); err != nil {
+	if err := l.Change(ctx, func(*ledger.State) (*ledger.Fact, error) { return &ledger.Fact{List: &sealed, Source: source}, nil }); err != nil {
 		return err
 	}
 	lists := l.State().Lists
@@ -106,6 +111,26 @@ func Store(ctx context.Context, l *ledger.Ledger, path string, list *members.Lis
 		err = errors.Join(err, l.Erase(ctx, old))
 	}
 	return err
+}
+
+// CheckNotReplaced fails if a file was once the standing list, and another has been imported since.
+func CheckNotReplaced(l *ledger.Ledger, path string) error {
+	source, err := hashFile(path)
+	if sources := l.State().Sources; err == nil && slices.Contains(sources, source) && sources[len(sources)-1] != source {
+		return fmt.Errorf("%s is an earlier list, which a later one has replaced", path)
+	}
+	return err
+}
+
+func hashFile(path string) (election.Hash, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return election.Hash{}, err
+	}
+	defer file.Close()
+	hash := sha256.New()
+	_, err = io.Copy(hash, file)
+	return election.Hash(hash.Sum(nil)), err
 }
 
 func fill(ctx context.Context, j *journal.Journal, path string, list *members.List, o members.Options) error {

@@ -47,8 +47,10 @@ type Fact struct {
 	// Machine names the one folder that may run the group's server from now on.
 	Machine string `json:"machine,omitempty"`
 	// Run names a start of that server. Any earlier one then stops, though it runs in a copy of the same folder.
-	Run     string               `json:"run,omitempty"`
+	Run string `json:"run,omitempty"`
+	// List is a registrar's member list, and Source the hash of the file that it came from.
 	List    *Sealed              `json:"list,omitempty"`
+	Source  election.Hash        `json:"source,omitzero"`
 	Revoked *groupapi.Revocation `json:"revoked,omitempty"`
 	People  []byte               `json:"people,omitempty"`
 	// Call begins the Case with a Name, and Progress replaces that case's.
@@ -93,8 +95,9 @@ type State struct {
 	// Charters has the present one last.
 	Charters     []*charter.Charter
 	Machine, Run string
-	// Lists holds a registrar's member lists. All but the last are to be erased.
+	// Lists holds a registrar's member lists, and Sources their files' hashes. All lists but the last are to be erased.
 	Lists   []Sealed
+	Sources []election.Hash
 	Revoked []groupapi.Revocation
 	People  [][]byte
 	Cases   map[string]Case
@@ -125,7 +128,7 @@ func (s *State) apply(data []byte) error {
 	}
 	s.Machine, s.Run = cmp.Or(f.Machine, s.Machine), cmp.Or(f.Run, s.Run)
 	if f.List != nil {
-		s.Lists = append(slices.Clip(s.Lists), *f.List)
+		s.Lists, s.Sources = append(slices.Clip(s.Lists), *f.List), append(slices.Clip(s.Sources), f.Source)
 	}
 	if f.People != nil {
 		s.People = append(slices.Clip(s.People), f.People)

@@ -32,9 +32,15 @@ func (l *Ledger) RecallPeople(path string) error {
 
 // StorePeople adds the file to the journal, if it has changed.
 func (l *Ledger) StorePeople(ctx context.Context, path string) error {
-	held, err := os.ReadFile(path)
-	if versions := l.State().People; err != nil || versions != nil && bytes.Equal(versions[len(versions)-1], held) {
+	change := func(s *State) (*Fact, error) {
+		held, err := os.ReadFile(path)
+		if err != nil || s.People != nil && bytes.Equal(s.People[len(s.People)-1], held) {
+			return nil, err
+		}
+		return &Fact{People: held}, nil
+	}
+	if fact, err := change(l.State()); fact == nil {
 		return err
 	}
-	return l.Change(ctx, func(*State) (*Fact, error) { return &Fact{People: held}, nil })
+	return l.Change(ctx, change) // It reads the file again in its turn, so that no older version is stored after a newer.
 }
