@@ -31,7 +31,9 @@ func newCallsCommand() *cobra.Command {
 		}
 		for _, s := range listing.Calls {
 			state := map[election.Phase]string{election.Approved: ", and its roll is approved", election.Voting: ", and its poll has opened", election.Final: ", and it has its result"}[s.Phase]
-			if s.Reason != "" {
+			if s.Reason != "" && s.Phase == election.Final {
+				state = ", but it was held and has its result: " + record.Printable(s.Reason)
+			} else if s.Reason != "" {
 				state = ": " + record.Printable(s.Reason)
 			}
 			fmt.Fprintf(out, "%s  %q\n  %s%s\n  opens %s\n  closes %s\n  officer's key %s\n", s.Name, s.Title, s.Verdict, state,

@@ -147,6 +147,11 @@ test("an officer holds two overlapping elections, from the call to the declarati
   run(join(dir, "demo/group-1", place), ...command.split(" ").slice(1), "--yes");
   await page.getByRole("cell", { name: "Cedar is withdrawn from: Delegate." }).waitFor();
 
+  await page.getByLabel("Candidate").selectOption({ label: "Alder" });
+  await click(page, "Withdraw the candidate");
+  await click(page, "Withdraw");
+  await page.getByText("Withdrawing Alder waits").waitFor();
+
   await voted;
   const elections = [
     { address: delegate, outcome: /^Elected: Birch$/ },
@@ -172,6 +177,7 @@ test("an officer holds two overlapping elections, from the call to the declarati
     await page.goto(address);
     await page.getByText("1 of 30 members have voted").waitFor();
     await click(page, "Stop the poll now");
+    if (address === delegate) await page.getByRole("dialog").getByText("Alder is not withdrawn yet").waitFor();
     await click(page, "Stop it");
     await page.getByRole("dialog").waitFor({ state: "detached" });
   }

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"net/http"
 	"os"
 	"slices"
@@ -38,6 +37,8 @@ type notes struct {
 	// Either of these ends the call.
 	Refusal string         `json:"refusal,omitempty"`
 	Result  *results.Brief `json:"result,omitempty"`
+	// Displaced says that the call was refused, and that another has since been accepted under its name.
+	Displaced bool `json:"displaced,omitempty"`
 }
 
 // An event is something that a person did at the desk.
@@ -74,9 +75,17 @@ func (d *Desk) newCall(called *charter.Called, n notes) *call {
 	return c
 }
 
+// key is what the desk's pages and files know a call by.
+func (c *call) key() string {
+	if c.read().Displaced {
+		return fmt.Sprintf("%s-refused-%x", c.Name, c.ID[:4])
+	}
+	return c.Name
+}
+
 // add hands a stored call to Run.
 func (d *Desk) add(c *call) {
-	d.calls.Store(c.Name, c)
+	d.calls.Store(c.key(), c)
 	d.wanted.Raise()
 }
 
@@ -120,39 +129,6 @@ func (d *Desk) recall() error {
 	return err
 }
 
-// adopt adds the approved calls of the desk's offices that were made elsewhere, or before its folder was lost.
-func (d *Desk) adopt(ctx context.Context) error {
-	url := d.charter.Groups[rand.IntN(len(d.charter.Groups))].URL
-	listing, err := groupapi.List(ctx, url)
-	for _, s := range listing.Calls {
-		if s.Charter != d.charter.ID || d.officers[s.Office] == nil || s.Phase < election.Approved || d.find(s.Name) != nil {
-			continue
-		}
-		called, _, err := groupapi.Fetch(ctx, url, d.charter, d.charter.Name(s.Office, s.Serial))
-		if err == nil {
-			err = d.adoptOne(called)
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return err
-}
-
-func (d *Desk) adoptOne(called *charter.Called) error {
-	d.drafting.Lock()
-	defer d.drafting.Unlock()
-	if d.find(called.Name) != nil {
-		return nil
-	}
-	c := d.newCall(called, notes{Call: called.Call, Approved: true})
-	err := c.note(func(*notes) {})
-	if err == nil {
-		d.add(c)
-	}
-	return err
-}
-
 func (c *call) read() notes { return c.notes.Load() }
 
 // note stores a change, which must not write into the notes' slices.
@@ -161,7 +137,7 @@ func (c *call) note(change func(*notes)) error {
 	defer c.mu.Unlock()
 	n := c.read()
 	change(&n)
-	err := setup.WriteStored(c.desk.path(notesFolder, c.Name+".json"), n, 0o600)
+	err := setup.WriteStored(c.desk.path(notesFolder, c.key()+".json"), n, 0o600)
 	if err == nil {
 		c.notes.Set(n)
 	}

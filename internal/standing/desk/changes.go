@@ -72,6 +72,11 @@ func (c *call) change(ctx context.Context, p person, o order) (reply, error) {
 		return reply{}, err
 	}
 	change, err := o.prepare(ctx, id)
+	if o.Do == "stop" || o.Do == "end" {
+		for _, w := range c.read().Awaited {
+			change.Question = fmt.Sprintf("%s is not withdrawn yet, since a registrar has not agreed, and can still be elected.\n", w.Name) + change.Question
+		}
+	}
 	switch {
 	case err != nil || change.Entry == nil:
 		return reply{Effect: change.Effect}, err
@@ -90,7 +95,10 @@ func (c *call) change(ctx context.Context, p person, o order) (reply, error) {
 		return reply{}, err
 	}
 	deeds := map[string]string{"stop": "Stopped the poll.", "end": "Ended the poll in an outage."}
-	return reply{Effect: change.Effect}, c.record(p, cmp.Or(deeds[o.Do], change.Effect))
+	if err := c.record(p, cmp.Or(deeds[o.Do], change.Effect)); err != nil {
+		change.Effect += fmt.Sprintf(" That is done, but the desk could not note it below: %v.", err)
+	}
+	return reply{Effect: change.Effect}, nil
 }
 
 func (c *call) make(ctx context.Context, id *node.Identity, change officer.Change) error {

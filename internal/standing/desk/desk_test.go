@@ -2,6 +2,7 @@ package desk
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"flag"
 	"fmt"
@@ -13,6 +14,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 
 	"hustings/internal/protocol/charter"
@@ -36,16 +38,23 @@ func must[T any](value T, err error) T {
 	return value
 }
 
-// A bench is a desk whose groups list no calls. It is not running, so its calls go no further.
+// A bench is a desk whose groups list no calls at first. It is not running, so its calls go no further.
 type bench struct {
 	*Desk
 	t *testing.T
+	// served has what every group answers at a path, in place of an empty object, and keys each group's first.
+	served sync.Map
+	keys   map[string]*partykey.Key
 }
 
 func newBench(t *testing.T) *bench {
+	b := &bench{t: t, keys: map[string]*partykey.Key{}}
 	terms := charter.Terms{Version: charter.Version, Suite: election.Production, Title: "Society", MaxElections: 9, ReceiptQuorum: 2, IssuerThreshold: 2}
 	for i := range 4 {
-		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, "{}") }))
+		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			answer, _ := b.served.LoadOrStore(r.URL.Path, struct{}{})
+			fmt.Fprintf(w, "%s", must(json.Marshal(answer)))
+		}))
 		t.Cleanup(server.Close)
 		g := charter.Group{Name: fmt.Sprint("Group ", i), URL: server.URL, BallotURL: server.URL, Roles: []election.Role{election.Intake}}
 		if i > 0 {
@@ -58,10 +67,15 @@ func newBench(t *testing.T) *bench {
 	}
 	terms.Offices[2].LeastNoticeSeconds = 36 * 60 * 60
 	key, dir := partykey.Generate("Secretary"), t.TempDir()
-	c := must(founding.Seal(terms, key.Card(), func(group string, _ election.Role) election.Card { return partykey.Generate(group).Card() }))
+	c := must(founding.Seal(terms, key.Card(), func(group string, _ election.Role) election.Card {
+		own := partykey.Generate(group)
+		b.keys[group] = cmp.Or(b.keys[group], own)
+		return own.Card()
+	}))
 	must(0, key.Save(setup.FilesIn(dir).KeyDir))
 	must(0, os.WriteFile(filepath.Join(dir, charter.File), c.Bytes, 0o600))
-	return &bench{must(Open(Config{Dir: dir, URL: deskURL, Log: slog.New(slog.DiscardHandler)})), t}
+	b.Desk = must(Open(Config{Dir: dir, URL: deskURL, Log: slog.New(slog.DiscardHandler)}))
+	return b
 }
 
 // post asks as a browser does whose page is at a site, such as "same-origin".

@@ -196,7 +196,7 @@ func (dr draft) call(ctx context.Context, p person, version election.Hash) (stri
 	} else if mistakes != nil {
 		return "", errors.New(dr.editor().WithoutFolder(mistakes.Error()))
 	}
-	called, err := dr.officer.Prepare(ctx, parsed, d.Page, func(*charter.Called) error { return nil })
+	called, err := dr.prepare(ctx, parsed)
 	if err != nil {
 		return "", err
 	} else if d.find(called.Name) != nil {
@@ -208,4 +208,18 @@ func (dr draft) call(ctx context.Context, p person, version election.Hash) (stri
 	}
 	d.add(c)
 	return c.Name, nil
+}
+
+// prepare signs anew if the folder has a call that the desk stopped before noting, and whose number has gone to another.
+func (dr draft) prepare(ctx context.Context, parsed *officer.Draft) (*charter.Called, error) {
+	for {
+		called, err := dr.officer.Prepare(ctx, parsed, dr.desk.Page, func(*charter.Called) error { return nil })
+		if err != nil {
+			return nil, err
+		} else if known := dr.desk.find(called.Name); known == nil || known.ID == called.ID || known.read().Refusal != "" {
+			return called, nil
+		} else if err := dr.officer.Forget(called); err != nil {
+			return nil, err
+		}
+	}
 }

@@ -86,7 +86,7 @@ func (d *Desk) overview(_ context.Context, p person, _ struct{}) (overview, erro
 
 func (c *call) line() callLine {
 	e, n, status := c.Election, c.read(), c.status.Load()
-	l := callLine{Name: c.Name, Office: c.Office.ID, Title: e.Title, Draft: n.Draft, Stage: "called", Zone: e.TimeZone, Opens: e.Opens, Closes: e.Closes, Meeting: e.IsMeeting()}
+	l := callLine{Name: c.key(), Office: c.Office.ID, Title: e.Title, Draft: n.Draft, Stage: "called", Zone: e.TimeZone, Opens: e.Opens, Closes: e.Closes, Meeting: e.IsMeeting()}
 	if n.Approved {
 		l.Stage = election.Approved.String()
 	}
