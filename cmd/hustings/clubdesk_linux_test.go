@@ -123,7 +123,10 @@ func TestAStandingClubOutlastsItsMachine(t *testing.T) {
 	c.contains(c.atDesk("/sign-in", key), "{}")
 	_, revoked, _ := strings.Cut(strings.Trim(c.atDesk("/people/add", map[string]any{"name": "Bo", "secretary": true}), `"`), "#key=")
 	c.contains(c.atDesk("/sign-in", revoked)+c.atDesk("/sign-in", key), "{}{}")
+	c.await("the desk's notes", func() bool { return c.atDesk("/calls/"+name+"/state", nil) != "" })
+	c.run("second/desk", "mv calls away; touch calls") // A change that is made must not seem to have failed because its note has.
 	c.order(name, map[string]any{"do": "withdraw", "contest": "chair", "candidate": 3})
+	c.run("second/desk", "rm calls; mv away calls")
 	c.order(name, map[string]any{"do": "stop"})
 	c.awaitText("/board/"+name+"/", "The motion is carried")
 	c.await("the erasure of the log's journal", func() bool { return c.run("share", "ls *-log-*/*segment* 2>/dev/null || true") == "" })
