@@ -107,11 +107,22 @@ func TestCharter(t *testing.T) {
 		t.Errorf("%d codes went out, and not one from each registrar to each member of the three approved rolls", len(codes))
 	}
 	c.callTooLate()
+	c.openDesk(north)
 	for heading := range c.sections("charter") {
 		if !c.followed["charter: "+heading] {
 			t.Errorf("the commands under %q were not run", heading)
 		}
 	}
+}
+
+// openDesk starts the secretary's, which must find and declare an election that an officer has held from a terminal.
+func (c *chartered) openDesk(held string) {
+	url := "https://" + c.hosts["secretary.society"] + publicPort
+	c.start("secretary", strings.ReplaceAll(c.step("secretary", "The secretary opens the desk"), "https://desk.society.example", url)+" >desk.log 2>&1 &")
+	c.await("the desk's declaration", func() bool {
+		return strings.Contains(c.run("secretary", "cat desk/results/"+held+"/report.html 2>/dev/null || true"), "The motion is carried")
+	})
+	c.contains(c.get(url+"/"), "<html")
 }
 
 // groupRules begins the alert rules that are for a group's server.
