@@ -8,7 +8,7 @@ GOTESTSUM := gotest.tools/gotestsum@v1.13.0
 PEBBLE := github.com/letsencrypt/pebble/v2/cmd/...@v2.10.3
 WEB_PACKAGES := web/node_modules/.package-lock.json
 
-.PHONY: judge planted model tools haproxy lemonldap seaweedfs postfix every-path emulated race race-build fuzz second-check pages browser build demo test quick suite-packages suite-commands suite-web suite-others lint install release clean
+.PHONY: judge planted planted-meetings model tools haproxy lemonldap seaweedfs postfix every-path emulated race race-build fuzz second-check pages browser build demo test quick suite-packages suite-commands suite-web suite-others lint install release clean
 
 build: pages
 	$(TUNED) go build -trimpath -ldflags='$(STAMP)' -o bin/ $(PROGRAMS)
@@ -103,9 +103,12 @@ race-build:
 planted:
 	$(TUNED) go test -count=1 -run PlantedBugsInClasses ./audit -planted
 	$(TUNED) go test -count=1 -run Planted ./internal/standing/ledger ./internal/standing/desk -planted
-	$(TUNED) go test -count=1 -timeout 60m -run Planted ./internal/rehearsal/many -planted
 	$(TUNED) go test -count=1 -timeout 60m -run Planted ./internal/server/hotstuff/simulation -planted -seeds 1000
 	$(TUNED) go test -count=1 -timeout 60m -run Planted ./internal/protocol/election/closingmodel -planted -seeds 40
+
+# The same for meetings. These run real servers, which keep time, so they need cores of their own.
+planted-meetings: build
+	$(TUNED) go test -count=1 -timeout 60m -run Planted ./internal/rehearsal/many -planted
 
 # Searches every state of the model of the board's votes and rejoin. It takes about ten minutes and a few gigabytes.
 model:
