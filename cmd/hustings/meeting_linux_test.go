@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"path/filepath"
@@ -153,6 +154,10 @@ func (c *chartered) putOutOfOrder(folder string) {
 		if ended := meeting.State.Load().Round(4).ClosesAt; begun.IsZero() || !ended.IsZero() {
 			c.Errorf("the countdown is to %v, and once it is called off to %v", begun, ended)
 		}
+	}
+	// A desk that returns after a countdown's end finds it so.
+	if err := meeting.Close(ctx, 4, -time.Minute); !errors.Is(err, chair.ErrKeptOpen) {
+		c.Errorf("a countdown that had run out long before gave %v", err)
 	}
 	c.check(meeting.Close(ctx, 4, 0))
 	step(meeting.Put, "Main", 2)

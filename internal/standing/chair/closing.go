@@ -31,7 +31,7 @@ func (c *Chair) Close(ctx context.Context, number int, countdown time.Duration) 
 		err = c.CountDown(ctx, number, countdown)
 	}
 	if err == nil {
-		r, err = c.await(ctx, number, func(_ State, r Round) bool { return r.Stage != Open || countdown > 0 && r.ClosesAt.IsZero() })
+		r, err = c.await(ctx, number, func(_ State, r Round) bool { return r.Stage != Open || countdown != 0 && r.ClosesAt.IsZero() })
 	}
 	switch {
 	case err != nil:
@@ -46,6 +46,10 @@ func (c *Chair) Close(ctx context.Context, number int, countdown time.Duration) 
 
 // CountDown tells the hall when an open round will close. Run closes it then, unless members cannot vote at that moment.
 func (c *Chair) CountDown(ctx context.Context, number int, left time.Duration) error {
+	// Run calls a lapsed one off, which must not undo this one.
+	if _, err := c.await(ctx, number, func(_ State, r Round) bool { return !r.countdownLapsed() }); err != nil {
+		return err
+	}
 	return c.postCountdown(ctx, number, time.Now().Add(left).Unix())
 }
 
@@ -71,6 +75,11 @@ func (c *Chair) postCountdown(ctx context.Context, number int, until int64) erro
 	return err
 }
 
+// countdownLapsed reports whether a countdown ran out while this process was away. Nobody then knows whether members could vote, and the hall has moved on.
+func (r Round) countdownLapsed() bool {
+	return r.Stage == Open && !r.ClosesAt.IsZero() && time.Since(r.ClosesAt) > overdue
+}
+
 // closeWhenDue carries out a round's countdowns until it has closed.
 func (c *Chair) closeWhenDue(ctx context.Context, number int) {
 	for ctx.Err() == nil {
@@ -88,7 +97,7 @@ func (c *Chair) closeWhenDue(ctx context.Context, number int) {
 		case <-due:
 		}
 		var err error
-		if r.CanVote {
+		if r.CanVote && !r.countdownLapsed() {
 			err = c.Close(ctx, number, 0)
 		} else {
 			err = c.KeepOpen(ctx, number)

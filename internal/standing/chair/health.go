@@ -18,7 +18,7 @@ import (
 const (
 	// askEvery is how often the replicas are asked about the servers. No step of a round waits for that.
 	askEvery = time.Second
-	// overdue is how long a round may take over its keys or its count before the chair is told what it waits for.
+	// overdue is how long a round may take over its keys or its count before the chair is told what it waits for, and how late a countdown may be carried out.
 	overdue = 3 * time.Second
 )
 
