@@ -17,6 +17,7 @@ import (
 	"hustings/internal/protocol/record"
 	"hustings/internal/rehearsal"
 	"hustings/internal/rehearsal/faultymixer"
+	"hustings/internal/rehearsal/flood"
 	"hustings/internal/rehearsal/liar"
 	"hustings/internal/rehearsal/many"
 	"hustings/internal/rehearsal/report"
@@ -74,7 +75,7 @@ func newRehearseCommand() *cobra.Command {
 	}
 	cmd.Flags().Uint8Var(&fronts, "fronts", 0, "the `number` of claim fronts that are processes of their own, which go to the issuers in turn")
 	cmd.Flags().Uint8Var(&ballotFronts, "ballot-fronts", 0, "the `number` of ballot fronts beside the intake nodes, which go to those in turn")
-	cmd.AddCommand(newPrepareCommand(), newPlayCommand(), newRandomCommand(), newFaultyMixerCommand(), newLiarCommand(), newFloodCommand(), newDevicesCommand(), newProxiedGroupCommand())
+	cmd.AddCommand(newPrepareCommand(), newPlayCommand(), newRandomCommand(), newFaultyMixerCommand(), newLiarCommand(), newFloodCommand(), newDevicesCommand(), newFaultyGroupCommand(), newFaultyProcessCommand())
 	return cmd
 }
 
@@ -273,7 +274,7 @@ func newRandomCommand() *cobra.Command {
 
 func newFaultyMixerCommand() *cobra.Command {
 	cmd := cli.NodeCommand(election.Mixer, "Run a mixer under a rehearsal's control", func(ctx context.Context, n *node.Node) error {
-		return faultymixer.Run(ctx, n, os.Stdin, os.Stdout)
+		return faultymixer.Run(ctx, n, faultymixer.WithholdFolder(n.DataDir), os.Stdin, os.Stdout)
 	})
 	cmd.Use = rehearsal.FaultyMixerCommand
 	cmd.Hidden = true
@@ -292,24 +293,39 @@ func newLiarCommand() *cobra.Command {
 
 func newFloodCommand() *cobra.Command {
 	return &cobra.Command{
-		Use:    rehearsal.FloodCommand + " PLAN FAULT NODE",
+		Use:    rehearsal.FloodCommand + " PLAN FAULT NODE [CALL ROUND]",
 		Short:  "Send the flood that a fault of a rehearsal describes",
 		Hidden: true,
-		Args:   cobra.ExactArgs(3),
+		Args:   cobra.RangeArgs(3, 5),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			plan, unread := rehearsal.LoadPlan(args[0])
 			fault, badNumber := strconv.Atoi(args[1])
 			who, badNode := election.ParseParty(args[2])
-			if err := errors.Join(unread, badNumber, badNode); err != nil {
+			if err := errors.Join(badNumber, badNode); err != nil {
 				return err
 			}
-			sent, err := plan.Flood(cmd.Context(), fault, who)
+			sent, err := sendFlood(cmd.Context(), args, fault, who)
 			if err == nil {
 				fmt.Fprintf(cmd.ErrOrStderr(), "%s got %d stalled requests and %d slow reads\n", who, sent.Stalled, sent.Readers)
 			}
 			return err
 		},
 	}
+}
+
+func sendFlood(ctx context.Context, args []string, fault int, who election.Party) (sent flood.Size, err error) {
+	if len(args) < 5 {
+		plan, err := rehearsal.LoadPlan(args[0])
+		if err != nil {
+			return sent, err
+		}
+		return plan.Flood(ctx, fault, who)
+	}
+	plan, unread := many.LoadPlan(args[0])
+	round, badRound := strconv.Atoi(args[4])
+	if err := errors.Join(unread, badRound); err != nil {
+		return sent, err
+	}
+	return plan.Flood(ctx, fault, who, args[3], round)
 }
 
 func newDevicesCommand() *cobra.Command {
@@ -328,17 +344,31 @@ func newDevicesCommand() *cobra.Command {
 	}
 }
 
-func newProxiedGroupCommand() *cobra.Command {
-	var front node.Front
+func newFaultyGroupCommand() *cobra.Command {
+	var g many.Group
 	cmd := &cobra.Command{
-		Use:    many.ProxiedCommand + " PROGRAM LISTEN [PEER=PROXY...]",
-		Short:  "Run a group's server whose nodes reach their peers through a rehearsal's proxy",
+		Use:    many.GroupCommand + " PROGRAM [PEER=PROXY...]",
+		Short:  "Run a group's server whose nodes reach their peers through a rehearsal's proxy, or take its orders",
 		Hidden: true,
-		Args:   cobra.MinimumNArgs(2),
+		Args:   cobra.MinimumNArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			return many.RunProxied(cmd.Context(), front, args[0], args[1], args[2:])
+			return g.Run(cmd.Context(), args[0], args[1:])
 		},
 	}
-	cli.FrontFlags(cmd, &front)
+	cli.FrontFlags(cmd, &g.Front)
+	cli.PeerListenFlag(cmd, &g.PeerListen)
+	cmd.Flags().StringVar(&g.Supervisor, "supervisor", "", "the `port` on loopback at which a replica or a mixer takes orders")
 	return cmd
+}
+
+func newFaultyProcessCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:    many.ProcessCommand + " PORT NAME ROLE",
+		Short:  "Run a group's replica or mixer in one call, under a rehearsal's control",
+		Hidden: true,
+		Args:   cobra.ExactArgs(3),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			return many.RunProcess(cmd.Context(), args[0], args[1], election.Role(args[2]))
+		},
+	}
 }

@@ -7,6 +7,7 @@ import (
 
 	"hustings/internal/protocol/election"
 	"hustings/internal/rehearsal/workload"
+	"hustings/internal/server/partykey"
 )
 
 // selectFaults leaves out the faults of the part of the election that the run skips.
@@ -43,14 +44,18 @@ func (p *runner) agreeOnReplica(ctx context.Context, fault int, which string) (h
 	return hit, err
 }
 
-// strayEntry returns what a registrar could give a lying replica: an addition to the roll whose keys nobody holds.
 func (p *runner) strayEntry() ([]byte, error) {
 	registrar, err := p.identity(election.Party{Role: election.Registrar})
 	if err != nil {
 		return nil, err
 	}
-	keys := election.Blob{Rows: 1, RowSize: p.election.RollRowSize(), Index: election.Hash{1}}
-	return p.election.Sign(&election.Roll{First: p.workload.Members, Keys: keys}, registrar.Key.Signing()), nil
+	return StrayEntry(p.election, p.workload.Members, registrar.Key), nil
+}
+
+// StrayEntry returns what a registrar could give a lying replica: an addition to a roll of so many members, whose keys nobody holds.
+func StrayEntry(e *election.Election, members int, registrar *partykey.Key) []byte {
+	keys := election.Blob{Rows: 1, RowSize: e.RollRowSize(), Index: election.Hash{1}}
+	return e.Sign(&election.Roll{First: members, Keys: keys}, registrar.Signing())
 }
 
 func (p *runner) shareOutcome(ctx context.Context, try int, outcome *bool) (done bool, err error) {

@@ -26,28 +26,36 @@ func (p *runner) floods(i int) bool {
 	return hosts[i%len(hosts)] == p.Host
 }
 
-// startFlood starts the flood of fault i, which ends by itself or with ctx.
+// startFlood starts the flood of fault i.
 func (p *runner) startFlood(ctx context.Context, i int, who election.Party) error {
-	path := filepath.Join(p.Dir, floodLog)
+	await, err := StartFlood(ctx, p.Options, who, p.dir, strconv.Itoa(p.faultNumbers[i]), who.String())
+	if err == nil {
+		p.flooding.Go(func() { await(p.problem) })
+	}
+	return err
+}
+
+// StartFlood runs FloodCommand against a node. await returns when that has ended, by itself or with ctx.
+func StartFlood(ctx context.Context, o Options, who election.Party, args ...string) (await func(problem func(error)), err error) {
+	path := filepath.Join(o.Dir, floodLog)
 	log, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	defer log.Close()
-	cmd := exec.Command(p.lab(), "rehearse", FloodCommand, p.dir, strconv.Itoa(p.faultNumbers[i]), who.String())
+	cmd := exec.Command(o.Lab(), append([]string{"rehearse", FloodCommand}, args...)...)
 	cmd.Stdout = log
 	cmd.Stderr = log
 	process, err := host.Start(cmd, "")
 	if err != nil {
-		return err
+		return nil, err
 	}
-	p.flooding.Go(func() {
+	return func(problem func(error)) {
 		defer context.AfterFunc(ctx, process.Stop)()
 		if _, err := process.Wait(); err != nil && ctx.Err() == nil {
-			p.problem(fmt.Errorf("the flood of %s failed (%w): %s", who, err, host.LastWords(path)))
+			problem(fmt.Errorf("the flood of %s failed (%w): %s", who, err, host.LastWords(path)))
 		}
-	})
-	return nil
+	}, nil
 }
 
 // Flood sends the flood that a fault of the plan's workload describes, to one of the

@@ -10,7 +10,6 @@ import (
 	"math"
 	"os"
 	"path/filepath"
-	"slices"
 	"time"
 
 	"hustings/audit"
@@ -97,10 +96,6 @@ func moveLines(to, from string) error {
 	return errors.Join(err, out.Close())
 }
 
-func (c *coordinator) names(party string) bool {
-	return slices.ContainsFunc(c.checker.Rejected, func(f *audit.Finding) bool { return f.Party == party })
-}
-
 // expectLies tells the history check for how long a replica had the order to lie.
 func (c *coordinator) expectLies(f workload.Fault, firing fault.Firing) {
 	end := firing.After + fault.OrderPatience
@@ -112,15 +107,23 @@ func (c *coordinator) expectLies(f workload.Fault, firing fault.Firing) {
 }
 
 func (c *coordinator) judgeFaults(r *report.Report, firings []fault.Firing) {
-	cheats := map[string]bool{}
-	for i, f := range c.workload.Faults {
+	for _, firing := range firings {
+		if f := c.workload.Faults[firing.Fault]; f.Do == workload.Lie && c.check != nil {
+			c.expectLies(f, firing)
+		}
+	}
+	JudgeFaults(r, c.workload.Faults, firings, c.checker.Rejected, c.checker.Accepted)
+}
+
+// JudgeFaults reports each fault, and requires that it fired once. The work that the checker
+// rejected must be that of cheats, and of each one if it accepted the record.
+func JudgeFaults(r *report.Report, faults []workload.Fault, firings []fault.Firing, rejected []*audit.Finding, accepted bool) {
+	cheats, named := map[string]bool{}, map[string]bool{}
+	for i, f := range faults {
 		line := report.Fault{Fault: f}
 		for _, firing := range firings {
 			if firing.Fault != i {
 				continue
-			}
-			if f.Do == workload.Lie && c.check != nil {
-				c.expectLies(f, firing)
 			}
 			if firing.PassedOn {
 				line.PassedOnBy = append(line.PassedOnBy, firing.Node.String())
@@ -137,14 +140,15 @@ func (c *coordinator) judgeFaults(r *report.Report, firings []fault.Firing) {
 		cheats[f.Node] = cheats[f.Node] || f.Do == workload.Cheat
 		r.Faults = append(r.Faults, line)
 	}
-	for _, finding := range c.checker.Rejected {
+	for _, finding := range rejected {
+		named[finding.Party] = true
 		r.Rejected = append(r.Rejected, finding.Error())
 		if !cheats[finding.Party] {
 			r.Violations = append(r.Violations, fmt.Sprintf("the checker blames a mixer that did not cheat: %v", finding))
 		}
 	}
 	for _, line := range r.Faults {
-		if line.Do == workload.Cheat && line.Fired && c.checker.Accepted && !c.names(line.Node) {
+		if line.Do == workload.Cheat && line.Fired && accepted && !named[line.Node] {
 			r.Violations = append(r.Violations, fmt.Sprintf("the checker does not name %s, which cheated", line.Node))
 		}
 	}

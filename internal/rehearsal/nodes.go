@@ -65,10 +65,10 @@ func (p *runner) startNode(ctx context.Context, who election.Party, nextPort fun
 	}
 
 	if hitBy(func(f workload.Fault) bool { return f.Anchor().IsStage() || f.Do.ForMixers() }) {
-		spec.Command, spec.Converse = []string{p.lab(), "rehearse", FaultyMixerCommand}, p.injector.AnswerMixer(ctx, who)
+		spec.Command, spec.Converse = []string{p.Lab(), "rehearse", FaultyMixerCommand}, p.injector.AnswerMixer(ctx, who)
 	}
 	if hitBy(func(f workload.Fault) bool { return f.Do.Dishonest() }) {
-		spec.Command, spec.Converse = []string{p.lab(), "rehearse", LiarCommand}, p.injector.AnswerReplica(who)
+		spec.Command, spec.Converse = []string{p.Lab(), "rehearse", LiarCommand}, p.injector.AnswerReplica(who)
 	}
 	if slices.Contains(p.fronts(), who) {
 		flags, err := p.frontFlags(ctx, who, target.Proxy)
@@ -183,6 +183,6 @@ func (p *runner) stopNodes() {
 	stopping.Wait()
 }
 
-// lab is the program that runs the wrappers. They are not started through Program, which would
+// Lab is the program that runs the wrappers. They are not started through Program, which would
 // replace itself with this one: a SIGSTOP that meets that moment is lost.
-func (p *runner) lab() string { return filepath.Join(filepath.Dir(p.Program), "hustings-lab") }
+func (o Options) Lab() string { return filepath.Join(filepath.Dir(o.Program), "hustings-lab") }

@@ -96,7 +96,7 @@ func (p *runner) runWorker(ctx context.Context, in, out *os.File) error {
 		return err
 	}
 	defer log.Close()
-	words := p.Cores.pin(report.Voters, p.lab(), "rehearse", DevicesCommand, p.dir, filepath.Join(p.Dir, siteFolder))
+	words := p.Cores.pin(report.Voters, p.Lab(), "rehearse", DevicesCommand, p.dir, filepath.Join(p.Dir, siteFolder))
 	cmd := exec.Command(words[0], words[1:]...)
 	cmd.Stdin = in
 	cmd.Stdout = out

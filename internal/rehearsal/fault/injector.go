@@ -57,7 +57,9 @@ type Environment struct {
 	Flood  func(ctx context.Context, fault int, node election.Party) error
 	// Published says whether a mixer's finished work is on the record, or was abandoned.
 	Published func(context.Context, Work) (bool, error)
-	Logf      func(format string, args ...any)
+	// MoreWork, if not nil, says at once whether a round or an election has yet to close. A mixer's work then never waits for the time of a cheat.
+	MoreWork func() bool
+	Logf     func(format string, args ...any)
 	// Failed is told of a fault that could not be carried out.
 	Failed func(error)
 }
@@ -68,6 +70,8 @@ type Injector struct {
 	env       Environment
 	created   time.Time
 	dishonest map[election.Party]*dishonest
+	// dueCheats has the number of each cheat whose time has come, if there is a MoreWork.
+	dueCheats sync.Map
 
 	mu        sync.Mutex
 	targets   map[election.Party]Target
@@ -112,7 +116,7 @@ func (d *Injector) Run(ctx context.Context) error {
 		if f.Do == workload.Flood {
 			here = d.env.Floods(i)
 		}
-		if here && !f.Anchor().IsStage() && f.Do != workload.Cheat {
+		if here && !f.Anchor().IsStage() && (f.Do != workload.Cheat || d.env.MoreWork != nil) {
 			timed.Go(func() error {
 				err := d.runTimed(ctx, i, f)
 				if err != nil && ctx.Err() == nil {
@@ -146,6 +150,10 @@ func (d *Injector) runTimed(ctx context.Context, i int, f workload.Fault) error 
 	}
 	if !wait.Sleep(ctx, time.Until(due)) {
 		return context.Cause(ctx)
+	}
+	if f.Do == workload.Cheat {
+		d.dueCheats.Store(i, true)
+		return nil
 	}
 	if f.Do.Dishonest() {
 		return d.misbehave(ctx, i)

@@ -15,6 +15,7 @@ import (
 
 // Work names one attempt or decryption of a mixer.
 type Work struct {
+	Poll       election.Hash
 	Mixer      election.Party
 	Box        int
 	Decryption bool
@@ -30,7 +31,7 @@ type lie struct {
 }
 
 func workOf(node election.Party, p faultymixer.Prompt) Work {
-	return Work{node, p.Box, p.Stage == mixer.Decrypt, p.Number}
+	return Work{p.Poll, node, p.Box, p.Stage == mixer.Decrypt, p.Number}
 }
 
 func (l lie) covers(node election.Party, p faultymixer.Prompt) bool {
@@ -83,7 +84,7 @@ func (d *Injector) cheat(ctx context.Context, i int, node election.Party, p faul
 	if l, given := lies[i]; given {
 		// Only later work in the same box shows that the lie's work has ended, and no
 		// shuffle is later than a decryption.
-		if l.work == work || l.work.Box != work.Box || l.work.Decryption && !work.Decryption {
+		if l.work == work || l.work.Poll != work.Poll || l.work.Box != work.Box || l.work.Decryption && !work.Decryption {
 			return l.covers(node, p), nil
 		}
 		if published, err := d.env.Published(ctx, l.work); err != nil {
@@ -98,16 +99,21 @@ func (d *Injector) cheat(ctx context.Context, i int, node election.Party, p faul
 			return false, nil
 		}
 	}
-	due, err := d.cheatIsDue(ctx, d.w.Faults[i], p)
+	due, err := d.cheatIsDue(ctx, i, p)
 	if due {
 		lies[i] = lie{work, p.Stage, time.Now()}
 	}
 	return due, err
 }
 
-func (d *Injector) cheatIsDue(ctx context.Context, f workload.Fault, p faultymixer.Prompt) (bool, error) {
+func (d *Injector) cheatIsDue(ctx context.Context, i int, p faultymixer.Prompt) (bool, error) {
+	f := d.w.Faults[i]
 	if f.Anchor().IsStage() {
 		return reached(f, p), nil
+	}
+	if d.env.MoreWork != nil && d.env.MoreWork() {
+		_, due := d.dueCheats.Load(i)
+		return due, nil
 	}
 	due, err := d.due(ctx, f)
 	if err == nil && p.Stage == mixer.Decrypt {

@@ -25,13 +25,13 @@ type dishonest struct {
 }
 
 // AnswerReplica returns the function that answers the prompts of a replica run by package liar.
-// It must not be called after Run.
+// All the replicas of a group's server share it. It must not be called after Run.
 func (d *Injector) AnswerReplica(node election.Party) func(line string) string {
 	r := new(dishonest)
 	d.dishonest[node] = r
 	return func(line string) string {
 		var p liar.Prompt
-		if json.Unmarshal([]byte(line), &p) == nil && p.Done != r.done.Load() {
+		if json.Unmarshal([]byte(line), &p) == nil && p.Done == r.order.Load().Number {
 			r.done.Set(p.Done)
 		}
 		order, _ := json.Marshal(r.order.Load()) // It has only numbers, flags and text.

@@ -23,6 +23,8 @@ import (
 
 // Prompt is one line of JSON that the mixer writes.
 type Prompt struct {
+	// Poll is the identity of the election or round.
+	Poll  election.Hash
 	Stage mixer.Stage
 	Box   int
 	// Number is that of the attempt or decryption, and Percent how far it is.
@@ -36,6 +38,7 @@ type Prompt struct {
 const Lie = "lie"
 
 type prover struct {
+	poll    election.Hash
 	honest  mixer.Prover
 	answers *bufio.Scanner
 	prompts *json.Encoder
@@ -58,10 +61,10 @@ type work struct {
 	armed  bool
 }
 
-// Run serves as a mixer until ctx ends.
-func Run(ctx context.Context, n *node.Node, answers io.Reader, prompts io.Writer) error {
-	p := &prover{answers: bufio.NewScanner(answers), prompts: json.NewEncoder(prompts), current: map[workKey]*work{}}
-	withhold := func(routes relay.Routes) relay.Routes { return withholding{routes, WithholdFolder(n.DataDir)} }
+// Run serves as a mixer until ctx ends. While the folder withheld holds any file, it serves no chunk.
+func Run(ctx context.Context, n *node.Node, withheld string, answers io.Reader, prompts io.Writer) error {
+	p := &prover{poll: n.Election.ID, answers: bufio.NewScanner(answers), prompts: json.NewEncoder(prompts), current: map[workKey]*work{}}
+	withhold := func(routes relay.Routes) relay.Routes { return withholding{routes, withheld} }
 	return mixer.RunWith(ctx, n, mixer.Options{Progress: p.progress, Routes: withhold, WrapStream: newPerjurer(n).Wrap, Wrap: func(honest mixer.Prover) mixer.Prover {
 		p.honest = honest
 		return p
@@ -76,7 +79,7 @@ func (p *prover) ask(prompt Prompt) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	w := p.current[workKey{prompt.Box, prompt.Stage == mixer.Decrypt}]
-	prompt.Number = w.number
+	prompt.Poll, prompt.Number = p.poll, w.number
 	if p.prompts.Encode(prompt) != nil || !p.answers.Scan() {
 		return // With no supervisor, it is an honest mixer.
 	}

@@ -11,8 +11,7 @@ import (
 	"hustings/internal/util/wait"
 )
 
-// WithholdFolder returns the folder that belongs to a mixer's data folder. While it holds
-// any file, the mixer serves no chunk.
+// WithholdFolder returns the folder that belongs to a mixer's data folder.
 func WithholdFolder(dataDir string) string { return filepath.Join(filepath.Dir(dataDir), "withhold") }
 
 // withholding leaves requests for chunks unanswered while the rehearsal says so.

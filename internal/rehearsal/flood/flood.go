@@ -65,8 +65,8 @@ var (
 
 type flood struct {
 	Target
-	scheme, host     string
-	stalled, readers atomic.Int64
+	scheme, host, prefix string
+	stalled, readers     atomic.Int64
 }
 
 // Run floods a node for a length of time, or if that is shorter, until each
@@ -76,7 +76,7 @@ func Run(ctx context.Context, target Target, size Size, length time.Duration) (S
 	if err != nil || slowPaths[target.Role] == nil {
 		return Size{}, fmt.Errorf("a %s at %q cannot be flooded", target.Role, target.URL)
 	}
-	f := &flood{Target: target, scheme: address.Scheme, host: address.Host}
+	f := &flood{Target: target, scheme: address.Scheme, host: address.Host, prefix: address.Path}
 	ctx, end := context.WithCancel(ctx)
 	defer end()
 	deadline := time.Now().Add(length)
@@ -150,7 +150,7 @@ func (f *flood) readHTTP1(ctx context.Context, path string, tried func()) {
 	defer hangUp()
 	answers := bufio.NewReaderSize(slowReader{ctx, conn}, readRate)
 	for err == nil {
-		if _, err := fmt.Fprintf(conn, "GET %s HTTP/1.1\r\nHost: %s\r\n\r\n", path, f.host); err != nil || conn.SetDeadline(time.Time{}) != nil {
+		if _, err := fmt.Fprintf(conn, "GET %s HTTP/1.1\r\nHost: %s\r\n\r\n", f.prefix+path, f.host); err != nil || conn.SetDeadline(time.Time{}) != nil {
 			return
 		}
 		f.readers.Add(1)

@@ -90,7 +90,7 @@ func (s *session) readFrame() error {
 func (s *session) send(r request, complete bool) error {
 	s.block.Reset()
 	var err error
-	for _, field := range [][2]string{{":method", r.method}, {":scheme", s.scheme}, {":authority", s.host}, {":path", r.path}} {
+	for _, field := range [][2]string{{":method", r.method}, {":scheme", s.scheme}, {":authority", s.host}, {":path", s.prefix + r.path}} {
 		err = errors.Join(err, s.encoder.WriteField(hpack.HeaderField{Name: field[0], Value: field[1]}))
 	}
 	id := s.next

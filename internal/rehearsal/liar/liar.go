@@ -46,6 +46,8 @@ type Prompt struct {
 type Replica struct {
 	// ReadMiB is the replica's read rate in MiB a second, or 0 for the default.
 	ReadMiB int
+	// OwnStray, if not nil, replaces the Stray of each order, since no one entry suits all the elections of a group's server.
+	OwnStray []byte
 
 	mu     sync.Mutex
 	node   *node.Node
@@ -83,6 +85,9 @@ func (p *Replica) take(order Order) {
 	case order.Deed == "" || p.node == nil:
 		p.plot = nil
 	case p.plot == nil || p.plot.Number != order.Number:
+		if p.OwnStray != nil {
+			order.Stray = p.OwnStray
+		}
 		p.plot = p.newPlot(order)
 	}
 }
@@ -99,6 +104,11 @@ func (p *Replica) current(deed Deed) *plot {
 
 // Run serves as a replica until ctx ends.
 func (p *Replica) Run(ctx context.Context, n *node.Node) error {
+	return p.RunWith(ctx, n, board.Options{ReadRate: p.ReadMiB << 20})
+}
+
+// RunWith is Run with options.
+func (p *Replica) RunWith(ctx context.Context, n *node.Node, options board.Options) error {
 	t := &tap.Tap{Meddler: p, Quorum: hotstuff.QuorumOf(n.Election), Self: n.Self.Index}
 	p.mu.Lock()
 	p.node = n
@@ -110,5 +120,6 @@ func (p *Replica) Run(ctx context.Context, n *node.Node) error {
 	if err != nil {
 		return err
 	}
-	return board.Run(ctx, n, board.Options{WrapStream: t.Wrap, ReadRate: p.ReadMiB << 20})
+	options.WrapStream = t.Wrap
+	return board.Run(ctx, n, options)
 }

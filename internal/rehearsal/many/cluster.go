@@ -5,14 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"log/slog"
 	"net"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"slices"
 	"strconv"
-	"strings"
 	"sync"
 
 	"github.com/emersion/go-smtp"
@@ -28,13 +25,9 @@ import (
 	"hustings/internal/server/node"
 	"hustings/internal/server/partykey"
 	"hustings/internal/setup"
-	"hustings/internal/standing/daemon"
 	"hustings/internal/standing/enrol"
 	"hustings/internal/standing/ledger"
-	"hustings/internal/transport/addressbook"
-	"hustings/internal/util/durable"
 	"hustings/internal/util/journal"
-	"hustings/web"
 )
 
 const loopback = "127.0.0.1"
@@ -135,9 +128,6 @@ func Import(ctx context.Context, dir, file string, answers ...members.Answer) er
 	return enrol.Store(ctx, l, file, list, reading)
 }
 
-// ProxiedCommand is the subcommand of "hustings rehearse" that calls RunProxied.
-const ProxiedCommand = "proxied-group"
-
 func (r *run) startServer(ctx context.Context, who election.Party, g charter.Group, mail string, injector *fault.Injector) (err error) {
 	dir := r.folderOf(who)
 	spec := host.Spec{
@@ -148,14 +138,32 @@ func (r *run) startServer(ctx context.Context, who election.Party, g charter.Gro
 	if who.Role == election.Registrar {
 		spec.Command = append(spec.Command, "--smtp", "smtp://"+mail, "--from", "vote@society.example", "--rate", "200")
 	}
-	target := fault.Target{Scratch: filepath.Join(dir, "past")}
-	if slices.ContainsFunc(r.workload.Faults, func(f workload.Fault) bool {
-		return (f.Do == workload.Isolate || f.Do == workload.Narrow) && f.MayHit(who)
-	}) {
+	target := fault.Target{Scratch: filepath.Join(dir, "past"), Withhold: filepath.Join(dir, withholdFolder)}
+	hitBy := func(kind func(workload.Fault) bool) bool {
+		return slices.ContainsFunc(r.workload.Faults, func(f workload.Fault) bool { return kind(f) && f.MayHit(who) })
+	}
+	var flags []string
+	if hitBy(func(f workload.Fault) bool { return f.Do == workload.Isolate || f.Do == workload.Narrow }) {
 		target.Proxy = new(host.Proxy)
-		if spec.Command, err = r.proxied(ctx, g, target.Proxy); err != nil {
+		if flags, err = r.proxied(ctx, g, target.Proxy); err != nil {
 			return err
 		}
+	}
+	var answer func(line string) string
+	if hitBy(func(f workload.Fault) bool { return f.Anchor().IsStage() || f.Do.ForMixers() }) {
+		answer = injector.AnswerMixer(ctx, who)
+	} else if hitBy(func(f workload.Fault) bool { return f.Do.Dishonest() }) {
+		answer = injector.AnswerReplica(who)
+	}
+	if answer != nil {
+		port, err := r.supervise(answer)
+		if err != nil {
+			return err
+		}
+		flags = append(flags, "--supervisor", strconv.Itoa(port))
+	}
+	if flags != nil {
+		spec.Command = append([]string{r.Lab(), "rehearse", GroupCommand, r.Program}, flags...)
 	}
 	if r.servesTLS() {
 		spec.Command = append(spec.Command, "--tls-cert", r.file(certificateFile), "--tls-key", r.file(certificateFile))
@@ -167,11 +175,11 @@ func (r *run) startServer(ctx context.Context, who election.Party, g charter.Gro
 	return errors.Join(err, os.MkdirAll(spec.Data, 0o700))
 }
 
-// proxied returns the command of a server whose nodes' traffic with their peers goes through a proxy.
+// proxied returns the arguments of a server whose nodes' traffic with their peers goes through a proxy.
 func (r *run) proxied(ctx context.Context, own charter.Group, proxy *host.Proxy) ([]string, error) {
 	port, err := r.freePort()
 	inner := net.JoinHostPort(loopback, strconv.Itoa(port))
-	command := []string{filepath.Join(filepath.Dir(r.Program), "hustings-lab"), "rehearse", ProxiedCommand, r.Program, inner}
+	args := []string{"--peer-listen", inner}
 	for _, g := range r.charter.Groups {
 		through := inner
 		switch {
@@ -184,37 +192,9 @@ func (r *run) proxied(ctx context.Context, own charter.Group, proxy *host.Proxy)
 		default:
 			through, err = proxy.Forward(ctx, host.Outward, net.JoinHostPort(loopback, "0"), g.Peer)
 		}
-		command = append(command, g.Peer+"="+through)
+		args = append(args, g.Peer+"="+through)
 	}
-	return command, err
-}
-
-// RunProxied is 'hustings group', but gives each process an address book in which each PEER=PROXY of detours is replaced.
-func RunProxied(ctx context.Context, front node.Front, program, peerListen string, detours []string) error {
-	l, err := ledger.Open(ctx, ".")
-	if err != nil {
-		return err
-	}
-	config := daemon.Config{Front: front, PeerListen: peerListen, Page: web.Hash(), Log: slog.New(slog.NewJSONHandler(os.Stderr, nil))}
-	config.Command = func(name string, role election.Role) *exec.Cmd {
-		cmd, path := exec.Command(program, "group", "process", name, string(role)), daemon.Files(name, role).Network //nolint:noctx // It ends with its standard input.
-		book, err := addressbook.ReadNetwork(path)
-		if err != nil {
-			cmd.Err = err
-			return cmd
-		}
-		for who, address := range book.Nodes {
-			for _, detour := range detours {
-				if through, found := strings.CutPrefix(detour, book.Nodes[who].Peer+"="); found {
-					address.Peer = through
-				}
-			}
-			book.Nodes[who] = address
-		}
-		cmd.Err = durable.WriteFile(path, book.Bytes(), 0o600)
-		return cmd
-	}
-	return daemon.Run(ctx, l, config)
+	return args, err
 }
 
 func (r *run) countMail(mail io.Reader) error {

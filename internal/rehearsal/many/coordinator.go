@@ -10,7 +10,6 @@ import (
 	"math"
 	"os"
 	"os/exec"
-	"slices"
 	"time"
 
 	"hustings/audit"
@@ -28,7 +27,6 @@ import (
 	"hustings/internal/standing/caller"
 	"hustings/internal/standing/groupapi"
 	"hustings/internal/transport/boardapi"
-	"hustings/internal/transport/remote"
 	"hustings/internal/util/wait"
 )
 
@@ -43,14 +41,16 @@ type coordinator struct {
 	// lines and waits take every voter whom judgeVoters reads.
 	lines *history.Writer[history.Voter]
 	waits report.Waits
+	// rejected is the work that the checker rejected, by the names of the mixers' groups.
+	rejected []*audit.Finding
 }
 
 // An agenda is the elections or the meeting.
 type agenda interface {
 	// hold starts the workload's clock, and returns when nothing is left to count.
 	hold(ctx context.Context) error
-	// replicas returns those of the election or round that a fault should now hit, and whether one may yet come.
-	replicas() (now []remote.Peer, later bool)
+	// busiest returns the call that a fault should now hit, if any, with the number of its round or else 0. It also says whether one may yet come.
+	busiest() (now *charter.Called, round int, later bool)
 	// judge checks the records and histories, and fills in the report.
 	judge(ctx context.Context, out *report.Report) error
 }
@@ -88,7 +88,7 @@ func (c *coordinator) coordinate(ctx context.Context, a agenda) (*report.Report,
 	} else if err != nil {
 		return nil, err
 	}
-	c.gather(ctx, out)
+	c.gather(ctx, out, failure == nil)
 	c.waits.Fill(out, nil)
 	out.OK = failure == nil && len(out.Violations) == 0
 	return out, nil
@@ -109,7 +109,11 @@ func (c *coordinator) holdAndJudge(ctx context.Context, a agenda, out *report.Re
 	}()
 	for i, f := range c.workload.Faults {
 		if !f.Named() {
-			go c.nameReplica(ctx, a, i, f.Node)
+			go func() {
+				for try := i; ctx.Err() == nil; try += len(c.workload.Faults) {
+					c.nameReplica(ctx, a, try, f.Node)
+				}
+			}()
 		}
 	}
 	if err := c.awaitServers(ctx); err != nil {
@@ -156,27 +160,30 @@ func (c *coordinator) officer(office string) *caller.Officer {
 }
 
 // nameReplica tells the machines, once one asks, which replica is the leader or a follower.
-func (c *coordinator) nameReplica(ctx context.Context, a agenda, fault int, which string) {
-	if _, err := c.events.Await(ctx, fmt.Sprint(eventWhich, fault)); err != nil {
+func (c *coordinator) nameReplica(ctx context.Context, a agenda, try int, which string) {
+	if _, err := c.events.Await(ctx, fmt.Sprint(eventWhich, try)); err != nil {
 		return
 	}
-	hit := election.Party{Role: election.Board, Index: election.MaxParties} // No machine has this one, so the fault would not fire.
-search:
-	for replicas, later := a.replicas(); (replicas != nil || later) && ctx.Err() == nil; replicas, later = a.replicas() {
-		for i, replica := range replicas {
+	// An announcement fails only if the run is over.
+	for called, round, later := a.busiest(); later && ctx.Err() == nil; called, round, later = a.busiest() {
+		for i := 0; called != nil && i < len(called.Election.Replicas); i++ {
+			replica := groupapi.Replicas(called)[i]
+			replica.URL += roundPath(round)
 			s, err := boardapi.AskStatus(ctx, replica, time.Second)
 			if err == nil && s.Joined && s.Leader > 0 && (s.Leader == i+1) == (which == workload.Leader) {
-				hit.Index = i
-				break search
+				_ = c.announce(ctx, fmt.Sprint(eventReplica, try), election.Party{Role: election.Board, Index: i})
+				return
 			}
 		}
 		wait.Sleep(ctx, 10*time.Millisecond)
 	}
-	_ = c.announce(ctx, fmt.Sprint(eventReplica, fault), hit) // It fails only if the run is over.
+	// No machine has this replica, so the fault does not fire, and is not tried again.
+	_ = c.announce(ctx, fmt.Sprint(eventReplica, try), election.Party{Role: election.Board, Index: election.MaxParties})
+	_ = c.announce(ctx, fmt.Sprint(eventOutcome, try), true)
 }
 
 // gather adds each machine's part to the report.
-func (c *coordinator) gather(ctx context.Context, out *report.Report) {
+func (c *coordinator) gather(ctx context.Context, out *report.Report, accepted bool) {
 	ctx, cancel := context.WithTimeout(ctx, partPatience)
 	defer cancel()
 	var firings []fault.Firing
@@ -195,16 +202,7 @@ func (c *coordinator) gather(ctx context.Context, out *report.Report) {
 		}
 		out.Violations, firings = append(out.Violations, p.Problems...), append(firings, p.Firings...)
 	}
-	firings = fault.JoinGroups(c.workload, c.Machines.Counts(), firings)
-	for i, f := range c.workload.Faults {
-		line := report.Fault{Fault: f}
-		if at := slices.IndexFunc(firings, func(firing fault.Firing) bool { return firing.Fault == i }); at >= 0 {
-			line.Fired, line.Hit, line.FiredAt = true, firings[at].Node.String(), rounded(firings[at].After)
-		} else {
-			out.Violations = append(out.Violations, fmt.Sprintf("not tested: the fault %q on %s at %s never fired", f.Do, f.Node, f.At))
-		}
-		out.Faults = append(out.Faults, line)
-	}
+	rehearsal.JudgeFaults(out, c.workload.Faults, fault.JoinGroups(c.workload, c.Machines.Counts(), firings), c.rejected, accepted)
 }
 
 // exportAndVerify copies the records of so many finished calls from the groups, and has 'hustings verify' check them all.
@@ -273,7 +271,10 @@ func (c *coordinator) judgeVoters(ctx context.Context, n tally, out *report.Repo
 		verdict.Violations = append(verdict.Violations, fmt.Sprintf("the history has %d of the %d voters", verdict.Voters, n.voters))
 	}
 	for _, finding := range n.checked.Rejected {
-		verdict.Violations = append(verdict.Violations, fmt.Sprintf("the checker blames a mixer that did not cheat: %v", finding))
+		if who, err := election.ParseParty(finding.Party); err == nil && who.Role == election.Mixer {
+			finding.Party = n.election.Mixers[who.Index].Name // A round numbers only the mixers that it has.
+		}
+		c.rejected = append(c.rejected, finding)
 	}
 	for _, violation := range verdict.Violations {
 		c.problem(fmt.Errorf("%s: %s", n.name, violation))

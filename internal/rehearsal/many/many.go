@@ -49,8 +49,8 @@ const (
 	eventOpened, eventClosed, eventDecided = "opened/", "closed/", "decided/"
 	// eventFailed says that a machine cannot go on.
 	eventFailed = "failed"
-	// With a fault's number, eventWhich asks which replica it hits, and eventReplica answers.
-	eventWhich, eventReplica = "which/", "replica/"
+	// With the number of a try at a fault, eventWhich asks which replica it hits, and eventReplica answers. eventOutcome says whether that one has misbehaved as it was told.
+	eventWhich, eventReplica, eventOutcome = "which/", "replica/", "outcome/"
 )
 
 // leastPatience is how long a machine waits for a coordinator that it cannot reach.
@@ -66,6 +66,11 @@ type run struct {
 	// held are the reserved ports and the mail server.
 	held  []io.Closer
 	mails atomic.Int64
+	// agenda is nil except at the coordinator.
+	agenda agenda
+	// supervised has the hello for each election or round in which a node here has taken orders.
+	supervised sync.Map
+	flooding   sync.WaitGroup
 
 	mu   sync.Mutex
 	part part
@@ -133,7 +138,8 @@ func (r *run) play(ctx context.Context, began time.Time, newAgenda func(*coordin
 	r.events = event.NewClient(r.Coordinator, r.Token, r.Host, max(r.Patience, leastPatience))
 	if r.Checker {
 		c := &coordinator{run: r, began: began}
-		return c.coordinate(ctx, newAgenda(c))
+		r.agenda = newAgenda(c)
+		return c.coordinate(ctx, r.agenda)
 	}
 	return nil, r.runParts(ctx)
 }
@@ -145,6 +151,9 @@ func (r *run) runParts(ctx context.Context) error {
 	injector := fault.NewInjector(r.workload, fault.Environment{
 		Cluster: r.Machines.Counts(), Logf: r.Logf, Failed: r.problem, Replica: r.askForReplica, Round: r.awaitRound,
 		Start: r.events.Once(working, eventStart), Close: r.events.Once(working, eventClose),
+		Published: r.published, MoreWork: r.watchCloses(working), Share: r.shareOutcome,
+		Stray:  func() ([]byte, error) { return nil, nil }, // Each replica is given its own.
+		Floods: func(int) bool { return r.Checker }, Flood: r.startFlood,
 	})
 	var parts sync.WaitGroup
 	begin := func(task func(context.Context) error) {
@@ -166,6 +175,7 @@ func (r *run) runParts(ctx context.Context) error {
 	_, err := r.events.Await(ctx, eventEnd)
 	stop()
 	parts.Wait()
+	r.flooding.Wait()
 	usage := r.stopServers()
 	if err != nil {
 		return err

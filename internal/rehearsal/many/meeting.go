@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -19,8 +20,6 @@ import (
 	"hustings/internal/rehearsal/report"
 	"hustings/internal/server/node"
 	"hustings/internal/standing/chair"
-	"hustings/internal/standing/groupapi"
-	"hustings/internal/transport/remote"
 )
 
 // meetingOffice is the one office of a workload with rounds.
@@ -41,6 +40,7 @@ type meeting struct {
 	floor chan struct{}
 	puts  []*put
 	lost  losses
+	over  atomic.Bool
 	// patient keeps each round open until every member is done, and so departs from the workload.
 	patient bool
 }
@@ -64,6 +64,7 @@ func (m *meeting) hold(ctx context.Context) error { return m.preside(ctx, m.cond
 
 // preside calls the meeting, and keeps the chair's page up to date until conduct returns.
 func (m *meeting) preside(ctx context.Context, conduct func(context.Context) error) error {
+	defer m.over.Store(true)
 	if err := m.call(ctx); err != nil {
 		return fmt.Errorf("the meeting did not open: %w", err)
 	}
@@ -147,24 +148,19 @@ func (m *meeting) readClasses(ctx context.Context) error {
 	})
 }
 
-// replicas returns those of the latest round that has been put and has not ended, or else the meeting's.
-func (m *meeting) replicas() (now []remote.Peer, later bool) {
+// busiest gives the latest round that has been put and has not ended, or else the meeting itself.
+func (m *meeting) busiest() (now *charter.Called, round int, later bool) {
 	select {
 	case <-m.seated:
 	default:
-		return nil, true
+		return nil, 0, true
 	}
-	s := m.chair.State.Load()
-	now = groupapi.Replicas(m.called)
-	for _, r := range slices.Backward(s.Rounds) {
+	for _, r := range m.chair.State.Load().Rounds {
 		if r.Put && !r.Stage.Ended() {
-			for i := range now {
-				now[i].URL += election.RoundPath(r.Number)
-			}
-			break
+			round = r.Number
 		}
 	}
-	return now, true
+	return m.called, round, !m.over.Load()
 }
 
 func (m *meeting) judge(ctx context.Context, out *report.Report) error {

@@ -27,7 +27,6 @@ import (
 	"hustings/internal/server/node"
 	"hustings/internal/standing/groupapi"
 	"hustings/internal/transport/boardapi"
-	"hustings/internal/transport/remote"
 	"hustings/internal/util/wait"
 	"hustings/web"
 )
@@ -62,8 +61,8 @@ func (a *polls) hold(ctx context.Context) error {
 	return a.announce(ctx, eventClose, nil) // It counts if no election came to its closing time.
 }
 
-// replicas returns those of the largest election that is under way.
-func (a *polls) replicas() (now []remote.Peer, later bool) {
+// busiest gives the largest election that is under way.
+func (a *polls) busiest() (now *charter.Called, round int, later bool) {
 	largest := 0
 	for _, p := range a.all {
 		if p.over.Load() {
@@ -71,10 +70,10 @@ func (a *polls) replicas() (now []remote.Peer, later bool) {
 		}
 		later = true
 		if called := p.called.Load(); called != nil && p.Members > largest {
-			now, largest = groupapi.Replicas(called), p.Members
+			now, largest = called, p.Members
 		}
 	}
-	return now, later
+	return now, 0, later
 }
 
 func (a *polls) judge(ctx context.Context, out *report.Report) error {

@@ -162,7 +162,7 @@ func (s *storm) seat(ctx context.Context) (err error) {
 		p := &phone{slot: slot}
 		s.phones = append(s.phones, p)
 		go func() {
-			for round := range entered.Follow(ctx, &http.Client{Transport: liar{remote.NewTransport(), g.Issuers[0], &s.falsehood}}, 0) {
+			for round := range entered.Follow(ctx, &http.Client{Transport: falseIssuer{remote.NewTransport(), g.Issuers[0], &s.falsehood}}, 0) {
 				p.shown.Set(round)
 			}
 		}()
@@ -170,14 +170,14 @@ func (s *storm) seat(ctx context.Context) (err error) {
 	return nil
 }
 
-// A liar changes the answers of one issuer.
-type liar struct {
+// A falseIssuer changes the answers of one issuer.
+type falseIssuer struct {
 	http.RoundTripper
 	issuer    string
 	falsehood *wait.Value[[2]string]
 }
 
-func (l liar) RoundTrip(r *http.Request) (*http.Response, error) {
+func (l falseIssuer) RoundTrip(r *http.Request) (*http.Response, error) {
 	answer, err := l.RoundTripper.RoundTrip(r)
 	if err != nil || !strings.HasPrefix(r.URL.String(), l.issuer+"/meeting") {
 		return answer, err

@@ -71,9 +71,6 @@ func (e Election) Workload(open time.Duration) *Workload {
 	return &w
 }
 
-// The faults that can hit a group's server.
-var serverActions = []Action{Kill, Pause, Isolate, Wipe, Rollback, Destroy, Slow, Narrow}
-
 func (w *Workload) validateElections() error {
 	if len(w.Contests)+len(w.Arrivals)+len(w.Classes)+len(w.Constituencies) > 0 || w.TakesPaper() {
 		return errors.New("elections: a workload with them has no contests, arrivals, classes, constituencies or paper of its own")
@@ -103,8 +100,8 @@ func (w *Workload) validateElections() error {
 	for i, f := range w.Faults {
 		switch {
 		case f.validate() != nil: // Validate names it.
-		case f.Anchor() != AfterStart || !slices.Contains(serverActions, f.Do):
-			return fmt.Errorf("faults[%d]: with elections, a fault is at voting+Ns, and does one of %s", i, serverActions)
+		case f.Anchor() != AfterStart && !f.Anchor().IsStage():
+			return fmt.Errorf("faults[%d]: with elections, a fault is at voting+Ns, or at a stage of a mixer's work", i)
 		case f.Do == Destroy && w.Offset(f) <= seconds(lastCall):
 			return fmt.Errorf("faults[%d].at: opening an election needs every group, so none can be destroyed before the last call", i)
 		}

@@ -116,10 +116,5 @@ func (w *Workload) validateRounds() error {
 		}
 		all.Contests = append(all.Contests, round.Contests...)
 	}
-	for i, f := range w.Faults {
-		if f.validate() == nil && (f.Anchor().IsStage() || !slices.Contains(serverActions, f.Do)) { // Validate names any other mistake.
-			return fmt.Errorf("faults[%d]: with rounds, a fault is at a time, and does one of %s", i, serverActions)
-		}
-	}
 	return errors.Join(all.validateClasses(), inRange("arrivals: the members who check in", w.Voters(), 0, w.Members))
 }

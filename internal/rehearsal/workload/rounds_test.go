@@ -60,7 +60,6 @@ func TestBadMeetingsAreRefused(t *testing.T) {
 		{`"members"`, `"contests": [{"id": "m", "rule": "motion"}], "members"`, "no contests"},
 		{"round:2:", "round:3:", "has no round 3"},
 		{"round:2:", "round:0:", "round:K+Ns"},
-		{`"kill", "node": "group:1"`, `"cheat", "node": "mixer:1"`, "with rounds, a fault"},
 	} {
 		if _, err := Parse([]byte(strings.Replace(meeting, c[0], c[1], 1))); err == nil || !strings.Contains(err.Error(), c[2]) {
 			t.Errorf("with %s: want %q, got %v", c[1], c[2], err)

@@ -150,13 +150,24 @@ func Files(name string, role election.Role) node.Files {
 
 // RunNode is the process of a node in an election. It runs in the group's folder.
 func RunNode(ctx context.Context, name string, role election.Role, log *slog.Logger) error {
+	return Roles{Replica: board.Run, Mixer: mixer.Run}.RunNode(ctx, name, role, log)
+}
+
+// Roles lets another program run a replica or a mixer with options of its own, as a rehearsal does.
+type Roles struct {
+	Replica meeting.Role
+	Mixer   func(context.Context, *node.Node) error
+}
+
+// RunNode is the package's RunNode with these roles.
+func (r Roles) RunNode(ctx context.Context, name string, role election.Role, log *slog.Logger) error {
 	config := node.Config{Files: Files(name, role), DataDir: dataOf(".", name, role)}
 	config.Socket, config.PeerSocket = sockets(".", name, role)
 	// A meeting starts a round's node again after any error, but this server must hear of a club's.
 	ctx, halt := context.WithCancelCause(ctx)
 	defer halt(nil)
 	runRound := func(ctx context.Context, n *node.Node, options board.Options) error {
-		err := runRole(ctx, n, options)
+		err := r.run(ctx, n, options)
 		if Blocked(err) != "" {
 			halt(err)
 		}
@@ -170,7 +181,7 @@ func RunNode(ctx context.Context, name string, role election.Role, log *slog.Log
 		if n.Election.IsMeeting() {
 			return meeting.Run(ctx, n, runRound, keepRound)
 		}
-		return runRole(ctx, n, board.Options{})
+		return r.run(ctx, n, board.Options{})
 	})
 	if cause := context.Cause(ctx); Blocked(cause) != "" {
 		return cause
@@ -178,11 +189,11 @@ func RunNode(ctx context.Context, name string, role election.Role, log *slog.Log
 	return err
 }
 
-// runRole implements meeting.Role.
-func runRole(ctx context.Context, n *node.Node, options board.Options) error {
+// run implements meeting.Role.
+func (r Roles) run(ctx context.Context, n *node.Node, options board.Options) error {
 	switch n.Self.Role {
 	case election.Board:
-		return runReplica(ctx, n, options)
+		return r.runReplica(ctx, n, options)
 	case election.Issuer:
 		return issuer.Run(ctx, n)
 	case election.Intake:
@@ -195,15 +206,15 @@ func runRole(ctx context.Context, n *node.Node, options board.Options) error {
 		if n.Election.Has(election.KindBackup) {
 			showing.Go(func() { showBackup(ctx, n) })
 		}
-		return mixer.Run(ctx, n)
+		return r.Mixer(ctx, n)
 	}
 	return fmt.Errorf("a group runs no node for the role %q", n.Self.Role)
 }
 
 // runReplica runs a replica, with a journal if it is a club's.
-func runReplica(ctx context.Context, n *node.Node, options board.Options) error {
+func (r Roles) runReplica(ctx context.Context, n *node.Node, options board.Options) error {
 	if !n.Election.IsClub() {
-		return board.Run(ctx, n, options)
+		return r.Replica(ctx, n, options)
 	}
 	err := runClubReplica(ctx, n, options)
 	if logjournal.IsStale(err) {
