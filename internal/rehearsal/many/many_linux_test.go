@@ -95,6 +95,30 @@ func TestAMeetingWithClassesIsRehearsed(t *testing.T) {
 	}
 }
 
+// One mixer cheats at a stage, and the other at a time that is unknown when the meeting begins.
+func TestEachCheatAtAMeetingIsNamed(t *testing.T) {
+	w, err := workload.Parse([]byte(`{"seed": 1, "members": 20, "arrivals": [{"seconds": 0.1, "per_second": 200}],
+		"faults": [{"at": "shuffle:50%", "do": "cheat", "node": "mixer:1"}, {"at": "round:2+0s", "do": "cheat", "node": "mixer:2"}],
+		"rounds": [{"at_seconds": 0.1, "open_seconds": 1, "turnout": 1, "contests": [{"id": "m", "rule": "motion"}]},
+			{"at_seconds": 3, "open_seconds": 1, "turnout": 1, "contests": [{"id": "n", "rule": "motion"}]}]}`))
+	if err != nil {
+		t.Fatal(err)
+	}
+	o := rehearsal.Options{Program: buildPrograms(t), Dir: t.TempDir(), Logf: t.Logf}
+	counts := workload.Counts{election.Board: 1, election.Issuer: 1, election.Intake: 1, election.Mixer: 2}
+	r, err := rehearse(t.Context(), w, counts, rehearsal.Settings{Suite: election.TestSmall, Registrars: 1}, o, func(c *coordinator) agenda {
+		m := newMeeting(c)
+		m.patient = true
+		return m
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if !r.OK || r.Counted != 40 || len(r.Rejected) < 2 {
+		t.Fatalf("%d counted and %q rejected, with these violations:\n%s", r.Counted, r.Rejected, strings.Join(r.Violations, "\n"))
+	}
+}
+
 func TestBadWorkloadsOfElectionsAreRefused(t *testing.T) {
 	const good = `{"members": 60, "faults": [{"at": "voting+2s", "do": "destroy", "node": "board:1"}],
 		"elections": [{"count": 2, "members": [20, 50], "turnout": 0.5, "opens_seconds": [0, 1], "closes_seconds": [28, 28], "contests": [{"id": "m", "rule": "motion"}]}]}`
