@@ -10,9 +10,11 @@ import (
 	"math"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"hustings/audit"
+	"hustings/internal/protocol/election"
 	"hustings/internal/rehearsal/fault"
 	"hustings/internal/rehearsal/history"
 	"hustings/internal/rehearsal/host"
@@ -112,13 +114,13 @@ func (c *coordinator) judgeFaults(r *report.Report, firings []fault.Firing) {
 			c.expectLies(f, firing)
 		}
 	}
-	JudgeFaults(r, c.workload.Faults, firings, c.checker.Rejected, c.checker.Accepted)
+	JudgeFaults(r, c.workload.Faults, firings, c.checker.Rejected, map[election.Hash]bool{c.election.ID: c.checker.Accepted})
 }
 
 // JudgeFaults reports each fault, and requires that it fired once. The work that the checker
-// rejected must be that of cheats, and of each one if it accepted the record.
-func JudgeFaults(r *report.Report, faults []workload.Fault, firings []fault.Firing, rejected []*audit.Finding, accepted bool) {
-	cheats, named := map[string]bool{}, map[string]bool{}
+// rejected must be that of cheats, and of each one in an election or a round whose result it accepted.
+func JudgeFaults(r *report.Report, faults []workload.Fault, firings []fault.Firing, rejected []*audit.Finding, accepted map[election.Hash]bool) {
+	cheats := map[string]bool{}
 	for i, f := range faults {
 		line := report.Fault{Fault: f}
 		for _, firing := range firings {
@@ -133,6 +135,10 @@ func JudgeFaults(r *report.Report, faults []workload.Fault, firings []fault.Firi
 				r.Violations = append(r.Violations, fmt.Sprintf("the fault %q at %s hit both %s and %s", f.Do, f.At, line.Hit, firing.Node))
 			}
 			line.Fired, line.Hit, line.FiredAt = true, firing.Node.String(), rounded(firing.After)
+			names := func(finding *audit.Finding) bool { return finding.Party == f.Node }
+			if f.Do == workload.Cheat && accepted[firing.Poll] && !slices.ContainsFunc(rejected, names) {
+				r.Violations = append(r.Violations, fmt.Sprintf("the checker does not name %s, which cheated", f.Node))
+			}
 		}
 		if !line.Fired {
 			r.Violations = append(r.Violations, fmt.Sprintf("not tested: the fault %q on %s at %s never fired", f.Do, f.Node, f.At))
@@ -141,15 +147,9 @@ func JudgeFaults(r *report.Report, faults []workload.Fault, firings []fault.Firi
 		r.Faults = append(r.Faults, line)
 	}
 	for _, finding := range rejected {
-		named[finding.Party] = true
 		r.Rejected = append(r.Rejected, finding.Error())
 		if !cheats[finding.Party] {
 			r.Violations = append(r.Violations, fmt.Sprintf("the checker blames a mixer that did not cheat: %v", finding))
-		}
-	}
-	for _, line := range r.Faults {
-		if line.Do == workload.Cheat && line.Fired && accepted && !named[line.Node] {
-			r.Violations = append(r.Violations, fmt.Sprintf("the checker does not name %s, which cheated", line.Node))
 		}
 	}
 }

@@ -18,6 +18,8 @@ type Firing struct {
 	// PassedOn marks a replica that had the order for OrderPatience, and could not show that it took effect.
 	// That does not count as the fault's firing.
 	PassedOn bool
+	// Poll is the identity of the election or round in which a mixer cheated.
+	Poll election.Hash
 }
 
 // UnmarshalJSON also takes a front, which is no party of the manifest.
@@ -27,12 +29,13 @@ func (f *Firing) UnmarshalJSON(data []byte) error {
 		Node     string
 		After    time.Duration
 		PassedOn bool
+		Poll     election.Hash
 	}
 	if err := json.Unmarshal(data, &text); err != nil {
 		return err
 	}
 	node, err := workload.ParseNode(text.Node)
-	*f = Firing{text.Fault, node, text.After, text.PassedOn}
+	*f = Firing{text.Fault, node, text.After, text.PassedOn, text.Poll}
 	return err
 }
 

@@ -221,7 +221,7 @@ func (d *Injector) fire(ctx context.Context, i int, node election.Party) (err er
 		return fmt.Errorf("%s %s at %s: %w", f.Do, node, f.At, err)
 	}
 	time.AfterFunc(f.Length(), undo)
-	return d.note(ctx, i, node, now)
+	return d.note(ctx, Firing{Fault: i, Node: node}, now)
 }
 
 // destroy ends a node and deletes its data. No result can do without a mixer's key, so a mixer returns at the close.
@@ -259,9 +259,10 @@ func (d *Injector) withhold(ctx context.Context, path string) (undo func(), err 
 	return undo, errors.Join(os.MkdirAll(filepath.Dir(path), 0o700), os.WriteFile(path, nil, 0o600))
 }
 
-func (d *Injector) note(ctx context.Context, i int, node election.Party, at time.Time) error {
-	d.env.Logf("fault at %s: %s %s", d.w.Faults[i].At, d.w.Faults[i].Do, node)
-	return d.keep(ctx, Firing{Fault: i, Node: node}, at)
+func (d *Injector) note(ctx context.Context, firing Firing, at time.Time) error {
+	f := d.w.Faults[firing.Fault]
+	d.env.Logf("fault at %s: %s %s", f.At, f.Do, firing.Node)
+	return d.keep(ctx, firing, at)
 }
 
 func (d *Injector) keep(ctx context.Context, firing Firing, at time.Time) error {

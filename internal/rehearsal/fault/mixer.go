@@ -90,7 +90,7 @@ func (d *Injector) cheat(ctx context.Context, i int, node election.Party, p faul
 		if published, err := d.env.Published(ctx, l.work); err != nil {
 			return false, err
 		} else if published {
-			return false, d.note(ctx, i, node, l.at)
+			return false, d.note(ctx, Firing{Fault: i, Node: node, Poll: l.work.Poll}, l.at)
 		}
 		delete(lies, i)
 	}

@@ -59,7 +59,7 @@ func (d *Injector) misbehave(ctx context.Context, i int) error {
 			now := time.Now()
 			outcome = new(r.carryOut(ctx, f, order))
 			if *outcome {
-				err = d.note(ctx, i, node, now)
+				err = d.note(ctx, Firing{Fault: i, Node: node}, now)
 			} else {
 				d.env.Logf("%s could not show its %s in time, and passes it on", node, f.Do)
 				err = d.keep(ctx, Firing{Fault: i, Node: node, PassedOn: true}, now)

@@ -79,6 +79,12 @@ func (m *meeting) conduct(ctx context.Context) error {
 	if err := deciding.Wait(); err != nil {
 		return err
 	}
+	// An adjourned meeting has no leader, and no node that could lie or be flooded.
+	if slices.ContainsFunc(m.workload.Faults, func(f workload.Fault) bool { return !f.Named() || f.Do.Dishonest() || f.Do == workload.Flood }) {
+		if err := m.awaitEach(ctx, eventSettled, m.Machines.Hosts()); err != nil {
+			return err
+		}
+	}
 	ctx, cancel = context.WithTimeout(ctx, m.patience())
 	defer cancel()
 	return m.insist(ctx, m.chair.Adjourn)

@@ -41,7 +41,8 @@ type coordinator struct {
 	// lines and waits take every voter whom judgeVoters reads.
 	lines *history.Writer[history.Voter]
 	waits report.Waits
-	// rejected is the work that the checker rejected, by the names of the mixers' groups.
+	// accepted has each election or round with a result. rejected is the work in them that the checker rejected, by the names of the mixers' groups.
+	accepted map[election.Hash]bool
 	rejected []*audit.Finding
 }
 
@@ -88,7 +89,7 @@ func (c *coordinator) coordinate(ctx context.Context, a agenda) (*report.Report,
 	} else if err != nil {
 		return nil, err
 	}
-	c.gather(ctx, out, failure == nil)
+	c.gather(ctx, out)
 	c.waits.Fill(out, nil)
 	out.OK = failure == nil && len(out.Violations) == 0
 	return out, nil
@@ -183,7 +184,7 @@ func (c *coordinator) nameReplica(ctx context.Context, a agenda, try int, which 
 }
 
 // gather adds each machine's part to the report.
-func (c *coordinator) gather(ctx context.Context, out *report.Report, accepted bool) {
+func (c *coordinator) gather(ctx context.Context, out *report.Report) {
 	ctx, cancel := context.WithTimeout(ctx, partPatience)
 	defer cancel()
 	var firings []fault.Firing
@@ -202,7 +203,7 @@ func (c *coordinator) gather(ctx context.Context, out *report.Report, accepted b
 		}
 		out.Violations, firings = append(out.Violations, p.Problems...), append(firings, p.Firings...)
 	}
-	rehearsal.JudgeFaults(out, c.workload.Faults, fault.JoinGroups(c.workload, c.Machines.Counts(), firings), c.rejected, accepted)
+	rehearsal.JudgeFaults(out, c.workload.Faults, fault.JoinGroups(c.workload, c.Machines.Counts(), firings), c.rejected, c.accepted)
 }
 
 // exportAndVerify copies the records of so many finished calls from the groups, and has 'hustings verify' check them all.
@@ -270,6 +271,7 @@ func (c *coordinator) judgeVoters(ctx context.Context, n tally, out *report.Repo
 	if verdict.Voters != n.voters {
 		verdict.Violations = append(verdict.Violations, fmt.Sprintf("the history has %d of the %d voters", verdict.Voters, n.voters))
 	}
+	c.accepted[n.election.ID] = true
 	for _, finding := range n.checked.Rejected {
 		if who, err := election.ParseParty(finding.Party); err == nil && who.Role == election.Mixer {
 			finding.Party = n.election.Mixers[who.Index].Name // A round numbers only the mixers that it has.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/tls"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net"
 	"net/http"
@@ -109,8 +110,8 @@ func (r *run) startFlood(ctx context.Context, i int, who election.Party) error {
 	for called == nil && later && wait.Sleep(ctx, glance) {
 		called, round, later = r.agenda.busiest()
 	}
-	if !later || called == nil {
-		return fmt.Errorf("nothing is left to flood at %s", who)
+	if called == nil {
+		return errors.New("every election is over")
 	}
 	await, err := rehearsal.StartFlood(ctx, r.Options, who, r.dir, strconv.Itoa(i), who.String(), called.Name, strconv.Itoa(round))
 	if err == nil {

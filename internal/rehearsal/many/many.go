@@ -137,7 +137,7 @@ func (r *run) play(ctx context.Context, began time.Time, newAgenda func(*coordin
 	}
 	r.events = event.NewClient(r.Coordinator, r.Token, r.Host, max(r.Patience, leastPatience))
 	if r.Checker {
-		c := &coordinator{run: r, began: began}
+		c := &coordinator{run: r, began: began, accepted: map[election.Hash]bool{}}
 		r.agenda = newAgenda(c)
 		return c.coordinate(ctx, r.agenda)
 	}

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"math"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -40,7 +39,6 @@ type meeting struct {
 	floor chan struct{}
 	puts  []*put
 	lost  losses
-	over  atomic.Bool
 	// patient keeps each round open until every member is done, and so departs from the workload.
 	patient bool
 }
@@ -64,7 +62,6 @@ func (m *meeting) hold(ctx context.Context) error { return m.preside(ctx, m.cond
 
 // preside calls the meeting, and keeps the chair's page up to date until conduct returns.
 func (m *meeting) preside(ctx context.Context, conduct func(context.Context) error) error {
-	defer m.over.Store(true)
 	if err := m.call(ctx); err != nil {
 		return fmt.Errorf("the meeting did not open: %w", err)
 	}
@@ -160,7 +157,7 @@ func (m *meeting) busiest() (now *charter.Called, round int, later bool) {
 			round = r.Number
 		}
 	}
-	return m.called, round, !m.over.Load()
+	return m.called, round, true
 }
 
 func (m *meeting) judge(ctx context.Context, out *report.Report) error {
