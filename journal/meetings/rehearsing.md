@@ -22,6 +22,12 @@ Its patience is a guess at a person's. It omits a group after 10 s, and voids a 
 
 **The invariant is tried on real servers.** A simulation of the state machine would be quicker and repeatable. But whether a reissued code is dead in a round depends on what the replicas copy, and whether a phone learns of a void depends on the issuers' news, and neither is in the state machine. The test's steps come from a seed and wait for one another, so it asserts no time. It takes about 30 s, of which 10 are the wait before a void after the close.
 
+**Cheats and lies come from the laboratory's program.** At first a fault under a charter could only hit a whole server, so no mixer cheated and no replica lied. The group's server now takes the two functions that run a replica and a mixer, and `hustings-lab` passes the single election's wrappers. Those talk to the injector on their standard input and output, which a group's process already uses as its lifeline and for its last words, and one process holds many rounds. So each node opens a connection of its own on loopback, and first names its election or round.
+
+A single election's mixer waits for the time of a cheat before it decrypts, as that is its last chance. In a meeting, that would hold round 1 for a time that counts from round 2. So only work after the last close waits. A round numbers only the mixers that it has, so a finding is matched to a cheat by the group's name. One run failed because the checker did not name a cheat in a round that was then void. The specification checks no shuffle there, so the expectation was wrong and went.
+
+Small meetings and overlapping elections then met each of these faults, and every count was right. With 50 present on four cores, a lying or censoring leader put a result 3 to 5 s after its close.
+
 ## Measurements
 
 On 32 cores of AMD EPYC with AVX2, which ran all 22 groups and the devices, in single runs:
@@ -52,4 +58,4 @@ Each process now also gives its free memory back when a round's node stops. That
 
 ## Left out
 
-A meeting's faults hit whole servers, so no mixer cheats, no replica lies and nobody floods. The judge has no meeting, since it has no charter. No bug is planted against two wordings, which the log refuses twice over, by the notice's key and by its number.
+A meeting ignores `think_seconds`, since a round's `burst` and `open_seconds` already fix when each member casts. No bug is planted against two wordings, which the log refuses twice over, by the notice's key and by its number.

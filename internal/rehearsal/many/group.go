@@ -25,8 +25,11 @@ import (
 
 // This file is what runs in a group's folder in place of 'hustings group', if a fault needs more than signals.
 
-// GroupCommand and ProcessCommand are the subcommands of "hustings rehearse" that call Group.Run and RunProcess.
-const GroupCommand, ProcessCommand = "faulty-group", "faulty-process"
+// The subcommands of "hustings rehearse" that call Group.Run and RunProcess.
+const (
+	GroupCommand   = "faulty-group"
+	ProcessCommand = "faulty-process"
+)
 
 // withholdFolder is in a group's folder, and its mixers serve no chunk while it holds a file.
 const withholdFolder = "withhold"
