@@ -3,6 +3,7 @@ package fault
 import (
 	"context"
 	"encoding/json"
+	"slices"
 	"time"
 
 	"hustings/internal/protocol/election"
@@ -18,10 +19,10 @@ const (
 	maxOrders     = 20
 )
 
-// dishonest holds the current order of a replica run by package liar, and the last that it carried out.
+// dishonest holds the current order of a replica run by package liar, and the numbers of those that it has carried out.
 type dishonest struct {
 	order wait.Value[liar.Order]
-	done  wait.Value[int]
+	done  wait.Value[[]int]
 }
 
 // AnswerReplica returns the function that answers the prompts of a replica run by package liar.
@@ -31,8 +32,8 @@ func (d *Injector) AnswerReplica(node election.Party) func(line string) string {
 	d.dishonest[node] = r
 	return func(line string) string {
 		var p liar.Prompt
-		if json.Unmarshal([]byte(line), &p) == nil && p.Done == r.order.Load().Number {
-			r.done.Set(p.Done)
+		if json.Unmarshal([]byte(line), &p) == nil && !slices.Contains(r.done.Load(), p.Done) {
+			r.done.Update(func(done []int) []int { return append(slices.Clip(done), p.Done) })
 		}
 		order, _ := json.Marshal(r.order.Load()) // It has only numbers, flags and text.
 		return string(order)
@@ -88,7 +89,7 @@ func (r *dishonest) carryOut(ctx context.Context, f workload.Fault, order liar.O
 	r.order.Set(order)
 	ctx, cancel := context.WithTimeout(ctx, OrderPatience)
 	defer cancel()
-	_, done := r.done.Until(ctx, func(done int) bool { return done == order.Number })
+	_, done := r.done.Until(ctx, func(done []int) bool { return slices.Contains(done, order.Number) })
 	if done {
 		time.AfterFunc(f.Length(), end)
 	} else {
