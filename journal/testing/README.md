@@ -2,7 +2,7 @@
 
 These files are about how the project is checked and kept readable.
 
-- [Rehearsals](rehearsal.md), also [random ones](random-rehearsals.md), and the judge are [two harnesses](two-fault-harnesses.md) for faults.
+- [Rehearsals](rehearsal.md), also [random ones](random-rehearsals.md), and the judge are [two harnesses](two-fault-harnesses.md) for faults. The judge also holds [meetings and several elections](judging-standing-servers.md).
 - Tests [cut the power](power-cuts.md), [fuzz the parsers](fuzzing.md) and [remove safety checks](mutations.md). They are kept [short](the-tests-in-six-minutes.md), [under the race detector too](a-shorter-race-run.md), and must pass on [busy machines](tests-on-busy-machines.md).
 - [The code's size](code-size.md), [a search for mechanisms to delete](fewer-mechanisms.md), [changes for a reader](code-for-a-reader.md) and [a shorter manual](a-shorter-manual.md) are about the rest.
 
@@ -11,6 +11,7 @@ These files are about how the project is checked and kept readable.
 - [Findings against the third release](trials/findings-against-the-third-release.md)
 - [An independent check of the promises](trials/independent-check.md)
 - [The judge's runs](trials/judge-runs.md)
+- [Judging meetings and the new path](trials/judging-meetings-and-the-new-path.md)
 - [Judging seals and saved states](trials/judging-seals-and-saved-states.md)
 - [Judging the fifth release](trials/judging-the-fifth-release.md)
 - [Judging the final code](trials/judging-the-final-code.md)
