@@ -31,6 +31,11 @@ A warm-up costs each mixer 4 MiB, or two seconds of a narrow link, and only in p
 
 With packets of 1,500 bytes and a kernel that forgets its window after a pause, as CUBIC does by default, the open connections and the relay's windows still last, but TCP's part of the gain may not.
 
+## What it costs on one machine
+
+Release 6 and fd0772d1 took turns on 32 cores with AVX2, which all twenty nodes shared. 2,000 ballots now take 0.46 of release 6's time, where they had taken 1.14 of it. But **15,000 take 1.12 of it, or 0.2 s more.**
+The likely cause is the full decryption, since six checkers then weigh seven lists of shares on the same cores. It was not timed alone. It stays, because real groups have cores of their own and are far apart, where it gains about 0.5 s.
+
 ## Not built
 
 | idea | why not |
