@@ -32,6 +32,20 @@ Both runs of `elections*` that held had full cores for about three quarters of t
 - `slices-*` could no longer reach slices, which now begin at 32,768 ballots, since their roll had 10,000 members. They have 70,000 at 1,500 a second, and four cores.
 - `false-fronts` counted a lie to a Go voter as told to the page, and so could end that lie before any browser came. It now counts only a browser's.
 
+## On a quiet machine
+
+Seventeen scenarios then ran once each at 062a8a31, on cores of their own, with nothing else on the machine. None lost a receipt.
+
+These held: `backlog-close`, `backlog-stop`, `backlog-series`, `backlog-cut-small`, `nuisance`, `crowd-out`, `starved-pause`, `starved-turns`, `split-close`, `reopen`, `clocks`, `torn`, `browsers` and `meeting`. So `backlog-cut-small` has broken once and held once.
+
+| scenario | broke | what its history shows |
+| --- | --- | --- |
+| `backlog-drain` | D52 | The slowest 10 s served 64% of the limit, and the backlog still stood after 180 s. |
+| `tenfold-issuers` | D52 | The slowest 10 s served 69% of the limit. |
+| `crowded-restart` | set-up | The crowd had been served by the last of its four looks, so that restart met none. Every promise held. |
+
+So the sag does not come from other work on this machine. What other tenants took was not measured.
+
 ## Not run
 
-These have no verdict here: `backlog-cut`, `backlog-long`, `backlog-drain`, `backlog-series`, `backlog-close`, `backlog-stop`, `tenfold-issuers`, `reopen`, `clocks`, `starved-turns`, `starved-pause`, `browsers`, the floods of stalled requests, about half of `liars`, and most of `mix`.
+These have no verdict here: `backlog-cut`, `backlog-long`, about half of `liars`, and most of `mix`.
