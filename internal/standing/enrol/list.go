@@ -174,7 +174,7 @@ func electorate(ctx context.Context, locator journal.Locator, office charter.Off
 	if err != nil {
 		return nil, err
 	}
-	o := members.Options{Answers: r.Answers, Sheet: r.Sheet, Shared: r.Shared, Lenient: r.Lenient, Constituencies: constituencies, Scratch: scratch}
+	o := members.Options{Answers: r.Answers, Sheet: r.Sheet, Shared: r.Shared, Lenient: r.Lenient, Constituencies: constituencies, Accepted: true, Scratch: scratch}
 	for _, value := range office.Values {
 		o.Eligible = append(o.Eligible, office.Column+"="+value)
 	}

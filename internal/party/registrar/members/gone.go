@@ -53,7 +53,7 @@ func (h *header) checkVetoes(cells []string, shapes []shape) error {
 			shapes = shapes[1:]
 		}
 		switch {
-		case c.eligible != nil && c.Field != Status && !isAmong(c.eligible, written) && !isAmong(c.eligible, value):
+		case c.excludes(written, value):
 			return errVetoed
 		case c.eligible != nil && !c.leavesOut:
 		case says == mayBeGone:
@@ -65,6 +65,36 @@ func (h *header) checkVetoes(cells []string, shapes []shape) error {
 		}
 	}
 	return cmp.Or(veto, doubt)
+}
+
+// excludes reports whether --eligible names the column, and not a cell of it, as that is written or as its shape gives it.
+func (c Column) excludes(written, value string) bool {
+	return c.eligible != nil && c.Field != Status && !isAmong(c.eligible, written) && !isAmong(c.eligible, value)
+}
+
+// A choice is what a row has in a column that --eligible names.
+type choice struct {
+	column  int
+	written string
+}
+
+// isOutside reports whether any column excludes a row. Such a column has few values, so seen keeps the answer for each.
+func (h *header) isOutside(cells []string, seen map[choice]bool) bool {
+	for i := range h.columns {
+		if h.columns[i].eligible == nil {
+			continue
+		}
+		c := choice{i, trim(cell(cells, i))}
+		excluded, known := seen[c]
+		if !known {
+			excluded = !table.IsFormulaError(c.written) && h.columns[i].excludes(c.written, shapeOf(c.written, h.today).text)
+			seen[c] = excluded
+		}
+		if excluded {
+			return true
+		}
+	}
+	return false
 }
 
 func (c Column) howToKeep() string {

@@ -59,6 +59,8 @@ type Options struct {
 	// Lenient loads a member whose only fault is in how to reach them, with a warning
 	// and without the faulty cell. They then get a letter.
 	Lenient bool
+	// Accepted says that the whole list has been read and accepted before. A row that Eligible leaves out is then not checked again.
+	Accepted bool
 	// Scratch is the folder on whose disk a long list is kept, sealed and with no name. The default is the working folder.
 	Scratch string
 
@@ -201,8 +203,9 @@ func (h *header) parseAll(batch []parsedRow) {
 		h.noteSharedEmails(batch)
 	}
 	parallel.Do(len(batch), batchSize/16, func(lo, hi int) {
+		seen := map[choice]bool{}
 		for i := lo; i < hi; i++ {
-			h.parse(&batch[i])
+			h.parse(&batch[i], seen)
 		}
 	})
 }
@@ -245,8 +248,8 @@ func (h *header) splitRows(file *table.File, use func([]parsedRow) error) error 
 	return use(batch)
 }
 
-// parse fills in the rest of a row that has cells.
-func (h *header) parse(r *parsedRow) {
+// parse fills in the rest of a row that has cells. seen is for isOutside.
+func (h *header) parse(r *parsedRow, seen map[choice]bool) {
 	r.strayEmail = -1
 	if r.cells == nil {
 		return
@@ -254,6 +257,10 @@ func (h *header) parse(r *parsedRow) {
 	if err := h.undress(r.cells, h.stored[r.line]); err != nil {
 		r.problem = err
 		r.hidesRows = true
+		return
+	}
+	if h.options.Accepted && h.isOutside(r.cells, seen) {
+		r.problem = errVetoed
 		return
 	}
 	r.shapes = make([]shape, len(h.watched))
