@@ -2,6 +2,7 @@ package join
 
 import (
 	"bufio"
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -11,6 +12,7 @@ import (
 
 	"hustings/internal/party/registrar"
 	"hustings/internal/party/registrar/importing"
+	"hustings/internal/server/identity"
 	"hustings/internal/server/node"
 	"hustings/internal/setup"
 	"hustings/internal/util/durable"
@@ -61,13 +63,34 @@ func openSlots(w io.Writer, path string, id *node.Identity) error {
 	}
 	defer file.Close()
 	sealed := bufio.NewReader(file)
-	if heading, err := sealed.ReadSlice('\n'); err != nil || string(heading) != sealedHeading {
-		return fmt.Errorf("%s is damaged, or is in another version than 2, which only the release that wrote it can restore", path)
+	open := openFirstVersion
+	if heading, _ := sealed.Peek(len(sealedHeading)); string(heading) == sealedHeading { // The next read meets any error again.
+		_, _ = sealed.Discard(len(heading)) // Those bytes are in the buffer.
+		open = setup.OpenSlots
 	}
-	if err := setup.OpenSlots(w, own, sealed); err != nil {
-		return fmt.Errorf("%s is damaged, or is of another election: %w", path, err)
+	if err := open(w, own, sealed); err != nil {
+		return fmt.Errorf("%s is damaged, or is of another election or a later version: %w", path, err)
 	}
 	return nil
+}
+
+// openFirstVersion reads what releases 3 and 4 wrote: one sealed message of at most 1 GiB, with no heading.
+func openFirstVersion(w io.Writer, own identity.Channel, file io.Reader) error {
+	sealed, err := io.ReadAll(io.LimitReader(file, 1<<30+identity.ChannelOverhead))
+	if err != nil {
+		return err
+	}
+	slots, err := own.Open(sealed, nil)
+	if err != nil {
+		return err
+	}
+	// They wrote it only once they had published, but a slot file before version 3 could not say so.
+	heading, order, _ := bytes.Cut(slots, []byte("\n"))
+	if fields := bytes.Fields(heading); len(fields) == 3 {
+		slots = fmt.Appendf(nil, "%s 3 %s %d\n%s", fields[0], fields[2], bytes.Count(order, []byte("\n")), order)
+	}
+	_, err = w.Write(slots)
+	return err
 }
 
 // slotsForRebuilding returns the options with which the member list can be imported again. They have no Slots if it cannot.
