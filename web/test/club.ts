@@ -14,14 +14,18 @@ const NOW = Date.now();
 /** Returns the start of a day, counted from the one on which the test began, as an election file writes it. */
 export const day = (offset: number) => `${new Date(NOW + offset * 86_400_000).toISOString().slice(0, 10)} 00:00 UTC`;
 
-/** `files` holds election.toml, members.csv and whatever else the election needs, by name. `front` has further flags. */
+/**
+ * `files` holds election.toml, members.csv and whatever else the election needs, by name, or puts them in a folder.
+ * `front` has further flags.
+ */
 export async function startClub(
-  files: Readonly<Record<string, string | Uint8Array>>,
+  files: Readonly<Record<string, string | Uint8Array>> | ((dir: string) => void),
   front: readonly string[] = [],
   at?: string,
 ) {
   const dir = mkdtempSync(join(tmpdir(), "hustings-club-"));
-  for (const [name, content] of Object.entries(files)) writeFileSync(join(dir, name), content);
+  if (typeof files === "function") files(dir);
+  else for (const [name, content] of Object.entries(files)) writeFileSync(join(dir, name), content);
   const url = at ?? `http://127.0.0.1:${await freePort()}`;
   const args = ["club", "election.toml", "members.csv", "--public", url, "--backup", "backup", ...front];
   const env = { ...process.env, XDG_STATE_HOME: join(dir, "state") };
