@@ -29,4 +29,4 @@ Release 6 listed the replicas among the watched hosts in `hosts.json`. Left ther
 
 ## The migrations are not in one package
 
-They are in files named for the job: `migration*.go` in the club, and `migrate*.go` in the registrar and its store, about 1,300 lines in all. Nearly all of it is methods of the club, the book and the database, which use their private fields and locks. One package would have to export those, and half of the registrar's part also runs when a lost journal is replaced on the operator's word. [Splitting the registrar](../registrar/split-by-job.md) did not change that: `Open` calls the migration, so a package above the book cannot hold it, and the database's steps also build each new one.
+They are in files named for the job: `migration*.go` in the club, and `migrate*.go` in the registrar and its store, about 1,300 lines in all. Of their 62 functions, 34 are methods, most of them of the club, the book and the database, whose private fields and locks they use. So a plain move is not possible. One package would have to export those, and half of the registrar's part also runs when a lost journal is replaced on the operator's word. [Splitting the registrar](../registrar/split-by-job.md) did not change that: `Open` calls the migration, so a package above the book cannot hold it, and the database's steps also build each new one.
