@@ -93,6 +93,24 @@ func trueOutage(fault func(*cluster)) func(*cluster) {
 	}
 }
 
+// stallAtTheCutoff brings some members to their third link just as that stalls, for less time than a test vote may take.
+// Forty come, so that each order of links is in two letters.
+func stallAtTheCutoff(c *cluster) {
+	c.beforeDeadline(4)
+	say("case", "%v are paused", issuers[:2])
+	c.pause(issuers[:2]...)
+	until(c.closes - 0.3)
+	for range 40 {
+		c.load.wg.Go(func() { c.load.visit(c.load.member(), now()) })
+	}
+	until(c.closes + allowance - 3.7)
+	say("case", "%v are paused too, until just after the cutoff", issuers[2:])
+	c.pause(issuers[2:]...)
+	until(c.closes + allowance + 0.5)
+	c.resume(issuers...)
+	c.closesBy(now(), afterRepair, "the repair")
+}
+
 func frozenFor(seconds float64) func(*cluster) {
 	return func(c *cluster) {
 		c.pause(boards...)

@@ -65,4 +65,4 @@ These ran on 20 real processes, with each member on a new connection, and every 
 | Issuers starved of processor time, under 50 to 150 members a second, three times | Loading the election took 19 s or more for some, the test votes failed, and the poll was extended. Nobody who was in time lost their vote. |
 | Issuers on one busy core, under 150 members a second | Loading took up to 9.5 s, and the tests passed. All 1,521 with stamps got receipts. |
 
-A device asks for its stamp only once it has loaded the election, and a test vote does not load that. So a load that takes over 12 s while the tests still pass would cost a vote. No trial with unstarved devices showed that.
+A device asks for its stamp only once it has loaded the election, and a test vote does not load that. So a load that takes over 12 s while the tests still pass would cost a vote. No trial with unstarved devices showed that. [One with a short stall](bugs/a-short-stall-at-the-cutoff.md) later did.

@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"time"
 
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
@@ -91,6 +92,8 @@ type trial struct {
 	// closing is the closing time, and admitting says that the last call has not come.
 	closing   int64
 	admitting bool
+	// patience is how long a link may take over its first answer.
+	patience time.Duration
 
 	asking sync.WaitGroup
 	mu     sync.Mutex
@@ -101,10 +104,11 @@ type trial struct {
 
 // TestVote takes a member's path, at all its steps at once, and returns within testvote.Timeout.
 // A node that is silent delays it only if the outcome depends on that node.
-func (w *Watch) TestVote(ctx context.Context, ticket testvote.Ticket, schedule election.Schedule) Test {
+func (w *Watch) TestVote(ctx context.Context, ticket testvote.Ticket, schedule election.Schedule, began time.Time) Test {
 	ctx, cancel := context.WithTimeout(ctx, testvote.Timeout)
 	defer cancel()
 	t := &trial{Watch: w, ticket: ticket, closing: schedule.Closing, admitting: schedule.Phase == election.Voting, finish: cancel}
+	t.patience = w.patience(schedule, began)
 	t.mu.Lock() // No answer is judged before every question has its place.
 	t.askIssuers(ctx)
 	t.askIntakes(ctx)
@@ -114,6 +118,17 @@ func (w *Watch) TestVote(ctx context.Context, ticket testvote.Ticket, schedule e
 	t.mu.Unlock()
 	t.asking.Wait()
 	return t.outcome()
+}
+
+// patience lets no link pass a test that began before the cutoff with an answer after it. A member whose first two links were
+// silent has only 3 s left for the third, so a stall that is too short to fail a test at any other time would shut them out.
+// See journal/closing/bugs/a-short-stall-at-the-cutoff.md.
+func (w *Watch) patience(schedule election.Schedule, began time.Time) time.Duration {
+	left := time.Unix(schedule.Cutoff(), 0).Sub(began)
+	if !w.e.HasStamps() || left <= 0 {
+		return testvote.Timeout
+	}
+	return max(left, testvote.Interval/2) // A replica may have begun its test late.
 }
 
 func (t *trial) outcome() Test {
@@ -150,7 +165,11 @@ func (t *trial) ask(into *error, question func() error) {
 func (t *trial) askEntrance(ctx context.Context) {
 	t.found.hosts = silent(len(t.e.PageAddresses))
 	for i, address := range t.e.PageAddresses {
-		t.ask(&t.found.hosts[i], func() error { return checklist.AskHost(ctx, remote.Onlooker, address, t.e.Page) })
+		t.ask(&t.found.hosts[i], func() error {
+			ctx, cancel := context.WithTimeout(ctx, t.patience)
+			defer cancel()
+			return checklist.AskHost(ctx, remote.Onlooker, address, t.e.Page)
+		})
 	}
 	portals := t.portals()
 	t.found.signIn = silent(len(portals))
@@ -241,7 +260,9 @@ func (v *issuerVisit) noteDoor(err error) {
 // askDoor says why a newcomer would get no page or no stamp at a door.
 func (v *issuerVisit) askDoor(ctx context.Context, door remote.Peer) error {
 	if v.e.HasStamps() {
-		stamps, empty, err := frontapi.AskDoor(ctx, door, v.closing)
+		inTime, cancel := context.WithTimeout(ctx, v.patience)
+		defer cancel()
+		stamps, empty, err := frontapi.AskDoor(inTime, door, v.closing)
 		v.occupied = err == nil && !empty
 		if err != nil || !v.admitting {
 			return err

@@ -26,6 +26,7 @@ import (
 	"hustings/internal/transport/frontapi"
 	"hustings/internal/transport/remote"
 	"hustings/internal/transport/testvote"
+	"hustings/internal/util/wait"
 )
 
 // A state is how a made-up node answers.
@@ -56,6 +57,8 @@ const logSize = 9
 type world struct {
 	*electiontest.Poll
 	nodes map[election.Party]state
+	// No node answers before stalledUntil.
+	stalledUntil time.Time
 }
 
 func (w *world) visit(_ context.Context, to election.Party, use func(remote.Peer) error) error {
@@ -77,7 +80,9 @@ func (n madeUp) RoundTrip(r *http.Request) (*http.Response, error) {
 		<-r.Context().Done()
 		return nil, r.Context().Err()
 	}
-	time.Sleep(10 * time.Millisecond)
+	if !wait.Sleep(r.Context(), max(time.Until(n.stalledUntil), 10*time.Millisecond)) {
+		return nil, r.Context().Err()
+	}
 	answer, err := n.answer(r)
 	w := httptest.NewRecorder()
 	_, _ = w.Write(answer) // A recorder takes all.
@@ -150,9 +155,31 @@ func TestATestVoteFindsWhatAMemberWould(t *testing.T) {
 			}
 			began := time.Now()
 			ticket := testvote.NewTicket(w.Election, 0, w.Key(election.Board, 0).Signing(), logSize)
-			test := watch.TestVote(t.Context(), ticket, election.Schedule{Phase: election.Voting})
+			test := watch.TestVote(t.Context(), ticket, election.Schedule{Phase: election.Voting}, began)
 			if broken := w.check(test, time.Since(began)); broken != "" {
 				t.Fatalf("seed %d: %s, with %v: %+v", seed, broken, w.nodes, test)
+			}
+		}
+	})
+}
+
+// Each stall is shorter than a test may take. The one across the cutoff shuts out a member who has come to their third link.
+func TestAShortStallFailsATestOnlyAcrossTheCutoff(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := &world{Poll: electiontest.New(t, electiontest.Config{Issuers: 5, Intakes: 3})}
+		watch := w.newWatch(t)
+		for _, c := range []struct {
+			// These are milliseconds from the cutoff.
+			begins, stallEnds time.Duration
+			bars              bool
+		}{{-6000, -1500, false}, {-4000, 100, true}, {-2000, -100, false}, {-2000, 100, true}, {-100, 500, false}, {0, 4500, false}} {
+			cutoff := time.Now().Add(time.Minute).Truncate(time.Second)
+			time.Sleep(time.Until(cutoff.Add(c.begins * time.Millisecond)))
+			w.stalledUntil = cutoff.Add(c.stallEnds * time.Millisecond)
+			ticket := testvote.NewTicket(w.Election, 0, w.Key(election.Board, 0).Signing(), logSize)
+			test := watch.TestVote(t.Context(), ticket, election.Schedule{Phase: election.Voting, Closing: cutoff.Unix() - 12, Allowance: 12}, time.Now())
+			if (test.Entrance != nil) != c.bars || test.Path != nil {
+				t.Errorf("%+v: %+v", c, test)
 			}
 		}
 	})

@@ -40,7 +40,7 @@ type Keeper struct {
 	Agreed func() (time.Time, bool)
 	// BoardWorks reports whether the board gives receipts, here or by the word of other replicas.
 	BoardWorks func() bool
-	TestVote   func(ctx context.Context, ticket testvote.Ticket, schedule election.Schedule) services.Test
+	TestVote   func(ctx context.Context, ticket testvote.Ticket, schedule election.Schedule, began time.Time) services.Test
 	// Submit offers an entry to the log, and does not wait.
 	Submit func(raw []byte)
 
@@ -164,7 +164,7 @@ func (k *Keeper) Run(ctx context.Context) error {
 		}
 		t := test{began: began, admitting: schedule.Phase == election.Voting, outcome: make(chan services.Test, 1)}
 		ticket := testvote.NewTicket(k.Election, k.Self, k.Key, k.State.Summary().Size)
-		running.Go(func() { t.outcome <- k.TestVote(ctx, ticket, schedule) })
+		running.Go(func() { t.outcome <- k.TestVote(ctx, ticket, schedule, began) })
 		tests <- t
 	}
 	return nil

@@ -83,7 +83,7 @@ func (c *club) start() {
 	c.keeper = &Keeper{
 		Election: c.Election, Key: c.Key(election.Board, 0).Signing(), Log: slog.New(slog.DiscardHandler), State: c.State,
 		Now: c.clock, Agreed: func() (time.Time, bool) { return c.clock(), true }, BoardWorks: func() bool { return true },
-		TestVote: func(context.Context, testvote.Ticket, election.Schedule) services.Test {
+		TestVote: func(context.Context, testvote.Ticket, election.Schedule, time.Time) services.Test {
 			return (*c.world.Load())(c.now())
 		},
 		Submit: func(raw []byte) {
