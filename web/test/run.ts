@@ -1,16 +1,17 @@
 /**
- * Runs every test file below web/, the slowest first. `node --test` would start them in the order of their names,
+ * Runs the given test files, or all below web/, the slowest first. `node --test` would start them in the order of their names,
  * and end with one long file running alone.
  *
- *     tsx test/run.ts [--at-once FILES] [--quick]
+ *     tsx test/run.ts [--at-once FILES] [--quick] [FILE...]
  */
 import { readdirSync } from "node:fs";
 import { availableParallelism } from "node:os";
 import { posix } from "node:path";
+import { pipeline } from "node:stream/promises";
 import { run } from "node:test";
-import { spec } from "node:test/reporters";
 import { fileURLToPath } from "node:url";
 import { parseArgs } from "node:util";
+import { report } from "./report.ts";
 
 /** The files that take more than half a minute, longest first. Browser tests of less than a minute need no place here. */
 const SLOW = [
@@ -53,7 +54,8 @@ function testFiles(folder: string): string[] {
   });
 }
 
-const { values } = parseArgs({
+const { values, positionals } = parseArgs({
+  allowPositionals: true,
   options: {
     "at-once": { type: "string", default: String(Math.ceil(availableParallelism() / 2)) },
     // --quick ends within a minute, and is off since it leaves out the browsers and the slow files. Turn it on
@@ -66,9 +68,11 @@ process.chdir(fileURLToPath(new URL("..", import.meta.url)));
 const others = testFiles(".").filter((file) => !SLOW.includes(file));
 const inBrowsers = others.filter((file) => file.startsWith("test/"));
 const quick = others.filter((file) => !inBrowsers.includes(file));
-const files = values.quick ? quick : [...SLOW, ...inBrowsers, ...quick];
+const all = values.quick ? quick : [...SLOW, ...inBrowsers, ...quick];
+const files = positionals.length > 0 ? positionals : all;
 
-run({ files, concurrency: Number(values["at-once"]) })
-  .on("test:fail", ({ todo }) => todo ?? (process.exitCode = 1))
-  .pipe(new spec())
-  .pipe(process.stdout);
+const events = run({ files, concurrency: Number(values["at-once"]) });
+await pipeline(
+  report(events, () => (process.exitCode = 1)),
+  process.stdout,
+);
