@@ -21,14 +21,19 @@ async function review({ reopen, press, fact }: Reader, line = newLine(cluster.me
 }
 
 /**
- * Has the browser drop all that the page has stored. The page hears of that once it is done, since Chromium's own storage
- * now and then goes wrong if it is opened meanwhile (journal/testing/bugs/read-cut-off-by-clearing.md).
+ * Drops all that the page has stored, and then tells the page. Firefox and WebKit do it themselves. Chromium gives no
+ * sign that its own clearing is over, and loses requests until then, so there a script deletes the same things
+ * (journal/testing/bugs/eviction-that-never-ended.md).
  */
-async function evict({ run, waitFor }: Reader) {
+async function evict({ name, run, waitFor, loseStorage }: Reader & { name: string }) {
   await run(() => document.body.toggleAttribute("data-evicting", true));
-  await run(() => new Promise((resolve) => (indexedDB.open("canary").onsuccess = () => resolve(true))));
-  await run((host) => fetch(`${host}/evict`).then(({ ok }) => ok), host);
-  await waitFor("the eviction", async () => (await indexedDB.databases()).every(({ name }) => name !== "canary"));
+  if (name === "Chromium") {
+    await loseStorage();
+  } else {
+    await run(() => new Promise((resolve) => (indexedDB.open("canary").onsuccess = () => resolve(true))));
+    await run((host) => fetch(`${host}/evict`).then(({ ok }) => ok), host);
+    await waitFor("the eviction", async () => (await indexedDB.databases()).every(({ name }) => name !== "canary"));
+  }
   await run(() => document.body.toggleAttribute("data-evicting", false) || dispatchEvent(new Event("storage")));
 }
 
@@ -94,7 +99,7 @@ test("a stalled Cast whose storage is evicted and whose tab is frozen still ends
     await press(en.cast);
     await shows("castingSlow");
     await hide(reader);
-    // `evict` holds the notice back only in the tab that it runs in. In Chromium the page still takes itself for hidden.
+    // A script can clear only its own tab's session storage. In Chromium the page still takes itself for hidden.
     if (reader.name === "Chromium") await reader.tab(0);
     await evict(reader);
   });
@@ -126,10 +131,15 @@ test("a secret that is evicted while its claim is on the way is stored again wit
         }
         return begin.apply(this, args);
       };
+      const put = Reflect.get(IDBObjectStore.prototype, "put");
+      IDBObjectStore.prototype.put = function (...args) {
+        this.transaction.addEventListener("complete", () => document.body.toggleAttribute("data-written", true));
+        return put.apply(this, args);
+      };
     });
     line.decide = () => "passed";
-    // The page shows the credential while it is still making its storage afresh. Each finished write leaves this note.
-    await waitFor("the write", () => localStorage.getItem("hustings/v1/change"));
+    // The page shows the credential while it is still making its storage afresh.
+    await waitFor("the write", () => document.body.hasAttribute("data-written"));
     await press(en.recoveryTitle);
     const code = await fact("recoveryCode");
     await reopen(line.link);

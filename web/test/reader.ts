@@ -30,10 +30,13 @@ export function readerOf(engine: Engine) {
         throw error;
     });
   /** Waits for something in the page, which may be loading meanwhile. */
-  const waitFor = <A extends unknown[], R>(what: string, work: (...args: A) => R, ...args: A) =>
-    until(what, () => run(work, ...args).catch(() => undefined)).catch(async (error: unknown) =>
-      assert.fail(`${String(error)}, in:\n${await run(() => document.body.innerText)}`),
+  function waitFor<A extends unknown[], R>(what: string, work: (...args: A) => R, ...args: A) {
+    let fault = "";
+    const look = () => run(work, ...args).catch((error: unknown) => void (fault = ` after ${String(error)}`));
+    return until(what, look).catch(async (error: unknown) =>
+      assert.fail(`${String(error)}${fault}, in:\n${await run(() => document.body.innerText)}`),
     );
+  }
   const texts = (selector: string) =>
     run(
       (selector) => Array.from(document.querySelectorAll<HTMLElement>(selector), (each) => each.innerText.trim()),

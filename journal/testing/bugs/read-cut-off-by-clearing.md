@@ -17,3 +17,5 @@ The judge saw by reading that one test, of a stalled Cast, ran `evict` in anothe
 **Wrong guess.** A capturing listener that the test added later did not keep the notice from the page, since Chromium called the page's earlier one first. The test's host now adds it before the page's script.
 
 **Cost.** One more read when a read fails.
+
+**Later.** The test [failed once more](eviction-that-never-ended.md), and in Chromium a script now does the clearing.
