@@ -13,7 +13,7 @@ import (
 	"hustings/internal/rehearsal/workload"
 )
 
-// Report is the outcome of a rehearsal. docs/rehearsal.md explains each field.
+// Report is the outcome of a rehearsal. docs/workloads/README.md explains each field.
 type Report struct {
 	OK             bool   `json:"ok"`
 	Name           string `json:"name"`

@@ -215,7 +215,7 @@ The member was one of the judge's new devices, and began 0.015 s before the dead
 
 Such a device draws a replica at random for each try, even one that it has tried, and a try that fails takes 5.1 s. So its 15.5 s fit three tries at the two paused replicas. That is an inference, since the history does not name the hosts.
 The board waits 15 s, which is meant for two silent hosts and two silent issuers. A member who follows the three links of a letter would have met at most two silent hosts here.
-So the board kept [its rule](../../../docs/board.md), and this device is slower than the member whom the rule assumes. But D10 has no such condition: without an outage, a member who takes over 15 s to reach an issuer can be refused.
+So the board kept [its rule](../../../docs/officer.md#when-the-poll-closes), and this device is slower than the member whom the rule assumes. But D10 has no such condition: without an outage, a member who takes over 15 s to reach an issuer can be refused.
 I changed neither the board nor the judge, so the scenario can fail again by the same chance.
 
 `pair-rollback` held, with its cores full for 26% of the run. That does not clear what run 13 found about a stall of 2 to 3 s.
