@@ -4,7 +4,7 @@ These files are about how the project is checked and kept readable.
 
 - [Rehearsals](rehearsal.md), also [random ones](random-rehearsals.md), and the judge are [two harnesses](two-fault-harnesses.md) for faults. The judge also holds [meetings and several elections](judging-standing-servers.md).
 - Tests [cut the power](power-cuts.md), [fuzz the parsers](fuzzing.md) and [remove safety checks](mutations.md). They are kept [short](the-tests-in-six-minutes.md), [under the race detector too](a-shorter-race-run.md), and must pass on [busy machines](tests-on-busy-machines.md).
-- [The code's size](code-size.md), [a search for mechanisms to delete](fewer-mechanisms.md), [changes for a reader](code-for-a-reader.md) and [a shorter manual](a-shorter-manual.md) are about the rest.
+- [The code's size](code-size.md), [a search for mechanisms to delete](fewer-mechanisms.md), [changes for a reader](code-for-a-reader.md), [a shorter manual](a-shorter-manual.md) and [one for a stranger](a-manual-for-a-stranger.md) are about the rest.
 
 ## Measurements and trials
 
