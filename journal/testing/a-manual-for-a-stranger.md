@@ -7,7 +7,7 @@ With charters, meetings and the journal, the guides outside the promises, securi
 
 | change | why |
 | --- | --- |
-| A first page picks the set-up, and explains the roles and six words. | Three tables had each explained the roles, and the only glossary was for contributors. |
+| A first page picks the set-up, and explains the roles and the everyday words. | Three tables had each explained the roles, and the only glossary was for contributors. |
 | The guides say "replica" and "the log". | `board` stays as the name of a role and a command, and in messages, since scripts and stored manifests have it. The first page says so. |
 | The board's page is gone. | Its rule for the close is the officer's concern, and the rest overlapped the page on replication. |
 | Fronts and the page's hosts share a page. | An operator reads both for one purpose, which is to take a crowd. |
