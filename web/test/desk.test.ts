@@ -3,7 +3,6 @@ import assert from "node:assert/strict";
 import { writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { after, test } from "node:test";
-import { setTimeout as sleep } from "node:timers/promises";
 import { chromium, type Page } from "playwright-core";
 import { device, launch, launchOptions } from "./browser.ts";
 import { startClub } from "./club.ts";
@@ -132,12 +131,21 @@ test("Back shows no page from before an action, or from before signing out", asy
   const caching = await chromium.launch({ ...launchOptions(), ignoreDefaultArgs: ["--disable-back-forward-cache"] });
   t.after(() => caching.close());
   const page = await signIn("Una", url, undefined, caching);
+  await page.addInitScript(`addEventListener("pagehide", () => (window.left = true))`);
+  /** Goes back, and returns the text of the page that has been loaded since. */
   const afterBack = async () => {
-    await page.evaluate("history.back()");
-    await sleep(1500);
-    return (await page.context().newCDPSession(page))
-      .send("Runtime.evaluate", { expression: "document.body.innerText" })
-      .then(({ result }) => String(result.value));
+    const expression = `!window.left && document.readyState === "complete" && document.body.innerText`;
+    await page.evaluate("window.left = true; history.back()");
+    return until("a fresh page", () =>
+      page
+        .context()
+        .newCDPSession(page)
+        .then((session) => session.send("Runtime.evaluate", { expression }))
+        .then(
+          ({ result }) => typeof result.value === "string" && result.value,
+          () => false, // The page may be loading.
+        ),
+    ).then(String);
   };
   await find(page, "16", "Ida Back");
   await act(page, "Replace the code");

@@ -15,3 +15,5 @@ The third is the [known limit](../../pages/bugs/hidden-change.md) that a change 
 **A trap.** A test must not close a tab whose ballots hang at `web/test/line.ts`. In one experiment WebKit's next two windows then got no page from that host, probably because the parting requests held all its connections. No kept test does that.
 
 **Cost.** None.
+
+**One more, found later by reading.** "Back shows no page from before an action…" in `desk.test.ts` gave the page 1.5 s to load afresh, and then read it. It now waits for a page that has not been left before, and makes the same assertions. It fails if the desk's script is kept from running.
