@@ -77,7 +77,7 @@ func (r *replica) addReports() {
 	r.node.HandleFunc("GET "+checklist.Path, r.handle(r.reporter.ServeChecklist))
 	r.node.Private.HandleFunc("POST "+checklist.ErasedPath, r.only(r.handle(r.reporter.ServeErased), election.Mixer, election.Registrar))
 	risk.In(r.node.KeyDir, r.e).Serve(r.node)
-	r.node.HandleFunc("GET /can-vote", r.handle(r.health.ServeCanVote))
+	r.node.HandleFunc("GET /can-vote", r.handle(r.serveCanVote))
 	r.node.HandleFunc("GET /can-cast", r.handle(r.health.ServeCanCast))
 	r.outlook = &outlook.Server{State: r.state, Rest: &r.node.Rest, Joined: r.health.Joined, CanCast: func() bool { return r.health.CannotCast() == nil }}
 	r.outlook.Slow = r.health.Slow

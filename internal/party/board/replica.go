@@ -156,6 +156,8 @@ type replica struct {
 	joined     wait.Value[bool]
 	known      wait.Value[[]record.Checkpoint] // those that it has been shown from outside the agreement
 	checkpoint wait.Value[*record.Checkpoint]  // nil until the replica has joined
+	calm       wait.Value[calm]                // the latest
+	watchedAt  wait.Value[time.Time]           // when /can-vote last found no fault
 
 	lastWritten  int64 // the size of the log's last commit before this start, even if its entries are cut short
 	replayed     atomic.Bool

@@ -25,3 +25,17 @@ func TestAnIdlePollRestsUntilAVoterOrItsTestVotes(t *testing.T) {
 	c.setClocks(time.Until(time.Unix(c.at(0).keeper.Schedule().TestsFrom-8, 0)), c.all()...)
 	await("all are awake for the test votes", false)
 }
+
+func TestCanVoteWaitsForEveryProbeAfterARest(t *testing.T) {
+	t.Parallel()
+	c := openPoll(t, electiontest.Config{}, Options{})
+	var beforeRestEnded time.Time
+	c.eventually("it rests", func() bool {
+		beforeRestEnded = time.Now()
+		return c.at(0).calm.Load().lasts
+	})
+	c.eventually("members can vote", func() bool { _, err := c.get(0, "/can-vote"); return err == nil })
+	if since := time.Since(beforeRestEnded); since < 8*time.Second {
+		t.Errorf("it says ok only %v after it was at rest", since)
+	}
+}

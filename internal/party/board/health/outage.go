@@ -108,14 +108,6 @@ func (m *Monitor) CannotVote() error {
 	return fmt.Errorf("no member can vote now, because too few of these work: %s", parts)
 }
 
-// ServeCanVote answers a monitor's question whether a member could finish voting now.
-func (m *Monitor) ServeCanVote(w http.ResponseWriter, _ *http.Request) error {
-	if err := m.CannotVote(); err != nil {
-		return remote.Problemf(remote.Busy, "%v", err)
-	}
-	return node.Reply(w, node.TextType, []byte("ok\n"))
-}
-
 // ServeCanCast answers a device's question whether a ballot could follow its claim.
 func (m *Monitor) ServeCanCast(w http.ResponseWriter, _ *http.Request) error {
 	if err := m.CannotCast(); err != nil {
