@@ -118,7 +118,7 @@ func (c *coordinator) judgeFaults(r *report.Report, firings []fault.Firing) {
 }
 
 // JudgeFaults reports each fault, and requires that it fired once. The work that the checker
-// rejected must be that of cheats, and of each one in an election or a round whose result it accepted.
+// rejected must be that of cheats, and of each one, unless accepted says that its election or round has no result.
 func JudgeFaults(r *report.Report, faults []workload.Fault, firings []fault.Firing, rejected []*audit.Finding, accepted map[election.Hash]bool) {
 	cheats := map[string]bool{}
 	for i, f := range faults {
@@ -136,7 +136,8 @@ func JudgeFaults(r *report.Report, faults []workload.Fault, firings []fault.Firi
 			}
 			line.Fired, line.Hit, line.FiredAt = true, firing.Node.String(), rounded(firing.After)
 			names := func(finding *audit.Finding) bool { return finding.Party == f.Node }
-			if f.Do == workload.Cheat && accepted[firing.Poll] && !slices.ContainsFunc(rejected, names) {
+			hasResult, known := accepted[firing.Poll]
+			if f.Do == workload.Cheat && (hasResult || !known) && !slices.ContainsFunc(rejected, names) {
 				r.Violations = append(r.Violations, fmt.Sprintf("the checker does not name %s, which cheated", f.Node))
 			}
 		}

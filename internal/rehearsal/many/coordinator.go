@@ -41,7 +41,7 @@ type coordinator struct {
 	// lines and waits take every voter whom judgeVoters reads.
 	lines *history.Writer[history.Voter]
 	waits report.Waits
-	// accepted has each election or round with a result. rejected is the work in them that the checker rejected, by the names of the mixers' groups.
+	// accepted says of each election or round whether it has a result. rejected is the work in them that the checker rejected, by the names of the mixers' groups.
 	accepted map[election.Hash]bool
 	rejected []*audit.Finding
 }

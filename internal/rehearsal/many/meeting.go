@@ -193,6 +193,7 @@ func (m *meeting) judgePut(ctx context.Context, p *put, checked *audit.Report, o
 		return errors.New("the record and the chair differ on whether it is void")
 	case isVoid:
 		line.Repeats++
+		m.accepted[p.election.ID] = false
 		return m.readVoters(p.name(), m.start, func(*history.Voter) {})
 	}
 	voters := 0
