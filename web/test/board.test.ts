@@ -3,7 +3,7 @@ import assert from "node:assert/strict";
 import { after, test } from "node:test";
 import type { Status } from "../board/status.ts";
 import { en } from "../locale/board/texts.ts";
-import { comeBack, device, launch, shows } from "./browser.ts";
+import { answer, comeBack, device, launch, shows } from "./browser.ts";
 import { day, startClub } from "./club.ts";
 import { startCluster } from "./cluster.ts";
 import { inspect } from "./inspect.ts";
@@ -61,6 +61,21 @@ test("the board says whether members can vote, tells a dead mixer from a waiting
   await each(({ lacks }) => lacks(en.serviceDown));
   for (const party of [...dead, "board:4"]) await cluster.restart(party);
   await learns("canVote");
+});
+
+test("the board names the mixer whose work was set aside, and no other", async (t) => {
+  const page = await (await device(browser)).open(boardPage);
+  t.after(() => page.close());
+  const status = (await (await page.request.get(`${cluster.url("board:2")}/status`)).json()) as Status;
+  const mixers = status.mixers.map((mixer, i) => ({ ...mixer, rejected: i === 1 ? ["its proof is false"] : [] }));
+  await page.route("**/status*", (route) => answer(route, { ...status, mixers, joined: true, outage: [], leader: 1 }));
+  await page.reload();
+  await shows(page, "mixerRejectedText");
+  const lines = await page.getByRole("heading", { name: en.mixers, exact: true }).locator("..//li").allTextContents();
+  assert.deepEqual(
+    lines.map((line) => line.includes(en.mixerRejected.replace("{n}", "1"))),
+    mixers.map((_, i) => i === 1),
+  );
 });
 
 test("a poll that an outage holds open is explained until the officer ends it, and then gives its real closing time", async () => {
