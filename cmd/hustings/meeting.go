@@ -35,11 +35,17 @@ func newMeetingCommand() *cobra.Command {
 			return c.Void(ctx, number, args[1])
 		})
 	minutes := &cobra.Command{Use: "minutes", Short: "Check every vote so far, and print the minutes as a web page", Args: cobra.NoArgs}
-	inChair(minutes, func(ctx context.Context, c *chair.Chair, _ []string) error {
-		if err := c.AwaitCounts(ctx); err != nil {
+	onBoard(minutes, election.Officer, chairWait, func(_ context.Context, p party) error {
+		patience, err := minutes.Flags().GetDuration("wait")
+		if err != nil {
 			return err
 		}
-		return chairpage.WriteMinutes(minutes.OutOrStdout(), c)
+		return preside(minutes.Context(), p, func(ctx context.Context, c *chair.Chair) error {
+			if err := c.AwaitCounts(ctx, patience); err != nil {
+				return err
+			}
+			return chairpage.WriteMinutes(minutes.OutOrStdout(), c)
+		})
 	})
 	cmd.AddCommand(newPutCommand(), newCloseVoteCommand(), void, adjourn, minutes)
 	return cmd
@@ -91,21 +97,28 @@ func newCloseVoteCommand() *cobra.Command {
 	})
 }
 
+const chairWait = 5 * time.Minute
+
 // inChair makes a command of a step that needs the meeting to be followed.
 func inChair(cmd *cobra.Command, step func(context.Context, *chair.Chair, []string) error) *cobra.Command {
-	return onBoard(cmd, election.Officer, 5*time.Minute, func(ctx context.Context, p party) error {
-		c, err := chair.New(p.Identity)
-		if err != nil {
-			return err
-		}
-		ctx, stop := context.WithCancel(ctx)
-		defer stop()
-		tasks, ctx := errgroup.WithContext(ctx)
-		tasks.Go(func() error { return c.Run(ctx) })
-		tasks.Go(func() error {
-			defer stop()
-			return step(ctx, c, cmd.Flags().Args())
-		})
-		return tasks.Wait()
+	return onBoard(cmd, election.Officer, chairWait, func(ctx context.Context, p party) error {
+		return preside(ctx, p, func(ctx context.Context, c *chair.Chair) error { return step(ctx, c, cmd.Flags().Args()) })
 	})
+}
+
+// preside follows the meeting until a step returns.
+func preside(ctx context.Context, p party, step func(context.Context, *chair.Chair) error) error {
+	c, err := chair.New(p.Identity)
+	if err != nil {
+		return err
+	}
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	tasks, ctx := errgroup.WithContext(ctx)
+	tasks.Go(func() error { return c.Run(ctx) })
+	tasks.Go(func() error {
+		defer stop()
+		return step(ctx, c)
+	})
+	return tasks.Wait()
 }

@@ -160,13 +160,20 @@ func (c *Chair) Result(ctx context.Context, number int) (*audit.Report, error) {
 	return r.Report, err
 }
 
-// AwaitCounts waits until every round that has closed so far has been checked.
-func (c *Chair) AwaitCounts(ctx context.Context) error {
+// AwaitCounts waits until every round that has closed so far has been checked. Each check that ends renews its patience, since there may be a thousand.
+func (c *Chair) AwaitCounts(ctx context.Context, patience time.Duration) error {
+	ctx, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	overrun := time.AfterFunc(patience, func() { stop(context.DeadlineExceeded) })
+	defer overrun.Stop()
 	s, err := c.caughtUp(ctx)
-	for _, r := range s.Rounds {
-		if err == nil && r.Stage == Counting {
-			_, err = c.awaitEnd(ctx, r.Number)
-		}
+	left := slices.DeleteFunc(slices.Clone(s.Rounds), func(r Round) bool { return r.Stage != Counting })
+	for err == nil && len(left) > 0 {
+		_, err = c.await(ctx, left[0].Number, func(now State, _ Round) bool {
+			return slices.ContainsFunc(left, func(r Round) bool { return now.Round(r.Number).Stage.Ended() })
+		})
+		left = slices.DeleteFunc(left, func(r Round) bool { return c.State.Load().Round(r.Number).Stage.Ended() })
+		overrun.Reset(patience)
 	}
 	return err
 }
