@@ -87,7 +87,7 @@ func (w *Workload) validateClasses() error {
 			problems = append(problems, fmt.Errorf("%s.id: two classes have the id %.40q", at, c.ID))
 		}
 		known[c.ID] = true
-		if !slices.ContainsFunc(w.Contests, func(contest Contest) bool { return w.openTo(contest, i) }) {
+		if len(w.Rounds) == 0 && !slices.ContainsFunc(w.Contests, func(contest Contest) bool { return w.openTo(contest, i) }) {
 			problems = append(problems, fmt.Errorf("%s: no contest is open to %.40q", at, c.ID))
 		}
 	}

@@ -103,7 +103,6 @@ func (w *Workload) validateRounds() error {
 	if err != nil {
 		return err
 	}
-	all := *w
 	for i, round := range w.Rounds {
 		at := fmt.Sprintf("rounds[%d].", i)
 		err := errors.Join(
@@ -114,7 +113,6 @@ func (w *Workload) validateRounds() error {
 		if err != nil {
 			return err
 		}
-		all.Contests = append(all.Contests, round.Contests...)
 	}
-	return errors.Join(all.validateClasses(), inRange("arrivals: the members who check in", w.Voters(), 0, w.Members))
+	return errors.Join(w.validateClasses(), inRange("arrivals: the members who check in", w.Voters(), 0, w.Members))
 }

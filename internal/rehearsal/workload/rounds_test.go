@@ -66,3 +66,11 @@ func TestBadMeetingsAreRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestAClassMaySitOutAWholeMeeting(t *testing.T) {
+	const text = `{"members": 40, "classes": [{"id": "full", "share": 0.5}, {"id": "guest", "share": 0.5}], "arrivals": [{"seconds": 1, "per_second": 10}],
+		"rounds": [{"open_seconds": 5, "turnout": 1, "contests": [{"id": "m", "rule": "motion", "classes": ["full"]}]}]}`
+	if _, err := Parse([]byte(text)); err != nil {
+		t.Error(err)
+	}
+}
