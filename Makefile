@@ -102,7 +102,7 @@ race-build:
 # Plants each of a list of bugs in the rules of replication and of closing, and fails unless their simulations catch it.
 planted:
 	$(TUNED) go test -count=1 -run PlantedBugsInClasses ./audit -planted
-	$(TUNED) go test -count=1 -run Planted ./internal/standing/ledger ./internal/standing/desk -planted
+	$(TUNED) go test -count=1 -run Planted ./internal/standing/ledger ./internal/standing/desk ./internal/standing/enrol -planted
 	$(TUNED) go test -count=1 -timeout 60m -run Planted ./internal/server/hotstuff/simulation -planted -seeds 1000
 	$(TUNED) go test -count=1 -timeout 60m -run Planted ./internal/protocol/election/closingmodel -planted -seeds 40
 

@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"strings"
@@ -97,7 +98,10 @@ func serveClub(cmd *cobra.Command, server *groupServer, l *ledger.Ledger, list *
 
 // renewStanding takes in the file that a club is started with, unless a reboot or an old folder would thereby undo a later import.
 func (im *importer) renewStanding(cmd *cobra.Command, l *ledger.Ledger, path string) error {
-	if err := enrol.CheckNotReplaced(l, path); err != nil {
+	if err := enrol.CheckNew(l, path); errors.Is(err, enrol.ErrStanding) {
+		fmt.Fprintf(cmd.ErrOrStderr(), "The standing list is from %s, and stays as it was read. To read it with other flags, give 'hustings group import'.\n", path)
+		return nil
+	} else if err != nil {
 		return err
 	}
 	return im.replaceStanding(cmd, l, path, nil)

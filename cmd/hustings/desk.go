@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"hustings/cmd/cli"
+	"hustings/internal/club"
 	"hustings/internal/protocol/election"
 	"hustings/internal/server/node"
 	"hustings/internal/setup"
@@ -34,7 +35,11 @@ func newDeskCommand() *cobra.Command {
 		Long:  "A secretary holds every office of the desk, and on its page gives and revokes the officers' links.",
 		Args:  cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			if _, err := caller.LoadAll(config.Dir); err != nil {
+			officers, err := caller.LoadAll(config.Dir)
+			if err == nil && officers[0].Charter.IsClub() {
+				err = club.CheckPeople(cmd.Context(), config.Dir)
+			}
+			if err != nil {
 				return err
 			}
 			link, err := desk.Link(config.Dir, config.URL, args[0])

@@ -48,6 +48,20 @@ func OpenDesk(l *ledger.Ledger, config desk.Config, routes *http.ServeMux) (d *D
 	return d, err
 }
 
+// CheckPeople fails in an old copy of a club's folder. A change to its desk's people would pass for the latest, and bring revoked links back.
+func CheckPeople(ctx context.Context, dir string) error {
+	l, err := ledger.Open(ctx, dir)
+	if errors.Is(err, ledger.ErrNoGroup) {
+		return nil // An appointed officer's desk keeps no journal.
+	} else if err != nil {
+		return err
+	}
+	if isOld, err := l.HasOldPeople(desk.PeopleFile(dir)); !isOld {
+		return err
+	}
+	return errors.New("this folder is an old copy: start the club in it, and then give this command again")
+}
+
 // consent is the registrar's, whose key the club has anyway.
 func (d *Desk) consent(ctx context.Context, called *charter.Called, change officer.Change) error {
 	network, err := groupapi.Network(called, d.ledger.State().Cases[called.Name].Acceptances)

@@ -113,13 +113,19 @@ func Store(ctx context.Context, l *ledger.Ledger, path string, list *members.Lis
 	return err
 }
 
-// CheckNotReplaced fails if a file was once the standing list, and another has been imported since.
-func CheckNotReplaced(l *ledger.Ledger, path string) error {
+// ErrStanding says that a file is the one from which the standing list was read.
+var ErrStanding = errors.New("the standing list is from this file already")
+
+// CheckNew fails if a file has ever been the standing list. Reading it again would undo a later import, of another file or with other flags.
+func CheckNew(l *ledger.Ledger, path string) error {
 	source, err := hashFile(path)
-	if sources := l.State().Sources; err == nil && slices.Contains(sources, source) && sources[len(sources)-1] != source {
-		return fmt.Errorf("%s is an earlier list, which a later one has replaced", path)
+	switch sources := l.State().Sources; {
+	case err != nil || !slices.Contains(sources, source):
+		return err
+	case sources[len(sources)-1] == source:
+		return ErrStanding
 	}
-	return err
+	return fmt.Errorf("%s is an earlier list, which a later one has replaced", path)
 }
 
 func hashFile(path string) (election.Hash, error) {

@@ -14,16 +14,23 @@ import (
 
 // A club's journal also has each version of the file that says who may use its desk. An old copy of the folder would otherwise bring revoked links back.
 
-// RecallPeople replaces such a file if it is missing, or is an earlier version.
-func (l *Ledger) RecallPeople(path string) error {
+// HasOldPeople reports whether such a file is missing, or is an earlier version than the journal's last.
+func (l *Ledger) HasOldPeople(path string) (bool, error) {
 	versions := l.State().People
 	held, err := os.ReadFile(path)
-	isOld := errors.Is(err, fs.ErrNotExist) || slices.ContainsFunc(versions, func(v []byte) bool { return bytes.Equal(v, held) })
-	if !isOld {
-		return err
-	} else if versions == nil {
-		return nil
+	if errors.Is(err, fs.ErrNotExist) {
+		return versions != nil, nil
 	}
+	isHeld := func(v []byte) bool { return bytes.Equal(v, held) }
+	return slices.ContainsFunc(versions, isHeld) && !isHeld(versions[len(versions)-1]), err
+}
+
+// RecallPeople replaces the file if it is old.
+func (l *Ledger) RecallPeople(path string) error {
+	if isOld, err := l.HasOldPeople(path); !isOld {
+		return err
+	}
+	versions := l.State().People
 	if err := durable.MkdirAll(filepath.Dir(path), 0o700); err != nil {
 		return err
 	}
