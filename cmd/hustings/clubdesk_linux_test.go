@@ -124,14 +124,18 @@ func TestAStandingClubOutlastsItsMachine(t *testing.T) {
 	_, revoked, _ := strings.Cut(strings.Trim(c.atDesk("/people/add", map[string]any{"name": "Bo", "secretary": true}), `"`), "#key=")
 	c.contains(c.atDesk("/sign-in", revoked)+c.atDesk("/sign-in", key), "{}{}")
 	c.await("the desk's notes", func() bool { return c.atDesk("/calls/"+name+"/state", nil) != "" })
+	// The new machine does not call the same election twice.
+	c.contains(lastLine(c.run("second", "hustings call club ../first/election.toml --yes")), name)
 	c.run("second/desk", "mv calls away; touch calls") // A change that is made must not seem to have failed because its note has.
 	c.order(name, map[string]any{"do": "withdraw", "contest": "chair", "candidate": 3})
 	c.run("second/desk", "rm calls; mv away calls")
 	c.order(name, map[string]any{"do": "stop"})
 	c.awaitText("/board/"+name+"/", "The motion is carried")
 	c.await("the erasure of the log's journal", func() bool { return c.run("share", "ls *-log-*/*segment* 2>/dev/null || true") == "" })
+	c.run("", "cp -a second/desk/people.json people")
 	c.contains(c.atDesk("/people/remove", "Bo"), "{}")
 	c.crash()
+	c.refused("second", "cp -a ../people desk/people.json; hustings desk link Secretary --url "+c.url("club")+"/desk", "an old copy")
 	c.refused("first", c.command("first"), "restored in another folder")
 
 	c.write("later.csv", "id,name,email\n1,Member 1,member1@members.example\n7,Member 7,member7@members.example\n8,Member 8,member8@members.example\n")
@@ -206,6 +210,8 @@ func TestAStandingClubsMeetingOutlastsItsMachine(t *testing.T) {
 
 	c.startIn("second")
 	c.awaitText("/board/"+name+"/r/1/entries?kind=result", "tlog-proof")
+	c.awaitText("/desk/meetings/"+name+"/state", "The motion")
+	chair = "second/calls/" + name // The desk has made it again.
 	put("The amendment")
 	c.run("voter", c.voteCommand("Annual meeting", 1, "against")+" --vote 2")
 	c.run("", "until cp -a second copy; do rm -rf copy; done")

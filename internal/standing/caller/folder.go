@@ -18,6 +18,7 @@ import (
 	"hustings/internal/server/partykey"
 	"hustings/internal/setup"
 	"hustings/internal/standing/groupapi"
+	"hustings/internal/transport/addressbook"
 	"hustings/internal/util/durable"
 )
 
@@ -209,12 +210,34 @@ func (o *Officer) Hold(ctx context.Context, c *charter.Called) (members int, err
 	if err != nil {
 		return 0, err
 	}
+	if err := o.furnish(c, id.Network); err != nil {
+		return 0, err
+	}
+	return o.Approve(ctx, c, id, func(ctx context.Context) error {
+		return officer.PostImages(ctx, id, setup.FilesIn(o.Folder(c)).Manifest)
+	})
+}
+
+// furnish writes what the officer's commands need in a call's folder.
+func (o *Officer) furnish(c *charter.Called, network *addressbook.Network) error {
 	files := setup.FilesIn(o.Folder(c))
 	if err := o.Key.Save(files.KeyDir); err != nil && !errors.Is(err, fs.ErrExist) {
-		return 0, err
+		return err
 	}
-	if err := errors.Join(durable.WriteFile(files.Manifest, c.Election.Bytes, 0o644), durable.WriteFile(files.Network, id.Network.Bytes(), 0o644)); err != nil {
-		return 0, err
+	return errors.Join(durable.WriteFile(files.Manifest, c.Election.Bytes, 0o644), durable.WriteFile(files.Network, network.Bytes(), 0o644))
+}
+
+// Recover stores an accepted call that this key made in another folder, as if it had been made in this one.
+func (o *Officer) Recover(c *charter.Called, acceptances []charter.Decision) error {
+	network, err := groupapi.Network(c, acceptances)
+	if err == nil {
+		err = o.furnish(c, network)
 	}
-	return o.Approve(ctx, c, id, func(ctx context.Context) error { return officer.PostImages(ctx, id, files.Manifest) })
+	if err != nil {
+		return err
+	}
+	if earlier, err := o.stored(c.Election.Manifest); earlier != nil || err != nil {
+		return err
+	}
+	return setup.WriteStored(o.callFile(c.Election.Manifest), &c.Call, 0o600)
 }

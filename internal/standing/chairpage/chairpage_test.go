@@ -99,6 +99,7 @@ func TestTheMinutesAccountForEveryVote(t *testing.T) {
 		{wide, []string{"The motion is carried.", "Unused claims: 1", "too few"}, false},
 		{chair.Round{Stage: chair.Void, Put: true, Reason: "Misread " + markup, Omitted: []string{markup}}, []string{"Void.", "Misread", "no honest mixer", "left out"}, false},
 		{chair.Round{Stage: chair.Void, Put: true, SharesLeft: true}, []string{"may know how it would have ended"}, true},
+		{chair.Round{Stage: chair.Counting}, []string{"No result yet.", "not final"}, true},
 		{chair.Round{Stage: chair.Void}, []string{"Never put."}, false},
 		{chair.Round{Stage: chair.Wrong, Put: true, Reason: "a false proof"}, []string{"failed its check", "a false proof"}, false},
 	} {

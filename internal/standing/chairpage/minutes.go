@@ -6,6 +6,7 @@ import (
 	"html/template"
 	"io"
 	"net/http"
+	"slices"
 
 	"hustings/audit"
 	"hustings/internal/standing/chair"
@@ -21,12 +22,14 @@ var minutes = template.Must(template.New("minutes").Funcs(template.FuncMap{
 
 // WriteMinutes writes, as a page that needs no other file, each vote so far with its result or the reason why it has none.
 func WriteMinutes(w io.Writer, c *chair.Chair) error {
-	e := c.Meeting()
+	e, s := c.Meeting(), c.State.Load()
+	unchecked := slices.ContainsFunc(s.Rounds, func(r chair.Round) bool { return !r.Stage.Ended() })
 	return minutes.Execute(w, struct {
 		view
 		Officer, Began string
 		Records        []string
-	}{viewOf(e, c.State.Load()), e.Officer.Name, (&audit.Report{Manifest: &e.Manifest}).FormatTime(e.Opens), c.RecordURLs()})
+		Unchecked      bool
+	}{viewOf(e, s), e.Officer.Name, (&audit.Report{Manifest: &e.Manifest}).FormatTime(e.Opens), c.RecordURLs(), unchecked})
 }
 
 func (s *server) serveMinutes(w http.ResponseWriter, _ *http.Request) {

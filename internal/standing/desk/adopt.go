@@ -24,7 +24,10 @@ func (d *Desk) adopt(ctx context.Context) error {
 		if known != nil && !known.isOvertaken(s) {
 			continue
 		}
-		called, _, failure := groupapi.Fetch(ctx, url, d.charter, name)
+		called, accepted, failure := groupapi.Fetch(ctx, url, d.charter, name)
+		if o := d.officers[s.Office]; failure == nil && s.Verdict == charter.Accepted && called.Election.Officer == o.Key.Card() {
+			failure = o.Recover(called, accepted.Acceptances)
+		}
 		if failure == nil {
 			failure = d.adoptOne(ctx, called, known)
 		}

@@ -9,6 +9,7 @@ import (
 	"hustings/internal/protocol/charter"
 	"hustings/internal/protocol/election"
 	"hustings/internal/standing/groupapi"
+	"hustings/internal/transport/addressbook"
 	"hustings/internal/transport/boardapi"
 )
 
@@ -21,7 +22,13 @@ func (b *bench) call(cookie *http.Cookie, title string) *call {
 func (b *bench) list(c *charter.Called, phase election.Phase) {
 	accepted := groupapi.Accepted{Call: c.Call}
 	for i, g := range c.Charter.Groups {
-		accepted.Acceptances = append(accepted.Acceptances, charter.Decision{Call: c.ID, Group: i, Verdict: charter.Accepted}.Signed(b.keys[g.Name].Signing()))
+		d := charter.Decision{Call: c.ID, Group: i, Verdict: charter.Accepted, Addresses: map[election.Role]string{}}
+		for j, role := range g.Roles {
+			if public := g.Public(role, c.Name); public != "" {
+				d.Addresses[role] = addressbook.Address{Public: public}.Signed(role, b.keys[g.Cards[j]].Signing()).Signature
+			}
+		}
+		accepted.Acceptances = append(accepted.Acceptances, d.Signed(b.keys[g.Cards[0]].Signing()))
 	}
 	status := &boardapi.Status{Replica: election.Party{Role: election.Board}, Joined: true}
 	status.Phase = phase

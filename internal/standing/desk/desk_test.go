@@ -2,7 +2,6 @@ package desk
 
 import (
 	"bytes"
-	"cmp"
 	"encoding/json"
 	"flag"
 	"fmt"
@@ -42,13 +41,13 @@ func must[T any](value T, err error) T {
 type bench struct {
 	*Desk
 	t *testing.T
-	// served has what every group answers at a path, in place of an empty object, and keys each group's first.
+	// served has what every group answers at a path, in place of an empty object, and keys has the groups'.
 	served sync.Map
-	keys   map[string]*partykey.Key
+	keys   map[election.Card]*partykey.Key
 }
 
 func newBench(t *testing.T) *bench {
-	b := &bench{t: t, keys: map[string]*partykey.Key{}}
+	b := &bench{t: t, keys: map[election.Card]*partykey.Key{}}
 	terms := charter.Terms{Version: charter.Version, Suite: election.Production, Title: "Society", MaxElections: 9, ReceiptQuorum: 2, IssuerThreshold: 2}
 	for i := range 4 {
 		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
@@ -69,7 +68,7 @@ func newBench(t *testing.T) *bench {
 	key, dir := partykey.Generate("Secretary"), t.TempDir()
 	c := must(founding.Seal(terms, key.Card(), func(group string, _ election.Role) election.Card {
 		own := partykey.Generate(group)
-		b.keys[group] = cmp.Or(b.keys[group], own)
+		b.keys[own.Card()] = own
 		return own.Card()
 	}))
 	must(0, key.Save(setup.FilesIn(dir).KeyDir))
