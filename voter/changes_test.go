@@ -3,20 +3,15 @@ package voter_test
 import (
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"net/http"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
-	"time"
 
 	"hustings/internal/protocol/election"
-	"hustings/internal/testkit/bugtest"
 	"hustings/internal/testkit/votertest"
-	"hustings/internal/transport/boardapi"
-	"hustings/internal/util/wait"
 	"hustings/voter"
 )
 
@@ -147,26 +142,5 @@ func TestAVoteThatWasSuspendedInItsPauseLooksForChanges(t *testing.T) {
 	wallet.SuspendInPause(b.Retitle)
 	if _, err := wallet.Vote(b.ctx, must(b.Encrypt(someMarks)), voter.DefaultGap); !errors.Is(err, voter.ErrChanged) {
 		t.Errorf("the wallet cast a ballot whose wording had changed: %v", err)
-	}
-}
-
-// An intake node holds only the first changes, and the device asks nobody else once it has cast.
-func TestAMemberHearsOfAChangeAfterAThousandOthers(t *testing.T) {
-	bugtest.Expect(t, "journal/voting/bugs/change-beyond-a-fronts-list.md", "the member is never told")
-	poll := votertest.Start(t, election.TestSmall, func(m *election.Manifest) {
-		for crowded := &m.Contests[1]; len(crowded.Candidates) < boardapi.MaxListed; {
-			crowded.Candidates = append(crowded.Candidates, election.Candidate{Name: fmt.Sprint("Further candidate ", len(crowded.Candidates))})
-		}
-	})
-	poll.WithdrawAll(1)
-	b := newSession(t, poll.Open())
-	seen := must(b.Wording(b.ctx, ""))
-	b.Retitle()
-	patience, cancel := context.WithTimeout(b.ctx, 3*time.Second)
-	defer cancel()
-	for must(b.WordingAtCast(b.ctx, "")).Contests[0].Title == seen.Contests[0].Title {
-		if !wait.Sleep(patience, 500*time.Millisecond) {
-			t.Fatal("the member is never told of the correction")
-		}
 	}
 }

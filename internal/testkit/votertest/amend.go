@@ -1,10 +1,6 @@
 package votertest
 
-import (
-	"golang.org/x/sync/errgroup"
-
-	"hustings/internal/protocol/election"
-)
+import "hustings/internal/protocol/election"
 
 // Amend gives the officer's consent to the changes that all the registrars have asked for.
 func (p *Poll) Amend() {
@@ -23,17 +19,4 @@ func (p *Poll) correctTitle(contest int, text string) {
 	for _, entry := range p.cluster.Agreed(&election.Correct{Number: 1, Place: election.Place{Contest: contest}, Text: text}) {
 		p.cluster.Submit(p.cluster.Sign(entry))
 	}
-}
-
-// WithdrawAll has the officer withdraw every candidate of a contest, in a poll that has yet to open.
-func (p *Poll) WithdrawAll(contest int) {
-	var posts errgroup.Group
-	posts.SetLimit(100)
-	for i := range p.Contests[contest].Candidates {
-		posts.Go(func() error {
-			_, err := p.cluster.Officer.Board.Post(p.cluster.Ctx, p.cluster.Sign(&election.Withdraw{Contest: contest, Candidate: i + 1}))
-			return err
-		})
-	}
-	p.cluster.Check(posts.Wait())
 }

@@ -8,4 +8,4 @@
 
 **Test.** "a refused claim hears of a change that lies beyond what fronts list", in `web/client/poll.test.ts`. It was not shown on real nodes.
 
-**Still open.** An intake node also holds only the first 1,000 withdrawals and corrections. So a member is not told, beside their receipt, of a later one that came between their claim and their ballot. The count is right, and the results page shows every change. Asking a replica then would show the claim side when the member cast. Keeping the latest 1,000 instead would change the header's meaning for both clients, for the sake of a few seconds in an election with that many changes. `TestAMemberHearsOfAChangeAfterAThousandOthers` is expected to fail.
+**Still open.** An intake node also holds only the first 1,000 withdrawals and corrections. So a member is not told, beside their receipt, of a later one that came between their claim and their ballot. The count is right, and the results page shows every change. Asking a replica then would show the claim side when the member cast. Keeping the latest 1,000 instead would change the header's meaning for both clients, for the sake of a few seconds in an election with that many changes. `TestAnIntakeNodeHearsOfAChangeAfterAThousandOthers` is expected to fail.
