@@ -136,11 +136,12 @@ func (c *Chair) check(ctx context.Context, r Round) error {
 	go c.closeWhenDue(running, r.Number)
 	urls := r.recordURLs(c.State.Load().Lost)
 	o := audit.Options{
-		Election: r.id.Election.ID.String(), Follow: true, Mirrors: urls[1:], AllowInsecure: true, // The charter fixes the suite.
+		Election: r.id.Election.ID.String(), Mirrors: urls[1:], AllowInsecure: true, // The charter fixes the suite.
 		Client:  client,
 		Observe: func(log *election.State) { c.updateRound(r.Number, func(r *Round) { r.observe(log) }) },
 	}
 	for try := 0; ; try++ {
+		o.Follow = try > 0 || !r.isFiled() // A follower waits for an address book, which a filed round lacks.
 		report, err := audit.Verify(ctx, urls[0], o)
 		if ctx.Err() != nil {
 			return ctx.Err()
