@@ -167,7 +167,8 @@ func (c *club) checkNothingIsForgotten() {
 	}
 	if c.people != "" {
 		held, err := os.ReadFile(peopleFile)
-		if c.check(err); string(held) != c.people {
+		c.check(err)
+		if string(held) != c.people {
 			c.Fatalf("the desk's people are those of %q, and not of %q", held, c.people)
 		}
 	}
