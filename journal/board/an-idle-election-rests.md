@@ -26,6 +26,8 @@ The simulation now rests too, and its quiet rollback runs through a rest. Views 
 
 **There is no rest while test votes time the close,** nor in the set-up or the count. A node that fails, returns or moves ends the rest, so only the first sight of a fault is later: by up to 4 s for a node that has stopped.
 
+**Nor is there any while a monitor asks `/can-vote`.** At first there was, which [weakened a promise](../testing/trials/promises-of-the-seventh-release.md#the-answer-of-can-vote).
+
 **A poll of version 6 does not rest.** Release 6 would refuse a calm status, and take the silence for a failure.
 
 **The collector's headroom follows the allocations.** It was 128 MiB whatever the load, so each idle node slowly filled nine times its live heap with garbage.

@@ -20,5 +20,6 @@ These files are about how the project is checked and kept readable.
 - [Judging the one line, and the fixes beside it](trials/judging-the-one-line.md)
 - [Judging the seventh release](trials/judging-the-seventh-release.md)
 - [Judging the sixth release](trials/judging-the-sixth-release.md)
+- [The promises of the seventh release](trials/promises-of-the-seventh-release.md)
 
 Each bug has a file in [bugs](bugs), which is named for how it showed.
