@@ -12,7 +12,7 @@ Meek's method distributes every vote again at each iteration, and a count has hu
 Routes form a tree, and an iteration is one pass over an array of its steps. A paper is read again only when the candidate at the end of its route is elected or excluded, as in the other STV rules.
 Each core has its own tree for its share of the papers, so there are no locks. All sums are exact, so the result does not depend on the number of cores.
 
-[Performance](../../docs/performance.md#the-count) has the figures: 4.9 s on one core for 9 seats and short rankings, and 9.6 s when every ballot ranks everyone. The worst shape that was tried is 16 seats with full rankings, where nearly every paper has its own route.
+[Performance](../testing/trials/figures-before-the-seventh-release.md#the-count) has the figures: 4.9 s on one core for 9 seats and short rankings, and 9.6 s when every ballot ranks everyone. The worst shape that was tried is 16 seats with full rankings, where nearly every paper has its own route.
 It takes 67 s on one core and 22 s on three. It has not been run on 8.
 
 The iterations were expected to dominate there. They take 12 s of processor time, and routing the papers takes 47 s, most of it in cache misses of the maps that find a step. A list of children in each step would be the next thing to try.

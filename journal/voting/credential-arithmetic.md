@@ -52,4 +52,4 @@ the voters' proofs 13, and the mix 25. Pairs save only about 4 of those, and the
 | Log only a hash of the blinded message | 11 µs, and 16 bytes less | The board could no longer refuse a bad point, so a faulty device would waste its slot. | no |
 | Leave the blinded message's check to the issuers | 11 µs | It skips a check. | no |
 
-The first two are measured, together with pairs, in [the cold check's figures](../../docs/performance.md). The others are counted from the profile.
+The first two are measured, together with pairs, in [the cold check's figures](../testing/trials/figures-before-the-seventh-release.md). The others are counted from the profile.

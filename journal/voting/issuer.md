@@ -51,7 +51,7 @@ Each way was rehearsed three times, in turn with the old code, on one shared mac
 | the same | 1,500 | 23.2, 24.9, 22.1; 23.7, 23.7, 24.0 | 143, 141, 141; 142, 144, 145 |
 
 That is 8% more processor time in a quiet poll, 2% in a busy one, and about 2 ms. A sync took 0.14 ms on that disk. A slower disk adds one or two syncs to the wait of that issuer's voters, and an issuer
-that cannot write signs nothing. The figures in [performance](../../docs/performance.md) were measured before this change.
+that cannot write signs nothing. The figures in [performance](../testing/trials/figures-before-the-seventh-release.md) were measured before this change.
 
 A first version ended the process when it saw a fork. The test of a wiped issuer showed why that is wrong: the issuers on the first branch had
 gone, so nobody showed it that branch. Now they stay up, refuse to sign, and keep serving their heads.

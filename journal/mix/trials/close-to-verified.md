@@ -156,7 +156,7 @@ Seconds from the close to the verdict, in the order in which they ran. Each vers
 `2c30a78` had a cap on transfers that cost about 4 s, and was [taken out again](../relay.md#version-2-relaying-during-a-hop). By then the old saved poll was lost, so the final code did not
 alternate with the old. In the run without AVX-512, the old code had one mixer at half speed. Its other six had decrypted by 192 s, which would make the ratio about 0.39.
 
-The faults in [Performance](../../../docs/performance.md) ran on `23f64f9`, except the second cheat (`2c30a78`). The smaller polls ran on `838629b`. The cold checks and `bench mix` ran on `2c30a78`, and 15 million on
+The faults in [Performance](../../testing/trials/figures-before-the-seventh-release.md) ran on `23f64f9`, except the second cheat (`2c30a78`). The smaller polls ran on `838629b`. The cold checks and `bench mix` ran on `2c30a78`, and 15 million on
 `6010b51` with a trial change to the relay.
 
 The first cheat took a mixer to 6,143 MiB, one under its limit, because the second shuffle's points were allocated beside the first's garbage. Collecting in between brought that to 5,132.

@@ -20,7 +20,7 @@ A wiped replica and mixer had each fetched over nine tenths of the roll again af
 
 ## The whole election
 
-It ran once, at 4aba3737, and [the manual](../../../docs/performance.md#sixty-million-members) has its figures. The result came in 107 s, against a goal of 120. The disks held: a replica had 4.7 GiB left.
+It ran once, at 4aba3737, and [the manual](../../testing/trials/figures-before-the-seventh-release.md#sixty-million-members) has its figures. The result came in 107 s, against a goal of 120. The disks held: a replica had 4.7 GiB left.
 The hosts were quiet when we chose the machines. During the poll, most machines had spells in which 30% to 60% of their time was taken, so one run cannot tell the waits that a fault caused from those that the hosts did.
 
 | goal | outcome |

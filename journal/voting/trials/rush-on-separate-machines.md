@@ -33,7 +33,7 @@ With both serial stages removed, do 240 cores hold [30,000 a second for two minu
 
 ## The second answer
 
-They do, in one run at 4aba3737. [The manual](../../../docs/performance.md#a-voters-wait) has the waits. Five replicas had 8 cores, five issuers 4, nine machines for ballots 8, and thirteen machines for 26 claim fronts 8. Twenty more made the load.
+They do, in one run at 4aba3737. [The manual](../../testing/trials/figures-before-the-seventh-release.md#a-voters-wait) has the waits. Five replicas had 8 cores, five issuers 4, nine machines for ballots 8, and thirteen machines for 26 claim fronts 8. Twenty more made the load.
 Of 59 such machines we had left out the four whose host took most of their time. The nodes cost 4.2 ms a voter, or 84 X: claim fronts 1.65, ballot fronts and intake nodes 1.0, replicas 0.70, mixers 0.50 and issuers 0.37. No server was over 67% busy.
 
 The whole run's p99 is just under the goal of 1 s, but **the 30 s around the jump are not,** at 1.1, 2.2 and 1.2 s. The generators were up to 2.5 s late in the worst of those seconds, and the waits include that. We did not separate their part from the nodes'.

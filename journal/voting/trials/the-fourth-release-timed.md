@@ -1,6 +1,6 @@
 # The fourth release, timed against the third
 
-Both comparisons ran `bin/hustings rehearse million.json --dir D --report R` after `make build`, on the workload in [the page on performance](../../../docs/performance.md#from-the-close-to-a-verified-result).
+Both comparisons ran `bin/hustings rehearse million.json --dir D --report R` after `make build`, on the workload in [the page on performance](../../testing/trials/figures-before-the-seventh-release.md#from-the-close-to-a-verified-result).
 Each had its own otherwise idle virtual machine of 32 vCPUs with AVX2, and ran the two commits in turn, three times each, with no run to warm up. Every run passed its history check and counted all 991,602 saved ballots. None was left out.
 
 | measure | first: f49386c | first: b7a05b1 | second: c90921c | second: b7a05b1 |
