@@ -74,8 +74,9 @@ func AfterStop(e *election.Election) string {
 	if !e.HasTests() {
 		return "The poll closes now, and the count follows by itself."
 	}
-	return fmt.Sprintf("The poll is ending, and lets nobody else in. If any member has begun and not finished, they get the grace period of %s, "+
-		"and the poll closes once no vote has come for a little over a minute. Otherwise it closes now. The count follows by itself.",
+	return fmt.Sprintf("The poll is ending, and lets nobody else in. Members who have begun and not finished get the grace period of %s, "+
+		"and the poll closes once no vote has come for a little over a minute. If there are none, and no server has restarted since the opening, "+
+		"it closes now. The count follows by itself.",
 		formatLength(e.GraceSeconds))
 }
 
