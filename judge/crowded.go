@@ -7,15 +7,20 @@ import (
 	"syscall"
 )
 
-// starveIntakes runs a busy loop on the intake nodes' core, until undo.
+// starveIntakes runs two busy loops on the intake nodes' core, until undo. Beside one, a fast core served most members as they came.
 func (c *cluster) starveIntakes() (undo func()) {
-	loop := exec.Command("taskset", "-c", c.coresOf("intake"), "sh", "-c", "while :; do :; done")
-	loop.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	noteFault("the intakes' core", intakes...)
-	must(0, loop.Start())
+	loops := make([]*exec.Cmd, 2)
+	for i := range loops {
+		loops[i] = exec.Command("taskset", "-c", c.coresOf("intake"), "sh", "-c", "while :; do :; done")
+		loops[i].SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+		must(0, loops[i].Start())
+	}
 	return func() {
-		must(0, loop.Process.Kill())
-		_ = loop.Wait() // It was killed.
+		for _, loop := range loops {
+			must(0, loop.Process.Kill())
+			_ = loop.Wait() // It was killed.
+		}
 		noteRepair("the intakes' core")
 	}
 }

@@ -22,7 +22,7 @@ Outside the controls, no run lost a receipt, counted anyone twice or showed a fo
 | `false-fronts` | D49 | The cores were full, and an issuer that was up gave no health within a second through the judge's proxy. | held |
 | `one-far`, `turns-long` | set-up; the second also D11 and D74 | The set-up took 47 and 36 s, so the fault came late. | held |
 
-Most second runs had a later product, and fewer neighbours. The failures of D10 show that starved devices can miss their stamps while no extension is given. I did not find out whether starved servers alone can do that.
+Most second runs had a later product, and fewer neighbours. The failures of D10 show that starved devices can miss their stamps while no extension is given. I did not find out whether starved servers alone can do that. [A later search](../../closing/bugs/a-short-stall-at-the-cutoff.md) found one way, which is mended.
 
 While I wrote the new scenarios, one `meeting` found the device's bug and also killed more groups than voting can spare. Another aborted, and one `constituencies` failed, by mistakes of the judge. I ended one `elections` early.
 Both runs of `elections*` that held had full cores for about three quarters of the time.
@@ -45,6 +45,9 @@ These held: `backlog-close`, `backlog-stop`, `backlog-series`, `backlog-cut-smal
 | `crowded-restart` | set-up | The crowd had been served by the last of its four looks, so that restart met none. Every promise held. |
 
 So the sag does not come from other work on this machine. What other tenants took was not measured.
+
+`crowded-restart` now runs two busy loops beside its intake nodes, in place of one. It then held, with 2,893 members waiting at its last look, and `control-end` failed as it must.
+With one loop the intake nodes had served 175 a second of the 240 who came. Twice the members left only 351 at the last look, and with both changes the judge ran out of files.
 
 ## Not run
 
