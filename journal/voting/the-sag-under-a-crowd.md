@@ -76,3 +76,40 @@ A latecomer's claim is refused at once, and counted as service. A hundred of the
 
 In a profile of the first run, no role's share of the one core moved by more than a tenth across the cutoff. Stamps on claims took 5% of it. But the issuers refused up to 390 stamps and 170 claims a second, where they had given 90 stamps.
 Claims then took 6 to 9 s, and about as many were given up as were answered. My guess is that the work on those is what is lost. I did not show it.
+
+## Two failures, seen from inside
+
+`backlog-drain` and `tenfold-issuers` [still broke D52](../testing/trials/judging-meetings-and-the-new-path.md#on-a-quiet-machine) with nothing else on the machine. So I sampled the nodes' cores with `perf` through whole runs, and set each second beside the members' history and the judge's probe of the disk.
+The runs had eleven cores of their own, while other work had the rest of the machine and shared its disk. Each was stopped once it had checked its service, so none has a whole verdict. This is every run.
+
+| scenario | limit | core speed then | speed under the crowd | slowest 10 s | drained after |
+| --- | --: | --: | --- | --: | --- |
+| `backlog-drain` | 496 | 41 | 38 to 43 | 105% | 118 s |
+| `backlog-drain` | 587 | 43 | 30 to 43 | **31%** | **not in 180 s** |
+| `tenfold-issuers` | 348 | 30 | 28 to 37 | 91% | |
+| `tenfold-issuers` | 400 | 37 | 29 to 39 | 99% | |
+| `tenfold-issuers` | 453 | 39 | 39 to 43 | 109% | |
+| `tenfold-issuers` | 453 | 42 | 33 to 40 | **62%** | |
+
+These are cores, in the `backlog-drain` that failed.
+
+| | at the limit | in the dip | the last 65 s, with 27,000 waiting |
+| --- | --: | --: | --: |
+| issuers | 1.01 | 0.62 | 1.04 |
+| of that, handshakes | 0.22 | 0.08 | 0.21 |
+| of that, the collector | 0.01 | 0.04 | 0.04 |
+| of that, the gate | 0.03 | 0.03 | 0.03 |
+| intake nodes | 0.37 | 0.26 | 0.36 |
+| replicas | 0.88 | 0.49 | 0.88 |
+| mixers | 0.63 | 0.37 | 0.70 |
+| idle | 0.10 | 1.22 | 0 |
+
+A standing crowd thus takes about a hundredth of the three cores for the collector, and no more handshakes. Three things did lower the service, and I changed no code for any.
+
+1. **The cores' speed.** Outside its dip, that run served 81% of its limit, on cores that had 85% of their earlier speed. That is 96% at equal speed, where the run that drained had 112%. A drain needs 100%, so cores that are a tenth slower than at the measurement can fail it.
+2. **The disk.** For the 20 s of the dip, the probe's sync took 50 to 200 ms in place of 1. Ballots took 1 to 3 s, the fronts admitted fewer as they are meant to, and two fifths of the cores were idle. The first `tenfold-issuers` had a dip of 2 s beside a sync of 120 ms.
+   All the nodes share that one disk. Most of those syncs were under the 0.2 s from which the judge calls a disk slow.
+3. **The generators.** In the last 5 s of the `tenfold-issuers` that failed, they held 120,000 devices, were 96% busy, and ran 2.7 s late. For 2 s the issuers gave nearly two fifths of their core to handshakes, against a fifth, and gave about 60 stamps a second. The 5 s before that had the run's slowest cores.
+
+**D52's figures stay missed in some runs.** A cheaper vote would not mend that, since the judge's load follows the limit. Admitting more while the disk is slow would fill the idle cores, but ballots would then pass the 2 s at which devices send them twice. I did not try it.
+The two earlier failures have no profile, so they may have had another cause. To show 90% in every 10 s would take cores of a steady speed, a disk for each node, and the load on other machines.
