@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// commitTimeout is the longest that a board which works commits no block. An idle one commits five a second, until it is calm.
+	// commitTimeout is the longest that a board which works commits no block. An idle one commits more than one a second, until it is calm.
 	commitTimeout = 2 * time.Second
 	// behindAfter is how long a replica lacks what the board has ordered before it counts as catching up. Every replica does so for moments.
 	behindAfter = time.Second
