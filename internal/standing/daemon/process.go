@@ -23,6 +23,7 @@ import (
 	"hustings/internal/setup"
 	"hustings/internal/standing/enrol"
 	"hustings/internal/standing/groupapi"
+	"hustings/internal/standing/ledger"
 	"hustings/internal/standing/meeting"
 	"hustings/internal/transport/boardapi"
 	"hustings/internal/util/parallel"
@@ -107,7 +108,7 @@ func (d *daemon) runProcess(ctx context.Context, name string, role election.Role
 	var said strings.Builder
 	cmd := d.Command(name, role)
 	cmd.Dir, cmd.Stdout, cmd.Stderr = d.ledger.Dir, &said, os.Stderr
-	cmd.Env = append(budget(d.caseOf(name).Office.MaxMembers), cmd.Environ()...) // The operator's own settings come last, and so count.
+	cmd.Env = append(budget(d.caseOf(name)), cmd.Environ()...) // The operator's own settings come last, and so count.
 	lifeline, err := cmd.StdinPipe()
 	if err != nil {
 		return "", err
@@ -121,12 +122,17 @@ func (d *daemon) runProcess(ctx context.Context, name string, role election.Role
 }
 
 // budget returns the settings that keep a small election's process from sizing itself by the whole machine, which it shares with many.
-func budget(members int) []string {
-	const small, membersPerCore = 20_000, 5_000
+func budget(c ledger.Case) []string {
+	const tiny, small, membersPerCore = 1_000, 20_000, 5_000
+	members := c.Office.MaxMembers
 	if members > small {
 		return nil
 	}
-	return []string{"GOGC=200", fmt.Sprint("GOMAXPROCS=", min(parallel.Cores(), 2+members/membersPerCore))}
+	threads := min(parallel.Cores(), 2+members/membersPerCore)
+	if members <= tiny && !c.Election.IsMeeting() { // A meeting's members all vote at once.
+		threads = 1 // A second would be woken for each message, and find nothing to do.
+	}
+	return []string{"GOGC=200", fmt.Sprint("GOMAXPROCS=", threads)}
 }
 
 // Lifeline returns a context for a supervised process, which ends with its standard input. The process is ended soon after, whatever it is doing.
