@@ -51,7 +51,10 @@ A model that wrote none of this ran the crowd again, on real processes and three
 | version 7 | Two intake nodes were stopped and started, one at a time. | 1,850 | 2,400 | 2,400 |
 | version 6, opened by the sixth release and finished by this one | Two intake nodes were killed and started. | 2,082 | 2,360 | 2,360 |
 
-Nobody lost a vote, and each poll ended with a verified result. The default grace period of 300 s was not tried.
+Nobody lost a vote, and each poll ended with a verified result.
+
+Two later runs had the default grace period of 300 s. In one, two intake nodes were killed and started while 1,063 members waited. In the other they were restarted in turn, while 1,126 did. In each, all 2,400 got receipts, and the result was verified.
+The script was written for version 6, and needed two changes. It first timed the casts by the old rule, three minutes after the grace period, so the poll had rightly closed. And in a run with 10 s, in which all 2,400 got receipts, it read each claim's slot one byte early and reported repeats.
 
 In the poll of version 6, the crowd casts just after the last call, since an earlier one extends that poll. Its members also began to come 45 s late, by a fault of the set-up. So 921 were counted who came up to 31 s after the closing time, before that version's last call, and the last 40 came too late to claim.
 
