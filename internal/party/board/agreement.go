@@ -60,7 +60,7 @@ func (r *replica) openAgreement() error {
 	}
 	streams.Serve(r.member.Accept)
 	r.pending = pending.New(pending.Config{
-		Election: r.e, State: r.state, Agreement: r.member, Rest: &r.node.Rest, Now: r.now, Pace: r.node.Limiter.BatchTime, Prepare: r.ledger.Prepare,
+		Election: r.e, State: r.state, Agreement: r.member, Rest: &r.lull, Now: r.now, Pace: r.node.Limiter.BatchTime, Prepare: r.ledger.Prepare,
 		MayLackClaims: r.mayLackClaims,
 		Check:         func(raws [][]byte) []election.Checked { return r.checkIn(r.state, election.Prompt, raws) },
 		Certify: func(ctx context.Context, raw []byte, entry election.Entry) ([]byte, error) {

@@ -79,7 +79,7 @@ func (r *replica) addReports() {
 	risk.In(r.node.KeyDir, r.e).Serve(r.node)
 	r.node.HandleFunc("GET /can-vote", r.handle(r.health.ServeCanVote))
 	r.node.HandleFunc("GET /can-cast", r.handle(r.health.ServeCanCast))
-	r.outlook = &outlook.Server{State: r.state, Rest: &r.node.Rest, Joined: r.health.Joined, CanCast: func() bool { return r.health.CannotCast() == nil }}
+	r.outlook = &outlook.Server{State: r.state, Rest: &r.lull, Joined: r.health.Joined, CanCast: func() bool { return r.health.CannotCast() == nil }}
 	r.outlook.Slow = r.health.Slow
 	r.outlook.BallotsWait = r.services.Intakes.Slow
 	r.outlook.ClaimsWait = r.services.Issuers.Slow

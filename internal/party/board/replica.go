@@ -154,6 +154,7 @@ type replica struct {
 	applied    wait.Value[int64] // the size of the log, synced or not
 	installed  wait.Signal       // entries have come from other replicas, and await runChecker
 	joined     wait.Value[bool]
+	lull       wait.Rest                       // lasts while the agreement rests, which it does far sooner than the node
 	known      wait.Value[[]record.Checkpoint] // those that it has been shown from outside the agreement
 	checkpoint wait.Value[*record.Checkpoint]  // nil until the replica has joined
 
@@ -200,7 +201,7 @@ func open(n *node.Node, options Options) (*replica, error) {
 	if options.Visit == nil {
 		options.Visit = n.Visit
 	}
-	r.services = services.New(n, r.state, options.AskCondition, options.Visit)
+	r.services = services.New(n, &r.lull, r.state, options.AskCondition, options.Visit)
 	r.chart = timetable.LoadChart(n.DataDir, r.now)
 	// A killed process may have renamed files, and not synced the folder. A power cut would take back what this start relies on.
 	if err := durable.SyncDir(n.DataDir); err != nil {
@@ -254,7 +255,7 @@ func (r *replica) openRest(options Options) error {
 	}
 	wakeEndorser := wait.NewSignal()
 	endorsements := upgrade.At(r.node, upgrade.Endorsements, options.WrapStream)
-	r.mesh = gossip.New(gossip.Config{Node: r.node, Joined: &r.joined, Now: r.now, Endorsed: wakeEndorser, Dial: endorsements.Dial})
+	r.mesh = gossip.New(gossip.Config{Node: r.node, Rest: &r.lull, Joined: &r.joined, Now: r.now, Endorsed: wakeEndorser, Dial: endorsements.Dial})
 	endorsements.Serve(r.mesh.Accept)
 	if r.blobs, err = blobs.Open(r.node, r.state); err != nil {
 		return err
@@ -268,11 +269,11 @@ func (r *replica) openRest(options Options) error {
 		return err
 	}
 	r.health = &health.Monitor{
-		Election: r.e, Quorum: hotstuff.QuorumOf(r.e), Log: r.log, State: r.state, Member: r.member, Mesh: r.mesh, Services: r.services, Rest: &r.node.Rest,
+		Election: r.e, Quorum: hotstuff.QuorumOf(r.e), Log: r.log, State: r.state, Member: r.member, Mesh: r.mesh, Services: r.services, Rest: &r.lull,
 		Unstored: r.unstored, Joined: r.joined.Load, Applied: r.appliedSize, Signed: r.signedSize, Fetched: func() int64 { return r.fetched.Load() + r.blobs.Progress() },
 	}
 	r.keeper = &timetable.Keeper{
-		Election: r.e, Self: r.self, Key: r.key, Log: r.log, State: r.state, Now: r.now, Agreed: r.mesh.Agreed, Rest: &r.node.Rest,
+		Election: r.e, Self: r.self, Key: r.key, Log: r.log, State: r.state, Now: r.now, Agreed: r.mesh.Agreed, Rest: &r.lull,
 		BoardWorks: func() bool { return r.health.Works() || r.health.Vouched() }, TestVote: r.services.TestVote, Submit: r.pending.Submit,
 	}
 	r.health.TestFailure = r.keeper.Failure

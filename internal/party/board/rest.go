@@ -3,6 +3,7 @@ package board
 import (
 	"context"
 	"slices"
+	"time"
 
 	"hustings/internal/party/board/health"
 	"hustings/internal/protocol/election"
@@ -10,11 +11,20 @@ import (
 	"hustings/internal/util/wait"
 )
 
-// followRest makes the node rest while the agreement does.
+// restAfter is how long the agreement must have rested before the nodes do.
+const restAfter = 4 * time.Second
+
+// followRest lulls the replica's own jobs whenever the agreement rests, and makes the node rest once that has lasted.
+// No node rests in the set-up, in which parties wait for one another, or while test votes time the close, since those need prompt word of every fault.
 func (r *replica) followRest(ctx context.Context) error {
-	for {
-		state, changed := r.member.State()
-		r.node.Rest.Set(state.Resting)
+	const notice = 10 // seconds
+	for since := time.Now(); ; {
+		state, changed := r.member.State() // It changes with each view.
+		if !r.lull.Resting() || !state.Resting {
+			since = time.Now()
+		}
+		r.lull.Set(state.Resting)
+		r.node.Rest.Set(time.Since(since) >= restAfter && r.state.Summary().Phase >= election.Voting && !r.keeper.Schedule().Testing(r.now().Unix()+notice))
 		if !wait.For(ctx, changed) {
 			return nil
 		}
@@ -22,16 +32,14 @@ func (r *replica) followRest(ctx context.Context) error {
 }
 
 // keepAwake ends the board's rest when a party has moved, failed or come back, so that all nodes soon know.
-// It allows none while test votes time the close, or just before, since those need prompt word of every fault.
 func (r *replica) keepAwake(ctx context.Context) error {
-	const notice = 10 // seconds
 	var knownDown []election.Party
 	for knownBook := r.node.Addresses(); wait.ForBeat(ctx, node.RestLook); {
 		book, down := r.node.Addresses(), r.services.Down()
 		for _, replica := range r.mesh.Unheard() {
 			down = append(down, health.Replica(replica))
 		}
-		if book != knownBook || !slices.Equal(down, knownDown) || r.keeper.Schedule().Testing(r.now().Unix()+notice) {
+		if book != knownBook || !slices.Equal(down, knownDown) {
 			r.member.Rouse()
 		}
 		knownBook, knownDown = book, down

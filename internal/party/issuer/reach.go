@@ -11,7 +11,7 @@ import (
 )
 
 // touchEvery is the pause between two questions to each other issuer.
-const touchEvery = 500 * time.Millisecond
+const touchEvery = time.Second
 
 // keepInTouch finds out which issuers this one could ask for their shares, on the channel that those take. It also keeps the
 // connections open while no claims come. After an outage, a new one would have to get through the crowd before any of that crowd could be served.

@@ -46,6 +46,7 @@ type peerView struct {
 // Config connects a Mesh to its replica.
 type Config struct {
 	Node   *node.Node
+	Rest   *wait.Rest
 	Joined *wait.Value[bool]
 	// Now is this replica's clock.
 	Now func() time.Time

@@ -66,7 +66,7 @@ func (m *Mesh) feed(ctx context.Context, replica int, conn net.Conn) error {
 			out.Send(message)
 			select {
 			case <-changed:
-			case <-m.Node.Rest.Beat(heartbeat, node.RestLook):
+			case <-m.Rest.Beat(heartbeat, node.RestLook):
 			case <-ctx.Done():
 			}
 		}

@@ -21,7 +21,7 @@ func TestANodeOnASlowLinkWorksUntilItFallsSilent(t *testing.T) {
 				return identity.Condition{}, ctx.Err()
 			}}
 			n := &serviceNode{party: election.Party{Role: election.Intake}, listed: true}
-			w.look(t.Context(), n, false)
+			w.look(t.Context(), n, 0)
 			time.Sleep(max(roundTrip, askEvery)) // The next answer is due now.
 			if fault := n.fault(); fault != "" {
 				t.Errorf("with a round trip of %v: %s", roundTrip, fault)

@@ -131,7 +131,7 @@ func (w *world) newWatch(t *testing.T) *Watch {
 	if err != nil {
 		t.Fatal(err)
 	}
-	return New(node.New(id, slog.New(slog.DiscardHandler)), w.State, nil, w.visit)
+	return New(node.New(id, slog.New(slog.DiscardHandler)), nil, w.State, nil, w.visit)
 }
 
 func TestATestVoteFindsWhatAMemberWould(t *testing.T) {

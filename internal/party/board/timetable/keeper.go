@@ -19,13 +19,12 @@ import (
 
 	"hustings/internal/party/board/services"
 	"hustings/internal/protocol/election"
-	"hustings/internal/server/node"
 	"hustings/internal/transport/testvote"
 	"hustings/internal/util/wait"
 )
 
-// lookEvery is how often a keeper looks whether a test is due.
-const lookEvery = 50 * time.Millisecond
+// How often a replica looks whether a test or an entry is due, while the board is awake and while it rests.
+const LookEvery, RestingLook = 50 * time.Millisecond, 250 * time.Millisecond
 
 // A Keeper is safe for concurrent use.
 type Keeper struct {
@@ -151,7 +150,7 @@ func (k *Keeper) Run(ctx context.Context) error {
 	running.Go(func() { k.report(ctx, tests) })
 	var last time.Time
 	var dates dating
-	for k.Rest.ForBeat(ctx, lookEvery, node.RestLook) && k.State.Summary().Phase < election.Mixing {
+	for k.Rest.ForBeat(ctx, LookEvery, RestingLook) && k.State.Summary().Phase < election.Mixing {
 		schedule := k.Schedule()
 		now, known := k.clock()
 		if !known || !schedule.Testing(now.Unix()) || stepOf(now, schedule) == stepOf(last, schedule) {

@@ -9,8 +9,8 @@ import (
 const RestTick = time.Second
 
 const (
-	// calmAfter is how long a replica must have had nothing to do. That is longer than the time between test votes.
-	calmAfter = 5 * time.Second
+	// calmAfter is how long a replica must have had nothing to do. A quiet poll's entries are mostly further apart, and a busy one's never.
+	calmAfter = 150 * time.Millisecond
 	// restBeat takes the place of idle and of every heartbeat. It passes at the second tick.
 	restBeat = RestTick * 3 / 2
 	// restSilence is how long a calm replica waits for a status or a commit.
@@ -27,7 +27,7 @@ type rester struct {
 	busyAt, calmAt, committedAt time.Duration
 }
 
-// Rouse ends the replica's calm, and so the board's rest, for some seconds.
+// Rouse ends the replica's calm, and so the board's rest.
 func (n *Node) Rouse(now time.Duration) { n.busyAt = now }
 
 // settle notes whether the replica is calm.
@@ -41,19 +41,22 @@ func (n *Node) settle() {
 	n.calm = n.MayRest && n.now-n.busyAt >= calmAfter
 }
 
-// hasWork is true throughout the set-up and the count, in which parties wait for one another.
+// hasWork is true throughout the count, whose deadlines the mixers time by the board's blocks.
 func (n *Node) hasWork() bool {
 	if n.finished() {
 		return false
 	}
 	waits := slices.ContainsFunc(n.waiting[:], func(batches []*Batch) bool { return len(batches) > 0 })
 	unapplied := max(n.mem.High.Block.End(), n.mem.Commit.Block.End()) > n.applied().Count
-	return n.phase != Poll || !n.serving() || n.unvouched() || waits || unapplied || n.asking() || n.now-n.committedAt > restSilence
+	// A calm replica would count on one that has just fallen silent, and each voter would wait for that one afresh.
+	missing := n.count(func(p *peer) bool { return n.heardLately(p) && !n.hears(p) }).Replicas > 0
+	return n.phase > Poll || missing || !n.serving() || n.unvouched() || waits || unapplied || n.asking() || n.now-n.committedAt > restSilence
 }
 
 // resting reports whether all the replicas that the member hears are calm, itself included.
 func (n *Node) resting() bool {
-	heard := func(p *peer) bool { return p.heard && n.now-p.heardAt <= restSilence }
-	all := n.count(heard).Replicas
-	return all > 0 && all == n.count(func(p *peer) bool { return heard(p) && p.Calm }).Replicas
+	all := n.count(n.heardLately).Replicas
+	return all > 0 && all == n.count(func(p *peer) bool { return n.heardLately(p) && p.Calm }).Replicas
 }
+
+func (n *Node) heardLately(p *peer) bool { return p.heard && n.now-p.heardAt <= restSilence }
