@@ -7,12 +7,14 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"sync"
 	"unicode"
 	"unicode/utf8"
 
 	"filippo.io/edwards25519"
 
 	"hustings/internal/protocol/count"
+	"hustings/internal/util/recent"
 )
 
 // This file holds the checks on a manifest. Those on its classes are in box.go, and those on its addresses in addresses.go.
@@ -234,6 +236,21 @@ func (m *Manifest) validateParties() error {
 // isSigningKey reports whether key is the canonical encoding of a point of
 // prime order. Under any other key, Ed25519 libraries disagree on what verifies.
 func isSigningKey(key PublicKey) bool {
+	signingKeys.Lock()
+	defer signingKeys.Unlock()
+	if !signingKeys.Get(key) {
+		signingKeys.Put(key, hasPrimeOrder(key))
+	}
+	return signingKeys.Get(key)
+}
+
+// signingKeys holds the latest verdicts. A group's server checks the same keys twice in each copy of each call.
+var signingKeys = struct {
+	sync.Mutex
+	recent.Map[PublicKey, bool]
+}{Map: recent.Map[PublicKey, bool]{Size: 256}}
+
+func hasPrimeOrder(key PublicKey) bool {
 	p, err := new(edwards25519.Point).SetBytes(key[:])
 	if err != nil || PublicKey(p.Bytes()) != key || p.Equal(edwards25519.NewIdentityPoint()) == 1 {
 		return false

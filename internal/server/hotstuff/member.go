@@ -30,6 +30,7 @@ import (
 // The longest time between two steps of the core. Waking a process costs far more than a step does.
 const (
 	replicaTick = 25 * time.Millisecond
+	quietTick   = 50 * time.Millisecond
 	mixerTick   = 250 * time.Millisecond
 )
 
@@ -237,12 +238,14 @@ func setIfNew[T comparable](v *wait.Value[T], value T) {
 }
 
 func (m *Member) tick(ctx context.Context) error {
-	every := replicaTick
-	if m.cfg.Board == nil {
-		every = mixerTick
-	}
 	for {
 		m.change(func() {})
+		every := replicaTick
+		if m.cfg.Board == nil {
+			every = mixerTick
+		} else if m.state.Load().Quiet {
+			every = quietTick
+		}
 		select {
 		case <-m.rest.Beat(every, core.RestTick):
 		case <-m.pace.C:

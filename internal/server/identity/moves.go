@@ -168,6 +168,10 @@ func (id *Identity) FollowMoves(ctx context.Context, log *slog.Logger) error {
 			return err
 		}
 	}
+	every := SwapEvery
+	if id.Network.Nodes[election.Party{Role: election.Board}].ServerName != "" { // A charter has fixed the addresses.
+		every = restingSwapEvery
+	}
 	for last := id.Addresses(); ; {
 		if err := id.SwapMoves(ctx); err != nil {
 			log.Warn("cannot store the address book, and will learn of the moves again after a restart", "error", err)
@@ -179,7 +183,7 @@ func (id *Identity) FollowMoves(ctx context.Context, log *slog.Logger) error {
 			}
 		}
 		last = now
-		if !id.Rest.Sleep(ctx, SwapEvery, restingSwapEvery) {
+		if !id.Rest.Sleep(ctx, every, restingSwapEvery) {
 			return nil
 		}
 	}

@@ -26,45 +26,47 @@ const (
 type file struct {
 	contentType, cacheControl, tag string
 	plain                          []byte
-	// compressed gives the smaller forms, the best first.
-	compressed func() []form
+	// compressed holds the smaller forms, the best first.
+	compressed []form
 	picture    bool
 }
 
-// A form is a file in one content encoding.
+// A form is a file in one content encoding. It is made when it is first needed.
 type form struct {
 	encoding, suffix string
-	data             []byte
+	data             func() []byte
 }
 
 func newFile(data []byte, contentType, cacheControl string) *file {
 	sum := sha256.Sum256(data)
 	return &file{
 		contentType: contentType, cacheControl: cacheControl, tag: fmt.Sprintf(`W/"%x"`, sum[:12]), plain: data,
-		compressed: sync.OnceValue(func() []form { return compress(data, len(data) <= hardestSize) }),
+		compressed: compress(data, len(data) <= hardestSize),
 	}
 }
 
 // newClassFile is for one of which an election may have thousands, so it is compressed quickly.
 func newClassFile(data []byte, contentType string) *file {
 	f := newFile(data, contentType, node.CacheForEver)
-	f.compressed = sync.OnceValue(func() []form { return compress(data, false) })
+	f.compressed = compress(data, false)
 	return f
 }
 
 func newPicture(data []byte) *file {
 	f := newFile(data, node.BinaryType, node.CacheForEver)
 	f.picture = true
-	f.compressed = func() []form { return nil }
+	f.compressed = nil
 	return f
 }
 
 func compress(data []byte, hardest bool) []form {
-	br, unbuilt := web.File(squeeze.Name(data)) // The build has compressed this release's pages.
-	if unbuilt != nil {
-		br = squeeze.Brotli(data, hardest)
+	brotli := func() []byte {
+		if built, err := web.File(squeeze.Name(data)); err == nil { // The build has compressed this release's pages.
+			return built
+		}
+		return squeeze.Brotli(data, hardest)
 	}
-	return []form{{"br", ".br", br}, {"gzip", ".gz", squeeze.Gzip(data)}}
+	return []form{{"br", ".br", sync.OnceValue(brotli)}, {"gzip", ".gz", sync.OnceValue(func() []byte { return squeeze.Gzip(data) })}}
 }
 
 // serve answers with the file, and returns the size of the answer's body.
@@ -82,30 +84,30 @@ func (f *file) serve(w http.ResponseWriter, req *http.Request) (int, error) {
 			return 0, nil
 		}
 	}
-	sent := f.formFor(req)
-	if sent.encoding != "" {
-		header.Set("Content-Encoding", sent.encoding)
+	encoding, body := f.formFor(req)
+	if encoding != "" {
+		header.Set("Content-Encoding", encoding)
 	}
-	return len(sent.data), node.Reply(w, f.contentType, sent.data)
+	return len(body), node.Reply(w, f.contentType, body)
 }
 
 // formFor returns the best form that a request accepts.
-func (f *file) formFor(req *http.Request) form {
+func (f *file) formFor(req *http.Request) (encoding string, body []byte) {
 	// Only an encoding with no weight counts, which is how every browser names them.
 	if accepted := strings.Split(strings.ReplaceAll(req.Header.Get("Accept-Encoding"), " ", ""), ","); accepted[0] != "" {
-		for _, each := range f.compressed() {
+		for _, each := range f.compressed {
 			if slices.Contains(accepted, each.encoding) {
-				return each
+				return each.encoding, each.data()
 			}
 		}
 	}
-	return form{data: f.plain}
+	return "", f.plain
 }
 
 // write stores the file at a path, with each compressed form beside it.
 func (f *file) write(path string) error {
-	for _, each := range f.compressed() {
-		if err := update(path+each.suffix, each.data); err != nil {
+	for _, each := range f.compressed {
+		if err := update(path+each.suffix, each.data()); err != nil {
 			return err
 		}
 	}

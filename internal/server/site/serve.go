@@ -50,7 +50,8 @@ func (s *Site) Handler(bytesPerSecond int) node.Handler {
 		if f.contentType != htmlType || req.Method == http.MethodHead || req.Header.Get("If-None-Match") == f.tag {
 			return send()
 		}
-		size := len(f.formFor(req).data)
+		_, body := f.formFor(req)
+		size := len(body)
 		return overload.Pace(req.Context(), time.Duration(float64(size)/(pageShare*float64(bytesPerSecond))*float64(time.Second)), send)
 	}
 }
@@ -58,7 +59,7 @@ func (s *Site) Handler(bytesPerSecond int) node.Handler {
 // Prepare returns a handler that answers with the same bytes each time, which it compresses once and quickly.
 func Prepare(data []byte) node.Handler {
 	f := newFile(data, node.BinaryType, "no-store")
-	f.compressed = sync.OnceValue(func() []form { return compress(data, false) })
+	f.compressed = compress(data, false)
 	return func(w http.ResponseWriter, req *http.Request) error {
 		_, err := f.serve(w, req)
 		return err

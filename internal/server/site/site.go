@@ -67,7 +67,7 @@ type Site struct {
 // CompressPage takes about a second for another release's page. Its first reader would otherwise wait for that.
 func (s *Site) CompressPage() {
 	if s.page != nil {
-		s.page.compressed()
+		s.page.compressed[0].data()
 	}
 }
 

@@ -25,7 +25,6 @@ import (
 	"hustings/internal/standing/groupapi"
 	"hustings/internal/standing/meeting"
 	"hustings/internal/transport/boardapi"
-	"hustings/internal/util/parallel"
 	"hustings/internal/util/wait"
 )
 
@@ -107,7 +106,7 @@ func (d *daemon) runProcess(ctx context.Context, name string, role election.Role
 	var said strings.Builder
 	cmd := d.Command(name, role)
 	cmd.Dir, cmd.Stdout, cmd.Stderr = d.ledger.Dir, &said, os.Stderr
-	cmd.Env = append(budget(d.caseOf(name).Office.MaxMembers), cmd.Environ()...) // The operator's own settings come last, and so count.
+	cmd.Env = append(budget(d.caseOf(name)), cmd.Environ()...) // The operator's own settings come last, and so count.
 	lifeline, err := cmd.StdinPipe()
 	if err != nil {
 		return "", err
@@ -116,17 +115,11 @@ func (d *daemon) runProcess(ctx context.Context, name string, role election.Role
 		return "", err
 	}
 	defer context.AfterFunc(ctx, func() { _ = lifeline.Close() })() // Wait may have closed it.
+	running, ended := context.WithCancel(ctx)
+	defer ended()
+	go d.giveWay(running, name, cmd.Process.Pid)
 	err = cmd.Wait()
 	return strings.TrimSpace(said.String()), err
-}
-
-// budget returns the settings that keep a small election's process from sizing itself by the whole machine, which it shares with many.
-func budget(members int) []string {
-	const small, membersPerCore = 20_000, 5_000
-	if members > small {
-		return nil
-	}
-	return []string{"GOGC=200", fmt.Sprint("GOMAXPROCS=", min(parallel.Cores(), 2+members/membersPerCore))}
 }
 
 // Lifeline returns a context for a supervised process, which ends with its standard input. The process is ended soon after, whatever it is doing.

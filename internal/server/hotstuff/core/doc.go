@@ -30,6 +30,6 @@
 //     checkpoint which it knows. A mixer cosigns one that enough replicas have themselves sent it, if it
 //     is consistent with its head. This is a round of its own, since a checkpoint names no view.
 //
-// A driver gives a [Node] what it hears, and calls [Node.Step] after each other call and at least every 25 ms, or every [RestTick] while it rests.
+// A driver gives a [Node] what it hears, and calls [Node.Step] after each other call and at least every 25 ms, or every 50 ms while it is quiet, or every [RestTick] while it rests.
 // journal/board/hotstuff.md has the reasons, and the packages model and simulation test these rules.
 package core

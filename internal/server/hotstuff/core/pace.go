@@ -97,7 +97,8 @@ func (n *Node) ready() bool {
 
 // timeOut asks for the next view. That binds a replica to nothing, so it does it even before it has joined.
 func (n *Node) timeOut() {
-	wait := viewTime<<n.doublings() + 6*n.lag
+	// The leader may be quiet, so its time begins later, or when there is something to propose.
+	wait := viewTime<<n.doublings() + 6*n.lag + min(max(n.idleAt-max(n.enteredAt, n.calmAt), 0), quietIdle-idle)
 	// A view cannot succeed without its leader, or with too few replicas that may vote. Those who are rejoining need it to pass.
 	voters := n.count(func(p *peer) bool { return p.Joined && n.hears(p) })
 	leader := n.Leader(n.mem.View)
@@ -220,7 +221,7 @@ func (n *Node) propose() {
 		b.Batches = n.choose(b.Batches, n.failures == 0)
 	}
 	settled := m.High.Number == m.Commit.Number && n.goal != nil
-	if b.End() == parent.End() && settled && (n.now-n.enteredAt < idle || n.resting() && n.now-n.enteredAt < restBeat) {
+	if b.End() == parent.End() && settled && n.now-n.enteredAt < n.idleTime() {
 		return
 	}
 	block := b.Seal()

@@ -22,6 +22,8 @@ type State struct {
 	Standing, Longest *Cert
 	// Calm says that the replica has had nothing to do for a while, and that the board commits. Resting says so of all the replicas that are heard.
 	Calm, Resting bool
+	// Quiet says that the replica has nothing to do at this moment, and that no member is missing.
+	Quiet bool
 	// Slow marks the replicas that a replica finds much slower than most.
 	Slow [MaxOldReplicas]bool
 	// Head is a mixer's synced head, or zero.
@@ -32,7 +34,7 @@ type State struct {
 func (n *Node) State() State {
 	s := State{
 		Epoch: n.mem.Epoch, View: n.mem.View, Committed: n.mem.Commit.Number, Joined: n.joined, Serving: n.serving(), IssuersAnswered: n.issuersAnswered,
-		Lost: n.isReplica() && n.lost(), Standing: n.covered, Longest: n.mem.Standing, Head: n.stored.Head, Calm: n.calm, Resting: n.resting(),
+		Lost: n.isReplica() && n.lost(), Standing: n.covered, Longest: n.mem.Standing, Head: n.stored.Head, Calm: n.calm, Resting: n.resting(), Quiet: n.quiet,
 		Forked: n.isReplica() && !n.leaving() && n.adopted() && n.covered != n.mem.Standing && n.mem.Standing.Tree().N <= n.applied().Tree.N,
 	}
 	if n.isReplica() {

@@ -64,6 +64,8 @@ func (n *Node) StatusFor(to int) *Status {
 		beat, eager = mixerBeat, n.peers[n.Self].Urgent
 	case p.Fetching || n.peers[n.Self].Fetching:
 		beat, eager = fetchingBeat, false
+	case n.quiet:
+		beat = quietBeat
 	}
 	if n.calm && to >= n.Replicas || p.Calm && (n.calm || !n.isReplica()) {
 		beat = restBeat

@@ -62,3 +62,30 @@ func TestAHaltEndsTheRest(t *testing.T) {
 	w.await("the end of the calm", 7*time.Second, func() bool { return !w.machines[0].node.State().Calm })
 	w.mustHold(t)
 }
+
+// Before it rests, a whole board that has nothing to do passes fewer views, none of which fails. A voter waits no longer for that.
+func TestQuiet(t *testing.T) {
+	w := running(1, strict, quiet(lan))
+	w.runFor(3 * time.Second)
+	w.closed = true
+	w.runFor(500 * ms)
+	m := w.machines[0]
+	view := m.node.State().View
+	for range 350 {
+		w.runFor(10 * ms)
+		if s := m.node.State(); s.Committed+1 < s.View {
+			t.Fatalf("a view has failed:\n%s", w.describe())
+		}
+	}
+	if views := m.node.State().View - view; views < 4 || views > 5 {
+		t.Errorf("%d views have passed:\n%s", views, w.describe())
+	}
+	w.stop(w.q.Leader(m.node.State().View))
+	w.closed = false
+	w.measure()
+	w.runFor(3 * time.Second)
+	w.mustHold(t)
+	if w.longestWait() > 500*ms || w.receiptAt == 0 {
+		t.Errorf("a voter waited %v", w.longestWait())
+	}
+}
