@@ -82,8 +82,8 @@ Other tenants took more of the machine in the later runs. Each row below is one 
 | as now, and niceness 5 before the opening and 15 after it | 50, the large one after 20 s | none, when it was cut off at 280 s | 11% |
 | the same, with the small calls spread over 110 s | 49, without the large one | 49 | 4% |
 
-**The early calm was rejected,** since it sees faults later than `/can-vote` and the close allow. Two of the board's tests failed with it.
-**Priorities were rejected too.** Every election opened, but the small polls' test votes then failed, and the load never fell.
+**The early calm (09d2e1d6) was rejected,** since it sees faults later than `/can-vote` and the close allow. Two of the board's tests failed with it.
+**Priorities (8feabc08) were rejected too.** Every election opened, but the small polls' test votes then failed, and the load never fell.
 
 The guess had been that only cores were short. But with about 45 polls under test votes, some task waited for the one disk 97 to 99% of the time, and the large election did not open even at the highest priority. Each awake poll flushes that disk 70 times a second.
 Overload also seems to feed itself, as the mixers' share of the time shows: a board that stalls for 100 ms asks all its mixers to vote. A further try must cut the syncs of a quiet poll, and halve its processor time again.
