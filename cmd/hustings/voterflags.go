@@ -38,7 +38,7 @@ type voterSource struct {
 
 func (s *voterSource) addFlags(cmd *cobra.Command) {
 	flags := cmd.Flags()
-	flags.StringArrayVar(&s.boards, "board", nil, "a `URL` from your letter, or that of a server that keeps the record; repeat it to have others to fall back on")
+	flags.StringArrayVar(&s.boards, "board", nil, "a `URL` from your letter, or that of a server that keeps the record (under a charter, only HOST/board/NAME); repeat it to have others to fall back on")
 	flags.StringVar(&s.identity, "election", "", "the election's `reference` from your letter, or its whole hash")
 	flags.StringVar(&s.manifest, "manifest", "", "the election's manifest `file`, in place of --election")
 	flags.StringVar(&s.network, "network", "", "the address book `file`, in place of --board")
