@@ -10,6 +10,7 @@ These files are about how the project is checked and kept readable.
 
 - [Figures before the seventh release](trials/figures-before-the-seventh-release.md)
 - [Earlier bugs, tried on the seventh release](trials/earlier-bugs-on-the-seventh-release.md)
+- [The seventh release, timed](trials/the-seventh-release-timed.md)
 - [Findings against the third release](trials/findings-against-the-third-release.md)
 - [An independent check of the promises](trials/independent-check.md)
 - [The judge's runs](trials/judge-runs.md)
