@@ -36,6 +36,9 @@ func (c Change) Make(ctx context.Context, id *node.Identity) error {
 		return nil
 	}
 	_, err := id.Board.Submit(ctx, id.Sign(c.Entry))
+	if extension, ok := c.Entry.(*election.Extend); ok && err == nil {
+		awaitIssuers(ctx, id, extension.Deadline)
+	}
 	return err
 }
 

@@ -5,12 +5,14 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"sync"
 	"time"
 
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
 	"hustings/internal/server/node"
 	"hustings/internal/transport/boardapi"
+	"hustings/internal/transport/frontapi"
 	"hustings/internal/transport/hedge"
 	"hustings/internal/transport/remote"
 )
@@ -67,6 +69,26 @@ func Extension(ctx context.Context, id *node.Identity, closes time.Time, sure bo
 		return Change{}, fmt.Errorf("%w. %s", ErrLong, moves)
 	}
 	return c, nil
+}
+
+// issuersTime is how long an extension waits for an issuer that is silent.
+const issuersTime = 3 * time.Second
+
+// awaitIssuers returns once the issuers have read a closing time, since until then they turn members away as late.
+func awaitIssuers(ctx context.Context, id *node.Identity, closing int64) {
+	if !id.Election.HasStamps() {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, issuersTime)
+	defer cancel()
+	var asking sync.WaitGroup
+	for i := range id.Election.Issuers {
+		asking.Go(func() {
+			// The extension stands whatever the answer. If too many issuers miss it, the test votes fail, and the poll waits for them.
+			_, _, _ = frontapi.AskDoor(ctx, id.PublicPeer(election.Party{Role: election.Issuer, Index: i}), closing)
+		})
+	}
+	asking.Wait()
 }
 
 // AfterStop says what follows Stop.
