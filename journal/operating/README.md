@@ -11,6 +11,7 @@ Groups join an election, run its nodes, and watch them.
 
 - [Trying to break the fifth release's fixes for operators](trials/trying-the-operators-fixes.md)
 - [Upgrading to the seventh release, and installing it](trials/upgrading-to-the-seventh-release.md)
+- [A federation's year on separate machines](trials/the-year.md)
 - [Fifty elections on one machine](trials/fifty-elections.md)
 
 Each bug has a file in [bugs](bugs), which is named for how it showed.
